@@ -9,8 +9,9 @@ use std::{env, fs};
 use borsh::BorshSerialize;
 use pawl_core::{
     Action, Answer, Condition, Confirmation, Content, Descent, Exposure, Finding, Inquiry, Key,
-    Limits, Message, Newest, Order, Outcome, Page, Parent, Probe, Promise, Pull, Reading, Record,
-    RecordHeader, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
+    Limits, Message, Newest, Order, Outcome, Page, Parent, Prepare, Probe, Promise, Promised,
+    Proposal, Pull, Reading, Record, RecordHeader, Refusal, Report, Request, Source, Standing,
+    Summary, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
@@ -18,6 +19,7 @@ use pawl_wire::{
 };
 use serde_json::json;
 
+const PROPOSAL: Proposal = Proposal { counter: 7, writer: 8 };
 const TAG: Tag = Tag { epoch: 1, version: 2, counter: 3, writer: 4 };
 const PROBE: Probe = Probe {
     sent_at: 1,
@@ -161,24 +163,27 @@ fn messages() -> impl Iterator<Item = Message> {
         .chain(pages().map(|page| Message::Page { round, shard, page: Some(page) }))
 }
 
-fn requests() -> [Request; 6] {
+fn requests() -> [Request; 7] {
+    let prepare =
+        Prepare { proposal: PROPOSAL, limits: (5, Limits::default()), attempts: vec![PROPOSAL] };
     let confirmation = Confirmation { tag: TAG, attempt: 7, decider: Some(8) };
     [
         Request::Read { key: key(), have: TAG },
-        Request::Query { key: key(), version: 5, size_bytes: 6, prepare: None },
+        Request::Query { key: key(), version: 5, size_bytes: 6, prepare: Some(Box::new(prepare)) },
         Request::Store {
             epoch: 5,
             record: record(),
-            parent: Parent::None,
+            parent: Parent::Record(PROPOSAL),
             limits: Limits::default(),
         },
         Request::Confirm { epoch: 5, key: key(), incarnation: Some(6), confirmation },
         Request::List { bucket: 5, after: Some(key()) },
         Request::Compare { key: key(), have: TAG, digest: 5 },
+        Request::RaiseLimits { epoch: 5, limits: Limits::default() },
     ]
 }
 
-fn answers() -> [Answer; 6] {
+fn answers() -> [Answer; 7] {
     let exposed = Exposure { firm: TAG, conditional: Some((Tag::MAX, 5)) };
     let reading = Reading { exposed, settled: Some(record()), unsettled: None, lacks_value: true };
     let blocker = Some(record());
@@ -191,13 +196,14 @@ fn answers() -> [Answer; 6] {
             no_room: true,
             record: blocker,
             era: 5,
-            promise: Promise::Given(Descent::Apart),
+            promise: Promise::Given(Descent::From(PROPOSAL)),
             ..Newest::default()
         }),
         Answer::Stored { incarnation: 5, at_quota: true },
         Answer::Confirmed,
         Answer::Keys { page: [key()].into_iter().collect(), more: true },
         Answer::AtRest(reading, 6),
+        Answer::Outbid(Promised { counter: 5, minimum: 6 }),
     ]
 }
 

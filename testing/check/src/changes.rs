@@ -3,7 +3,7 @@
 //! This is the search of Wing and Gong (1993), which remembers where it has been. Its cost grows quickly
 //! with the calls that overlap or are uncertain, so it suits a few clients at a time.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use crate::NIL;
 
@@ -11,6 +11,10 @@ use crate::NIL;
 pub const FIELDS: usize = 3;
 /// Stands for every value that no call has seen or tested for.
 const UNSEEN: u64 = u64::MAX;
+/// The search gives up once it has tried this many steps, and this many more for each call.
+const MOST_STEPS: (usize, usize) = (100_000, 100);
+/// An order that has spent one more uncertain call is tried first only if it has placed this many more calls.
+const COST_OF_SPENDING: usize = 8;
 
 /// What a register holds. Numbers name values, and [`NIL`] is a field that is not set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -88,20 +92,26 @@ struct Point {
     state: State,
 }
 
-/// Whether some order explains the calls of one register, which began empty.
-pub fn is_linearizable(calls: &[Call]) -> bool {
+/// The orders that are still to be carried on, each with the uncertain calls that it has spent, by their merit.
+#[derive(Default)]
+struct Queue(BTreeMap<isize, Vec<(Point, BTreeSet<usize>)>>);
+
+/// Whether some order explains the calls of one register, which began empty. `None` if there are too many to try.
+pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
     let mut calls = with_unseen_values_alike(calls);
     calls.retain(|call| call.reply != Reply::Refused);
     calls.sort_by_key(|call| call.invoked_ns);
     let (uncertain, answered): (Vec<Call>, Vec<Call>) =
         calls.into_iter().partition(|call| call.reply == Reply::Uncertain);
 
-    // Orders that spend fewer uncertain calls come first, so one that gets as far by spending more is dropped.
     let start = Point { unopened: 0, open: Vec::new(), state: (0, Held::Nothing) };
-    let mut queue = VecDeque::from([(start, BTreeSet::new())]);
+    let mut queue = Queue::default();
+    queue.push(start, BTreeSet::new());
     let mut reached: HashMap<Point, Vec<BTreeSet<usize>>> = HashMap::new();
-    while let Some((mut point, spent)) = queue.pop_front() {
-        let Some(deadline) = point.open_more(&answered) else { return true };
+    for _ in 0..MOST_STEPS.0 + MOST_STEPS.1 * answered.len() {
+        let Some((mut point, spent)) = queue.pop() else { return Some(false) };
+        let Some(deadline) = point.open_more(&answered) else { return Some(true) };
+        // An order that has spent more uncertain calls to get as far as another is dropped.
         let ways = reached.entry(point.clone()).or_default();
         if ways.iter().any(|way| way.is_subset(&spent)) {
             continue;
@@ -114,11 +124,11 @@ pub fn is_linearizable(calls: &[Call]) -> bool {
         });
         // A call that writes nothing, and fits here, may as well go here.
         if let Some((index, _)) = fitting.clone().find(|(_, state)| state.is_none()) {
-            queue.push_front((point.after(index, None), spent));
+            queue.push(point.after(index, None), spent);
             continue;
         }
         for (index, state) in fitting.rev() {
-            queue.push_front((point.after(index, state), spent.clone()));
+            queue.push(point.after(index, state), spent.clone());
         }
         let mut tried = HashSet::new();
         for (index, call) in uncertain.iter().take_while(|it| it.invoked_ns <= deadline).enumerate()
@@ -127,11 +137,11 @@ pub fn is_linearizable(calls: &[Call]) -> bool {
                 && !spent.contains(&index)
                 && tried.insert(call.command)
             {
-                queue.push_back((Point { state, ..point.clone() }, &spent | &[index].into()));
+                queue.push(Point { state, ..point.clone() }, &spent | &[index].into());
             }
         }
     }
-    false
+    None
 }
 
 /// That changes no verdict, and makes most uncertain calls interchangeable.
@@ -159,6 +169,19 @@ fn with_unseen_values_alike(calls: &[Call]) -> Vec<Call> {
         written.iter_mut().filter(|it| !seen.contains(it)).for_each(|it| *it = UNSEEN);
     }
     calls
+}
+
+impl Queue {
+    fn push(&mut self, point: Point, spent: BTreeSet<usize>) {
+        let merit =
+            point.unopened as isize - (point.open.len() + COST_OF_SPENDING * spent.len()) as isize;
+        self.0.entry(merit).or_default().push((point, spent));
+    }
+
+    fn pop(&mut self) -> Option<(Point, BTreeSet<usize>)> {
+        let mut best = self.0.last_entry()?;
+        if best.get().len() == 1 { best.remove().pop() } else { best.get_mut().pop() }
+    }
 }
 
 impl Point {

@@ -30,7 +30,7 @@ fn the_checker_of_changes_agrees_too() {
         let mut ops = generate(&mut StdRng::seed_from_u64(seed), Initial::Empty);
         ops.retain(|op| op.kind != Kind::Read);
         let verdict = changes::is_linearizable(&Vec::from_iter(ops.iter().map(as_call)));
-        assert_eq!(verdict, search(&ops, Initial::Empty), "seed {seed}: {ops:#?}");
+        assert_eq!(verdict, Some(search(&ops, Initial::Empty)), "seed {seed}: {ops:#?}");
     });
 }
 

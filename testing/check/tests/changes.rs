@@ -1,7 +1,7 @@
 //! Histories of conditional writes and hashes that a reader can judge by eye.
 
 use pawl_check::NIL;
-use pawl_check::changes::{Call, Command, Held, Reply, Test, is_linearizable};
+use pawl_check::changes::{self, Call, Command, Held, Reply, Test};
 
 const YES: Reply = Reply::Counted { count: 1, old: NIL };
 const NO: Reply = Reply::Counted { count: 0, old: NIL };
@@ -40,6 +40,10 @@ fn an_uncertain_change_may_land_late_but_only_once_and_a_refused_one_never() {
         &[late(Reply::Uncertain), vec![put(5), read(Held::String(2), 6)]].concat()
     ));
     assert!(!is_linearizable(&[swap(Reply::Uncertain), read(Held::String(2), 2)]));
+}
+
+fn is_linearizable(calls: &[Call]) -> bool {
+    changes::is_linearizable(calls).unwrap()
 }
 
 fn call(command: Command, reply: Reply, invoked_ns: u64, completed_ns: u64) -> Call {

@@ -46,6 +46,8 @@ marks! {
     Outbid,
     /// A change that had been outbid found that another had built on its attempt.
     AttemptFound,
+    /// A register had too many uncertain changes for the checker to decide. No run needs to reach this.
+    Undecided,
     Listed,
     Uncertain,
     RefusedNoQuorum,
@@ -126,7 +128,11 @@ impl Coverage {
     }
 
     pub fn unreached(&self) -> Vec<Mark> {
-        MARKS.iter().copied().filter(|&mark| self.count(mark) == 0).collect()
+        MARKS
+            .iter()
+            .copied()
+            .filter(|&mark| mark != Mark::Undecided && self.count(mark) == 0)
+            .collect()
     }
 
     pub(crate) fn hit(&mut self, mark: Mark) {

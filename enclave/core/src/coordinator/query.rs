@@ -26,10 +26,9 @@ pub(super) struct Seen {
     pub epoch: Epoch,
     era: Era,
     pub heard: Voters,
-    /// The replicas whose newest records count.
+    /// The replicas whose newest records count. Each has given the promise that was asked for, unless one of
+    /// the next two is set.
     pub told: Voters,
-    /// Those of them that have given their promise.
-    pub promisers: Voters,
     pub is_outbid: bool,
     pub is_over_limit: bool,
     /// The highest of each figure.
@@ -126,15 +125,12 @@ impl Query {
                 (newest.tag, newest.is_settled, newest.has_value, newest.record);
         }
         match newest.promise {
-            Promise::None => {}
             Promise::Outbid => seen.is_outbid = true,
             Promise::OverLimit => seen.is_over_limit = true,
-            Promise::Given(descent) => {
-                seen.promisers.insert(from);
-                if newest.tag == seen.newest && descent != Descent::Unknown {
-                    seen.descent = descent;
-                }
+            Promise::Given(descent) if newest.tag == seen.newest && descent != Descent::Unknown => {
+                seen.descent = descent
             }
+            Promise::Given(_) | Promise::None => {}
         }
     }
 

@@ -378,10 +378,8 @@ impl Writing {
             Err(step)
         } else if proposal.tag(seen.epoch, version) <= seen.newest {
             Err(Step::Propose(version))
-        } else if context.membership.is_read_quorum(|node| seen.promisers.contains(node)) {
-            Ok((proposal, Parent::Record(Proposal::of(seen.newest, seen.epoch))))
         } else {
-            Err(Step::Wait)
+            Ok((proposal, Parent::Record(Proposal::of(seen.newest, seen.epoch))))
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A read, a listing or a put may be sent any number of times, but a put is refused cleanly only if every copy
 //! was. The copies of a plain write are one record, so its [rank](crate::rank) changes only when all have been refused.
-//! If a write's peek found no quorum, its first copies only seek the floor.
+//! A change without a version has one copy. If a write's peek found no quorum, its first copies only seek the floor.
 
 use super::nodes::Fault;
 use super::{Ask, Context, Hedged};
@@ -217,7 +217,7 @@ impl Relay {
     /// A second copy of any other command would be applied to what the first had made.
     fn may_repeat(&self) -> bool {
         !self.has_left
-            || matches!(self.operation, Operation::Write(Write { command: Command::Put(_), .. }))
+            || matches!(&self.operation, Operation::Write(write) if write.is_repeatable())
     }
 
     fn is_a_plain_write_out(&self) -> bool {

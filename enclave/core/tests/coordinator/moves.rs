@@ -18,6 +18,20 @@ fn confirmations_from_before_a_new_membership_do_not_complete_a_write() {
     assert_eq!(rig.outcome(), None);
 }
 
+/// Its member may since have taken on the promises of those that have left.
+#[test]
+fn a_store_reply_from_before_a_new_membership_does_not_count() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    let late = rig.asked.clone();
+    rig.move_to(&[0, 1, 2, 3, 6]);
+
+    rig.asked = late;
+    rig.answer(&[0, 1, 2, 3], &STORED);
+    assert!(!rig.asked.iter().any(|(_, _, request)| matches!(request, Request::Confirm { .. })));
+}
+
 #[test]
 fn tags_from_before_a_new_membership_do_not_choose_a_writes_own() {
     let mut rig = Rig::new(OUTSIDER);

@@ -5,6 +5,7 @@ use pawl_core::{Descent, Failure, Newest, Promise, Ticket};
 use super::*;
 
 const WRITTEN: Outcome = Outcome::Written { existed: false };
+const REPLACED: Outcome = Outcome::Written { existed: true };
 
 impl Rig {
     /// Keeps the requests that are unanswered.
@@ -133,10 +134,11 @@ fn a_round_is_held_only_briefly_behind_ones_that_are_stuck() {
 #[test]
 fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
     let (outcomes, stored) = play(0, [set(1, "1"), set(3, "3"), set(4, "4"), set(2, "2")]);
-    assert_eq!((outcomes, values(&stored)), (vec![WRITTEN; 3], vec!["1", "4"]));
+    let stale = Outcome::Stale { version: 4 };
+    assert_eq!((outcomes, values(&stored)), (vec![stale.clone(), WRITTEN, stale], vec!["1", "4"]));
 
     let (outcomes, stored) = play(0, ["a", "b", "c", "d"].map(|value| set(0, value)));
-    assert_eq!((outcomes, values(&stored)), (vec![WRITTEN; 3], vec!["a", "d"]));
+    assert_eq!((outcomes, values(&stored)), (vec![WRITTEN, REPLACED, REPLACED], vec!["a", "d"]));
 }
 
 #[test]
@@ -151,7 +153,7 @@ fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
             ranked("outdated", 0, 4, false),
         ],
     );
-    assert_eq!(outcomes, [WRITTEN, WRITTEN, WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+    assert_eq!(outcomes, [REPLACED, WRITTEN, WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
     assert_eq!(values(&stored), ["a", "guess", "high"]);
 }
 
@@ -172,7 +174,7 @@ fn a_guess_is_not_acknowledged_on_a_copy_of_a_write_that_was_stored_before() {
     while !rig.asked.is_empty() {
         rig.answer_each(|request| {
             let mut answer = healthy(request, 0);
-            if let Answer::Newest { tag, .. } = &mut answer {
+            if let Answer::Newest(Newest { tag, .. }) = &mut answer {
                 *tag = stored;
             }
             answer
@@ -182,18 +184,16 @@ fn a_guess_is_not_acknowledged_on_a_copy_of_a_write_that_was_stored_before() {
 }
 
 #[test]
-fn a_rider_that_the_query_finds_outdated_is_stale() {
+fn a_rider_with_a_lower_version_is_stale_whatever_the_query_finds() {
     let (outcomes, _) = play(5, [set(1, "1"), set(4, "4"), set(5, "5"), set(6, "6"), set(7, "7")]);
     let stale = Outcome::Stale { version: 7 };
-    assert_eq!(outcomes, [stale.clone(), stale, WRITTEN, WRITTEN]);
+    assert_eq!(outcomes, [stale.clone(), stale.clone(), stale, WRITTEN]);
 }
 
 #[test]
-fn two_values_of_one_version_and_a_plain_write_among_versioned_ones_go_alone() {
-    for other in [set(2, "other"), set(0, "other")] {
-        let (_, stored) = play(0, [set(1, "1"), set(2, "2"), other]);
-        assert_eq!(values(&stored), ["1", "2", "other"]);
-    }
+fn a_plain_write_among_versioned_ones_goes_alone() {
+    let (_, stored) = play(0, [set(1, "1"), set(2, "2"), set(0, "other")]);
+    assert_eq!(values(&stored), ["1", "2", "other"]);
     let (_, stored) = play(0, [set(0, "1"), set(0, "2"), set(3, "other")]);
     assert_eq!(values(&stored), ["1", "2", "other"]);
 }
@@ -220,9 +220,10 @@ fn a_rider_is_refused_cleanly_when_the_write_that_it_rides_on_is_uncertain() {
 }
 
 #[test]
-fn two_values_of_one_version_do_not_both_ride() {
-    let (_, stored) = play(0, [set(1, "1"), set(5, "5"), set(3, "rider"), set(3, "other")]);
-    assert_eq!(values(&stored), ["1", "5", "other"]);
+fn of_two_values_of_one_version_in_a_round_the_first_wins() {
+    let (outcomes, stored) = play(0, [set(1, "1"), set(3, "one"), set(3, "other"), set(3, "one")]);
+    assert_eq!(outcomes, [WRITTEN, Outcome::Stale { version: 3 }, REPLACED]);
+    assert_eq!(values(&stored), ["1", "one"]);
 }
 
 #[test]

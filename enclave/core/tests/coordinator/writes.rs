@@ -234,6 +234,21 @@ fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
 }
 
 #[test]
+fn a_change_stores_nothing_without_its_promises() {
+    for promise in [Promise::Outbid, Promise::OverLimit] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(Operation::write(b"key", 7, None));
+        let refusal = Answer::Newest(Newest { promise, is_settled: true, ..Newest::default() });
+        for (node, round, _) in rig.asked.clone() {
+            let answer = if node == 1 { refusal.clone() } else { unwritten(false) };
+            rig.coordinator.on_reply(node, round, Ok((1, answer)), rig.now, &mut rig.out);
+        }
+        rig.collect();
+        assert!(!rig.asked.iter().any(|(.., request)| matches!(request, Request::Store { .. })));
+    }
+}
+
+#[test]
 fn a_write_is_refused_after_its_last_epoch() {
     for (last, outcome) in [(1, None), (0, Some(Outcome::Failed(Failure::NoQuorum)))] {
         let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));

@@ -224,14 +224,14 @@ fn one_copy_that_succeeds_is_enough() {
     assert_eq!(rig.outcomes(), [WRITTEN]);
 
     let (mut rig, first, second) = hedged(4);
-    rig.end(second, Outcome::Stale { version: 5 });
+    rig.end(second, Outcome::Stale { version: 6 });
     rig.end(first, WRITTEN);
     assert_eq!(rig.outcomes(), [WRITTEN]);
 }
 
 #[test]
 fn a_versioned_write_is_refused_cleanly_only_if_every_copy_was() {
-    for refusal in [Outcome::Failed(Failure::Overloaded), Outcome::Stale { version: 5 }] {
+    for refusal in [Outcome::Failed(Failure::Overloaded), Outcome::Stale { version: 6 }] {
         let endings: [(Ending, _); 4] = [
             (|rig, node| rig.end(node, NO_QUORUM), refusal.clone()),
             (|rig, node| rig.end(node, UNCERTAIN), UNCERTAIN),
@@ -405,11 +405,34 @@ fn only_a_write_that_is_being_refused_gives_up_its_last_tries() {
 }
 
 #[test]
-fn a_write_that_was_overtaken_is_a_success_if_it_began_above_the_floor() {
-    let (mut rig, first, second) = hedged(4);
-    rig.end(second, Outcome::Stale { version: 6 });
-    rig.disconnect(first);
-    assert_eq!(rig.outcomes(), [WRITTEN]);
+fn a_write_in_doubt_is_stale_only_if_its_own_version_has_another_winner() {
+    for (version, outcome) in [(5, Outcome::Stale { version: 5 }), (6, UNCERTAIN)] {
+        let (mut rig, first, second) = hedged(4);
+        rig.end(second, Outcome::Stale { version });
+        rig.disconnect(first);
+        assert_eq!(rig.outcomes(), [outcome]);
+    }
+}
+
+#[test]
+fn a_write_that_is_outbid_goes_on_as_a_change_with_one_copy_and_later_ones_pass_its_leeway() {
+    let floor = |counter| Outcome::Floor(1.into(), Tag { epoch: 1, counter, ..Tag::NONE });
+    let sent = |rig: &Rig| match rig.asked.last() {
+        Some((node, Call { ask: Ask::Run(Operation::Write(write)), .. })) => (*node, write.clone()),
+        _ => panic!("no write is out"),
+    };
+    let mut rig = Rig::new();
+    rig.submit(write(0));
+    rig.show_all(&settled(0));
+    let (node, ranked) = sent(&rig);
+    rig.end(node, floor(100));
+    assert_eq!((ranked.was_outbid, sent(&rig).1.was_outbid), (false, true));
+    rig.end(node, UNCERTAIN);
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![UNCERTAIN], vec![]));
+
+    rig.submit(write(0));
+    rig.show_all(&settled(0));
+    assert!(sent(&rig).1.stamp.unwrap().counter > 100 + SECOND);
 }
 
 #[test]

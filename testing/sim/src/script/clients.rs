@@ -49,6 +49,29 @@ impl Script {
         job
     }
 
+    /// As [`Script::begin_write`], for any write, and however often it has to bid again.
+    pub fn begin_change(&mut self, write: impl Into<Operation>, nodes: &[NodeId]) -> Job {
+        let job = self.submit(write.into());
+        self.bid(job, nodes);
+        job
+    }
+
+    /// Takes a request as far as its next stores.
+    pub fn bid(&mut self, job: Job, nodes: &[NodeId]) {
+        self.deliver_for(job, Round::Query, nodes);
+        while !self.in_flight.iter().any(|it| it.from == job.0 && it.round() == Round::Store) {
+            assert_eq!(self.outcome(job), None);
+            self.retry(job);
+            self.deliver_for(job, Round::Query, nodes);
+        }
+        self.in_flight.retain(|it| it.from != job.0 || it.round() != Round::Query);
+    }
+
+    /// Delivers only what this request has sent.
+    pub fn deliver_for(&mut self, job: Job, round: Round, nodes: &[NodeId]) {
+        self.exchange_all(|it| it.from == job.0 && it.round() == round && nodes.contains(&it.to));
+    }
+
     /// A whole write, which reaches `nodes` and no others.
     pub fn write(&mut self, version: u64, value: &str, nodes: &[NodeId]) -> Outcome {
         let job = self.begin_write(version, value, nodes);

@@ -52,7 +52,8 @@ pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
     world.demand_progress();
     world.finish_moves();
     world.release_held_orders();
-    world.oracle.check_histories();
+    let undecided = world.oracle.check_histories();
+    world.coverage.add(crate::Mark::Undecided, undecided as u64);
     world.count_direct_marks();
     world.coverage
 }

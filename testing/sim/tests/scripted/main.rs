@@ -3,6 +3,7 @@
 //! Unless it says otherwise, each begins with five serving replicas that hold "old".
 //! `testing/mutations/run` takes rules out of the protocol and sees these tests fail.
 
+mod changes;
 mod checkpoints;
 mod clones;
 mod comparisons;

@@ -41,37 +41,6 @@ fn versions_only_go_forward() {
     assert_eq!(shard.read(&[A, B]), value("seven"));
 }
 
-/// A client hedges its write of `first`. The slow copy takes its tag last, and is stored last.
-#[test]
-fn a_late_copy_of_a_write_does_not_change_the_winner_of_a_contest() {
-    for [first, second] in [["one", "other"], ["other", "one"]] {
-        let mut shard = Script::serving(5, 4);
-        let writes = [first, second].map(|value| shard.begin_write(7, value, &ALL));
-        let late_copy = shard.begin_write(7, first, &ALL);
-        for write in writes {
-            assert_eq!(shard.finish(write, &ALL), WRITTEN);
-        }
-        let winner = shard.read(&[A, B]);
-
-        shard.finish(late_copy, &ALL);
-        assert_eq!(shard.read(&[A, B]), winner);
-    }
-}
-
-#[test]
-fn two_values_of_one_version_never_share_a_tag() {
-    let mut shard = Script::serving(5, 4);
-    let one = shard.begin_write(7, "one", &ALL);
-    let other = shard.begin_write(7, "other", &ALL);
-    assert_eq!(shard.finish(one, &[A, B, C, D]), WRITTEN);
-    assert_eq!(shard.finish(other, &[B, C, D, E]), WRITTEN);
-
-    assert_eq!(shard.read(&[A, B]), shard.read(&[E, D]));
-    shard.wait(10_000_000);
-    shard.connect(&ALL);
-    assert_eq!(shard.read(&[A, B]), shard.read(&[E, D]));
-}
-
 #[test]
 fn a_write_outranks_the_last_though_the_clock_stands_still() {
     let mut shard = Script::serving(5, 4);

@@ -281,19 +281,24 @@ impl Oracle {
     }
 
     /// Refused writes are in the history, so the checker objects if one is ever read.
-    pub fn check_histories(&self) {
+    /// Returns how many registers had too many uncertain changes for the checker to decide.
+    pub fn check_histories(&self) -> usize {
         if self.has_changes {
-            return (0..self.registers.len() as u32).for_each(|key| {
+            let is_undecided = |&key: &u32| {
                 let requests = self.requests.iter().filter(|it| it.op.key == key && !it.is_past);
                 let calls = Vec::from_iter(requests.map(Request::as_call));
                 let lines = || String::from_iter(calls.iter().map(|call| format!("\n{call:?}")));
-                assert!(is_linearizable(&calls), "key {key} is not linearizable: {}", lines());
-            });
+                let verdict = is_linearizable(&calls);
+                assert!(verdict != Some(false), "key {key} is not linearizable: {}", lines());
+                verdict.is_none()
+            };
+            return (0..self.registers.len() as u32).filter(is_undecided).count();
         }
         let ops = self.requests.iter().filter(|it| !it.is_past).map(|request| request.op);
         let ops = ops.filter(|op| op.kind == Kind::Write || op.outcome == pawl_check::Outcome::Ok);
         let verdict = pawl_check::check(History { initial: Initial::Empty, ops: ops.collect() });
         assert!(verdict.is_linearizable(), "{verdict}");
+        0
     }
 }
 

@@ -1,0 +1,313 @@
+//! Changes: each version has one winner, and a condition holds at the moment when its write takes effect.
+
+use pawl_core::{Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Stamp, Test, Write};
+use pawl_sim::script::Round::{Confirm, Query, Store};
+use pawl_sim::script::*;
+
+use crate::moves::{JOINT, NODES, PREPARING, X, Y, moving};
+use crate::{WRITTEN, value};
+
+const YES: Outcome = Outcome::Changed { count: 1, old: None };
+const NO: Outcome = Outcome::Changed { count: 0, old: None };
+const UNCERTAIN: Outcome = Outcome::Failed(Failure::Uncertain);
+const LOST_THE_RACE: Outcome = Outcome::Stale { version: 7 };
+
+#[test]
+fn a_version_has_one_winner_whichever_is_stored_first() {
+    for first in 0..2 {
+        let mut shard = Script::serving(5, 4);
+        let jobs = race(&mut shard, &ALL);
+        assert_eq!(shard.finish(jobs[first], &ALL), WRITTEN);
+        assert_eq!(shard.finish(jobs[1 - first], &ALL), LOST_THE_RACE);
+        assert_eq!(shard.read(&ALL), value(["low", "high"][first]));
+    }
+}
+
+#[test]
+fn a_change_outranks_the_record_that_it_was_built_on() {
+    let mut shard = with_a_limit();
+    assert_eq!(run(&mut shard, stamped(set(0, "ahead"), 1000), &ALL), WRITTEN);
+
+    assert_eq!(run(&mut shard, swap("ahead", "new"), &ALL), YES);
+    assert_eq!(shard.read(&ALL), value("new"));
+}
+
+#[test]
+fn a_blind_write_does_not_slip_between_a_changes_query_and_its_store() {
+    for is_forgotten in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        let blind = shard.begin_write(0, "blind", &ALL);
+        let change = shard.begin_change(stamped(swap("old", "swapped"), 1000), &ALL);
+        if is_forgotten {
+            forget(&mut shard);
+        }
+        assert_eq!(shard.finish(blind, &ALL), WRITTEN);
+        assert_ne!(shard.finish(change, &ALL), YES);
+        assert_eq!(shard.read(&ALL), value("blind"));
+    }
+}
+
+#[test]
+fn a_condition_fails_only_on_a_complete_record() {
+    let mut shard = Script::serving(5, 4);
+    shard.begin_write(0, "half", &ALL);
+    shard.deliver(Store, &[A]);
+    shard.lose_messages();
+
+    assert_eq!(run(&mut shard, swap("old", "new"), &[A, B, C, D]), NO);
+    assert_eq!(shard.read(&[D, E]), value("half"));
+}
+
+#[test]
+fn a_forgotten_promise_is_kept() {
+    let mut shard = Script::serving(5, 4);
+    let jobs = race(&mut shard, &ALL);
+    forget(&mut shard);
+    assert_low_wins_for_good(shard, jobs, &ALL, D);
+}
+
+/// D never restarts, so it is not enough that the record go only to incarnations that promised it.
+#[test]
+fn a_promise_is_kept_through_a_restart() {
+    let mut shard = Script::serving(5, 4);
+    let jobs = race(&mut shard, &[A, B, C, D]);
+    for (node, witnesses) in [(A, [D, E]), (B, [A, E]), (C, [B, E])] {
+        shard.restart(node, EMPTY);
+        shard.recover(node, &witnesses);
+    }
+    assert_low_wins_for_good(shard, jobs, &[A, B, C, E], D);
+}
+
+/// Only A and B are asked for promises, and they have a limit that nobody else has.
+#[test]
+fn nothing_is_promised_above_the_complete_limit() {
+    let mut shard = Script::serving(5, 4);
+    let [low, high] = [(); 2].map(|()| {
+        shard.home = Some(A);
+        let job = shard.begin_write(0, "old", &ALL);
+        shard.finish(job, &ALL);
+        job
+    });
+    shard.begin_write(7, "abandoned", &[A, B]);
+    let jobs = [(low, "low"), (high, "high")].map(|(coordinator, value)| {
+        shard.after = Some(coordinator);
+        shard.begin_change(set(7, value), &ALL)
+    });
+    for node in [A, B] {
+        shard.restart(node, EMPTY);
+        shard.recover(node, &[C, E]);
+    }
+    assert_low_wins_for_good(shard, jobs, &[A, B, C, E], D);
+}
+
+/// A and B leave. Under Joint, the rest have already taken the lower record.
+#[test]
+fn a_promise_is_kept_through_a_move() {
+    for (number, takers) in [(PREPARING, &[][..]), (JOINT, &[C, X, Y])] {
+        let mut shard = moving(&[C, X, Y], &[], number);
+        shard.announce(&NODES);
+        shard.connect(&[A, B, C, X, Y]);
+        let jobs = race(&mut shard, &[A, B, X, Y][..if number == JOINT { 4 } else { 2 }]);
+        shard.deliver_for(jobs[0], Store, takers);
+        shard.lose_messages();
+        shard.finish_move(&NODES);
+        jobs.into_iter().for_each(|job| shard.update(job));
+        assert_low_wins_for_good(shard, jobs, &[C, X], Y);
+    }
+}
+
+#[test]
+fn an_attempt_that_others_have_built_on_is_not_applied_again() {
+    for is_forgotten in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        shard.delete(0, &ALL);
+        let first = shard.begin_change(set_field("first"), &ALL);
+        shard.deliver_for(first, Store, &[A]);
+        for name in 0..20 {
+            assert_eq!(run(&mut shard, set_field(&name.to_string()), &ALL), YES);
+        }
+        if is_forgotten {
+            forget(&mut shard);
+        }
+        assert_eq!(shard.finish(first, &ALL), if is_forgotten { UNCERTAIN } else { YES });
+    }
+}
+
+/// A blind write has hidden that another change won. A blind attempt would have had no condition to break.
+#[test]
+fn a_change_does_not_claim_to_have_come_just_before_a_blind_write() {
+    let mut shard = Script::serving(5, 4);
+    let loser = shard.begin_change(swap("old", "loser"), &ALL);
+    assert_eq!(run(&mut shard, swap("old", "winner"), &ALL), YES);
+    assert_eq!(run(&mut shard, stamped(set(0, "blind"), 1000), &ALL), WRITTEN);
+    assert_eq!(shard.finish(loser, &ALL), UNCERTAIN);
+}
+
+/// The write is outbid by a promise for which nothing is ever stored. Its rank must not rise, so it is refused.
+#[test]
+fn an_attempt_is_buried_before_its_write_is_refused() {
+    let mut shard = with_a_limit();
+    let write = shard.begin_change(stamped(set(0, "refused"), 1000), &ALL);
+    shard.deliver_for(write, Store, &[E]);
+    shard.begin_change(stamped(swap("old", "never"), 2000), &[A, B, C, D]);
+
+    let outcome = shard.finish(write, &[A, B, C, D]);
+    assert!(matches!(outcome, Outcome::Floor(..)), "{outcome:?}");
+    shard.lose_messages();
+    assert_eq!(run(&mut shard, swap("refused", "seen"), &[B, C, D, E]), NO);
+}
+
+#[test]
+fn a_reader_rewrites_a_record_that_it_cannot_finish_and_never_returns_a_lower_one() {
+    let mut shard = Script::serving(5, 4);
+    let [low, _] = race(&mut shard, &[B, C, D, E]);
+    shard.deliver_for(low, Store, &[A]);
+    shard.lose_messages();
+    shard.restart(B, EMPTY);
+    shard.recover(B, &[A, C]);
+
+    let read = shard.begin_read();
+    shard.deliver_for(read, Round::Read, &[A, B]);
+    shard.deliver_for(read, Store, &ALL);
+    shard.bid(read, &ALL);
+    [Store, Confirm, Round::Settle].into_iter().for_each(|it| shard.deliver_for(read, it, &ALL));
+    assert!(
+        matches!(shard.outcome(read), Some(Outcome::Read(Some(it))) if it.value() == Some(b"low"))
+    );
+    assert_eq!(shard.read(&[D, E]), value("low"));
+}
+
+/// A write of version 6 has promises for that alone, so it may not rewrite the "low" that it finds.
+#[test]
+fn a_promise_is_for_one_version() {
+    let mut shard = Script::serving(5, 4);
+    let [low, high] = race(&mut shard, &[B, C, D, E]);
+    (0..3).for_each(|_| _ = shard.begin_change(set(6, "six"), &[B, C, D, E]));
+    shard.deliver_for(low, Store, &[A]);
+    let blocked = shard.begin_change(stamped(set(6, "six"), 1000), &ALL);
+
+    assert_eq!(shard.finish(high, &ALL), WRITTEN);
+    assert_eq!(shard.finish(blocked, &ALL), LOST_THE_RACE);
+    assert_eq!(shard.read(&ALL), value("high"));
+}
+
+#[test]
+fn a_write_that_is_overtaken_learns_who_won_its_version_unless_the_members_have_forgotten() {
+    for (holders, outcome) in [(&[A][..], WRITTEN), (&[], LOST_THE_RACE)] {
+        for is_forgotten in [false, true] {
+            let mut shard = Script::serving(5, 4);
+            let slow = shard.begin_change(set(7, "slow"), &ALL);
+            shard.deliver_for(slow, Store, holders);
+            assert_ne!(run(&mut shard, stamped(set(7, "quick"), 1000), &ALL), outcome);
+            assert_eq!(shard.write(8, "eight", &ALL), WRITTEN);
+            if is_forgotten {
+                forget(&mut shard);
+            }
+            let outcome = if is_forgotten { UNCERTAIN } else { outcome.clone() };
+            assert_eq!(shard.finish(slow, &ALL), outcome);
+        }
+    }
+}
+
+#[test]
+fn a_change_that_was_held_up_is_not_built_on_a_much_later_write() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(run(&mut shard, stamped(swap("old", "later"), 5 + MEMORY), &ALL), YES);
+    let outcome = run(&mut shard, stamped(put_if(Test::Present, "held"), 5), &ALL);
+    assert!(matches!(outcome, Outcome::Floor(..)), "{outcome:?}");
+    assert_eq!(run(&mut shard, stamped(swap("later", "queued"), MEMORY), &ALL), YES);
+}
+
+/// The new epoch knows nothing of what its records were built on.
+#[test]
+fn a_change_in_doubt_goes_on_in_no_other_epoch() {
+    let mut shard = Script::serving(5, 4);
+    shard.delete(0, &ALL);
+    let first = shard.begin_change(set_field("first"), &ALL);
+    shard.deliver_for(first, Store, &[A]);
+    assert_eq!(run(&mut shard, set_field("second"), &ALL), YES);
+    shard.deliver_for(first, Store, &ALL);
+    shard.operate(Goal::Stop, &ALL);
+    shard.operate(Goal::Resume, &ALL);
+
+    assert_eq!(shard.finish(first, &ALL), UNCERTAIN);
+}
+
+#[test]
+fn only_the_first_change_after_a_quiet_spell_waits_for_the_limit() {
+    let mut shard = Script::serving(5, 4);
+    shard.home = Some(A);
+    let first = shard.begin_change(set(7, "seven"), &ALL);
+    assert_eq!(shard.finish(first, &ALL), WRITTEN);
+
+    shard.after = Some(first);
+    let second = shard.submit(set(8, "eight").into());
+    shard.deliver_for(second, Query, &[A, B]);
+    [Store, Confirm].into_iter().for_each(|round| shard.deliver_for(second, round, &ALL));
+    assert!(shard.is_acknowledged(second));
+}
+
+/// A shard whose next change is promised in its first query.
+fn with_a_limit() -> Script {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(run(&mut shard, Write::of(b"other", 0, set_field("a").command), &ALL), YES);
+    shard
+}
+
+/// Two writes of version 7 that `nodes` have promised, neither of which has seen the other.
+fn race(shard: &mut Script, nodes: &[NodeId]) -> [Job; 2] {
+    ["low", "high"].map(|value| shard.begin_change(set(7, value), nodes))
+}
+
+/// The lower write ends first. The higher one's record then lands on one member, where a later write finds it.
+#[track_caller]
+fn assert_low_wins_for_good(
+    mut shard: Script,
+    [low, high]: [Job; 2],
+    quorum: &[NodeId],
+    other: NodeId,
+) {
+    assert_eq!(shard.finish(low, quorum), WRITTEN);
+    shard.deliver_for(high, Store, &[other]);
+    assert_eq!(run(&mut shard, set(7, "high"), &[&[other], &quorum[1..]].concat()), LOST_THE_RACE);
+}
+
+fn run(shard: &mut Script, write: Write, nodes: &[NodeId]) -> Outcome {
+    let job = shard.submit(write.into());
+    shard.finish(job, nodes)
+}
+
+/// Has every member drop what it remembers of the changes so far.
+fn forget(shard: &mut Script) {
+    for _ in 0..2 {
+        shard.wait(MEMORY);
+        ALL.iter().for_each(|&node| shard.connect(&[node]));
+    }
+}
+
+fn set(version: u64, value: &str) -> Write {
+    Write::new(KEY, version, Some(value.as_bytes()))
+}
+
+fn put_if(test: Test, value: &str) -> Write {
+    Write::of(
+        KEY,
+        0,
+        Command::PutIf { test, value: Some(value.as_bytes().into()), returns_old: false },
+    )
+}
+
+fn swap(old: &str, new: &str) -> Write {
+    put_if(Test::Equals(old.as_bytes().into()), new)
+}
+
+fn set_field(name: &str) -> Write {
+    let fields = Fields::new([(name.as_bytes(), &b"value"[..])]).unwrap();
+    Write::of(KEY, 0, Command::SetFields { fields, overwrites: true })
+}
+
+/// As the library sends it.
+fn stamped(write: Write, counter: u64) -> Write {
+    let stamp = Some(Stamp { nonce: counter.into(), counter, is_guess: false });
+    Write { last_epoch: Some(1.into()), stamp, ..write }
+}

@@ -16,9 +16,9 @@ use crate::dice::Dice;
 pub struct Leases {
     /// One for each manifest, in a cluster that has leases.
     pub electorates: Vec<Electorate>,
-    /// For each node, the highest life that has been admitted, and the last that has acted.
+    /// For each node, the highest life that has been admitted, and those that have acted, in order.
     highest: Vec<Option<Life>>,
-    acting: Vec<Option<Life>>,
+    acted: Vec<Vec<Life>>,
     /// The operator gives its last admission until then to work.
     patient_until: Micros,
     /// The first manifest of the latest generation.
@@ -31,7 +31,7 @@ impl Leases {
         Leases {
             electorates,
             highest: vec![None; nodes],
-            acting: vec![None; nodes],
+            acted: vec![Vec::new(); nodes],
             ..Leases::default()
         }
     }
@@ -102,18 +102,19 @@ impl World {
             self.oracle.abandon_requests(id);
             self.agenda.add(1, Event::Start(id));
         }
-        let Leases { highest, acting, .. } = &mut self.leases;
+        let Leases { highest, acted, .. } = &mut self.leases;
         highest[index] = highest[index].max(state.is_admitted().then_some(life));
         match state {
-            LeaseState::Held if acting[index] != Some(life) => {
-                let last = acting[index].replace(life);
+            LeaseState::Held if acted[index].last() != Some(&life) => {
                 // An earlier generation has no epoch left to serve.
-                let is_harmless = last.is_some_and(|it| life.generation() < it.generation());
+                if acted[index].last().is_some_and(|it| life.generation() < it.generation()) {
+                    return;
+                }
                 assert!(
-                    last < Some(life) || is_harmless,
-                    "node {id} acts as {life:x?} after {last:x?}"
+                    !acted[index].contains(&life),
+                    "{life:x?} of node {id} acts after its successor"
                 );
-                acting[index] = acting[index].max(last);
+                acted[index].push(life);
                 self.coverage.add(Mark::TookOverFromGhost, (!self.ghosts[index].is_empty()).into());
             }
             LeaseState::Lapsed => self.coverage.hit(Mark::LeaseLapsed),
@@ -186,6 +187,7 @@ impl World {
         }
         if let Some(next) = electorate.readmitting(&self.lease_reports()) {
             self.coverage.hit(Mark::VotersReadmitted);
+            self.leases.highest.fill(None);
             self.issue_electorate(next);
         }
     }

@@ -31,3 +31,19 @@ We had [argued](bug-clone-reads-stale.md) that no fix was possible. That holds o
 
 - A restarted node serves 2.25 s after its admission at the earliest. It reads its disk and fetches meanwhile.
 - With half of the votes out, nothing serves, even a shard whose members are all up. If that many restart together, the cluster waits for `pawl readmit`.
+
+We timed the commits before and after, alternately and five times each, on 32 otherwise idle cores of a shared AMD EPYC host. Each run was `pawl bench` at 126,000 requests a second for 10 s, on 20 nodes with a core each.
+
+| | Before | After |
+|---|---|---|
+| The nodes' CPU for a request, median and range | 120.1 µs (114.8 to 120.8) | 120.8 µs (118.4 to 122.0) |
+| Read p99 | 3.6 ms (1.9 to 49) | 2.8 ms (2.1 to 6.0) |
+| The slowest read | 16 ms (11 to 140) | 50 ms (11 to 201) |
+
+The cores waited for the host for 1 to 40 s in a run, so the latencies are too noisy to show a change of 3% either way.
+
+Twenty nodes that shared one core, under a closed loop of 8,000 requests, took up to 7 s to answer. A zone restarted empty meanwhile. No lease lapsed.
+
+## What is still open
+
+Without leases, a second copy can still [land a revoked password's write](bug-removed-users-write-lands.md#what-is-still-open). That includes a clone-safe cluster, and so the default for fewer than seven nodes.

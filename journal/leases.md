@@ -25,6 +25,7 @@ We had [argued](bug-clone-reads-stale.md) that no fix was possible. That holds o
 ## What failed
 
 - **New generations could chase one another for ever.** The simulator found it. If only a minority of the processes were new, a generation admitted those and restarted the rest, and the next did the reverse. A generation now admits a majority or nobody.
+- **A stop hung on a member that reached its shard, but too few voters.** It answered the operator and ignored every order. Commands now treat such a member as cut off.
 - **The wait made a restart loop starve other shards.** A node that lives for 2 s never opens, so its shards stay read-only for the whole loop. Each refused write held its connection for 400 ms, and the client's pool ran dry: `pawl chaos restart-loop` left 1,862 requests of healthy shards unsent. A coordinator that has just refused a request for want of members now refuses the next after 25 ms. The same run then failed none.
 
 ## What it costs
@@ -42,7 +43,7 @@ We timed the commits before and after, alternately and five times each, on 32 ot
 
 The cores waited for the host for 1 to 40 s in a run, so the latencies are too noisy to show a change of 3% either way.
 
-Twenty nodes that shared one core, under a closed loop of 8,000 requests, took up to 7 s to answer. A zone restarted empty meanwhile. No lease lapsed.
+Twenty nodes that shared one core, under a closed loop of 8,000 requests, took up to 7 s to answer. A zone restarted empty meanwhile. No lease lapsed. Nor did any while the disks of five nodes hung.
 
 ## What is still open
 

@@ -34,6 +34,11 @@ impl Survey {
         self.status(node).is_ok_and(|status| status.is_shut_out())
     }
 
+    /// Whether it ignores orders for lack of a lease, though others have theirs.
+    pub fn is_left_out(&self, node: NodeId) -> bool {
+        self.lease(node).is_some_and(|state| !state.is_granted()) && self.is_quorate()
+    }
+
     /// Any nodes are, in a cluster without leases.
     pub fn is_majority(&self, has: impl Fn(NodeId) -> bool) -> bool {
         self.electorate().is_none_or(|electorate| electorate.is_majority(has))

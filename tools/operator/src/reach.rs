@@ -61,6 +61,7 @@ impl Survey {
     /// Whether the node runs, and calls pass both ways between it and the shard's members.
     pub fn is_linked(&self, node: NodeId, shard: ShardId) -> bool {
         self.status(node).is_ok()
+            && !self.is_left_out(node)
             && !self.is_cut_off(node, shard)
             && !self.is_out_of_reach(node, shard)
     }
@@ -119,10 +120,16 @@ impl Survey {
     }
 
     /// The pairs of this shard's members of which the first says that it cannot reach the second.
+    /// One without its lease is as good as cut off.
     pub fn broken_links_of(&self, shard: ShardId) -> Vec<(NodeId, NodeId)> {
         let members = self.membership(shard).members();
         let pairs = members.iter().flat_map(|&from| members.iter().map(move |&to| (from, to)));
-        pairs.filter(|&(from, to)| self.status(from).is_ok() && !self.reaches(from, to)).collect()
+        let lacks_lease = |from, to| from != to && (self.is_left_out(from) || self.is_left_out(to));
+        pairs
+            .filter(|&(from, to)| {
+                self.status(from).is_ok() && (!self.reaches(from, to) || lacks_lease(from, to))
+            })
+            .collect()
     }
 
     /// "nodes 0-3 cannot reach node 4; node 4 cannot reach nodes 0-3", if any link is broken.

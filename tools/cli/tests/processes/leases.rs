@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, Disk, End, Members, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, End, Link, Members, Plan};
 use pawl_core::LEASE;
 
 use crate::support::*;
@@ -88,6 +88,19 @@ fn a_node_cannot_be_spared_if_the_voters_need_it() {
     succeeds(&cluster, "status --can-stop 0");
     cluster.kill(&[8]);
     assert_says(&fails(&cluster, "status --can-stop 0"), "the voters have no majority");
+}
+
+#[test]
+fn a_stop_goes_on_without_a_member_that_reaches_its_shard_but_too_few_voters() {
+    let members = Members { replicas: ALL.into(), notaries: Vec::new() };
+    let (placement, proxied) = (Some(vec![members; 4]), vec![End::Node(0)]);
+    let cluster = Cluster::launch(&Plan { nodes: 10, placement, proxied, ..plan(&[]) }).unwrap();
+    let is_cut = |from, to| {
+        matches!((from, to), (End::Node(0), End::Node(5..)) | (End::Node(5..), End::Node(0)))
+    };
+    cluster.network().set(is_cut, Link::Cut);
+    await_status(&cluster, "No lease, node 0");
+    succeeds(&cluster, "stop");
 }
 
 #[test]

@@ -136,6 +136,8 @@ fn a_bare_tag_that_an_abandoned_salvage_lifted_is_lowered() {
     stop_and_resume(&mut shard);
     shard.write(3, "three", &EVERYONE);
     crate::reset_to_version_1(&mut shard);
+    // It forgets the reset, which would otherwise keep the tag from being lifted at all.
+    shard.ledger.catch_up(&[], false);
     let mut disks = shard.disks();
 
     shard.roll_back(&EVERYONE, &history.lost);

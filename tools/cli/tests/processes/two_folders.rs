@@ -72,6 +72,22 @@ fn changes_from_two_copies_at_once_all_last() {
 }
 
 #[test]
+fn a_copy_that_sees_only_rolled_back_nodes_outranks_nothing_that_it_has_missed() {
+    let cluster = launch();
+    let (copy, old) = (copy_of(&cluster), snapshots(&cluster));
+    succeeds(&cluster, "observer");
+    for node in ALL {
+        fs::copy(copy.path().join("manifest.json"), cluster.node_dir(node).join("manifest.json"))
+            .unwrap();
+    }
+    // Even `pawl status` would bring the nodes the newer manifest.
+    restart_replicas(&cluster, &old);
+    run(copy.path(), "add");
+    let serial = |dir: &Path| OperatorFolder::open(dir).unwrap().manifest.serial;
+    assert!((1..serial(&cluster.dir())).contains(&serial(copy.path())));
+}
+
+#[test]
 fn a_salvage_says_that_no_disk_matches_the_stop() {
     let cluster = launch();
     let old = snapshots(&cluster);

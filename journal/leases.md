@@ -26,6 +26,7 @@ We had [argued](bug-clone-reads-stale.md) that no fix was possible. That holds o
 
 - **New generations could chase one another for ever.** The simulator found it. If only a minority of the processes were new, a generation admitted those and restarted the rest, and the next did the reverse. A generation now admits a majority or nobody.
 - **A stop hung on a member that reached its shard, but too few voters.** It answered the operator and ignored every order. Commands now treat such a member as cut off.
+- **A copy that nobody could call took the lease, and kept it,** since renewals need only outgoing links. Independent testing found that. Voters now prefer the process that answers at the node's address.
 - **The wait made a restart loop starve other shards.** A node that lives for 2 s never opens, so its shards stay read-only for the whole loop. Each refused write held its connection for 400 ms, and the client's pool ran dry: `pawl chaos restart-loop` left 1,862 requests of healthy shards unsent. A coordinator that has just refused a request for want of members now refuses the next after 25 ms. The same run then failed none.
 
 ## What it costs

@@ -41,7 +41,7 @@ pub(super) struct Vote {
     pub is_admitted: bool,
     /// The number of the voter's electorate.
     pub electorate: u64,
-    /// Another life of the asker's node has lately asked for this vote.
+    /// Another life of the asker's node has lately answered at its address, or else asked for this vote.
     pub hears_another: bool,
 }
 

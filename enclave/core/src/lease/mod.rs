@@ -48,6 +48,8 @@ pub struct Lease {
     voters: BTreeMap<NodeId, Contact>,
     /// The process of each node that last asked for this one's vote, and when.
     askers: BTreeMap<NodeId, (ProcessId, Micros)>,
+    /// The process that last answered a call to each node's address, and when.
+    reached: BTreeMap<NodeId, (ProcessId, Micros)>,
     /// When it began the renewal that is under way.
     renewing_since: Option<Micros>,
 }
@@ -145,6 +147,7 @@ impl Lease {
             roll: VersionedRoll::default(),
             voters: BTreeMap::new(),
             askers: BTreeMap::new(),
+            reached: BTreeMap::new(),
             renewing_since: None,
         };
         lease.adopt(electorate);
@@ -248,7 +251,9 @@ impl Lease {
         if is_announced && self.is_latest(from, asker) {
             self.askers.insert(from, (asker.process(), now));
         }
-        let is_another = |&(process, at): &_| process != asker.process() && now < at + SILENCE;
+        // A process that nobody can call is of no use, so the one at the node's address comes first.
+        let reached = self.reached.get(&from).filter(|it| now < it.1 + 2 * LEASE);
+        let heard = reached.or(self.askers.get(&from).filter(|it| now < it.1 + SILENCE));
         let vote = Vote {
             asker,
             is_announced,
@@ -256,7 +261,7 @@ impl Lease {
             voter: self.own,
             is_admitted: self.stage == Stage::Admitted,
             electorate: self.electorate.number,
-            hears_another: self.askers.get(&from).is_some_and(is_another),
+            hears_another: heard.is_some_and(|it| it.0 != asker.process()),
         };
         let (theirs, ours) =
             if voter == Some(self.own.process()) { (news.version, have) } else { (0, 0) };
@@ -290,9 +295,16 @@ impl Lease {
 
     /// The connection of a process has closed, so its successor need not wait for it to fall silent.
     pub fn on_hang_up(&mut self, node: NodeId, process: ProcessId) {
-        if self.askers.get(&node).is_some_and(|asker| asker.0 == process) {
-            self.askers.remove(&node);
+        for heard in [&mut self.askers, &mut self.reached] {
+            if heard.get(&node).is_some_and(|it| it.0 == process) {
+                heard.remove(&node);
+            }
         }
+    }
+
+    /// This process has answered a call to its node's address.
+    pub fn on_reached(&mut self, node: NodeId, process: ProcessId, now: Micros) {
+        self.reached.insert(node, (process, now));
     }
 
     /// The lease runs from when the probes left, since the host may have held the echoes back.

@@ -146,6 +146,9 @@ impl StatusLoop {
     }
 
     fn handle(&mut self, route: Route, frame: Frame) {
+        if let (Identity::Node(from), Frame::Status(_)) = (route.from, &frame) {
+            self.node.leasing.with(|lease, now| lease.on_reached(from, route.process, now));
+        }
         match (route.from, frame) {
             (Identity::Node(from), Frame::Status(status))
                 if self.watched.binary_search(&from).is_err() =>

@@ -285,6 +285,22 @@ fn a_second_copy_waits_while_the_voters_hear_the_first() {
 }
 
 #[test]
+fn the_copy_at_the_nodes_address_takes_over_and_then_outlasts_a_pause() {
+    let mut cluster = Cluster::new(5, 5);
+    let a2 = cluster.start(A);
+    for _ in 0..TAKEOVER / SECOND {
+        cluster.processes[B..=E]
+            .iter_mut()
+            .for_each(|it| it.lease.on_reached(0, a2 as u64 + 1, it.clock));
+        cluster.run(SECOND, &[&[A, a2, B, C, D, E]]);
+    }
+    assert!(cluster.has_ended(A) && cluster.is_open(a2));
+    let a3 = cluster.start(A);
+    cluster.run(LEASE, &[&[a3, B, C, D, E]]);
+    assert_eq!(cluster.state(a3), LeaseState::Duplicate);
+}
+
+#[test]
 fn leases_come_back_after_an_outage_of_any_length() {
     let mut cluster = Cluster::new(5, 5);
     cluster.run(60 * SECOND, &[&[A], &[B], &[C], &[D], &[E]]);

@@ -142,6 +142,10 @@ pub(crate) fn await_start(
         let waiting = waiting(&steps);
         waiting.is_empty()
             || !obstacles(&steps).is_empty()
+            || survey.present().any(|(node, status)| {
+                status.is_shut_out()
+                    && waiting.iter().any(|&it| survey.membership(it).contains(node))
+            })
             || !survey.broken_links(&waiting).is_empty()
     });
 

@@ -66,6 +66,7 @@ impl Checkpointer {
             round: None,
             makes_good: false,
             has_failed: false,
+            is_hurried: false,
             losses: 0,
             to_rebuild: BTreeSet::new(),
             largest_part_bytes: u64::MAX,
@@ -97,6 +98,8 @@ struct Task {
     /// The round is of shards whose records the disk lacks, and no earlier entry is replayed after it.
     makes_good: bool,
     has_failed: bool,
+    /// The disk lacks records, or writes are about to be held back.
+    is_hurried: bool,
     /// These losses are made good once those shards have been written.
     losses: u64,
     to_rebuild: BTreeSet<ShardId>,
@@ -177,7 +180,8 @@ impl Task {
             return Ok(if lacks_records { SHORT_INTERVAL } else { CHECK_INTERVAL });
         }
         let due_in = sizes.time_for(self.last_part.1).saturating_sub(self.last_part.0.elapsed());
-        if !(due_in.is_zero() || is_full || lacks_records) {
+        self.is_hurried = is_full || lacks_records || sizes.is_near_limit();
+        if !(due_in.is_zero() || self.is_hurried) {
             return Ok(due_in);
         }
 
@@ -258,7 +262,7 @@ impl Task {
         let part = round.scan(&*self.live, census, full_bytes);
         // Or a crash could leave records in the checkpoint that no stamp in the log accounts for.
         self.wait_for_flush();
-        let written = round.write(&self.shared, &part);
+        let written = round.write(&self.shared, &part, self.is_hurried);
         self.round = round.shard().and(Some(round));
         self.last_part = (began, part.bytes);
         let half_bytes = full_bytes.min(part.bytes) / 2;

@@ -19,6 +19,9 @@ use crate::section::{Item, size_bytes};
 
 /// Smaller shards share segments, so that one costs no file and no flush.
 const OWN_SEGMENT_BYTES: u64 = 1 << 20;
+/// The log's flushes queue behind a checkpoint's, so those are short unless it is in a hurry.
+const GENTLE_FLUSH_BYTES: usize = 512 << 10;
+const HURRIED_FLUSH_BYTES: usize = 4 << 20;
 
 pub(crate) struct Round {
     number: Number,
@@ -73,7 +76,7 @@ impl Round {
         part
     }
 
-    pub fn write(&mut self, shared: &Shared, part: &Part) -> io::Result<()> {
+    pub fn write(&mut self, shared: &Shared, part: &Part, is_hurried: bool) -> io::Result<()> {
         let mut completes = part.completes.clone();
         completes.sort_unstable();
         let mut segments = shared.catalog.lock().closed.clone();
@@ -84,7 +87,8 @@ impl Round {
         let supersedes = segments.iter().map(|it| it.header.name).collect();
         let only_shard = self.shard().filter(|&first| part.items.iter().all(|it| it.0 == first));
         let checkpoint = Arc::new(Checkpoint { only_shard, completes, supersedes });
-        shared.write_whole(None, self.number, Some(checkpoint), &part.items)?;
+        let flush_bytes = if is_hurried { HURRIED_FLUSH_BYTES } else { GENTLE_FLUSH_BYTES };
+        shared.write_whole(None, self.number, Some(checkpoint), &part.items, flush_bytes)?;
         self.shards.drain(..part.completes.len());
         self.next = part.next;
         Ok(())

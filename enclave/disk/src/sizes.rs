@@ -60,8 +60,7 @@ impl Sizes {
     /// How long to take over writing so much.
     pub fn time_for(&self, bytes: u64) -> Duration {
         let haste = ((self.ratio() - START_RATIO) / DOUBLING_STEP).clamp(0.0, 32.0).exp2();
-        let seconds = bytes as f64 / (GENTLEST_BYTES_PER_SECOND * haste);
-        if self.is_near_limit() { Duration::ZERO } else { Duration::from_secs_f64(seconds) }
+        Duration::from_secs_f64(bytes as f64 / (GENTLEST_BYTES_PER_SECOND * haste))
     }
 
     /// How large the log may grow. It may be over that through no write, as when a shard has moved away.
@@ -86,7 +85,7 @@ impl Sizes {
         (self.needed_bytes / ROUND_PART).clamp(SMALLEST_PART_BYTES, LARGEST_PART_BYTES)
     }
 
-    fn is_near_limit(&self) -> bool {
+    pub fn is_near_limit(&self) -> bool {
         self.log_bytes > self.needed_bytes + self.slack_bytes() / 4
     }
 

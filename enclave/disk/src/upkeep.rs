@@ -18,9 +18,6 @@ use crate::round::Round;
 use crate::section::{Item, decode_frame};
 use crate::segment::ZEROS_AHEAD_BYTES;
 
-/// The log's flushes queue behind these, so each is kept short.
-const FLUSH_BYTES: usize = 2 << 20;
-
 impl Shared {
     /// Writes a segment, which gets its name only once it is flushed. If it `replaces` another, either
     /// file will do after a crash, unless the old one was never flushed.
@@ -30,6 +27,7 @@ impl Shared {
         number: Number,
         checkpoint: Option<Arc<Checkpoint>>,
         items: &[Item],
+        flush_bytes: usize,
     ) -> io::Result<()> {
         let (folder, mut contents) = (&self.folder, Contents::default());
         let salt = (folder.draw_salt)();
@@ -47,7 +45,7 @@ impl Shared {
         let write = || {
             remove(&draft)?;
             let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-            for chunk in sealed.chunks(FLUSH_BYTES) {
+            for chunk in sealed.chunks(flush_bytes) {
                 file.write_all(chunk)?;
                 file.sync_data()?;
             }
@@ -151,7 +149,7 @@ impl Shared {
 
     fn replace(&self, segment: &Closed, items: &[Item]) -> io::Result<()> {
         let Header { number, checkpoint, .. } = segment.header.clone();
-        self.write_whole(Some(segment), number, checkpoint, items)
+        self.write_whole(Some(segment), number, checkpoint, items, usize::MAX)
     }
 
     /// The segment's entries, unless it is no longer as the catalog has it.

@@ -94,9 +94,6 @@ impl Writer {
     }
 
     fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
-        if self.shared.would_take_reserve(batch.bytes + ZEROS_AHEAD_BYTES as u64) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
         if self.shared.must_begin_segment.swap(false, SeqCst) {
             self.close_segment();
         }
@@ -104,6 +101,10 @@ impl Writer {
             Some(segment) => segment,
             None => self.segment.insert(begin_segment(&self.shared)?),
         };
+        // Only now, since a volume that has been swapped in must be locked even if it is full.
+        if self.shared.would_take_reserve(batch.bytes + ZEROS_AHEAD_BYTES as u64) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         // A shard that seems new may have its records in a segment that was not loaded. Without the
         // `Clear`, the next start finds more than this one knew, which a cache may always hold.
         let is_clear = |(_, entry): &Item| *entry == Entry::Clear;

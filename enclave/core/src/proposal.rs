@@ -7,6 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Epoch, Tag};
 
+/// The low bits of every change's writer. It is a stored format, by which a salvage tells changes from blind writes.
+const CHANGE: u32 = u32::from_le_bytes(*b"chng");
+
 /// The part of a tag that orders the records of one epoch and version.
 #[derive(
     Clone,
@@ -86,6 +89,15 @@ pub enum Parent {
 }
 
 impl Proposal {
+    /// `unique` must differ from every other in its high bits.
+    pub(crate) fn for_a_change(counter: u64, unique: u128) -> Proposal {
+        Proposal { counter, writer: unique >> u32::BITS << u32::BITS | u128::from(CHANGE) }
+    }
+
+    pub(crate) fn is_of_a_change(self) -> bool {
+        self.writer as u32 == CHANGE
+    }
+
     /// A record of an earlier epoch is below every proposal of this one.
     pub(crate) fn of(tag: Tag, epoch: Epoch) -> Proposal {
         let proposal = Proposal { counter: tag.counter, writer: tag.writer };

@@ -276,7 +276,12 @@ fn status() -> Status {
 fn orders() -> Orders {
     let actions = [
         Action::Fence { abandoned: vec![4..6, 7..8] },
-        Action::Gather { sources: vec![5], lift_below: Some(6), resets: vec![record()] },
+        Action::Gather {
+            sources: vec![5],
+            lift_below: Some(6),
+            resets: vec![record()],
+            outdated: Some((7, vec![8])),
+        },
         Action::Vouch { digest: 7, lives: Some(vec![(10, 11)]), era: 12 },
         Action::Confirm { membership: 8 },
         Action::Copy { membership: 9 },

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use pawl_core::{Goal, Ledger, NodeId, Procedure, Report, ShardId, ShardState, Standing};
 
-use crate::drive::{LINK_PATIENCE, await_disks, drive, was_agreed_to};
+use crate::drive::{LINK_PATIENCE, await_disks, drive_procedures, was_agreed_to};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
@@ -43,6 +43,10 @@ pub struct Args {
     /// Go on though some disks match a planned stop, and add to them what the others hold
     #[arg(long)]
     pub despite_stop: bool,
+    /// The last salvage was made from the wrong disks, so also take the hashes and conditional writes of
+    /// disks from before it. --despite-stop and --other-history=keep imply this
+    #[arg(long)]
+    pub redo: bool,
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
     pub revive_revoked: bool,
@@ -87,6 +91,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let (mut left, mut has_tried_again) = (shards.clone(), false);
     let mut withheld = Vec::new();
+    let is_redone =
+        args.redo || args.despite_stop || args.other_history == Some(OtherHistory::Keep);
     loop {
         let are_linked = fleet.wait_until(LINK_PATIENCE, |it| can_gather(it, &ledgers, &left));
         show_copies(&fleet.survey, &left);
@@ -102,6 +108,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             refuse_to_spoil_stop(&fleet.survey, &ledgers, &left)?;
         }
         show_other_history(&fleet.survey, &ledgers, &left, args.other_history)?;
+        if !is_redone {
+            show_older_disks(&fleet.survey, &ledgers, &left);
+        }
         show_assumptions(&fleet.survey, &ledgers, &left);
         let revivals = Revivals::find(&fleet, &left)?;
         revivals.show(&fleet);
@@ -124,7 +133,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         history::begin(&mut fleet, &mut ledgers)?;
         fleet.survey.retain_reports(|node, report| was_agreed_to(&shown, node, report));
-        let Err(failure) = drive(&mut fleet, &mut ledgers, Goal::Salvage, left.clone()) else {
+        let procedure = |shard| match fleet.survey.membership(shard) {
+            membership if is_redone => Procedure::redo_salvage(membership, shard),
+            membership => Procedure::new(membership, shard, Goal::Salvage),
+        };
+        let procedures = left.iter().map(|&shard| (shard, procedure(shard))).collect();
+        let Err(failure) = drive_procedures(&mut fleet, &mut ledgers, Goal::Salvage, procedures)
+        else {
             break;
         };
         // Nodes take a moment to notice a cut. A second attempt takes a new report and a new yes.
@@ -281,6 +296,22 @@ fn show_other_history(
         println!("  What was written in that history will be {fate}.");
     }
     Ok(())
+}
+
+fn show_older_disks(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
+    let older = |shard| ledgers.shards()[usize::from(shard)].older_than_era(&survey.reports(shard));
+    let found = shards.iter().map(|&shard| (shard, older(shard))).filter(|it| !it.1.is_empty());
+    let groups = words::group(found);
+    for (nodes, shards) in groups.iter().cloned() {
+        let (nodes, shards) = (words::list("node", nodes), words::list("shard", shards));
+        println!("  From BEFORE THE LAST SALVAGE or reset: {shards} on {nodes}.");
+    }
+    if !groups.is_empty() {
+        println!(
+            "  Their hashes and conditional writes will be passed over, and then erased. If the last salvage\n  \
+             was made from the wrong disks, and these are the right ones, run this with --redo."
+        );
+    }
 }
 
 /// A stop leaves its state on a write quorum of disks, so a read quorum of true ones has one that matches.

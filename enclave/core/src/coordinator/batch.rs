@@ -100,6 +100,7 @@ impl Batch {
                 if is_rider { Some(&refused) } else { is_delete.then_some(&floor) }
             } else if stamp.is_guess && seen.newest.counter >= fixed.counter
                 || seen.promised.counter >= fixed.counter
+                || seen.has_changes()
             {
                 Some(&floor)
             } else {

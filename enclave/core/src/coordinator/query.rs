@@ -168,6 +168,11 @@ impl Seen {
         Tag { counter: self.newest.counter.max(self.promised.counter), ..self.newest }
     }
 
+    /// Whether the register has lately had any. A blind write would hide from them what had become of their attempts.
+    pub fn has_changes(&self) -> bool {
+        self.promised.counter > self.promised.minimum
+    }
+
     pub fn is_lost(&self, membership: &Membership) -> bool {
         membership.members().iter().all(|&node| self.bare.contains(&(node, self.newest)))
     }

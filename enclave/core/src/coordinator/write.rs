@@ -363,8 +363,7 @@ impl Writing {
         context: &mut Context,
     ) -> Result<(Proposal, Parent), Step> {
         let Some(proposal) = self.proposal else {
-            // A blind write among changes would hide from them what had become of their attempts.
-            if fixed.is_none() && seen.promised.counter > seen.promised.minimum {
+            if fixed.is_none() && seen.has_changes() {
                 return Err(Step::Propose(version));
             }
             // A record that outranks a stamp was not complete when its write began.
@@ -400,8 +399,7 @@ impl Writing {
         let stamp = self.batch.writes().filter_map(Write::counter).max().unwrap_or(0);
         self.above = self.above.max(context.minimum(self.version)).max(stamp.min(HIGHEST_LEAP));
         self.above = clock.max(self.above + 1 + u64::from(self.losses));
-        self.proposal =
-            Some(Proposal { counter: self.above, writer: context.shared.unique.draw() });
+        self.proposal = Some(Proposal::for_a_change(self.above, context.shared.unique.draw()));
         self.proposed_at = context.now;
         self.query(context);
     }

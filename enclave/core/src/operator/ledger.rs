@@ -30,7 +30,13 @@ pub enum Action {
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
     /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
     /// The records of resets are added before that. One of this ballot outranks any version of an earlier epoch.
-    Gather { sources: Vec<NodeId>, lift_below: Option<Epoch>, resets: Vec<Record> },
+    Gather {
+        sources: Vec<NodeId>,
+        lift_below: Option<Epoch>,
+        resets: Vec<Record>,
+        /// In a salvage, the latest epoch that a source has served in, and the sources that have not.
+        outdated: Option<(Epoch, Vec<NodeId>)>,
+    },
     /// Serve in this era, if what you have gathered has this digest. With `lives`, the epoch is safe against
     /// clones, and they are its roll.
     Vouch { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era },
@@ -174,6 +180,26 @@ impl Ledger {
     pub fn is_of_another_history(&self, report: &Report) -> bool {
         let epoch = &report.highest_epoch;
         self.skipped.iter().any(|it| it.contains(epoch)) && !self.unvouched.contains(epoch)
+    }
+
+    /// The latest epoch whose opening state some member is known to hold, and the others that hold anything.
+    /// `None` if there are no such others.
+    pub(super) fn outdated(&self, reports: Reports) -> Option<(Epoch, Vec<NodeId>)> {
+        let is_ours = |epoch: &Epoch| !self.skipped.iter().any(|it| it.contains(epoch));
+        let latest = reports.iter().map(|it| it.1.disk_epoch).filter(is_ours).max()?;
+        let others =
+            reports.iter().filter(|(_, it)| it.disk_epoch != latest && it.usage.registers > 0);
+        Some((latest, Vec::from_iter(others.map(|it| it.0)))).filter(|it| !it.1.is_empty())
+    }
+
+    /// The members of which a salvage would pass over some records, though the last one may have missed those.
+    pub fn older_than_era(&self, reports: Reports) -> Vec<NodeId> {
+        let (era, outdated) = (self.vouch.as_ref().map_or(0, |it| it.era), self.outdated(reports));
+        let older = reports
+            .iter()
+            .filter(|it| it.1.disk_epoch.max(it.1.highest_epoch) < era)
+            .map(|it| it.0);
+        older.filter(|node| outdated.iter().any(|it| it.1.contains(node))).collect()
     }
 
     /// The epochs that all of these shards have gone on without.

@@ -105,6 +105,8 @@ pub struct Procedure {
     is_clone_safe: bool,
     /// The nodes of which the operator says that no other copy is running.
     alone: Vec<NodeId>,
+    /// The operator says that the last salvage was made from the wrong disks.
+    is_redone: bool,
     attempt: Option<Attempt>,
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
@@ -128,6 +130,7 @@ struct Attempt {
     sources: Option<Vec<NodeId>>,
     /// The members that gather from a replica that is equal to the source, each with that replica.
     stand_ins: Vec<(NodeId, NodeId)>,
+    outdated: Option<(Epoch, Vec<NodeId>)>,
     /// How many of the lossy links were known when it began.
     earlier_losses: usize,
     silent: Stopwatch,
@@ -157,6 +160,7 @@ impl Procedure {
             has_ended_epoch: false,
             is_clone_safe: false,
             alone: Vec::new(),
+            is_redone: false,
             attempt: None,
             failing: Vec::new(),
             broken_links: Vec::new(),
@@ -177,6 +181,11 @@ impl Procedure {
     /// On the operator's word that, from now until it ends, each of `alone` is running only once.
     pub fn readmit(membership: &Membership, shard: ShardId, alone: Vec<NodeId>) -> Procedure {
         Procedure { alone, ..Procedure::new(membership, shard, Goal::Readmit) }
+    }
+
+    /// A salvage that follows one on the wrong disks, and so takes the newest records of them all.
+    pub fn redo_salvage(membership: &Membership, shard: ShardId) -> Procedure {
+        Procedure { is_redone: true, ..Procedure::new(membership, shard, Goal::Salvage) }
     }
 
     /// An init only counts, so that it opens the epoch that clients name before they have seen any.
@@ -344,6 +353,7 @@ impl Procedure {
             members,
             sources: None,
             stand_ins: Vec::new(),
+            outdated: None,
             earlier_losses: self.lossy_links.len(),
             silent: Stopwatch::default(),
             late: Stopwatch::default(),
@@ -416,11 +426,18 @@ impl Procedure {
             if let Some(&[source]) = attempt.sources.as_deref() {
                 attempt.stand_ins = self.stand_ins(ledger, source, &present);
             }
+            attempt.outdated =
+                ledger.outdated(&present).filter(|_| self.goal == Goal::Salvage && !self.is_redone);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
         let resets = ledger.resets(self.goal, attempt.ballot);
-        let gather = |sources| Action::Gather { sources, lift_below, resets: resets.clone() };
+        let gather = |sources| Action::Gather {
+            sources,
+            lift_below,
+            resets: resets.clone(),
+            outdated: attempt.outdated.clone(),
+        };
         let fence = || Action::Fence { abandoned: ledger.abandoned(self.goal) };
         let order = |&member: &(NodeId, Incarnation)| {
             let action = attempt.sources_of(member.0).map_or_else(fence, gather);

@@ -174,6 +174,7 @@ impl Fenced {
         sources: &[NodeId],
         lift_below: Option<Epoch>,
         resets: Vec<Record>,
+        outdated: Option<&(Epoch, Vec<NodeId>)>,
     ) {
         if !matches!(self.stage, Stage::Idle) {
             return;
@@ -182,7 +183,8 @@ impl Fenced {
             self.before_gathering.get_or_insert_with(|| self.rebuild.cached().clone());
         }
         let is_source = sources.contains(&me.node);
-        if is_source {
+        let is_current = |node: &NodeId| outdated.is_none_or(|(_, nodes)| !nodes.contains(node));
+        if is_source && is_current(&me.node) {
             self.rebuild.trust_cache();
         }
         // From here it may lose what it remembered, or mix it with what a salvage finds on disks.
@@ -190,8 +192,10 @@ impl Fenced {
         if !(is_source || me.is_notary) || lift_below.is_some() {
             self.intact = None;
         }
-        let sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
-        let rivals = lift_below.map(|_| Rivals::new(sources.clone(), &self.rebuild).into());
+        let mut sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
+        let latest = outdated.map(|&(latest, _)| latest);
+        let rivals = lift_below.map(|_| Rivals::new(sources.clone(), latest, &self.rebuild).into());
+        sources.retain(is_current);
         let (transfer, failures, departures, fewest_left) = (None, 0, 0, usize::MAX);
         self.stage = Stage::Gathering {
             sources,

@@ -425,10 +425,10 @@ impl Replica {
                 fenced.lower_versions(abandoned.clone(), 0, self.me.shard, log);
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
-            (Action::Gather { sources, lift_below, resets }, State::Fenced(fenced))
+            (Action::Gather { sources, lift_below, resets, outdated }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
-                fenced.gather(self.me, sources, *lift_below, resets.clone());
+                fenced.gather(self.me, sources, *lift_below, resets.clone(), outdated.as_ref());
             }
             (Action::Vouch { digest, lives, era }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>

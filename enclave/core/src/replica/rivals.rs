@@ -9,15 +9,20 @@
 //! Rivals are judged against the finished union, and the one with the highest tag wins. Another mistake
 //! may have lifted that one, so the looks go on until one finds nothing. What is left has no rival, so
 //! a source that has finished leads to the same state as one that has not.
+//!
+//! Sources from before the latest epoch in sight stay out of the union, and supply only rivals. A vouch has
+//! chosen among the changes that they have, and one that it did not see must not replace the winner.
 
 use super::rebuild::{Rebuild, take_turn};
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Fingerprint, Log, NodeId, Record, ShardId, Summary, Tag};
+use crate::{Content, Epoch, Fingerprint, Log, NodeId, Proposal, Record, ShardId, Summary, Tag};
 
 #[derive(Clone, Hash)]
 pub(super) struct Rivals {
     sources: Vec<NodeId>,
+    /// The latest epoch that a source has served in, unless they all have.
+    latest: Option<Epoch>,
     /// The part of the union that stays off the disk until the last look has ended. It would take the
     /// place of a higher version there, which a salvage that was cut short would then have destroyed.
     held_back: Table,
@@ -44,13 +49,14 @@ pub(super) struct Look<'a> {
 }
 
 impl Rivals {
-    pub fn new(sources: Vec<NodeId>, rebuild: &Rebuild) -> Rivals {
+    pub fn new(sources: Vec<NodeId>, latest: Option<Epoch>, rebuild: &Rebuild) -> Rivals {
         Rivals {
             sources,
+            latest,
             held_back: Table::new(rebuild.proven().settings()),
             found: None,
             judging: Some(0),
-            may_have_rivals: false,
+            may_have_rivals: latest.is_some(),
             releasing: Some(0),
         }
     }
@@ -103,7 +109,7 @@ impl Look<'_> {
     fn put_in_place(&mut self, found: &mut Table, bucket: u16) -> bool {
         let own =
             self.rebuild.cached().records(bucket).chain(self.rebuild.proven().records(bucket));
-        for record in own.filter(|it| self.is_rival(it.key(), it.tag())) {
+        for record in own.filter(|it| self.is_rival(it.key(), it.rank())) {
             found.insert(record, true);
         }
         for rival in found.records(bucket) {
@@ -120,8 +126,17 @@ impl Look<'_> {
         both.into_iter().filter_map(|table| table.newest(key)).max_by_key(|it| it.rank())
     }
 
-    fn is_rival(&self, key: &[u8], tag: Tag) -> bool {
-        let best = self.best(key).filter(|it| it.is_lifted() && it.tag().version < tag.version);
+    fn is_rival(&self, key: &[u8], rank @ (tag, _): (Tag, bool)) -> bool {
+        let best = self.best(key);
+        let held @ (in_force, _) = best.as_ref().map_or((Tag::NONE, true), |it| it.rank());
+        if let Some(latest) = self.rivals.latest.filter(|_| rank > held) {
+            let is_blind = !Proposal::of(tag, 0).is_of_a_change();
+            return is_blind
+                || tag.epoch >= latest
+                || tag.version > in_force.version
+                || tag == in_force;
+        }
+        let best = best.filter(|it| it.is_lifted() && it.tag().version < tag.version);
         best.is_some_and(|best| best.first_tag() < tag)
     }
 }
@@ -133,7 +148,7 @@ impl Target for Look<'_> {
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
         let (key, tag) = (record.key(), record.tag());
-        let is_rival = self.is_rival(key, tag);
+        let is_rival = self.is_rival(key, record.rank());
         if let Some(found) = &mut self.rivals.found {
             if is_rival {
                 found.insert(record, true);
@@ -147,11 +162,15 @@ impl Target for Look<'_> {
 
     fn reuse_bucket(&mut self, bucket: u16, theirs: Fingerprint) -> bool {
         self.rebuild.proven().bucket_matches(bucket, theirs)
-            || self.rebuild.reuse_bucket(bucket, theirs)
+            || match self.rivals.found {
+                Some(_) => self.rebuild.cached().bucket_matches(bucket, theirs),
+                None => self.rebuild.reuse_bucket(bucket, theirs),
+            }
     }
 
     fn wants(&self, summary: &Summary) -> bool {
-        self.rivals.found.is_none() || self.is_rival(&summary.key, summary.newest)
+        let is_whole = summary.newest > summary.settled || summary.content != Content::Bare;
+        self.rivals.found.is_none() || self.is_rival(&summary.key, (summary.newest, is_whole))
     }
 
     fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {

@@ -17,7 +17,12 @@ fn a_gathering_that_copies_only_values_shows_progress() {
     }
     rig.obey(
         EPOCH + 1,
-        Action::Gather { sources: vec![ME, 1], lift_below: None, resets: Vec::new() },
+        Action::Gather {
+            sources: vec![ME, 1],
+            lift_below: None,
+            resets: Vec::new(),
+            outdated: None,
+        },
     );
     let reports = [(); 10].map(|()| {
         rig.exchange(&mut peers);

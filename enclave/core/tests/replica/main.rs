@@ -91,7 +91,12 @@ impl Rig {
         rig.obey(EPOCH, Action::Fence { abandoned: Vec::new() });
         rig.obey(
             EPOCH,
-            Action::Gather { sources: vec![node], lift_below: None, resets: Vec::new() },
+            Action::Gather {
+                sources: vec![node],
+                lift_below: None,
+                resets: Vec::new(),
+                outdated: None,
+            },
         );
         rig.poll(&[]);
         rig.obey(

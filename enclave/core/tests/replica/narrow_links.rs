@@ -150,7 +150,12 @@ fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
     }
     rig.obey(
         EPOCH + 1,
-        Action::Gather { sources: vec![1, 2], lift_below: None, resets: Vec::new() },
+        Action::Gather {
+            sources: vec![1, 2],
+            lift_below: None,
+            resets: Vec::new(),
+            outdated: None,
+        },
     );
     (rig, peers)
 }

@@ -10,7 +10,15 @@ const MOST_IN_A_TURN: u64 = 10_000;
 #[test]
 fn what_no_source_has_is_taken_off_the_disk_in_turns() {
     let mut rig = fenced();
-    rig.obey(EPOCH, Action::Gather { sources: Vec::new(), lift_below: None, resets: Vec::new() });
+    rig.obey(
+        EPOCH,
+        Action::Gather {
+            sources: Vec::new(),
+            lift_below: None,
+            resets: Vec::new(),
+            outdated: None,
+        },
+    );
     take_turns(&mut rig);
     assert_eq!(rig.disk.appended.get(), REGISTERS.into());
     assert_eq!(rig.replica.live_usage().registers, 0);
@@ -19,7 +27,15 @@ fn what_no_source_has_is_taken_off_the_disk_in_turns() {
 #[test]
 fn a_fence_takes_back_what_was_gathered_in_turns() {
     let mut rig = fenced();
-    rig.obey(EPOCH, Action::Gather { sources: vec![ME], lift_below: Some(1), resets: Vec::new() });
+    rig.obey(
+        EPOCH,
+        Action::Gather {
+            sources: vec![ME],
+            lift_below: Some(1),
+            resets: Vec::new(),
+            outdated: None,
+        },
+    );
     take_turns(&mut rig);
     let on_disk = rig.replica.live_usage();
 

@@ -1,6 +1,8 @@
 //! Changes: each version has one winner, and a condition holds at the moment when its write takes effect.
 
-use pawl_core::{Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Stamp, Test, Write};
+use pawl_core::{
+    Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Procedure, Stamp, Step, Test, Write,
+};
 use pawl_sim::script::Round::{Confirm, Query, Store};
 use pawl_sim::script::*;
 
@@ -137,10 +139,21 @@ fn an_attempt_that_others_have_built_on_is_not_applied_again() {
 #[test]
 fn a_change_does_not_claim_to_have_come_just_before_a_blind_write() {
     let mut shard = Script::serving(5, 4);
+    let blind = shard.begin_change(stamped(set(0, "blind"), MEMORY), &ALL);
     let loser = shard.begin_change(swap("old", "loser"), &ALL);
     assert_eq!(run(&mut shard, swap("old", "winner"), &ALL), YES);
-    assert_eq!(run(&mut shard, stamped(set(0, "blind"), 1000), &ALL), WRITTEN);
+    assert_eq!(shard.finish(blind, &ALL), WRITTEN);
     assert_eq!(shard.finish(loser, &ALL), UNCERTAIN);
+}
+
+#[test]
+fn a_plain_write_of_a_register_that_has_changes_goes_as_one_too() {
+    let mut shard = Script::serving(5, 4);
+    let loser = shard.begin_change(swap("old", "loser"), &ALL);
+    assert_eq!(run(&mut shard, swap("old", "winner"), &ALL), YES);
+    assert!(matches!(run(&mut shard, stamped(set(0, "plain"), MEMORY), &ALL), Outcome::Floor(..)));
+    assert_eq!(run(&mut shard, set(0, "plain"), &ALL), WRITTEN);
+    assert_eq!(shard.finish(loser, &ALL), NO);
 }
 
 /// The write is outbid by a promise for which nothing is ever stored. Its rank must not rise, so it is refused.
@@ -231,6 +244,43 @@ fn a_change_in_doubt_goes_on_in_no_other_epoch() {
     shard.operate(Goal::Resume, &ALL);
 
     assert_eq!(shard.finish(first, &ALL), UNCERTAIN);
+}
+
+/// D and E each have the record that would have won, and are away when the other is put in force.
+#[test]
+fn a_salvage_does_not_replace_the_winner_that_an_earlier_vouch_chose() {
+    for writes in [[set(7, "low"), set(7, "high")], [swap("old", "low"), swap("old", "high")]] {
+        let mut shard = Script::serving(5, 3);
+        let [low, high] = writes.map(|write| shard.begin_change(write, &[C, D, E]));
+        shard.deliver_for(low, Store, &[A]);
+        shard.deliver_for(high, Store, &[D, E]);
+        shard.lose_messages();
+        for nodes in [&[A, B, C][..], &[D, E, A, B, C]] {
+            shard.roll_back(&ALL, &shard.disks());
+            assert_eq!(shard.operate(Goal::Salvage, nodes), Step::Done);
+            assert_eq!(shard.read(nodes), value("low"));
+        }
+    }
+}
+
+#[test]
+fn a_salvage_takes_changes_from_before_a_mistaken_one_on_the_operators_word_and_blind_writes_always()
+ {
+    for (write, is_redone) in [(swap("old", "new"), true), (set(0, "new"), false)] {
+        let mut shard = Script::serving(5, 4);
+        let wrong = shard.disks();
+        assert!(run(&mut shard, write, &ALL).is_success());
+        let right = shard.disks();
+        shard.roll_back(&ALL, &wrong);
+        assert_eq!(shard.operate(Goal::Salvage, &ALL), Step::Done);
+
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&[A, B], &right);
+        let redo = Procedure::redo_salvage(shard.membership(), 0);
+        let mut salvage = if is_redone { redo } else { shard.procedure(Goal::Salvage) };
+        assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+        assert_eq!(shard.read(&ALL), value("new"));
+    }
 }
 
 #[test]

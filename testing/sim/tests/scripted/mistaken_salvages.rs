@@ -292,13 +292,17 @@ fn with_much_to_list() -> Script {
     shard.roll_back(&ALL, &shard.disks());
     shard.restart(E, disk);
 
-    begin_to_gather(&mut shard);
+    let salvage = Procedure::redo_salvage(shard.membership(), 0);
+    begin_to_gather_for(salvage, &mut shard);
     shard
 }
 
 /// Every member has its order to gather, and has copied nothing yet.
 fn begin_to_gather(shard: &mut Script) {
-    let mut salvage = shard.procedure(Salvage);
+    begin_to_gather_for(shard.procedure(Salvage), shard);
+}
+
+fn begin_to_gather_for(mut salvage: Procedure, shard: &mut Script) {
     let fences = shard.next_orders(&mut salvage, &ALL);
     shard.obey(&fences, &ALL);
     let gatherings = shard.next_orders(&mut salvage, &ALL);

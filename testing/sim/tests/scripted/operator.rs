@@ -264,7 +264,8 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
         shard.obey(&[(A, Order { ballot, action, ..fence.clone() })], &[A]);
         shard.is_serving(A)
     };
-    let gather = Action::Gather { sources: vec![A], lift_below: None, resets: Vec::new() };
+    let gather =
+        Action::Gather { sources: vec![A], lift_below: None, resets: Vec::new(), outdated: None };
 
     assert!(!order(3, Action::Fence { abandoned: Vec::new() }));
     assert!(!order(2, gather.clone()));

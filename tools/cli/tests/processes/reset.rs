@@ -129,7 +129,12 @@ fn a_replayed_reset_does_nothing() {
         let resets = vec![Record::new(b"key", tag, Some(b"right"))];
         let actions = [
             Action::Fence { abandoned: Vec::new() },
-            Action::Gather { sources: vec![0, 1, 2, 3, 4], lift_below: None, resets },
+            Action::Gather {
+                sources: vec![0, 1, 2, 3, 4],
+                lift_below: None,
+                resets,
+                outdated: None,
+            },
             Action::Vouch { digest: report.digest, lives: None, era: report.era },
         ];
         actions.map(|action| Order { shard: 0, incarnation: report.incarnation, ballot, action })

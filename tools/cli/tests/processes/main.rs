@@ -5,6 +5,7 @@ mod backups;
 mod bench;
 mod clearings;
 mod clone_safe;
+mod contention;
 mod cuts;
 mod delegation;
 mod dev;

@@ -25,7 +25,9 @@ Unique ballots removed the left-out ballots, the hashed eras, a fenced member's 
 |---|---|
 | Lift every record at a restore | Nothing tells a restore from a resume, so every resume would rewrite every disk. Plain registers are not lifted |
 | Leave out a disk whose highest epoch is unknown | A disk that was copied halfway through its recovery has both histories, and passes |
-| Drop each record whose epoch the ledger skipped | Chosen. The fence already walked the table to undo lifts, so its list of ballots became a list of ranges |
+| Drop each record whose epoch the ledger skipped | Chosen. The fence already walked the table to undo lifts |
+
+At first one list served for both abandoned salvages and skipped epochs. Two seeds of the simulator showed that wrong: the fence dropped a pending reset that such a salvage had added, and the register was on no disk until the next gathering. The lists are now apart.
 
 A copy that catches up cannot keep its own gaps: another may have run `--other-history=keep`, and this one would then erase true records. So at first it forgot them.
 The new seeded runs failed at seed 382, where such a copy salvaged with one old disk and served a lost write. The manifest now carries the gaps, and 3,000 seeds pass. It costs a second signature and 16 bytes for each resume of the cluster.

@@ -275,7 +275,7 @@ fn status() -> Status {
 
 fn orders() -> Orders {
     let actions = [
-        Action::Fence { abandoned: vec![4..6, 7..8] },
+        Action::Fence { abandoned: vec![3], skipped: vec![4..6, 7..8] },
         Action::Gather {
             sources: vec![5],
             lift_below: Some(6),

@@ -48,7 +48,7 @@ pub fn amendment() -> Amendment {
 
 pub fn orders() -> Orders {
     let actions = [
-        Action::Fence { abandoned: vec![1..6, 7..8] },
+        Action::Fence { abandoned: vec![3], skipped: vec![1..6, 7..8] },
         Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], outdated: None },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },

@@ -25,8 +25,9 @@ pub struct Order {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// Stop serving and recovering. Undo the lifts into these epochs, and drop their other records.
-    Fence { abandoned: Vec<Range<Epoch>> },
+    /// Stop serving and recovering. Undo the lifts of the `abandoned` salvages, and leave no record in the
+    /// `skipped` epochs.
+    Fence { abandoned: Vec<Epoch>, skipped: Vec<Range<Epoch>> },
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
     /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
     /// The records of resets are added before that. One of this ballot outranks any version of an earlier epoch.
@@ -268,10 +269,10 @@ impl Ledger {
         self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
     }
 
-    /// The epochs of which a fence is to leave no record. Only a salvage could take any but lifts for true.
-    pub(super) fn abandoned(&self, goal: Goal) -> Vec<Range<Epoch>> {
-        let skipped = self.skipped.iter().filter(|_| goal == Goal::Salvage).cloned();
-        self.unvouched.iter().map(|&ballot| ballot..ballot + 1).chain(skipped).collect()
+    /// Only a salvage could take a record of a skipped epoch for true.
+    pub(super) fn fence(&self, goal: Goal) -> Action {
+        let skipped = if goal == Goal::Salvage { self.skipped.clone() } else { Vec::new() };
+        Action::Fence { abandoned: self.unvouched.clone(), skipped }
     }
 
     /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.

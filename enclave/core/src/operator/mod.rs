@@ -438,7 +438,7 @@ impl Procedure {
             resets: resets.clone(),
             outdated: attempt.outdated.clone(),
         };
-        let fence = || Action::Fence { abandoned: ledger.abandoned(self.goal) };
+        let fence = || ledger.fence(self.goal);
         let order = |&member: &(NodeId, Incarnation)| {
             let action = attempt.sources_of(member.0).map_or_else(fence, gather);
             self.orders(&[member], attempt.ballot, &action)

@@ -1,11 +1,9 @@
 //! A member that the operator holds still. It does not store, confirm or witness, so once a
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
-use std::ops::Range;
-
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
-use super::rebuild::Rebuild;
+use super::rebuild::{Abandoned, Rebuild};
 use super::rivals::{Ending, Look, Rivals};
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
@@ -42,7 +40,7 @@ pub(super) struct Fenced {
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
     /// Undoing what these epochs have left, from this bucket on.
-    Lowering(Vec<Range<Epoch>>, u16),
+    Lowering(Abandoned, u16),
     Idle,
     Gathering {
         sources: Vec<NodeId>,
@@ -141,7 +139,7 @@ impl Fenced {
     /// Takes one turn at it, once what was proven before the fence is back in the cache. The rest follows as it is polled.
     pub fn lower_versions(
         &mut self,
-        abandoned: Vec<Range<Epoch>>,
+        abandoned: Abandoned,
         from: u16,
         shard: ShardId,
         log: &dyn Log,

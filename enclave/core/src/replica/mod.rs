@@ -38,7 +38,7 @@ use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
 use self::logged::Logged;
-use self::rebuild::Rebuild;
+use self::rebuild::{Abandoned, Rebuild};
 use self::recovering::Recovering;
 use self::serving::Serving;
 use self::successors::Successors;
@@ -408,7 +408,7 @@ impl Replica {
         }
         let log = self.own(log);
         match (&order.action, &mut self.state) {
-            (Action::Fence { abandoned }, state) => {
+            (Action::Fence { abandoned, skipped }, state) => {
                 let intact = match state {
                     State::Recovering(_) | State::Crossing(_) => None,
                     // A resume has called it off, and said that the shard serves.
@@ -422,7 +422,8 @@ impl Replica {
                 self.successors = None;
                 let lives = self.roll().and_then(|_| self.lives().cloned());
                 let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, lives, now);
-                fenced.lower_versions(abandoned.clone(), 0, self.me.shard, log);
+                let abandoned = Abandoned { salvages: abandoned.clone(), epochs: skipped.clone() };
+                fenced.lower_versions(abandoned, 0, self.me.shard, log);
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
             (Action::Gather { sources, lift_below, resets, outdated }, State::Fenced(fenced))

@@ -28,6 +28,13 @@ pub(super) struct Rebuild {
     pub limits: Limits,
 }
 
+/// What a fence is to undo.
+#[derive(Clone, Default, Hash)]
+pub(super) struct Abandoned {
+    pub salvages: Vec<Epoch>,
+    pub epochs: Vec<Range<Epoch>>,
+}
+
 impl Rebuild {
     /// `logged` is of `table`.
     pub fn new(mut table: Table, logged: Logged) -> Rebuild {
@@ -122,16 +129,20 @@ impl Rebuild {
     /// history, which is dropped. It takes turns as a lift does.
     pub fn lower_versions(
         &mut self,
-        abandoned: &[Range<Epoch>],
+        abandoned: &Abandoned,
         from: u16,
         shard: ShardId,
         log: &dyn Log,
     ) -> Option<u16> {
-        if abandoned.is_empty() {
+        if abandoned.salvages.is_empty() && abandoned.epochs.is_empty() {
             return None;
         }
-        let is_abandoned =
-            |record: &Record| abandoned.iter().any(|it| it.contains(&record.tag().epoch));
+        let is_abandoned = |record: &Record| {
+            let epoch = &record.tag().epoch;
+            // A reset that such a salvage added stays, since the record that it replaced is gone.
+            (record.is_lifted() && abandoned.salvages.contains(epoch))
+                || abandoned.epochs.iter().any(|it| it.contains(epoch))
+        };
         take_turn(self.settings(), from, |bucket| {
             let work = self.cached.bucket_len(bucket);
             let records = self.cached.bucket(bucket).map(|register| register.newest());

@@ -88,7 +88,7 @@ impl Rig {
     /// The operator has vouched for its disk.
     fn serving(node: NodeId, disk: &[Record]) -> Rig {
         let mut rig = Rig::recovering(node, disk);
-        rig.obey(EPOCH, Action::Fence { abandoned: Vec::new() });
+        rig.obey(EPOCH, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() });
         rig.obey(
             EPOCH,
             Action::Gather {

@@ -39,7 +39,7 @@ fn a_fence_takes_back_what_was_gathered_in_turns() {
     take_turns(&mut rig);
     let on_disk = rig.replica.live_usage();
 
-    rig.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new() });
+    rig.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() });
     assert!(take_turns(&mut rig) >= u64::from(REGISTERS) / MOST_IN_A_TURN);
     assert_eq!((rig.report().usage, rig.report().highest_epoch), (on_disk, EPOCH));
 }
@@ -47,7 +47,7 @@ fn a_fence_takes_back_what_was_gathered_in_turns() {
 fn fenced() -> Rig {
     let record = |key: u32| Record::new(&key.to_le_bytes(), Tag { version: 1, ..Tag::NONE }, None);
     let mut rig = Rig::recovering(ME, &Vec::from_iter((0..REGISTERS).map(record)));
-    rig.obey(EPOCH, Action::Fence { abandoned: Vec::new() });
+    rig.obey(EPOCH, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() });
     rig
 }
 

@@ -1,7 +1,7 @@
 //! Restores, and what a salvage makes of the disks and the resets of other times.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Membership, Step};
+use pawl_core::{Membership, Procedure, Record, Step, Tag};
 use pawl_sim::script::*;
 use pawl_sim::{Image, folders};
 
@@ -87,6 +87,23 @@ fn a_reset_outlives_a_salvage_of_disks_from_before_it_and_replaces_no_later_writ
     let disks = shard.disks();
     salvage(&mut shard, &disks);
     assert_eq!(shard.read(&[A, B]), value("two"));
+}
+
+#[test]
+fn a_register_outlives_a_reset_and_two_salvages_that_are_cut_short_and_the_ledger() {
+    let mut shard = Script::serving(5, 4);
+    let mut reset =
+        Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, Some(b"reset")));
+    while !shard.ledger.is_resetting() {
+        let orders = shard.next_orders(&mut reset, &ALL);
+        shard.obey(&orders, &ALL);
+    }
+    abandon_salvage(&mut shard);
+    let fences = shard.next_orders(&mut shard.procedure(Salvage), &ALL);
+    shard.obey(&fences, &ALL);
+    shard.ledger.catch_up(&shard.reports(&ALL), false);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("reset"));
 }
 
 #[test]

@@ -130,8 +130,12 @@ fn the_option_is_not_turned_on_while_a_member_may_yet_be_vouched_into_the_last_e
     eventually("node 4 to be fenced", || {
         let Ok(mut link) = link_to(&folder, 4) else { return false };
         let Report { shard, incarnation, .. } = report();
-        let fence =
-            Order { shard, incarnation, ballot, action: Action::Fence { abandoned: Vec::new() } };
+        let fence = Order {
+            shard,
+            incarnation,
+            ballot,
+            action: Action::Fence { abandoned: Vec::new(), skipped: Vec::new() },
+        };
         link.send(&Frame::Orders(Box::new(folder.sign(Orders { replicas: vec![fence] })))).unwrap();
         matches!(survey(&mut link).reports[0].standing, Standing::Fenced { .. })
     });

@@ -196,15 +196,15 @@ fn a_peer_format_is_required_only_once_every_node_speaks_it() {
 fn orders_that_would_not_fit_in_one_frame_are_carried_out() {
     let cluster = launch();
     heals(&mut connect(&cluster, 0), "SET key value", "OK");
-    // Every fence lists the ballots of the salvages that were abandoned, in 16 bytes each. The last ballot
+    // Every fence lists the ballots of the salvages that were abandoned, in eight bytes each. The last ballot
     // is put above them.
-    let last = pawl_wire::MAX_FRAME_BYTES / 16 / 3;
+    let last = pawl_wire::MAX_FRAME_BYTES / 8 / 3;
     let path = cluster.dir().join("operator/ledgers.json");
     let ledgers = std::fs::read_to_string(&path).unwrap();
     let ledgers = ledgers
         .replace(r#""ballot": "#, &format!(r#""ballot": {last}"#))
         .replace(r#""unvouched": []"#, &format!(r#""unvouched": {:?}"#, Vec::from_iter(2..last)));
-    assert!(16 * ledgers.matches(',').count() > pawl_wire::MAX_FRAME_BYTES);
+    assert!(8 * ledgers.matches(',').count() > pawl_wire::MAX_FRAME_BYTES);
     std::fs::write(&path, ledgers).unwrap();
     stop_and_start(&cluster);
     succeeds(&cluster, "resume");

@@ -171,6 +171,7 @@ ONE_CORE = Shape(cores_each=1)
 CASES = {
     "customer": Case("126,000 requests a second over 40,000 connections", systems=TWO),
     "whole-merchant": Case("every read is an MGET of three", workload("whole-merchant"), TWO),
+    "merchant-hash": Case("each merchant is one hash", workload("merchant-hash")),
     "plain": Case("clients ignore the slot map", with_flags("--routing", "plain")),
     "triple": Case("three times the rate", at_rate(3), TWO),
     "hot-merchant": Case("a quarter of the reads on one busy merchant", workload("hot-merchant")),

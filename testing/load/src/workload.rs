@@ -1,5 +1,6 @@
 //! What to ask for and how often. `testing/workloads/customer.toml` explains each setting.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::path::Path;
 
@@ -49,6 +50,32 @@ pub struct Register {
     /// The smallest and the largest value.
     pub bytes: [usize; 2],
     pub versioned: bool,
+    /// If there are any, it is a hash.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fields: Vec<String>,
+}
+
+impl Register {
+    pub(crate) fn is_hash(&self) -> bool {
+        !self.fields.is_empty()
+    }
+
+    /// Gives each field a part of one value, so that a torn hash is no write's value.
+    pub(crate) fn split<'a>(
+        &'a self,
+        value: &'a [u8],
+    ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        let start = |place| place * value.len() / self.fields.len();
+        let fields = self.fields.iter().enumerate();
+        fields.map(move |(place, name)| (name.as_bytes(), &value[start(place)..start(place + 1)]))
+    }
+
+    /// Undoes [`Register::split`], in any order. `None` unless these are just its fields.
+    pub(crate) fn join(&self, found: &[(&[u8], &[u8])]) -> Option<Vec<u8>> {
+        let part = |name: &String| found.iter().find(|it| it.0 == name.as_bytes()).map(|it| it.1);
+        let parts: Vec<_> = self.fields.iter().map(part).collect::<Option<_>>()?;
+        (parts.len() == found.len()).then(|| parts.concat())
+    }
 }
 
 impl Default for Workload {
@@ -128,13 +155,21 @@ impl Workload {
         let shares = [self.whole_merchant_share, self.delete_share, self.hot_read_share];
         ensure!(shares.iter().all(|share| (0.0..=1.0).contains(share)), "a share must be 0 to 1");
         ensure!(self.registers.iter().any(|r| r.weight > 0), "some register needs a weight");
-        for Register { name, bytes: [least, most], .. } in &self.registers {
+        for Register { name, bytes: [least, most], fields, .. } in &self.registers {
+            ensure!(
+                HashSet::<_>::from_iter(fields).len() == fields.len(),
+                "{name} has a field twice"
+            );
             ensure!(
                 value::MIN_BYTES <= *least && least <= most,
                 "the sizes of {name} must be in order and at least {} bytes",
                 value::MIN_BYTES
             );
         }
+        ensure!(
+            self.whole_merchant_share == 0.0 || !self.registers.iter().any(Register::is_hash),
+            "`whole_merchant_share` must be 0 if a register has fields, since MGET reads no hash"
+        );
         ensure!(self.phases.is_sorted_by_key(|it| it.from_s), "the phases must be in order");
         for Phase { from_s, rate_factor, zipf, hot_merchants, hot_share } in &self.phases {
             let numbers = [*from_s, *rate_factor, zipf.unwrap_or_default()];
@@ -203,6 +238,20 @@ mod tests {
         for other in ["m:{42}:fence", "bench:", "bench:press", "bench:{}:a", "bench:{4a}:a"] {
             assert!(!is_own_key(other.as_bytes()), "{other}");
         }
+    }
+
+    #[test]
+    fn a_torn_hash_is_no_writes_value() {
+        let fields = ["a", "b", "c"].map(String::from).into();
+        let register = Register { fields, ..Workload::default().registers[0].clone() };
+        let (mut old, mut new) = (Vec::new(), Vec::new());
+        value::make(7, 1, 100, &mut old);
+        value::make(7, 2, 100, &mut new);
+        let identify = |found: &[_]| value::identify(7, &register.join(found)?, &mut Vec::new());
+        let [old, new] = [&old, &new].map(|value| Vec::from_iter(register.split(value)));
+        assert_eq!(identify(&[new[2], new[0], new[1]]), Some(2));
+        assert_eq!(identify(&[new[0], new[1], old[2]]), None);
+        assert_eq!(identify(&new[..2]), None);
     }
 
     #[test]

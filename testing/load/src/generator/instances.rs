@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
-use pawl_client::{Client, Error, Register};
+use pawl_client::{Client, Error, Hash, Register};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use tokio::io::Interest;
@@ -34,7 +34,13 @@ const CHORES_INTERVAL_NS: u64 = 10_000_000;
 const CONNECTING_AT_ONCE: usize = 4;
 
 /// A write's answer has no registers.
-pub type Answer = Result<Vec<Register>, Error>;
+pub type Answer = Result<Found, Error>;
+
+pub enum Found {
+    /// A write finds none.
+    Strings(Vec<Register>),
+    Hash(Hash),
+}
 
 struct Instances<'a> {
     options: &'a Options,
@@ -168,13 +174,21 @@ impl<'a> Instances<'a> {
         let (client, sent_ns) = (&self.clients[instance], now_ns());
         let id = self.encoder.prepare(&request, sent_ns);
         let (names, value) = self.encoder.copy(request.action);
-        let versioned = self.options.workload.register(request.key).versioned;
+        let register = self.options.workload.register(request.key);
+        let (versioned, is_hash) = (register.versioned, register.is_hash());
         async move {
-            let written = |()| Vec::new();
+            let written = |()| Found::Strings(Vec::new());
             let answer = match (request.action, value) {
-                (Action::Get, _) => client.get(&names[0]).await.map(|register| vec![register]),
-                (Action::GetMerchant, _) => client.fetch(&names).await,
+                (Action::Get, _) if is_hash => client.get_hash(&names[0]).await.map(Found::Hash),
+                (Action::Get, _) => client.get(&names[0]).await.map(|it| Found::Strings(vec![it])),
+                (Action::GetMerchant, _) => client.fetch(&names).await.map(Found::Strings),
                 (Action::Ping, _) => unreachable!("a load through the library has no pings"),
+                (_, Some(value)) if is_hash && versioned => {
+                    client.rotate_hash(&names[0], id, register.split(&value)).await.map(written)
+                }
+                (_, Some(value)) if is_hash => {
+                    client.set_fields(&names[0], register.split(&value)).await.map(|_| written(()))
+                }
                 (_, Some(value)) if versioned => {
                     client.rotate(&names[0], id, value).await.map(written)
                 }

@@ -5,7 +5,7 @@ use pawl_client::{Error, Register};
 use pawl_resp::client::Reply;
 
 use super::Counts;
-use super::instances::Answer;
+use super::instances::{Answer, Found};
 use super::request::{Action, Request, Sent};
 use crate::{Class, Costs, Ending, Recording, Sample, Workload, clock, value};
 
@@ -40,6 +40,16 @@ impl<'a> Recorder<'a> {
         let Request { action, key, .. } = sent.request;
         let ending = match (action, reply) {
             (_, Reply::Error(text)) => self.error(text),
+            (Action::Get, Reply::Array(items)) if self.workload.register(key).is_hash() => {
+                let bulk = |item| if let Reply::Bulk(bytes) = item { Some(bytes) } else { None };
+                match items.map(bulk).collect::<Option<Vec<_>>>().as_deref().map(<[_]>::as_chunks) {
+                    Some((fields, [])) => {
+                        let fields = fields.iter().map(|&[name, value]| (name, value));
+                        self.found_hash(sent, &Vec::from_iter(fields), now_ns)
+                    }
+                    _ => Ending::Corrupt,
+                }
+            }
             (Action::Get, reply) => self.read(sent, key, reply, now_ns),
             (Action::GetMerchant, Reply::Array(items))
                 if items.len() == self.workload.registers.len() =>
@@ -59,7 +69,8 @@ impl<'a> Recorder<'a> {
     /// Takes what the library returned.
     pub fn returned(&mut self, sent: &Sent, answer: Answer, now_ns: u64) {
         let ending = match answer {
-            Ok(registers) => {
+            Ok(Found::Hash(hash)) => self.found_hash(sent, &Vec::from_iter(hash.iter()), now_ns),
+            Ok(Found::Strings(registers)) => {
                 let judge = |(register, key): (&Register, u32)| {
                     self.found(sent, key, register.value(), now_ns)
                 };
@@ -121,6 +132,14 @@ impl<'a> Recorder<'a> {
             Reply::Bulk(bytes) => self.found(sent, key, Some(bytes), now_ns),
             Reply::Error(text) => self.error(text),
             _ => Ending::Corrupt,
+        }
+    }
+
+    fn found_hash(&mut self, sent: &Sent, fields: &[(&[u8], &[u8])], now_ns: u64) -> Ending {
+        let key = sent.request.key;
+        match self.workload.register(key).join(fields) {
+            None if !fields.is_empty() => Ending::Corrupt,
+            value => self.found(sent, key, value.as_deref(), now_ns),
         }
     }
 

@@ -96,13 +96,24 @@ impl<'a> Encoder<'a> {
     pub fn encode(&mut self, request: &Request, now_ns: u64, out: &mut Vec<u8>) -> u64 {
         let Request { action, key, .. } = *request;
         let id = self.prepare(request, now_ns);
-        let versioned = id != 0 && self.workload.register(key).versioned;
+        let register = self.workload.register(key);
+        let versioned = id != 0 && register.versioned;
         if versioned {
             self.version.clear();
             write!(self.version, "{id}").expect("a vector takes every write");
         }
         let (name, version, value) = (&self.names[0], &self.version, &self.value);
         match action {
+            Action::Get if register.is_hash() => encode_command(out, &[b"HGETALL", name]),
+            Action::Set { .. } if register.is_hash() => {
+                let mut command: Vec<&[u8]> = if versioned {
+                    vec![b"PAWL.HSET", name, version]
+                } else {
+                    vec![b"HMSET", name]
+                };
+                command.extend(register.split(value).flat_map(<[_; 2]>::from));
+                encode_command(out, &command);
+            }
             Action::Get => encode_command(out, &[b"GET", name]),
             Action::GetMerchant => {
                 let mut command: Vec<&[u8]> = vec![b"MGET"];

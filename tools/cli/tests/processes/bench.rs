@@ -64,6 +64,24 @@ fn the_library_yields_a_checked_history() {
 }
 
 #[test]
+fn merchants_that_are_hashes_yield_a_checked_history() {
+    const HASHES: &str = r#"
+        delete_share = 0.2
+        registers = [
+            { name = "whole", weight = 1, bytes = [64, 16000], versioned = true, fields = ["a", "b"] },
+            { name = "plain", weight = 1, bytes = [64, 64], versioned = false, fields = ["a", "b"] },
+        ]"#;
+    let cluster = launch_with_tls();
+    let workload = cluster.dir().join("hashes.toml");
+    std::fs::write(&workload, HASHES).unwrap();
+    let load =
+        format!("{}--workload {}", LOAD.split_once("--workload").unwrap().0, workload.display());
+    for way in ["--connections 40", "--instances 3"] {
+        checked_report(&cluster, &format!("{load} {way}"));
+    }
+}
+
+#[test]
 fn proxies_yield_a_checked_history() {
     let (cluster, ports) = (launch_with_tls(), Ports::find(2).unwrap());
     let addresses = [0, 1].map(|offset| ports.address(offset).to_string());

@@ -9,8 +9,12 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
+import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
@@ -22,13 +26,11 @@ import redis.clients.jedis.exceptions.JedisException;
 
 public class RotateKey {
     static final Duration PATIENCE = Duration.ofSeconds(15);
-    static final ProtocolCommand PAWL_GET = () -> "PAWL.GET".getBytes(UTF_8);
-    static final ProtocolCommand PAWL_SET = () -> "PAWL.SET".getBytes(UTF_8);
+    static final ProtocolCommand PAWL_HGETALL = () -> "PAWL.HGETALL".getBytes(UTF_8);
+    static final ProtocolCommand PAWL_HSET = () -> "PAWL.HSET".getBytes(UTF_8);
 
-    // The braces put one merchant's registers in one shard.
-    static final String KEY = "m:{acme}:key-version";
-    static final String RULES = "m:{acme}:fraud-rules";
-    static final String FENCE = "m:{acme}:fence";
+    // One hash, so that its fields are read and changed together.
+    static final String MERCHANT = "m:acme";
 
     public static void main(String[] args) throws InterruptedException {
         var address = HostAndPort.from(args.length > 0 ? args[0] : "127.0.0.1:6379");
@@ -36,32 +38,41 @@ public class RotateKey {
         var config = DefaultJedisClientConfig.builder().socketTimeoutMillis(3000).build();
 
         try (var pawl = RedisClient.builder().hostAndPort(address).clientConfig(config).build()) {
-            advance(pawl, RULES, 1, "rules-1");
-            advance(pawl, FENCE, 1, "instant-payouts");
+            rotate(pawl);
+            long version = rotate(pawl);
 
-            var read = new CommandArguments(PAWL_GET).key(KEY);
-            var current = (List<?>) persist(() -> pawl.executeCommand(read));
-            long retired = (Long) current.get(0);
-
-            // The last of these stands for a delayed copy of the first.
-            for (long version : List.of(retired + 1, retired + 2, retired + 1)) {
-                if (advance(pawl, KEY, version, "signing-key-" + version)) {
-                    System.out.println("rotated to version " + version);
-                } else {
-                    System.out.println("version " + version + " is retired, and stays so");
-                }
+            // A rival controller had read the same version, and offers its own key.
+            if (!advance(pawl, version, Map.of("key", "the rival's"))) {
+                System.out.println("version " + version + " has one winner");
             }
 
-            // Each value is current. The three together are not a snapshot.
-            List<String> values = persist(() -> pawl.mget(KEY, RULES, FENCE));
+            List<String> values = persist(() -> pawl.hmget(MERCHANT, "key", "fence"));
             System.out.println("merchant acme: " + String.join(" ", values));
         }
     }
 
-    /** True if this version is now in force, and false if another writer got further. */
-    static boolean advance(RedisClient pawl, String key, long version, String value)
+    /** Replaces the key and its fence, and keeps the other fields. Any number of controllers may do this at once. */
+    static long rotate(RedisClient pawl) throws InterruptedException {
+        var read = new CommandArguments(PAWL_HGETALL).key(MERCHANT);
+        while (true) {
+            var old = (List<?>) persist(() -> pawl.executeCommand(read));
+            long version = (Long) old.get(0) + 1;
+            var fields = new HashMap<>(BuilderFactory.STRING_MAP.build(old.get(1)));
+            // Each try has a new key. One whose reply was lost may have been in force, and retired since.
+            fields.put("key", "key-" + UUID.randomUUID());
+            fields.put("fence", "fence-" + version);
+            if (advance(pawl, version, fields)) {
+                System.out.println("rotated to version " + version + ": " + fields.get("key"));
+                return version;
+            }
+        }
+    }
+
+    /** True if these fields are now in force, and false if another writer has this version or a higher one. */
+    static boolean advance(RedisClient pawl, long version, Map<String, String> fields)
             throws InterruptedException {
-        var write = new CommandArguments(PAWL_SET).key(key).add(version).add(value);
+        var write = new CommandArguments(PAWL_HSET).key(MERCHANT).add(version);
+        fields.forEach((name, value) -> write.add(name).add(value));
         try {
             persist(() -> pawl.executeCommand(write));
             return true;
@@ -93,7 +104,7 @@ public class RotateKey {
     }
 
     static boolean isPassing(JedisException error) {
-        // No answer, so a write may or may not take effect. PAWL.SET is safe to repeat.
+        // No answer, so a write may or may not take effect. PAWL.HSET is safe to repeat.
         if (error instanceof JedisConnectionException) {
             return true;
         }

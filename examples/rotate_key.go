@@ -9,6 +9,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -21,12 +22,8 @@ import (
 
 const patience = 15 * time.Second
 
-// The braces put one merchant's registers in one shard.
-const (
-	key   = "m:{acme}:key-version"
-	rules = "m:{acme}:fraud-rules"
-	fence = "m:{acme}:fence"
-)
+// One hash, so that its fields are read and changed together.
+const merchant = "m:acme"
 
 func main() {
 	address := "127.0.0.1:6379"
@@ -34,7 +31,7 @@ func main() {
 		address = os.Args[1]
 	}
 	// Left to itself the library re-sends after a broken connection, which is unsafe for a SET.
-	pawl := redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1})
+	pawl := redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1, Protocol: 3})
 	defer pawl.Close()
 
 	if err := run(context.Background(), pawl); err != nil {
@@ -44,44 +41,59 @@ func main() {
 }
 
 func run(ctx context.Context, pawl *redis.Client) error {
-	if _, err := advance(ctx, pawl, rules, 1, "rules-1"); err != nil {
+	if _, err := rotate(ctx, pawl); err != nil {
 		return err
 	}
-	if _, err := advance(ctx, pawl, fence, 1, "instant-payouts"); err != nil {
-		return err
-	}
-
-	current, err := persist(ctx, pawl, "PAWL.GET", key).Slice()
+	version, err := rotate(ctx, pawl)
 	if err != nil {
 		return err
 	}
-	retired := current[0].(int64)
 
-	// The last of these stands for a delayed copy of the first.
-	for _, version := range []int64{retired + 1, retired + 2, retired + 1} {
-		inForce, err := advance(ctx, pawl, key, version, fmt.Sprintf("signing-key-%d", version))
-		if err != nil {
-			return err
-		}
-		if inForce {
-			fmt.Printf("rotated to version %d\n", version)
-		} else {
-			fmt.Printf("version %d is retired, and stays so\n", version)
-		}
-	}
-
-	// Each value is current. The three together are not a snapshot.
-	values, err := persist(ctx, pawl, "MGET", key, rules, fence).Slice()
+	// A rival controller had read the same version, and offers its own key.
+	inForce, err := advance(ctx, pawl, version, map[any]any{"key": "the rival's"})
 	if err != nil {
 		return err
 	}
-	fmt.Println("merchant acme:", values[0], values[1], values[2])
+	if !inForce {
+		fmt.Printf("version %d has one winner\n", version)
+	}
+
+	values, err := persist(ctx, pawl, "HMGET", merchant, "key", "fence").Slice()
+	if err != nil {
+		return err
+	}
+	fmt.Println("merchant acme:", values[0], values[1])
 	return nil
 }
 
-// advance returns true if this version is now in force, and false if another writer got further.
-func advance(ctx context.Context, pawl *redis.Client, key string, version int64, value string) (bool, error) {
-	err := persist(ctx, pawl, "PAWL.SET", key, version, value).Err()
+// rotate replaces the key and its fence, and keeps the other fields. Any number of controllers may do this at once.
+func rotate(ctx context.Context, pawl *redis.Client) (int64, error) {
+	for {
+		old, err := persist(ctx, pawl, "PAWL.HGETALL", merchant).Slice()
+		if err != nil {
+			return 0, err
+		}
+		version, fields := old[0].(int64)+1, old[1].(map[any]any)
+		// Each try has a new key. One whose reply was lost may have been in force, and retired since.
+		fields["key"], fields["fence"] = "key-"+rand.Text(), fmt.Sprintf("fence-%d", version)
+		inForce, err := advance(ctx, pawl, version, fields)
+		if err != nil {
+			return 0, err
+		}
+		if inForce {
+			fmt.Printf("rotated to version %d: %s\n", version, fields["key"])
+			return version, nil
+		}
+	}
+}
+
+// advance returns true if these fields are now in force, and false if another writer has this version or a higher one.
+func advance(ctx context.Context, pawl *redis.Client, version int64, fields map[any]any) (bool, error) {
+	command := []any{"PAWL.HSET", merchant, version}
+	for name, value := range fields {
+		command = append(command, name, value)
+	}
+	err := persist(ctx, pawl, command...).Err()
 	if redis.HasErrorPrefix(err, "STALE") {
 		return false, nil
 	}
@@ -107,7 +119,7 @@ func persist(ctx context.Context, pawl *redis.Client, command ...any) *redis.Cmd
 func isPassing(err error) bool {
 	var answer redis.Error
 	if !errors.As(err, &answer) {
-		// No answer, so a write may or may not take effect. PAWL.SET is safe to repeat.
+		// No answer, so a write may or may not take effect. PAWL.HSET is safe to repeat.
 		return true
 	}
 	// UNCERTAIN is the same doubt, and after TRYAGAIN nothing was written. STALE, NOPERM and ERR

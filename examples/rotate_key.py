@@ -4,6 +4,7 @@ Start `pawl dev`, then: pip install redis && python examples/rotate_key.py [HOST
 For any other cluster, follow the address with D/clients, which turns on TLS and the password.
 """
 
+import secrets
 import sys
 import time
 from pathlib import Path
@@ -15,33 +16,38 @@ from redis.retry import Retry
 from pawl_tls import trusting_only
 
 PATIENCE_SECONDS = 15
+# One hash, so that its fields are read and changed together.
+MERCHANT = "m:acme"
 
 
 def main(address="127.0.0.1:7000", credentials=None):
     pawl = connect(address, credentials)
-    # The braces put one merchant's registers in one shard.
-    key, rules, fence = (f"m:{{acme}}:{name}" for name in ("key-version", "fraud-rules", "fence"))
+    rotate(pawl)
+    version = rotate(pawl)
 
-    advance(pawl, rules, 1, "rules-1")
-    advance(pawl, fence, 1, "instant-payouts")
+    # A rival controller had read the same version, and offers its own key.
+    if not advance(pawl, version, {"key": "the rival's"}):
+        print(f"version {version} has one winner")
 
-    retired, _ = persist(pawl, "PAWL.GET", key)
-    for version in (retired + 1, retired + 2):
-        if advance(pawl, key, version, f"signing-key-{version}"):
-            print(f"rotated to version {version}")
+    merchant = persist(pawl, "HGETALL", MERCHANT)
+    print("merchant acme:", merchant["key"], merchant["fence"])
 
-    # A delayed copy of the first rotation arrives.
-    if not advance(pawl, key, retired + 1, f"signing-key-{retired + 1}"):
-        print(f"version {retired + 1} is retired, and stays so")
 
-    # Each value is current. The three together are not a snapshot.
-    print("merchant acme:", *persist(pawl, "MGET", key, rules, fence))
+def rotate(pawl):
+    """Replaces the key and its fence, and keeps the other fields. Any number of controllers may do this at once."""
+    while True:
+        old, fields = persist(pawl, "PAWL.HGETALL", MERCHANT)
+        # Each try has a new key. One whose reply was lost may have been in force, and retired since.
+        version, key = old + 1, f"key-{secrets.token_hex(8)}"
+        if advance(pawl, version, {**fields, "key": key, "fence": f"fence-{version}"}):
+            print(f"rotated to version {version}: {key}")
+            return version
 
 
 def connect(address, credentials):
     host, port = address.rsplit(":", 1)
     # Left to itself the library re-sends after a broken connection, which is unsafe for a SET.
-    options = dict(retry=Retry(NoBackoff(), 0), decode_responses=True)
+    options = dict(retry=Retry(NoBackoff(), 0), decode_responses=True, protocol=3)
     if credentials is not None:
         password = Path(credentials, "writer.password").read_text().strip()
         options.update(connection_class=trusting_only(Path(credentials, "ca.pem")))
@@ -49,10 +55,10 @@ def connect(address, credentials):
     return redis.Redis.from_pool(redis.ConnectionPool(host=host, port=int(port), **options))
 
 
-def advance(pawl, key, version, value):
-    """True if this version is now in force, and False if another writer got further."""
+def advance(pawl, version, fields):
+    """True if these fields are now in force, and False if another writer has this version or a higher one."""
     try:
-        persist(pawl, "PAWL.SET", key, version, value)
+        persist(pawl, "PAWL.HSET", MERCHANT, version, *(word for field in fields.items() for word in field))
     except redis.ResponseError as error:
         if str(error).startswith("STALE"):
             return False
@@ -83,7 +89,7 @@ def is_passing(error):
         # TRYAGAIN: nothing was written.
         case redis.exceptions.TryAgainError():
             return True
-        # No answer, so a write may or may not take effect. PAWL.SET is safe to repeat.
+        # No answer, so a write may or may not take effect. PAWL.HSET is safe to repeat.
         case redis.ConnectionError() | redis.TimeoutError():
             return True
         # UNCERTAIN is the same doubt. STALE, NOPERM and ERR would only be given again, and

@@ -3,6 +3,7 @@
 //! Start `pawl dev`, then: `cargo run --example rotate_key [HOST:PORT]`
 //! For any other cluster, follow the address with `D/clients`, which turns on TLS and the password.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -11,35 +12,28 @@ use redis::{
     Client, Cmd, Connection, FromRedisValue, RedisError, RedisResult, TlsCertificates, cmd,
 };
 
-// Keys with the same text in braces share a shard.
-const KEY_VERSION: &str = "m:{acme}:key-version";
-const FRAUD_RULES: &str = "m:{acme}:fraud-rules";
-const FENCE: &str = "m:{acme}:fence";
+/// One hash, so that its fields are read and changed together.
+const MERCHANT: &str = "m:acme";
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(15);
+
+type Fields = BTreeMap<String, String>;
 
 fn main() -> RedisResult<()> {
     let address = std::env::args().nth(1).unwrap_or("127.0.0.1:7000".into());
     let mut pawl = Pawl { client: client(&address, std::env::args().nth(2))?, connection: None };
 
-    pawl.advance(FRAUD_RULES, 1, "rules-1")?;
-    pawl.advance(FENCE, 1, "instant-payouts")?;
+    pawl.rotate()?;
+    let version = pawl.rotate()?;
 
-    let (old, _): (u64, Option<String>) = pawl.persist(cmd("PAWL.GET").arg(KEY_VERSION))?;
-    // The last of these stands for a delayed copy of the first.
-    for version in [old + 1, old + 2, old + 1] {
-        if pawl.advance(KEY_VERSION, version, &format!("signing-key-{version}"))? {
-            println!("rotated to version {version}");
-        } else {
-            println!("version {version} is retired, and stays so");
-        }
+    // A rival controller had read the same version, and offers its own key.
+    if !pawl.advance(version, &Fields::from([("key".into(), "the rival's".into())]))? {
+        println!("version {version} has one winner");
     }
 
-    // Three current values, each read by itself.
-    let merchant: [String; 3] =
-        pawl.persist(cmd("MGET").arg(&[KEY_VERSION, FRAUD_RULES, FENCE]))?;
-    println!("merchant acme: {}", merchant.join(" "));
+    let merchant: Fields = pawl.persist(cmd("HGETALL").arg(MERCHANT))?;
+    println!("merchant acme: {} {}", merchant["key"], merchant["fence"]);
     Ok(())
 }
 
@@ -58,15 +52,31 @@ struct Pawl {
 }
 
 impl Pawl {
-    /// Whether this version is now in force. If not, another writer got further.
-    fn advance(&mut self, key: &str, version: u64, value: &str) -> RedisResult<bool> {
-        match self.persist(cmd("PAWL.SET").arg(key).arg(version).arg(value)) {
+    /// Replaces the key and its fence, and keeps the other fields. Any number of controllers may do this at once.
+    fn rotate(&mut self) -> RedisResult<u64> {
+        loop {
+            let (old, mut fields): (u64, Fields) =
+                self.persist(cmd("PAWL.HGETALL").arg(MERCHANT))?;
+            // Each try has a new key. One whose reply was lost may have been in force, and retired since.
+            let (version, key) = (old + 1, format!("key-{:016x}", rand::random::<u64>()));
+            fields.insert("key".into(), key.clone());
+            fields.insert("fence".into(), format!("fence-{version}"));
+            if self.advance(version, &fields)? {
+                println!("rotated to version {version}: {key}");
+                return Ok(version);
+            }
+        }
+    }
+
+    /// Whether these fields are now in force. If not, another writer has this version or a higher one.
+    fn advance(&mut self, version: u64, fields: &Fields) -> RedisResult<bool> {
+        match self.persist(cmd("PAWL.HSET").arg(MERCHANT).arg(version).arg(fields)) {
             Err(error) if error.code() == Some("STALE") => Ok(false),
             result => result.map(|()| true),
         }
     }
 
-    /// Repeats a command until it is answered, so it suits reads and `PAWL.SET` but not `SET`.
+    /// Repeats a command until it is answered, so it suits reads and `PAWL.HSET` but not `SET`.
     fn persist<T: FromRedisValue>(&mut self, command: &Cmd) -> RedisResult<T> {
         let started = Instant::now();
         loop {

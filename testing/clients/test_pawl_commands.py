@@ -1,8 +1,11 @@
 """`pawl get`, `set`, `import` and `export`, and the two examples."""
 
 import json
+import re
 import signal
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -17,7 +20,10 @@ def test_get_and_set(cluster, key):
     assert "STALE version 2" in cluster.pawl("set", key, "first", "--version", 1, fails=True)
     assert cluster.pawl("get", key) == "second\n"
     cluster.pawl("set", key, "--delete", "--version", 3)
-    assert json.loads(cluster.pawl("get", key, "--json")) == dict(key=key, version=3, deleted=True)
+    line = json.loads(cluster.pawl("get", key, "--json"))
+    assert abs(line.pop("time") / 1000 - time.time()) < 60
+    assert line.pop("user", None) == ("writer" if cluster.ca else None)
+    assert line == dict(key=key, version=3, deleted=True)
 
 
 def test_an_export_holds_what_was_imported_even_with_a_node_down(fresh, tmp_path):
@@ -69,13 +75,21 @@ each_example = pytest.mark.parametrize("example", EXAMPLES.values(), ids=EXAMPLE
 @each_example
 def test_example(cluster, example):
     credentials = [cluster.dir / "clients"] if cluster.ca else []
-    before = json.loads(cluster.pawl("get", "m:{acme}:key-version", "--json")).get("version", 0)
-    assert run(*example, f"127.0.0.1:{cluster.ports[0]}", *credentials).splitlines() == [
-        f"rotated to version {before + 1}",
-        f"rotated to version {before + 2}",
-        f"version {before + 1} is retired, and stays so",
-        f"merchant acme: signing-key-{before + 2} rules-1 instant-payouts",
-    ]
+    before = json.loads(cluster.pawl("get", "m:acme", "--json")).get("version", 0) + 1
+    cluster.pawl("set", "m:acme", "--version", before, "--field", "rules", "kept")
+    first, second, *rest = run(*example, f"127.0.0.1:{cluster.ports[0]}", *credentials).splitlines()
+    stored = json.loads(cluster.pawl("get", "m:acme"))
+    assert stored == dict(rules="kept", key=stored["key"], fence=f"fence-{before + 2}")
+    assert first.startswith(f"rotated to version {before + 1}: key-")
+    assert second == f"rotated to version {before + 2}: {stored['key']}"
+    assert rest == [f"version {before + 2} has one winner", f"merchant acme: {stored['key']} {stored['fence']}"]
+
+
+def test_examples_that_race_never_share_a_version(insecure):
+    commands = [[*example, f"127.0.0.1:{port}"] for example in EXAMPLES.values() for port in insecure.ports]
+    with ThreadPoolExecutor(len(commands)) as pool:
+        output = "".join(pool.map(lambda command: run(*command), commands))
+    assert len(set(re.findall(r"rotated to version (\d+)", output))) == 2 * len(commands)
 
 
 @each_example
@@ -89,7 +103,7 @@ def test_an_example_sits_out_the_loss_of_its_write_quorum(tmp_path, example):
         tell_two_nodes(signal.SIGSTOP)
         assert "TRYAGAIN" in cluster.pawl("set", "probe", "value", fails=True)
         threading.Timer(3, tell_two_nodes, [signal.SIGCONT]).start()
-        assert "merchant acme: signing-key-2" in run(*example, f"127.0.0.1:{cluster.ports[0]}")
+        assert "fence-2" in run(*example, f"127.0.0.1:{cluster.ports[0]}")
 
 
 def lines(registers):

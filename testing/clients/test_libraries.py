@@ -30,6 +30,9 @@ def test_every_command(server, library, mode, key):
         assert send("PAWL.GET", versioned) == [8, "eight"]
         assert send("PAWL.DEL", versioned, 9) == "OK"
         assert send("PAWL.GET", versioned) == [9, None]
+        assert send("PAWL.HSET", versioned, 10, "key", "ten", "fence", "on") == "OK"
+        assert send("HMGET", versioned, "fence", "other") == ["on", None]
+        assert send("PAWL.HGETALL", versioned)[0] == 10
         assert send("DEL", plain, key) == 1
 
 

@@ -57,6 +57,20 @@ def test_nor_does_a_resent_versioned_write(insecure, rival, key):
     assert rival.get(key) == b"key-8"
 
 
+def test_nor_does_a_resent_replacement_of_a_hash(insecure, rival, key):
+    with losing_one_reply(insecure, meanwhile=lambda: rival.execute_command("PAWL.HSET", key, 8, "key", "key-8")) as port:
+        with pytest.raises(redis.ResponseError, match="STALE version 8"):
+            redis.Redis(port=port).execute_command("PAWL.HSET", key, 7, "key", "key-7")
+    assert rival.hgetall(key) == {b"key": b"key-8"}
+
+
+@pytest.mark.parametrize("get, reply", [(False, None), (True, b"key-7")])
+def test_the_winner_of_a_resent_condition_is_told_so_only_by_get(insecure, rival, key, get, reply):
+    with losing_one_reply(insecure, meanwhile=lambda: rival.set(key, "key-8", nx=True)) as port:
+        assert redis.Redis(port=port).set(key, "key-7", nx=True, get=get) == reply
+    assert rival.get(key) == b"key-7"
+
+
 @pytest.mark.parametrize("mode", ["plain", "cluster"])
 @pytest.mark.parametrize("library, pipelined", [(it, False) for it in LIBRARIES] + [("redis-py", True)])
 def test_with_the_documented_settings_a_client_does_not_resend(insecure, rival, library, pipelined, mode, key):

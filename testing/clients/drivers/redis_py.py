@@ -12,7 +12,7 @@ from redis.retry import Retry
 from pawl_tls import trusting_only
 
 target = json.loads(sys.argv[1])
-options = dict(retry=Retry(NoBackoff(), 0), socket_connect_timeout=1, socket_timeout=3)
+options = dict(retry=Retry(NoBackoff(), 0), socket_connect_timeout=1, socket_timeout=3, decode_responses=True)
 if target["ca"]:
     options.update(connection_class=trusting_only(target["ca"]))
     options.update(username=target["user"], password=target["password"])
@@ -33,4 +33,4 @@ for line in sys.stdin:
         answer = {"reply": "OK" if reply is True else reply}
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         answer = {"error": f"{getattr(error, 'status_code', '')} {error}"}
-    print(json.dumps(answer, default=bytes.decode), flush=True)
+    print(json.dumps(answer), flush=True)

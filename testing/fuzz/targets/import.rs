@@ -18,7 +18,8 @@ mod window;
 use line::Line;
 use pawl_fuzz::seed;
 
-const LINES: [&str; 4] = [
+const LINES: [&str; 5] = [
+    r#"{"key": "a", "fields": {"b": "1", "a": "\u0000"}}"#,
     r#"{"export": {"format": 2}, "end": {"registers": 0, "checksum": "0000000000000000"}}"#,
     r#"{"key": "a", "version": 7, "value": "\u00e9\n"}"#,
     r#"{"key_base64": "AA==", "value_base64": "//4="}"#,

@@ -14,6 +14,7 @@ mod direct;
 mod exhaustion;
 #[cfg(target_os = "linux")]
 mod full_disks;
+mod hashes;
 mod intruders;
 mod late_orders;
 mod late_writes;
@@ -31,6 +32,7 @@ mod one_core;
 mod operating;
 mod overload;
 mod proxy;
+mod races;
 mod reach;
 mod reset;
 mod restores;

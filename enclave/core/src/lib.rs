@@ -103,7 +103,9 @@ pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};
 pub use status::{Alarm, Status};
 pub use stored::{RecordReader, RecordWriter, StoredRecord};
-pub use table::{Digest, Fingerprint, Usage};
+#[cfg(feature = "fuzzing")]
+pub use table::check_table;
+pub use table::{Digest, Fingerprint, HashRange, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,

@@ -65,7 +65,7 @@ impl FromIterator<Key> for Listing {
 
 impl Presence {
     fn of(register: &Register) -> Presence {
-        match register.newest().content() {
+        match register.content() {
             _ if !register.is_settled() => Presence::Unsure,
             Content::Value => Presence::Live,
             Content::Tombstone => Presence::Deleted,

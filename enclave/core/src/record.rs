@@ -134,8 +134,15 @@ pub(crate) struct Parts<'a> {
     pub kind: Kind,
     /// Empty unless the content is a value.
     pub body: &'a [u8],
-    /// The epoch before its last lift, and then the one before its first.
-    pub origins: SmallVec<[Epoch; 2]>,
+    pub origins: Origins,
+}
+
+/// A record's epoch before its last lift, and then the one before its first.
+pub(crate) type Origins = SmallVec<[Epoch; 2]>;
+
+pub(crate) fn origins_after_lift(last: Epoch, origins: &[Epoch]) -> Origins {
+    let first = origins.iter().copied().fold(last, Epoch::min);
+    Origins::from_slice(&[last, first][..1 + usize::from(first < last)])
 }
 
 const AUTHORSHIP_BYTES: usize = 16;
@@ -182,8 +189,7 @@ impl Record {
 
     /// The same write, ranked as if it had been made in `epoch`.
     pub fn lifted(&self, epoch: Epoch) -> Record {
-        let (last, first) = (self.tag().epoch, self.first_tag().epoch);
-        self.in_epoch(epoch, &[last, first][..1 + usize::from(first < last)])
+        self.in_epoch(epoch, &origins_after_lift(self.tag().epoch, &self.parts().origins))
     }
 
     /// Undoes [`Record::lifted`]. `None` if this record was never lifted.
@@ -366,7 +372,7 @@ impl<'a> Parts<'a> {
         Some(Record(bytes))
     }
 
-    fn assemble(&self) -> Record {
+    pub fn assemble(&self) -> Record {
         self.try_assemble().expect("a key or a value is over its limit")
     }
 }

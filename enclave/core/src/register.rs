@@ -1,105 +1,157 @@
 //! One replica's view of one register: `newest`, `exposed` and `settled`.
 
+use smallvec::{SmallVec, smallvec};
+
 use crate::exposure::Confirmations;
-use crate::{Exposure, Record, Tag};
+use crate::table::Packed;
+use crate::{Content, Exposure, Record, Tag};
 
 /// Overlapping writes kept beside the newest, so that each can be settled as it completes and
 /// readers of a hot register need not wait for the last of them.
 const MAX_UNSETTLED: usize = 256;
 
 /// Always holds at least one record. The three views differ only while a write is under way, so
-/// at rest a register is one pointer to its settled record.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Register {
-    settled: Option<Record>,
-    pending: Option<Box<Pending>>,
+/// at rest a register is just its record in the table's pages. Methods that return a [`Record`] copy it from there.
+#[derive(Clone, Copy)]
+pub(crate) struct Register<'a> {
+    newest: Packed<'a>,
+    pending: Option<&'a Pending>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Pending {
-    /// In rising order, all above the settled record, none of them bare, and never empty.
-    records: Vec<Record>,
-    confirmations: Confirmations,
+/// What a register holds besides while a write is under way.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Pending {
+    settled: Option<Record>,
+    /// In rising order, and all above the settled record.
+    records: SmallVec<[Record; 1]>,
+    pub confirmations: Confirmations,
     /// A sweep has passed since the newest record came.
     swept: bool,
 }
 
-impl Register {
-    pub fn new(record: Record, is_settled: bool) -> Register {
-        if is_settled {
-            return Register { settled: Some(record), pending: None };
-        }
-        let pending = Pending { records: vec![record], ..Pending::default() };
-        Register { settled: None, pending: Some(Box::new(pending)) }
+impl<'a> Register<'a> {
+    pub fn new(newest: Packed<'a>, pending: Option<&'a Pending>) -> Register<'a> {
+        Register { newest, pending }
     }
 
-    pub fn key(&self) -> &[u8] {
-        self.newest().key()
+    pub fn key(&self) -> &'a [u8] {
+        self.newest.key
     }
 
     /// The highest record stored.
-    pub fn newest(&self) -> &Record {
-        self.unsettled().last().or(self.settled.as_ref()).expect("a register holds a record")
+    pub fn newest(&self) -> Record {
+        self.pending.map_or_else(|| self.newest.unpack(), |pending| pending.newest().clone())
+    }
+
+    /// The newest record, without a copy.
+    pub fn packed(&self) -> &Packed<'a> {
+        &self.newest
+    }
+
+    pub fn newest_tag(&self) -> Tag {
+        self.newest.tag
+    }
+
+    /// Of the newest record.
+    pub fn content(&self) -> Content {
+        self.newest.content()
+    }
+
+    /// Of the newest record.
+    pub fn rank(&self) -> (Tag, bool) {
+        (self.newest.tag, self.content() != Content::Bare)
+    }
+
+    /// Of the newest record.
+    pub fn size_bytes(&self) -> usize {
+        self.newest.size_bytes()
     }
 
     /// The highest record known to be complete.
-    pub fn settled(&self) -> Option<&Record> {
-        self.settled.as_ref()
+    pub fn settled(&self) -> Option<Record> {
+        self.pending.map_or_else(|| Some(self.newest.unpack()), |pending| pending.settled.clone())
+    }
+
+    pub fn settled_tag(&self) -> Tag {
+        self.pending.map_or(self.newest.tag, |pending| Tag::of(pending.settled()))
+    }
+
+    pub fn settled_content(&self) -> Option<Content> {
+        self.pending.map_or(Some(self.content()), |pending| pending.settled().map(Record::content))
     }
 
     pub fn exposed(&self) -> Exposure {
-        let settled = Tag::of(self.settled());
-        let pending = self.pending.as_ref();
-        pending.map_or(Exposure::firm(settled), |pending| pending.confirmations.exposure(settled))
+        let settled = self.settled_tag();
+        self.pending.map_or(Exposure::firm(settled), |it| it.confirmations.exposure(settled))
     }
 
-    pub fn unsettled(&self) -> &[Record] {
-        self.pending.as_ref().map_or(&[], |pending| &pending.records)
+    pub fn unsettled(&self) -> &'a [Record] {
+        self.pending.map_or(&[], |pending| &pending.records)
+    }
+
+    pub fn pending(&self) -> Option<&'a Pending> {
+        self.pending
     }
 
     pub fn is_settled(&self) -> bool {
         self.pending.is_none()
     }
 
-    pub fn find(&self, tag: Tag) -> Option<&Record> {
-        self.settled.iter().chain(self.unsettled()).find(|record| record.tag() == tag)
+    pub fn find(&self, tag: Tag) -> Option<Record> {
+        let unsettled = self.unsettled().iter().find(|record| record.tag() == tag);
+        unsettled.cloned().or_else(|| (self.settled_tag() == tag).then(|| self.settled())?)
+    }
+}
+
+impl Pending {
+    /// `record` is above `settled`.
+    pub fn new(settled: Option<Record>, record: Record) -> Pending {
+        let (records, confirmations) = (smallvec![record], Confirmations::default());
+        Pending { settled, records, confirmations, swept: false }
+    }
+
+    pub fn newest(&self) -> &Record {
+        self.records.last().or(self.settled()).expect("a register holds a record")
+    }
+
+    pub fn settled(&self) -> Option<&Record> {
+        self.settled.as_ref()
+    }
+
+    /// Whether the register has come to rest.
+    pub fn is_over(&self) -> bool {
+        self.records.is_empty()
     }
 
     pub fn store(&mut self, record: Record) {
-        if record.tag() <= Tag::of(self.settled()) {
+        if self.settled().is_some_and(|settled| record.tag() <= settled.tag()) {
             if record.outranks(self.settled()) {
                 self.settled = Some(record);
             }
             return;
         }
-        let pending = self.pending.get_or_insert_default();
-        if let Err(index) = pending.records.binary_search_by_key(&record.tag(), Record::tag) {
-            pending.swept &= index < pending.records.len();
-            pending.records.insert(index, record);
+        match self.records.binary_search_by_key(&record.tag(), Record::tag) {
+            Ok(index) if record.outranks(self.records.get(index)) => self.records[index] = record,
+            Ok(_) => {}
+            Err(index) => {
+                self.swept &= index < self.records.len();
+                self.records.insert(index, record);
+            }
         }
-        if pending.records.len() > MAX_UNSETTLED {
-            pending.records.remove(0);
+        if self.records.len() > MAX_UNSETTLED {
+            self.records.remove(0);
         }
-    }
-
-    /// `None` at rest, when the settled record says all that there is to say.
-    pub fn confirmations(&mut self) -> Option<&mut Confirmations> {
-        self.pending.as_mut().map(|pending| &mut pending.confirmations)
     }
 
     /// Does nothing if the record is not held: the next catch-up will bring it.
     pub fn settle(&mut self, tag: Tag) {
-        let Some(pending) = &mut self.pending else { return };
-        let Ok(index) = pending.records.binary_search_by_key(&tag, Record::tag) else { return };
-        self.settled = pending.records.drain(..=index).next_back();
-        pending.confirmations.on_settled(tag);
-        if pending.records.is_empty() {
-            self.pending = None;
-        }
+        let Ok(index) = self.records.binary_search_by_key(&tag, Record::tag) else { return };
+        self.settled = self.records.drain(..=index).next_back();
+        self.confirmations.on_settled(tag);
     }
 
     /// True from the second sweep that finds the same newest record unsettled.
     pub fn sweep(&mut self) -> bool {
-        self.pending.as_mut().is_some_and(|pending| std::mem::replace(&mut pending.swept, true))
+        std::mem::replace(&mut self.swept, true)
     }
 }

@@ -153,7 +153,7 @@ impl Inquiry {
             Inquiry::Fingerprints => Finding::Fingerprints(table.fingerprints().collect()),
             Inquiry::Records(keys) => {
                 let held = keys.iter().take(PAGE).filter_map(|key| table.newest(key));
-                Finding::Records(held.map(header).collect(), None)
+                Finding::Records(held.map(|it| header(&it)).collect(), None)
             }
             Inquiry::Revoked { mut buckets, mut after } => {
                 buckets.retain(|&bucket| bucket < table.settings().buckets);
@@ -165,10 +165,9 @@ impl Inquiry {
                     if !has_more {
                         buckets.remove(0);
                     }
-                    let newest = page.into_iter().map(|register| register.newest());
-                    found.extend(
-                        newest.filter(|it| is_revoked(it.authorship().password)).map(header),
-                    );
+                    let revoked =
+                        page.iter().filter(|it| is_revoked(it.packed().authorship().password));
+                    found.extend(revoked.map(|it| header(&it.newest())));
                 }
                 let rest = (!buckets.is_empty()).then_some(Inquiry::Revoked { buckets, after });
                 Finding::Records(found, rest)

@@ -120,6 +120,12 @@ impl Node {
         Some(View { epoch, membership, exposed: reading.exposed.highest(), roll })
     }
 
+    pub fn wants_another_turn(&self, shard: ShardId) -> bool {
+        self.replicas[usize::from(shard)]
+            .as_ref()
+            .is_some_and(|it| it.wants_another_turn(&self.disk))
+    }
+
     pub fn is_serving(&self, shard: ShardId) -> bool {
         self.replicas[usize::from(shard)].as_ref().is_some_and(Replica::is_serving)
     }

@@ -27,7 +27,7 @@ impl Cache {
             match entry {
                 Entry::Keep(record) => self.keep(&record),
                 Entry::Replace(key, record) => {
-                    self.logged.note(&key, Tag::of(self.table.newest(&key)), Tag::NONE);
+                    self.logged.note(&key, self.table.newest_tag(&key), Tag::NONE);
                     self.table.remove(&key);
                     record.iter().for_each(|record| self.keep(record));
                 }
@@ -51,8 +51,7 @@ impl Cache {
     }
 
     fn keep(&mut self, record: &Record) {
-        let held = Tag::of(self.table.newest(record.key()));
-        if self.table.insert(record, true) {
+        if let Some(held) = self.table.insert(record, true) {
             self.logged.note(record.key(), held, record.tag());
         }
     }

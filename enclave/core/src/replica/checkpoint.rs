@@ -2,12 +2,16 @@
 
 use super::logged::Logged;
 use super::{Crossing, Fenced, Recovering, Replica, State};
-use crate::register::Register;
+use crate::table::Table;
 use crate::{DiskStamp, Record, Usage};
 
 /// How far a scan of a shard has come. It stays valid whatever the replica does between two batches.
+/// It is half of a position in the table, which leaves room for the end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ScanPosition(pub u64);
+
+const END: ScanPosition = ScanPosition(1 << 63);
+const BATCH_BYTES: usize = 48 << 10;
 
 impl Replica {
     /// Adds the highest record of each of the next few registers to `out`. Gives the stamp once the
@@ -15,28 +19,26 @@ impl Replica {
     /// a salvage may yet want them.
     pub fn scan(&self, next: &mut ScanPosition, out: &mut Vec<Record>) -> Option<DiskStamp> {
         let (table, proven) = self.tables();
-        let before = out.len();
-        while next.0 < table.settings().buckets.into() {
-            if out.len() > before {
-                return None;
-            }
-            let bucket = next.0 as u16;
-            let gained = proven.into_iter().flat_map(|it| it.bucket(bucket)).map(Register::newest);
-            out.extend(gained.filter(|it| it.outranks(table.newest(it.key()))).cloned());
-            let is_highest = |held: &&Record| {
-                proven
-                    .and_then(|it| it.newest(held.key()))
-                    .is_none_or(|it| !it.outranks(Some(held)))
-            };
-            out.extend(table.bucket(bucket).map(Register::newest).filter(is_highest).cloned());
-            next.0 += 1;
+        let ends = proven.into_iter().chain([table]).filter_map(|it| end_of_batch(it, *next));
+        let end = ends.min().unwrap_or(END);
+        if *next < end {
+            let positions = next.0 << 1..=(end.0 << 1).wrapping_sub(1);
+            let rank_in = |table: &Table, key| table.get(key).map(|it| it.rank());
+            let gained = proven.into_iter().flat_map(|it| it.between(positions.clone()));
+            let gained = gained.filter(|it| Some(it.rank()) > rank_in(table, it.key()));
+            let held = table.between(positions.clone());
+            let held = held.filter(|it| {
+                Some(it.rank()) >= proven.and_then(|proven| rank_in(proven, it.key()))
+            });
+            out.extend(gained.chain(held).map(|it| it.newest()));
+            *next = end;
         }
-        Some(self.logged().map_or_else(DiskStamp::default, |logged| logged.stamp))
+        (end == END).then(|| self.logged().map_or_else(DiskStamp::default, |logged| logged.stamp))
     }
 
     /// A scan has dealt with this key once it has come further than this.
     pub fn scan_position_of(&self, key: &[u8]) -> ScanPosition {
-        ScanPosition(self.tables().0.bucket_of(key).into())
+        ScanPosition(self.tables().0.position(key) >> 1)
     }
 
     /// Of what a scan would find. During a rebuild that includes what has been copied so far, which
@@ -65,4 +67,14 @@ impl Replica {
             }
         }
     }
+}
+
+/// `None` if the rest of the table fits in one batch.
+fn end_of_batch(table: &Table, from: ScanPosition) -> Option<ScanPosition> {
+    let (mut keys, mut bytes) = (0, 0);
+    let last = table.registers_from(from.0.checked_mul(2)?).find(|register| {
+        (keys, bytes) = (keys + 1, bytes + register.size_bytes());
+        keys >= table.settings().page_keys || bytes >= BATCH_BYTES
+    })?;
+    Some(ScanPosition((table.position(last.key()) >> 1) + 1))
 }

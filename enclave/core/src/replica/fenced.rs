@@ -39,8 +39,8 @@ pub(super) struct Fenced {
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
-    /// Undoing what these epochs have left, from this bucket on.
-    Lowering(Abandoned, u16),
+    /// Undoing what these epochs have left, from this position on.
+    Lowering(Abandoned, u64),
     Idle,
     Gathering {
         sources: Vec<NodeId>,
@@ -57,8 +57,8 @@ enum Stage {
         /// Only a salvage has these.
         rivals: Option<Box<Rivals>>,
     },
-    /// The records of the epochs below this, from this bucket on.
-    Lifting(Epoch, u16),
+    /// The records of the epochs below this, from this position on.
+    Lifting(Epoch, u64),
     Flushing,
     Gathered,
 }
@@ -140,7 +140,7 @@ impl Fenced {
     pub fn lower_versions(
         &mut self,
         abandoned: Abandoned,
-        from: u16,
+        from: u64,
         shard: ShardId,
         log: &dyn Log,
     ) {

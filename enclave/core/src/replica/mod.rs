@@ -48,9 +48,10 @@ use crate::table::Table;
 use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
-    Action, Answer, Entry, Epoch, Finding, Incarnation, Inquiry, Key, Limits, Log, Membership,
-    Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Position, Pull, Record,
-    Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Action, Answer, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Key, Limits, Log,
+    Membership, Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Position, Pull,
+    Record, Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag,
+    serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -550,7 +551,7 @@ impl Replica {
     /// In order, the first `limit` keys above `after` of which a serving member lacks the value.
     pub fn lost_keys(&self, after: Option<&[u8]>, limit: usize) -> Option<Vec<Key>> {
         let State::Serving(serving) = &self.state else { return None };
-        let keys = serving.table().bare_tags().map(Record::key);
+        let keys = serving.table().bare_tags(HashRange::ALL).map(|it| it.key());
         let mut keys: Vec<_> = keys.filter(|&key| after.is_none_or(|after| key > after)).collect();
         keys.sort_unstable();
         Some(keys.into_iter().take(limit).map(Key::new).collect())

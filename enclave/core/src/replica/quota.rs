@@ -3,6 +3,7 @@
 //! Such a member is then merely one that misses writes, which the protocol allows of any.
 
 use crate::Record;
+use crate::register::Register;
 use crate::table::Table;
 
 /// Writes that were promised room may still be on their way, and should not be left in doubt. So a
@@ -34,7 +35,7 @@ impl Quota {
 
     pub fn refuses(self, record: &Record, table: &Table) -> bool {
         let grows =
-            |held: &Record| record.outranks(Some(held)) && record.size_bytes() > held.size_bytes();
-        self.is_spent(table) && table.newest(record.key()).is_none_or(grows)
+            |held: Register| record.rank() > held.rank() && record.size_bytes() > held.size_bytes();
+        self.is_spent(table) && table.get(record.key()).is_none_or(grows)
     }
 }

@@ -7,11 +7,10 @@ use std::sync::Arc;
 use super::logged::Logged;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Epoch, Fingerprint, Limits, Log, Record, Settings, ShardId, Tag, Usage};
+use crate::{Epoch, Fingerprint, HashRange, Limits, Log, Record, Settings, ShardId, Tag, Usage};
 
-/// A turn ends with the bucket in which it has been through this many pages' worth of registers. It
-/// holds the shard's lock, and a node answers no survey until it has had that.
-const PAGES_IN_A_TURN: usize = 16;
+/// To share a segment, and free the one that it replaces, is work for each page, which holds about this many records.
+const SHARING_SPEEDUP: usize = 64;
 
 /// The disk holds, for each register, the higher of its `cached` and `proven` records.
 #[derive(Clone, Hash)]
@@ -22,6 +21,8 @@ pub(super) struct Rebuild {
     proven: Table,
     /// `None` while that is the usage of `cached`.
     on_disk: Option<Usage>,
+    /// The position at which [`Rebuild::conclude`] takes its next turn.
+    concluded_to: u64,
     pub logged: Logged,
     /// Only a recovery leaves records to a checkpoint.
     pub may_defer: bool,
@@ -45,6 +46,7 @@ impl Rebuild {
             proven: Table::new(table.settings()),
             cached: table,
             on_disk: None,
+            concluded_to: 0,
             logged,
             may_defer: false,
             limits: Limits::default(),
@@ -73,21 +75,20 @@ impl Rebuild {
     /// Moves everything out as it is.
     pub fn take(&mut self) -> Rebuild {
         let empty = Rebuild::new(Table::new(self.cached.settings()), self.logged);
-        Rebuild { may_defer: false, ..std::mem::replace(self, empty) }
+        Rebuild { may_defer: false, concluded_to: 0, ..std::mem::replace(self, empty) }
     }
 
     /// Takes one turn at [`Rebuild::restart`], in place, and says whether that is done.
     pub fn restart_in_turns(&mut self) -> bool {
-        let empty = Table::new(self.cached.settings());
-        let is_done = self.update_cache(|rebuild, bucket| {
-            if rebuild.proven.bucket_len(bucket) == 0 {
-                return 0;
-            }
-            let work = rebuild.work_to_merge(bucket);
-            rebuild.cached.adopt_bucket(&rebuild.proven, bucket);
-            rebuild.proven.copy_bucket(&empty, bucket);
-            work
+        self.on_disk = Some(self.usage_on_disk());
+        // What is done has left `proven`, so each turn can begin at the beginning.
+        let rest = take_turn(self.settings(), 0, |from| {
+            let (range, work) = next_step(from, &self.proven, &[]);
+            self.cached.adopt_range(&self.proven, range);
+            self.proven.clear_range(range);
+            (range, work)
         });
+        let is_done = rest.is_none();
         if is_done {
             *self = self.restart();
         }
@@ -105,22 +106,26 @@ impl Rebuild {
     /// it kept its old epoch, a lower version from one of those epochs could outrank it in the next
     /// salvage, and a retired version would be back.
     ///
-    /// It takes one turn, from the bucket `from`, and returns the bucket at which the next must begin.
+    /// It takes one turn, from the position `from`, and returns the position at which the next must begin.
     pub fn lift_versions(
         &mut self,
         below: Epoch,
         ballot: Epoch,
-        from: u16,
+        from: u64,
         shard: ShardId,
         log: &dyn Log,
-    ) -> Option<u16> {
-        take_turn(self.settings(), from, |bucket| {
-            let lifted: Vec<Record> = (self.proven.records(bucket))
-                .filter(|record| record.tag().version > 0 && record.tag().epoch < below)
-                .map(|record| record.lifted(ballot))
-                .collect();
-            lifted.iter().for_each(|record| self.learn(record, true, shard, log));
-            self.proven.bucket_len(bucket)
+    ) -> Option<u64> {
+        take_turn(self.settings(), from, |from| {
+            let ((range, work), mut usage) =
+                (next_step(from, &self.proven, &[]), self.usage_on_disk());
+            // It has concluded, so what is proven is what the disk holds.
+            self.proven.lift(range, below, ballot, |held, lifted| {
+                usage =
+                    usage + Usage::of_one(lifted.size_bytes()) - Usage::of_one(held.size_bytes());
+                self.logged.keep(&lifted, held.newest_tag(), shard, log);
+            });
+            self.on_disk = Some(usage);
+            (range, work)
         })
     }
 
@@ -130,71 +135,76 @@ impl Rebuild {
     pub fn lower_versions(
         &mut self,
         abandoned: &Abandoned,
-        from: u16,
+        from: u64,
         shard: ShardId,
         log: &dyn Log,
-    ) -> Option<u16> {
+    ) -> Option<u64> {
         if abandoned.salvages.is_empty() && abandoned.epochs.is_empty() {
             return None;
         }
-        let is_abandoned = |record: &Record| {
-            let epoch = &record.tag().epoch;
+        let is_abandoned = |Tag { epoch, .. }, is_lifted| {
             // A reset that such a salvage added stays, since the record that it replaced is gone.
-            (record.is_lifted() && abandoned.salvages.contains(epoch))
-                || abandoned.epochs.iter().any(|it| it.contains(epoch))
+            (is_lifted && abandoned.salvages.contains(&epoch))
+                || abandoned.epochs.iter().any(|it| it.contains(&epoch))
         };
-        take_turn(self.settings(), from, |bucket| {
-            let work = self.cached.bucket_len(bucket);
-            let records = self.cached.bucket(bucket).map(|register| register.newest());
-            for record in Vec::from_iter(records.filter(|it| is_abandoned(it)).cloned()) {
-                let lowered =
-                    successors(record.lowered(), Record::lowered).find(|it| !is_abandoned(it));
+        take_turn(self.settings(), from, |from| {
+            let (range, work) = next_step(from, &self.cached, &[]);
+            let registers = self
+                .cached
+                .range(range)
+                .filter(|it| is_abandoned(it.newest_tag(), it.packed().is_lifted()));
+            for record in Vec::from_iter(registers.map(|it| it.newest())) {
+                let lowered = successors(record.lowered(), Record::lowered)
+                    .find(|it| !is_abandoned(it.tag(), it.is_lifted()));
                 self.cached.remove(record.key());
                 if let Some(lowered) = &lowered {
                     self.cached.insert(lowered, true);
                 }
                 self.logged.replace(&record, lowered, shard, log);
             }
-            work
+            (range, work)
         })
     }
 
     /// Takes one turn at making what is proven the whole state, in memory and on disk, and says whether it is.
     #[must_use]
     pub fn conclude(&mut self, shard: ShardId, log: &dyn Log) -> bool {
-        let is_done = self.update_cache(|rebuild, bucket| {
-            let work = rebuild.work_to_merge(bucket);
-            if !rebuild.cached.has_same_tags(&rebuild.proven, bucket) {
-                rebuild.take_unproven_off_disk(bucket, shard, log);
+        self.on_disk = Some(self.usage_on_disk());
+        let rest = take_turn(self.settings(), self.concluded_to, |from| {
+            let (range, work) = next_step(from, &self.proven, &[&self.cached]);
+            let differs =
+                self.cached.range_len(range) > 0 && !self.cached.has_same_tags(&self.proven, range);
+            if differs {
+                self.take_unproven_off_disk(range, shard, log);
             }
-            rebuild.cached.copy_bucket(&rebuild.proven, bucket);
-            work
+            self.cached.copy_range(&self.proven, range);
+            (range, if differs { work } else { work / SHARING_SPEEDUP })
         });
-        if is_done {
+        self.concluded_to = rest.unwrap_or(0);
+        if rest.is_none() {
             (self.cached, self.on_disk) = (self.proven.clone(), None);
         }
-        is_done
+        rest.is_none()
     }
 
-    fn take_unproven_off_disk(&mut self, bucket: u16, shard: ShardId, log: &dyn Log) {
-        for register in self.cached.bucket(bucket) {
-            let proven = self.proven.newest(register.key());
-            if register.newest().tag() > Tag::of(proven) {
-                self.logged.replace(register.newest(), proven.cloned(), shard, log);
+    fn take_unproven_off_disk(&mut self, range: HashRange, shard: ShardId, log: &dyn Log) {
+        for register in self.cached.range(range) {
+            if register.newest_tag() > self.proven.newest_tag(register.key()) {
+                let proven = self.proven.newest(register.key());
+                self.logged.replace(&register.newest(), proven, shard, log);
             }
         }
     }
 
-    /// Takes a turn from the first bucket, and says whether it reached the last. So a bucket that is done must be no work.
-    fn update_cache(&mut self, mut work: impl FnMut(&mut Rebuild, u16) -> usize) -> bool {
-        self.on_disk = Some(self.usage_on_disk());
-        take_turn(self.settings(), 0, |bucket| work(self, bucket)).is_none()
-    }
-
-    fn work_to_merge(&self, bucket: u16) -> usize {
-        let cached = self.cached.bucket_len(bucket);
-        let is_free = cached == 0 || self.cached.shares_bucket(&self.proven, bucket);
-        if is_free { 0 } else { cached + self.proven.bucket_len(bucket) }
+    /// Adopts the buckets that match in as few ranges as it can, so that the two tables share whole segments.
+    fn adopt_matching(&mut self, range: HashRange, matches: &[bool]) {
+        if !matches.contains(&false) {
+            self.proven.adopt_range(&self.cached, range);
+        } else if matches.contains(&true) {
+            for (half, matches) in range.split(1).zip(matches.chunks(matches.len() / 2)) {
+                self.adopt_matching(half, matches);
+            }
+        }
     }
 
     pub fn settings(&self) -> Arc<Settings> {
@@ -211,21 +221,31 @@ impl Rebuild {
     }
 }
 
-/// Works on the buckets in order, and returns the one at which the next turn must begin. `work` says
-/// how many registers it has been through.
+/// Takes steps in hash order, and returns the position at which the next turn must begin. Each `step` says which
+/// range it has dealt with, and how many registers it has been through.
+///
+/// A turn holds the shard's lock, and a node answers no survey until it has had that.
 pub(super) fn take_turn(
     settings: Arc<Settings>,
-    from: u16,
-    mut work: impl FnMut(u16) -> usize,
-) -> Option<u16> {
+    mut from: u64,
+    mut step: impl FnMut(u64) -> (HashRange, usize),
+) -> Option<u64> {
     let mut registers = 0;
-    for bucket in from..settings.buckets {
-        if registers >= PAGES_IN_A_TURN * settings.page_keys {
-            return Some(bucket);
-        }
-        registers += work(bucket);
+    while registers < settings.segment_keys() {
+        let (range, work) = step(from);
+        (from, registers) = (range.next()?, registers + work);
     }
-    None
+    Some(from)
+}
+
+/// The range for a step that begins at `from`, and how many registers the tables have there. It is a segment of
+/// `table` or a gap, unless one of the `others` has more than a turn's work in that.
+pub(super) fn next_step(from: u64, table: &Table, others: &[&Table]) -> (HashRange, usize) {
+    let (widest, most) = (table.range_at(from, usize::MAX), table.settings().segment_keys());
+    let range = HashRange::widest_at(from, |range| {
+        widest.covers(range) && others.iter().all(|it| it.range_len(range) <= most)
+    });
+    (range, others.iter().chain([&table]).map(|it| it.range_len(range)).sum())
 }
 
 impl Target for Rebuild {
@@ -234,12 +254,14 @@ impl Target for Rebuild {
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
-        let (cached, proven) = (self.cached.newest(record.key()), self.proven.newest(record.key()));
-        let held = Tag::of(cached).max(Tag::of(proven));
-        let superseded = proven.filter(|proven| proven.outranks(cached)).or(cached).map(Usage::of);
-        if self.proven.insert(record, is_settled) && record.outranks(cached) {
-            let before = self.usage_on_disk();
-            self.on_disk = Some(before + Usage::of(record) - superseded.unwrap_or_default());
+        let find = |table: &Table| table.get(record.key()).map(|it| (it.rank(), it.size_bytes()));
+        let on_disk = find(&self.cached).max(find(&self.proven));
+        self.proven.insert(record, is_settled);
+        if on_disk.is_none_or(|(rank, _)| record.rank() > rank) {
+            let (held, superseded) =
+                on_disk.map(|((tag, _), size)| (tag, Usage::of_one(size))).unwrap_or_default();
+            self.on_disk =
+                Some(self.usage_on_disk() + Usage::of_one(record.size_bytes()) - superseded);
             if self.may_defer && log.defer(shard) {
                 self.logged.note(record.key(), held, record.tag());
             } else {
@@ -252,18 +274,14 @@ impl Target for Rebuild {
         self.limits.raise_to(limits);
     }
 
-    fn reuse_bucket(&mut self, bucket: u16, theirs: Fingerprint) -> bool {
-        let matches = self.cached.bucket_matches(bucket, theirs);
-        if matches {
-            self.proven.adopt_bucket(&self.cached, bucket);
-        }
+    fn reuse_buckets(&mut self, theirs: &[Fingerprint]) -> Vec<bool> {
+        let ours = self.cached.fingerprints().enumerate();
+        let matches = Vec::from_iter(ours.map(|(bucket, ours)| theirs.get(bucket) == Some(&ours)));
+        self.adopt_matching(HashRange::ALL, &matches);
         matches
     }
 
     fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
-        [&self.proven, &self.cached]
-            .into_iter()
-            .find_map(|table| table.whole_record(key, tag))
-            .cloned()
+        [&self.proven, &self.cached].into_iter().find_map(|table| table.whole_record(key, tag))
     }
 }

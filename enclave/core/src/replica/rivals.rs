@@ -13,10 +13,13 @@
 //! Sources from before the latest epoch in sight stay out of the union, and supply only rivals. A vouch has
 //! chosen among the changes that they have, and one that it did not see must not replace the winner.
 
-use super::rebuild::{Rebuild, take_turn};
+use super::rebuild::{Rebuild, next_step, take_turn};
 use super::transfer::Target;
+use crate::register::Register;
 use crate::table::Table;
-use crate::{Content, Epoch, Fingerprint, Log, NodeId, Proposal, Record, ShardId, Summary, Tag};
+use crate::{
+    Content, Epoch, Fingerprint, HashRange, Log, NodeId, Proposal, Record, ShardId, Summary, Tag,
+};
 
 #[derive(Clone, Hash)]
 pub(super) struct Rivals {
@@ -28,11 +31,11 @@ pub(super) struct Rivals {
     held_back: Table,
     /// By the present look, unless that is the first, which makes the union.
     found: Option<Table>,
-    /// The next bucket to be judged at the end of the present look, and what those before it have shown.
-    judging: Option<u16>,
+    /// The next position to be judged at the end of the present look, and what those before it have shown.
+    judging: Option<u64>,
     may_have_rivals: bool,
-    /// The next bucket of `held_back` to be put on the disk, after the last look.
-    releasing: Option<u16>,
+    /// The next position of `held_back` to be put on the disk, after the last look.
+    releasing: Option<u64>,
 }
 
 pub(super) enum Ending {
@@ -81,49 +84,54 @@ impl Look<'_> {
             return Ending::LookAgain(self.rivals.sources.clone());
         }
         if let Some(from) = self.rivals.releasing {
-            self.rivals.releasing = take_turn(self.rebuild.settings(), from, |bucket| {
-                for record in self.rivals.held_back.records(bucket) {
-                    self.rebuild.learn(record, true, shard, log);
+            self.rivals.releasing = take_turn(self.rebuild.settings(), from, |from| {
+                let (range, work) = next_step(from, &self.rivals.held_back, &[]);
+                for register in self.rivals.held_back.range(range) {
+                    self.rebuild.learn(&register.newest(), true, shard, log);
                 }
-                self.rivals.held_back.bucket_len(bucket)
+                (range, work)
             });
         }
         self.rivals.releasing.map_or(Ending::Proven, |_| Ending::Unfinished)
     }
 
-    /// Finds whether this bucket calls for another look, and returns its size.
-    fn judge(&mut self, bucket: u16) -> usize {
+    /// Finds whether the next range calls for another look.
+    fn judge(&mut self, from: u64) -> (HashRange, usize) {
+        let others = Vec::from_iter(self.rivals.tables().chain([self.rebuild.cached()]));
+        let (range, _) = next_step(from, self.rebuild.proven(), &others);
         let mut found = self.rivals.found.take();
         self.rivals.may_have_rivals |= match &mut found {
-            Some(found) => self.put_in_place(found, bucket),
+            Some(found) => self.put_in_place(found, range),
             None => {
                 let union = [self.rebuild.proven(), &self.rivals.held_back];
-                union.into_iter().flat_map(|table| table.records(bucket)).any(Record::is_lifted)
+                union
+                    .into_iter()
+                    .flat_map(|table| table.range(range))
+                    .any(|it| it.packed().is_lifted())
             }
         };
         self.rivals.found = found;
-        self.rebuild.proven().bucket_len(bucket)
+        (range, self.rebuild.proven().range_len(range) + self.rivals.held_back.range_len(range))
     }
 
     /// Adds the rivals that this member has, and has each record yield. Says whether any did.
-    fn put_in_place(&mut self, found: &mut Table, bucket: u16) -> bool {
-        let own =
-            self.rebuild.cached().records(bucket).chain(self.rebuild.proven().records(bucket));
-        for record in own.filter(|it| self.is_rival(it.key(), it.rank())) {
-            found.insert(record, true);
+    fn put_in_place(&mut self, found: &mut Table, range: HashRange) -> bool {
+        let own = self.rebuild.cached().range(range).chain(self.rebuild.proven().range(range));
+        for register in own.filter(|it| self.is_rival(it.key(), it.rank())) {
+            found.insert(&register.newest(), true);
         }
-        for rival in found.records(bucket) {
-            let epoch = Tag::of(self.best(rival.key())).epoch;
+        for rival in found.range(range).map(|it| it.newest()) {
+            let epoch = self.best(rival.key()).map_or(0, |it| it.newest_tag().epoch);
             let is_lifted = rival.tag().epoch >= epoch;
-            let lifted = if is_lifted { rival.clone() } else { rival.lifted(epoch) };
+            let lifted = if is_lifted { rival } else { rival.lifted(epoch) };
             self.rivals.held_back.insert(&lifted, true);
         }
-        found.bucket_len(bucket) > 0
+        found.range_len(range) > 0
     }
 
-    fn best(&self, key: &[u8]) -> Option<&Record> {
+    fn best(&self, key: &[u8]) -> Option<Register<'_>> {
         let both = [self.rebuild.proven(), &self.rivals.held_back];
-        both.into_iter().filter_map(|table| table.newest(key)).max_by_key(|it| it.rank())
+        both.into_iter().filter_map(|table| table.get(key)).max_by_key(|it| it.rank())
     }
 
     fn is_rival(&self, key: &[u8], rank @ (tag, _): (Tag, bool)) -> bool {
@@ -136,8 +144,9 @@ impl Look<'_> {
                 || tag.version > in_force.version
                 || tag == in_force;
         }
-        let best = best.filter(|it| it.is_lifted() && it.tag().version < tag.version);
-        best.is_some_and(|best| best.first_tag() < tag)
+        let best =
+            best.filter(|it| it.packed().is_lifted() && it.newest_tag().version < tag.version);
+        best.map(|it| it.newest()).is_some_and(|best| best.first_tag() < tag)
     }
 }
 
@@ -153,19 +162,26 @@ impl Target for Look<'_> {
             if is_rival {
                 found.insert(record, true);
             }
-        } else if tag.version < Tag::of(self.rebuild.cached().newest(key)).version {
+        } else if tag.version < self.rebuild.cached().newest_tag(key).version {
             self.rivals.held_back.insert(record, true);
         } else {
             self.rebuild.learn(record, is_settled, shard, log);
         }
     }
 
-    fn reuse_bucket(&mut self, bucket: u16, theirs: Fingerprint) -> bool {
-        self.rebuild.proven().bucket_matches(bucket, theirs)
-            || match self.rivals.found {
-                Some(_) => self.rebuild.cached().bucket_matches(bucket, theirs),
-                None => self.rebuild.reuse_bucket(bucket, theirs),
-            }
+    fn reuse_buckets(&mut self, theirs: &[Fingerprint]) -> Vec<bool> {
+        let reused = match self.rivals.found {
+            Some(_) => self
+                .rebuild
+                .cached()
+                .fingerprints()
+                .zip(theirs)
+                .map(|(ours, &theirs)| ours == theirs)
+                .collect(),
+            None => self.rebuild.reuse_buckets(theirs),
+        };
+        let proven = self.rebuild.proven().fingerprints().zip(theirs);
+        proven.zip(reused).map(|((ours, &theirs), is_reused)| is_reused || ours == theirs).collect()
     }
 
     fn wants(&self, summary: &Summary) -> bool {
@@ -175,6 +191,6 @@ impl Target for Look<'_> {
 
     fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
         let held = self.rivals.tables().find_map(|table| table.whole_record(key, tag));
-        held.cloned().or_else(|| self.rebuild.reusable(key, tag))
+        held.or_else(|| self.rebuild.reusable(key, tag))
     }
 }

@@ -9,7 +9,7 @@ use super::rebuild::Rebuild;
 use super::transfer::{Target, Transfer};
 use super::witnesses::Witnesses;
 use super::{Context, Me};
-use crate::register::Register;
+use crate::register::{Pending, Register};
 use crate::table::Table;
 use crate::timing::is_due;
 use crate::{
@@ -120,16 +120,14 @@ impl Serving {
                 return Err(Refusal::Backlogged);
             }
             Request::Read { key, have } => match self.table.get(&key) {
-                register if from == me.node && register.is_none_or(Register::is_settled) => {
-                    Answer::AtRest(read(register, have), self.table.totals().secret_digest)
+                register if from == me.node && register.is_none_or(|it| it.is_settled()) => {
+                    Answer::AtRest(read(register, have), self.table.secret_digest())
                 }
                 register => Answer::Read(read(register, have)),
             },
             // The digest covers every register's newest and settled tags. So this one is at rest
             // here too, and at rest only the settled record is exposed.
-            Request::Compare { have, digest, .. }
-                if digest == self.table.totals().secret_digest =>
-            {
+            Request::Compare { have, digest, .. } if digest == self.table.secret_digest() => {
                 Answer::Read(Reading { exposed: Exposure::firm(have), ..Reading::default() })
             }
             Request::Compare { key, have, .. } => Answer::Read(read(self.table.get(&key), have)),
@@ -146,22 +144,19 @@ impl Serving {
             Request::RaiseLimits { limits, .. } => self.store_limits(limits, me),
             Request::Store { record, limits, .. } => {
                 // The reply says that this record or a higher one is on the disk.
-                if let Some(held) = self.table.newest(record.key())
-                    && !record.outranks(Some(held))
-                    && (log.may_lack_records() || log.is_behind(me.shard))
+                if (log.may_lack_records() || log.is_behind(me.shard))
+                    && let Some(held) = self.table.newest(record.key())
+                    && !record.outranks(Some(&held))
                 {
-                    self.logged.append(Entry::Keep(held.clone()), me.shard, log);
+                    self.logged.append(Entry::Keep(held), me.shard, log);
                 }
                 self.learn(&record, false, me.shard, log);
                 after = self.logged.position;
                 self.store_limits(limits, me)
             }
             Request::Confirm { key, confirmation, .. } => {
-                if Tag::of(self.table.newest(&key)) < confirmation.tag {
+                if !self.table.confirm(&key, confirmation) {
                     return Err(Refusal::Outdated);
-                }
-                if let Some(confirmations) = self.table.confirmations(&key) {
-                    confirmations.add(confirmation);
                 }
                 Answer::Confirmed
             }
@@ -181,13 +176,11 @@ impl Serving {
     }
 
     pub fn retract(&mut self, key: &[u8], attempt: RoundId) {
-        if let Some(confirmations) = self.table.confirmations(key) {
-            confirmations.retract(attempt);
-        }
+        self.table.with_pending(key, |pending| pending.confirmations.retract(attempt));
     }
 
     pub fn abandoned(&mut self) -> Vec<(Epoch, Record)> {
-        let records = self.table.select_unsettled(Register::sweep);
+        let records = self.table.select_unsettled(Pending::sweep);
         records.into_iter().map(|record| (self.epoch, record)).collect()
     }
 
@@ -196,7 +189,7 @@ impl Serving {
     }
 
     pub fn has_settled(&self, record: &Record) -> bool {
-        Tag::of(self.table.get(record.key()).and_then(Register::settled)) >= record.tag()
+        self.table.get(record.key()).map_or(Tag::NONE, |it| it.settled_tag()) >= record.tag()
     }
 
     pub fn begin_copy(&mut self, ballot: Epoch, me: NodeId) {
@@ -277,8 +270,8 @@ impl Serving {
         prepare: Option<&Prepare>,
     ) -> Newest {
         let register = self.table.get(key);
-        let mut is_settled = register.is_none_or(Register::is_settled);
-        let mut newest = register.map(Register::newest).cloned();
+        let mut is_settled = register.is_none_or(|it| it.is_settled());
+        let mut newest = register.map(|it| it.newest());
         let grows = newest.as_ref().is_none_or(|it| size_bytes > it.size_bytes());
         // The contest for a version goes on beneath a higher one, so that each contender learns who won.
         if let Some(&since) = prepare.and_then(|prepare| prepare.attempts.first())
@@ -378,24 +371,25 @@ impl Target for Serving {
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
-        let held = Tag::of(self.table.newest(record.key()));
-        if self.table.insert(record, is_settled) {
+        if let Some(held) = self.table.insert(record, is_settled) {
             self.logged.keep(record, held, shard, log);
         }
     }
 }
 
 /// Records at or below `have` are left out.
-fn read(register: Option<&Register>, have: Tag) -> Reading {
+fn read(register: Option<Register>, have: Tag) -> Reading {
     let Some(register) = register else { return Reading::default() };
-    let (exposed, settled) = (register.exposed(), register.settled());
-    let (highest, settled) = (exposed.highest(), settled.filter(|record| !record.is_bare()));
-    let is_needed = highest > have && highest > Tag::of(settled);
+    let exposed = register.exposed();
+    let is_whole = register.settled_content() != Some(Content::Bare);
+    let (highest, settled) =
+        (exposed.highest(), if is_whole { register.settled_tag() } else { Tag::NONE });
+    let is_needed = highest > have && highest > settled;
     let unsettled = register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
     Reading {
         exposed,
-        settled: settled.filter(|record| record.tag() > have).cloned(),
+        settled: if settled > have { register.settled() } else { None },
         unsettled: unsettled.cloned(),
-        lacks_value: register.newest().is_bare(),
+        lacks_value: register.content() == Content::Bare,
     }
 }

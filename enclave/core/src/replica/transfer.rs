@@ -31,9 +31,9 @@ pub(super) trait Target {
     /// A gathering has no use for them, since no promise outlasts its epoch.
     fn learn_limits(&mut self, _limits: Limits) {}
 
-    /// Takes a whole bucket from the local disk, if the peer's fingerprint vouches for it.
-    fn reuse_bucket(&mut self, _bucket: u16, _theirs: Fingerprint) -> bool {
-        false
+    /// Takes from the local disk the buckets that the peer's fingerprints vouch for, and says which those are.
+    fn reuse_buckets(&mut self, theirs: &[Fingerprint]) -> Vec<bool> {
+        vec![false; theirs.len()]
     }
 
     /// Whether a register of the peer's is of any interest.
@@ -43,7 +43,7 @@ pub(super) trait Target {
 
     /// A whole record that the peer has named and that need not cross the network.
     fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
-        self.known().whole_record(key, tag).cloned()
+        self.known().whole_record(key, tag)
     }
 }
 
@@ -154,11 +154,12 @@ impl Transfer {
     fn compare(&mut self, theirs: Vec<Fingerprint>, target: &mut impl Target) {
         let count = target.known().settings().buckets;
         self.puller.is_refused = theirs.len() != usize::from(count);
+        let reused = target.reuse_buckets(&theirs[..theirs.len().min(count.into())]);
         let differing = (0..count).zip(theirs).filter(|&(bucket, theirs)| {
-            let has_tags = target.known().bucket_matches(bucket, theirs)
-                || target.reuse_bucket(bucket, theirs);
+            let has_tags =
+                target.known().bucket_matches(bucket, theirs) || reused[usize::from(bucket)];
             // A fingerprint says nothing of values.
-            !has_tags || target.known().has_bare_tags(bucket)
+            !has_tags || target.known().has_bare_tags(target.known().bucket_range(bucket))
         });
         self.buckets = Some(differing.map(|(bucket, _)| bucket).collect());
     }
@@ -173,8 +174,10 @@ fn learn_locally(
 ) -> bool {
     let &Summary { ref key, newest, settled, content } = summary;
     let wants_value = content == Content::Value;
-    let held = target.known().get(key).and_then(Register::settled);
-    if (settled, wants_value) > held.map_or((Tag::NONE, true), Record::rank) {
+    let held = target.known().get(key);
+    let settled_rank =
+        |it: Register| (it.settled_tag(), it.settled_content() != Some(Content::Bare));
+    if (settled, wants_value) > held.map_or((Tag::NONE, true), settled_rank) {
         // A summary does not show that a salvage has lifted a record, as it may any that has a version.
         let is_shown = content == Content::Bare || (!wants_value && settled.version == 0);
         let stand_in = || is_shown.then(|| Record::without_value(key, settled, content));
@@ -184,8 +187,8 @@ fn learn_locally(
         target.learn(&record, true, shard, log);
     }
     // An unsettled record is whole, so it is also wanted in place of its own bare tag.
-    let held = target.known().newest(key);
-    if (newest, newest > settled) > held.map_or((Tag::NONE, true), Record::rank) {
+    let held = target.known().get(key);
+    if (newest, newest > settled) > held.map_or((Tag::NONE, true), |it| it.rank()) {
         let Some(record) = target.reusable(key, newest) else { return false };
         target.learn(&record, false, shard, log);
     }
@@ -207,10 +210,10 @@ pub(super) fn fetch(table: &Table, keys: &[Key]) -> Page {
         let Some(register) = table.get(key) else { continue };
         let settled = register.settled().map(|it| (it, true));
         for (record, is_settled) in
-            settled.into_iter().chain(register.unsettled().last().map(|it| (it, false)))
+            settled.into_iter().chain(register.unsettled().last().map(|it| (it.clone(), false)))
         {
             bytes += record.size_bytes();
-            records.push((record.clone(), is_settled));
+            records.push((record, is_settled));
         }
     }
     Page::Records(records)
@@ -225,7 +228,7 @@ pub(super) fn index(table: &Table, buckets: &[u16], mut after: Option<Key>, page
         let (page, more) = table.page(bucket, after.take().as_deref(), settings.page_keys);
         after = page.last().filter(|_| more).map(|last| Key::new(last.key()));
         bytes += page.iter().map(|it| it.key().len() + 2 * size_of::<Tag>()).sum::<usize>();
-        summaries.extend(page.into_iter().map(summarise));
+        summaries.extend(page.iter().map(summarise));
         finished += u16::from(!more);
         let is_full = summaries.len() >= usize::from(pages) * settings.page_keys
             || (pages > 1 && bytes >= settings.page_values * MAX_VALUE_BYTES);
@@ -239,9 +242,9 @@ pub(super) fn index(table: &Table, buckets: &[u16], mut after: Option<Key>, page
 fn summarise(register: &Register) -> Summary {
     Summary {
         key: Key::new(register.key()),
-        newest: register.newest().tag(),
-        settled: Tag::of(register.settled()),
-        content: register.settled().map_or(Content::Bare, Record::content),
+        newest: register.newest_tag(),
+        settled: register.settled_tag(),
+        content: register.settled_content().unwrap_or(Content::Bare),
     }
 }
 

@@ -185,6 +185,9 @@ impl Script {
     pub fn recover(&mut self, node: NodeId, peers: &[NodeId]) {
         let hints = self.claim_serving(peers);
         self.converse(node, &hints);
+        while self.nodes[usize::from(node)].wants_another_turn(0) {
+            self.converse(node, &hints);
+        }
     }
 
     /// As [`Script::recover`], but only the first of `peers` is heard from.

@@ -315,5 +315,6 @@ impl Register {
 /// The protocol keeps its hash to itself, but a replica will say where a scan finds a key.
 fn bucket_of(settings: &Arc<Settings>, key: &Key) -> u16 {
     let node = settings.membership(0).replicas()[0];
-    Replica::new(settings, node, 0, 0).scan_position_of(key).0 as u16
+    let position = Replica::new(settings, node, 0, 0).scan_position_of(key);
+    (position.0 >> (63 - settings.buckets.ilog2())) as u16
 }

@@ -1,0 +1,298 @@
+//! A shard's registers, in the order of a keyed hash, with digests that let two replicas find where they differ.
+//!
+//! A key's hash is its *position*. The [`directory`] divides the positions among segments of a few thousand
+//! registers. A [`segment`] has its records [`packed`] into [`pages`], behind a sorted [`index`].
+
+mod digest;
+mod directory;
+mod index;
+#[cfg(any(test, feature = "fuzzing"))]
+mod model;
+mod packed;
+mod pages;
+mod range;
+mod ranges;
+mod segment;
+#[cfg(test)]
+pub(crate) mod tests;
+mod usage;
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+pub use digest::{Digest, Fingerprint};
+use digest::{Secrets, Totals};
+use directory::Directory;
+#[cfg(feature = "fuzzing")]
+pub use model::check_table;
+pub(crate) use packed::Packed;
+pub use range::HashRange;
+use segment::{Segment, Slot};
+pub use usage::Usage;
+
+use crate::register::{Pending, Register};
+use crate::{Confirmation, Epoch, Record, Settings, Tag};
+
+/// A segment is split beyond this size, or beyond [`Settings::segment_keys`].
+const SEGMENT_BYTES: usize = 512 << 10;
+
+/// Copies share their segments until one is changed, and most of its pages even then.
+#[derive(Clone)]
+pub(crate) struct Table {
+    settings: Arc<Settings>,
+    secrets: Secrets,
+    segments: Directory,
+    highest_epoch: Epoch,
+    written_epoch: Epoch,
+}
+
+impl Table {
+    pub fn new(settings: &Arc<Settings>) -> Table {
+        Table {
+            settings: Arc::clone(settings),
+            secrets: Secrets::new(&settings.digest_key),
+            segments: Directory::default(),
+            highest_epoch: 0,
+            written_epoch: 0,
+        }
+    }
+
+    pub fn settings(&self) -> &Arc<Settings> {
+        &self.settings
+    }
+
+    /// Moves the registers out, and leaves this table empty.
+    pub fn take(&mut self) -> Table {
+        std::mem::replace(self, Table::new(&self.settings))
+    }
+
+    /// Where a key comes in hash order, on every member.
+    pub fn position(&self, key: &[u8]) -> u64 {
+        self.secrets.position(key)
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Register<'_>> {
+        let (segment, slot) = self.find(self.position(key), key)?;
+        Some(segment.register(slot.ok()?))
+    }
+
+    pub fn newest(&self, key: &[u8]) -> Option<Record> {
+        self.get(key).map(|register| register.newest())
+    }
+
+    /// [`Tag::NONE`] for a key that it lacks.
+    pub fn newest_tag(&self, key: &[u8]) -> Tag {
+        self.get(key).map_or(Tag::NONE, |register| register.newest_tag())
+    }
+
+    /// The record with this tag, unless it is bare.
+    pub fn whole_record(&self, key: &[u8], tag: Tag) -> Option<Record> {
+        self.get(key)?.find(tag).filter(|record| !record.is_bare())
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.secrets.fingerprint(self.totals().digests.hidden)
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.totals().digests.reported
+    }
+
+    /// Like the digest, but independent of it and never reported.
+    pub fn secret_digest(&self) -> Digest {
+        self.totals().digests.secret
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage { registers: self.totals().registers.into(), bytes: self.totals().bytes }
+    }
+
+    pub fn size(&self) -> crate::Size {
+        crate::Size { registers: self.totals().registers.into(), live: self.totals().live.into() }
+    }
+
+    pub fn totals(&self) -> &Totals {
+        self.segments.totals()
+    }
+
+    pub fn highest_epoch(&self) -> Epoch {
+        self.highest_epoch
+    }
+
+    pub fn written_epoch(&self) -> Epoch {
+        self.written_epoch
+    }
+
+    /// Adds a record. If it became its register's newest, returns the tag that was, or [`Tag::NONE`].
+    pub fn insert(&mut self, record: &Record, is_settled: bool) -> Option<Tag> {
+        let (tag, position) = (record.tag(), self.position(record.key()));
+        self.highest_epoch = self.highest_epoch.max(tag.epoch);
+        if tag.epoch > self.written_epoch && record.shows_service() {
+            self.written_epoch = tag.epoch;
+        }
+        let found = self.find(position, record.key());
+        let held = found.and_then(|(segment, slot)| Some(segment.register(slot.ok()?)));
+        let slot = found.map_or(Err(0), |(_, slot)| slot);
+        if held.is_none_or(|held| record.rank() > held.rank()) {
+            let replaced = held.map_or(Tag::NONE, |held| held.newest_tag());
+            self.update(position, |it, secrets| {
+                it.store_newest(slot, position, record, is_settled, secrets)
+            });
+            return Some(replaced);
+        }
+        if let Ok(slot) = slot
+            && held.is_some_and(|held| !held.is_settled())
+        {
+            let store = |pending: &mut Pending| {
+                pending.store(record.clone());
+                if is_settled {
+                    pending.settle(tag);
+                }
+            };
+            self.update(position, |it, secrets| it.update_pending(slot, position, secrets, store));
+        }
+        None
+    }
+
+    pub fn settle(&mut self, key: &[u8], tag: Tag) {
+        if let Some((position, slot)) = self.find_unsettled(key) {
+            self.update(position, |segment, secrets| segment.settle(slot, position, tag, secrets));
+        }
+    }
+
+    /// False if the register has no record as high.
+    pub fn confirm(&mut self, key: &[u8], confirmation: Confirmation) -> bool {
+        let position = self.position(key);
+        let Some((segment, Ok(slot))) = self.find(position, key) else {
+            return confirmation.tag == Tag::NONE;
+        };
+        let register = segment.register(slot);
+        if register.newest_tag() < confirmation.tag {
+            return false;
+        }
+        if !register.is_settled() {
+            let add = |pending: &mut Pending| pending.confirmations.add(confirmation);
+            self.update(position, |segment, _| segment.pending_mut(slot).map(add));
+        }
+        true
+    }
+
+    /// `None` unless a write is under way. `update` must leave the register's records as they are.
+    pub fn with_pending<T>(
+        &mut self,
+        key: &[u8],
+        update: impl FnOnce(&mut Pending) -> T,
+    ) -> Option<T> {
+        let (position, slot) = self.find_unsettled(key)?;
+        self.update(position, |segment, _| segment.pending_mut(slot).map(update))
+    }
+
+    /// Makes readers wait for the newest record of every register that has a write under way.
+    pub fn expose_unsettled(&mut self) {
+        for record in self.select_unsettled(|_| true) {
+            self.with_pending(record.key(), |it| it.confirmations.add_firm(record.tag()));
+        }
+    }
+
+    /// The newest record of each register that has a write under way, if `select` accepts it.
+    /// `select` must leave the register's records as they are.
+    pub fn select_unsettled(
+        &mut self,
+        mut select: impl FnMut(&mut Pending) -> bool,
+    ) -> Vec<Record> {
+        let mut selected = Vec::new();
+        if self.totals().unsettled > 0 {
+            let busy = self.segments.overlapping(0..=u64::MAX).filter(|it| it.totals.unsettled > 0);
+            for first in Vec::from_iter(busy.map(|it| it.range.first())) {
+                self.segments.update(first, |segment| {
+                    let all = segment.all_pending_mut();
+                    selected.extend(all.filter_map(|it| select(it).then(|| it.newest().clone())));
+                });
+            }
+        }
+        selected
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        let position = self.position(key);
+        if let Some((_, Ok(slot))) = self.find(position, key) {
+            self.update(position, |segment, secrets| segment.remove(slot, position, secrets));
+        }
+    }
+
+    fn find(&self, position: u64, key: &[u8]) -> Option<(&Segment, Slot)> {
+        let segment = self.segments.get(position)?;
+        Some((segment, segment.find(position, key, &self.secrets)))
+    }
+
+    fn find_unsettled(&self, key: &[u8]) -> Option<(u64, usize)> {
+        let position = self.position(key);
+        let (segment, slot) = self.find(position, key)?;
+        slot.ok().filter(|&slot| !segment.register(slot).is_settled()).map(|slot| (position, slot))
+    }
+
+    /// Changes the segment that holds a position, which is made if there is none. Then keeps it within its limits.
+    fn update<T>(&mut self, position: u64, change: impl FnOnce(&mut Segment, &Secrets) -> T) -> T {
+        let range = self.segments.get(position).map(|segment| segment.range);
+        let range = range.unwrap_or_else(|| self.fill_gap(position));
+        let (result, is_empty, is_full) = self.segments.update(range.first(), |segment| {
+            let result = change(segment, &self.secrets);
+            if segment.records.is_wasteful(segment.len()) {
+                segment.compact();
+            }
+            (result, segment.len() == 0, exceeds_limits(segment, 1, &self.settings))
+        });
+        if is_empty {
+            self.segments.take(range);
+        } else if is_full {
+            // Registers that come in hash order may all be in a small part of it.
+            let segment = self.segments.take(range);
+            let [first, last] = [0, segment.len() - 1].map(|slot| self.position(segment.key(slot)));
+            self.put_halves(&segment, HashRange::around(first, last));
+        }
+        result
+    }
+
+    /// Makes an empty segment. It is about as wide as the one before it, so that a table that is filled in
+    /// hash order has no more to split after the first.
+    fn fill_gap(&mut self, position: u64) -> HashRange {
+        let clear_of =
+            |it: &Arc<Segment>| HashRange::around(it.range.first(), position).depth() + 1;
+        let like =
+            |it: &Arc<Segment>| it.range.depth() - u8::from(!exceeds_limits(it, 3, &self.settings));
+        let before = self.segments.overlapping(0..=position).next_back();
+        let after = self.segments.overlapping(position..=u64::MAX).next();
+        let depth = before.map(like).max(before.map(clear_of)).max(after.map(clear_of));
+        let range = HashRange::new(position, depth.unwrap_or(0));
+        self.segments.put(Arc::new(Segment::new(range)));
+        range
+    }
+
+    /// Puts back a segment that has been taken out, as the two halves of a range that has all its registers.
+    fn put_halves(&mut self, segment: &Segment, range: HashRange) {
+        for range in range.split(1) {
+            let mut half = Segment::new(range);
+            for slot in segment.slots(range.positions(), &self.secrets) {
+                let register = segment.register(slot);
+                half.add(self.position(register.key()), &register, &self.secrets);
+            }
+            if half.len() > 0 {
+                self.segments.put(Arc::new(half));
+            }
+        }
+    }
+}
+
+/// Whether a segment would have to be split if it held so many `times` as much.
+fn exceeds_limits(segment: &Segment, times: usize, settings: &Settings) -> bool {
+    segment.len() * times > settings.segment_keys()
+        || segment.records.pages.len() * times > SEGMENT_BYTES
+}
+
+/// For the model checker, which must tell states apart.
+impl Hash for Table {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.totals().registers.hash(state);
+        self.range(HashRange::ALL).for_each(|it| (it.newest(), it.pending()).hash(state));
+    }
+}

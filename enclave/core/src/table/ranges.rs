@@ -1,0 +1,180 @@
+//! Reading, comparing and copying a table by ranges of hash order.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use super::segment::Segment;
+use super::{Digest, Fingerprint, HashRange, Table};
+use crate::register::Register;
+use crate::{Content, Epoch, Key, Record};
+
+impl Table {
+    /// In hash order. It takes time only for the registers that are taken from it.
+    pub fn between(&self, positions: RangeInclusive<u64>) -> impl Iterator<Item = Register<'_>> {
+        self.segments.overlapping(positions.clone()).flat_map(move |segment| {
+            segment.slots(positions.clone(), &self.secrets).map(|slot| segment.register(slot))
+        })
+    }
+
+    pub fn range(&self, range: HashRange) -> impl Iterator<Item = Register<'_>> {
+        self.between(range.positions())
+    }
+
+    pub fn registers_from(&self, position: u64) -> impl Iterator<Item = Register<'_>> {
+        self.between(position..=u64::MAX)
+    }
+
+    pub fn range_len(&self, range: HashRange) -> usize {
+        self.overlapping(range).map(|it| it.slots(range.positions(), &self.secrets).len()).sum()
+    }
+
+    /// The widest range that begins at `position`, has at most so many registers, and is within one segment
+    /// or one gap between them. Only a single position may have more.
+    pub fn range_at(&self, position: u64, max_registers: usize) -> HashRange {
+        HashRange::widest_at(position, |range| {
+            self.overlapping(range).next().is_none_or(|segment| segment.range.covers(range))
+                && self.range_len(range) <= max_registers
+        })
+    }
+
+    pub fn range_fingerprint(&self, range: HashRange) -> Fingerprint {
+        self.secrets.fingerprint(self.hidden_digest(range))
+    }
+
+    pub fn has_same_tags(&self, other: &Table, range: HashRange) -> bool {
+        self.hidden_digest(range) == other.hidden_digest(range)
+    }
+
+    /// The registers whose newest record is bare.
+    pub fn bare_tags(&self, range: HashRange) -> impl Iterator<Item = Register<'_>> {
+        let segments = self.overlapping(range).take_while(|_| self.totals().bare > 0);
+        let parts =
+            segments.filter(|it| it.totals.bare > 0).map(move |it| narrower(it.range, range));
+        parts.flat_map(|part| self.range(part)).filter(|it| it.content() == Content::Bare)
+    }
+
+    pub fn has_bare_tags(&self, range: HashRange) -> bool {
+        self.bare_tags(range).next().is_some()
+    }
+
+    pub fn clear_range(&mut self, range: HashRange) {
+        let ranges = self.overlapping(range).map(|segment| segment.range);
+        for whole in Vec::from_iter(ranges.filter(|&it| range.covers(it))) {
+            self.segments.take(whole);
+        }
+        for key in Vec::from_iter(self.range(range).map(|it| Key::new(it.key()))) {
+            self.remove(&key);
+        }
+    }
+
+    /// Puts a range of `other` in place of this table's. Whole segments are shared, and part of one is copied.
+    pub fn copy_range(&mut self, other: &Table, range: HashRange) {
+        if other.overlapping(range).any(|theirs| range.covers(theirs.range)) {
+            while let Some(ours) =
+                self.segments.get(range.first()).filter(|it| !range.covers(it.range))
+            {
+                let ours = self.segments.take(ours.range);
+                self.put_halves(&ours, ours.range);
+            }
+            self.clear_range(range);
+            other.overlapping(range).for_each(|theirs| self.segments.put(Arc::clone(theirs)));
+        } else {
+            self.clear_range(range);
+            for register in other.range(range) {
+                let position = self.position(register.key());
+                self.update(position, |segment, secrets| segment.add(position, &register, secrets));
+            }
+        }
+        self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
+        self.written_epoch = self.written_epoch.max(other.written_epoch);
+    }
+
+    /// Adds the newest record of each register in a range of `other`, as settled.
+    pub fn adopt_range(&mut self, other: &Table, range: HashRange) {
+        for theirs in other.overlapping(range) {
+            let (part, is_settled) = (narrower(theirs.range, range), theirs.totals.unsettled == 0);
+            if is_settled && self.range_len(part) == 0 {
+                self.copy_range(other, part);
+            } else if !is_settled || !self.has_same_tags(other, part) || self.has_bare_tags(part) {
+                for register in other.range(part) {
+                    self.insert(&register.newest(), true);
+                }
+            }
+        }
+    }
+
+    pub fn adopt(&mut self, other: &Table) {
+        self.adopt_range(other, HashRange::ALL);
+    }
+
+    /// Moves the versioned records of epochs before `below` up into `epoch`, as settled, in each segment that
+    /// overlaps a range. The pages stay shared with any copy. `on_lifted` gets each register as it was, and its new record.
+    pub fn lift(
+        &mut self,
+        range: HashRange,
+        below: Epoch,
+        epoch: Epoch,
+        mut on_lifted: impl FnMut(Register, Record),
+    ) {
+        let below = below.min(epoch);
+        let segments =
+            self.overlapping(range).filter(|it| it.records.may_have_versions_before(below));
+        for range in Vec::from_iter(segments.map(|it| it.range)) {
+            let lifted =
+                self.segments.take(range).lifted(below, epoch, &self.secrets, |old, new| {
+                    self.highest_epoch = self.highest_epoch.max(epoch);
+                    on_lifted(old, new);
+                });
+            self.segments.put(Arc::new(lifted));
+        }
+    }
+
+    /// Buckets are the parts in which clients list a shard.
+    pub fn bucket_range(&self, bucket: u16) -> HashRange {
+        let depth = self.settings.buckets.ilog2();
+        HashRange::new(u64::from(bucket).unbounded_shl(u64::BITS - depth), depth as u8)
+    }
+
+    /// Of each bucket.
+    pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        (0..self.settings.buckets).map(|bucket| self.range_fingerprint(self.bucket_range(bucket)))
+    }
+
+    pub fn bucket_matches(&self, bucket: u16, theirs: Fingerprint) -> bool {
+        theirs == self.range_fingerprint(self.bucket_range(bucket))
+    }
+
+    /// The lowest `limit` registers above `after`, in order, and whether there are more. A bucket that does not exist has none.
+    pub fn page(
+        &self,
+        bucket: u16,
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> (Vec<Register<'_>>, bool) {
+        if bucket >= self.settings.buckets {
+            return (Vec::new(), false);
+        }
+        let is_wanted = |register: &Register| after.is_none_or(|after| register.key() > after);
+        let mut page: Vec<_> = self.range(self.bucket_range(bucket)).filter(is_wanted).collect();
+        let more = page.len() > limit;
+        if more {
+            page.select_nth_unstable_by_key(limit, |register| register.key());
+            page.truncate(limit);
+        }
+        page.sort_unstable_by_key(|register| register.key());
+        (page, more)
+    }
+
+    fn hidden_digest(&self, range: HashRange) -> Digest {
+        self.overlapping(range).fold(0, |sum, it| sum ^ it.hidden_digest(range, &self.secrets))
+    }
+
+    fn overlapping(&self, range: HashRange) -> impl Iterator<Item = &Arc<Segment>> {
+        self.segments.overlapping(range.positions())
+    }
+}
+
+/// What two ranges that overlap have in common.
+fn narrower(one: HashRange, other: HashRange) -> HashRange {
+    if one.covers(other) { other } else { one }
+}

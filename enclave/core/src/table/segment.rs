@@ -1,0 +1,286 @@
+//! The registers of one range of hash order. A segment is the unit of sharing, growth and compaction, so
+//! no change to a table works through more than one segment's registers.
+
+use std::ops::{Range, RangeInclusive};
+
+use super::digest::{Digest, Digests, Secrets, Totals};
+use super::index::{CELL_BITS, CELLS, Index, Prefix};
+use super::packed::{Packed, Records};
+use super::range::HashRange;
+use crate::record::Parts;
+use crate::register::{Pending, Register};
+use crate::{Epoch, Record, Tag};
+
+/// A register's place in the index, or the place that it would have.
+pub(super) type Slot = Result<usize, usize>;
+
+/// What a lookup reads comes first, so that it lies in adjacent cache lines.
+#[derive(Clone)]
+#[repr(C)]
+pub(super) struct Segment {
+    pub range: HashRange,
+    /// The registers that have a write under way, in the order of their slots.
+    unsettled: Vec<(usize, Box<Unsettled>)>,
+    index: Index,
+    /// The newest of each register, settled or not.
+    pub records: Records,
+    pub totals: Totals,
+    /// The hidden digest of each cell.
+    cells: [Digest; CELLS],
+}
+
+#[derive(Clone)]
+struct Unsettled {
+    pending: Pending,
+    /// What the register's will be once its newest record is settled.
+    digests: Digests,
+}
+
+impl Segment {
+    pub fn new(range: HashRange) -> Segment {
+        let (unsettled, records, totals) = Default::default();
+        Segment { range, unsettled, index: Index::new(), records, totals, cells: [0; CELLS] }
+    }
+
+    pub fn len(&self) -> usize {
+        self.index.len()
+    }
+
+    /// Keys are in the order of their positions, and then of their bytes.
+    pub fn find(&self, position: u64, key: &[u8], secrets: &Secrets) -> Slot {
+        let slots = self.index.slots(self.prefix(position));
+        for slot in slots.clone() {
+            let held = self.key(slot);
+            if held == key {
+                return Ok(slot);
+            }
+            if (secrets.position(held), held) > (position, key) {
+                return Err(slot);
+            }
+        }
+        Err(slots.end)
+    }
+
+    pub fn key(&self, slot: usize) -> &[u8] {
+        self.records.key(self.index.address(slot))
+    }
+
+    #[inline]
+    pub fn register(&self, slot: usize) -> Register<'_> {
+        let pending = self.unsettled_at(slot).ok().map(|at| &self.unsettled[at].1.pending);
+        Register::new(self.newest(slot), pending)
+    }
+
+    pub fn slots(&self, positions: RangeInclusive<u64>, secrets: &Secrets) -> Range<usize> {
+        let (first, last) = positions.into_inner();
+        let first_from = |position| {
+            let slots = self.index.slots(self.prefix(position));
+            slots
+                .clone()
+                .find(|&slot| secrets.position(self.key(slot)) >= position)
+                .unwrap_or(slots.end)
+        };
+        let start = if first > self.range.first() { first_from(first) } else { 0 };
+        start..if last < self.range.last() { first_from(last + 1) } else { self.len() }
+    }
+
+    /// Of its registers in a range that overlaps it.
+    pub fn hidden_digest(&self, range: HashRange, secrets: &Secrets) -> Digest {
+        if range.covers(self.range) {
+            self.totals.digests.hidden
+        } else if range.depth() <= self.range.depth() + CELL_BITS {
+            let cells = self.prefix(range.first()).cell..=self.prefix(range.last()).cell;
+            self.cells[cells].iter().fold(0, |sum, cell| sum ^ cell)
+        } else {
+            let of = |slot| secrets.digests_of_register(&self.register(slot)).hidden;
+            self.slots(range.positions(), secrets).fold(0, |sum, slot| sum ^ of(slot))
+        }
+    }
+
+    pub fn pending_mut(&mut self, slot: usize) -> Option<&mut Pending> {
+        self.unsettled_at(slot).ok().map(|at| &mut self.unsettled[at].1.pending)
+    }
+
+    pub fn all_pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
+        self.unsettled.iter_mut().map(|(_, it)| &mut it.pending)
+    }
+
+    /// Adds a record that outranks its register's newest.
+    pub fn store_newest(
+        &mut self,
+        slot: Slot,
+        position: u64,
+        record: &Record,
+        is_settled: bool,
+        secrets: &Secrets,
+    ) {
+        let held = slot.ok().map(|slot| self.register(slot));
+        let before = held.as_ref().map(Totals::counts_of).unwrap_or_default();
+        let digests = secrets.digests_of(Some(record));
+        let (change, unsettled) = match slot.ok().and_then(|slot| self.unsettled_at(slot).ok()) {
+            Some(at) => {
+                let (_, mut unsettled) = self.unsettled.remove(at);
+                unsettled.pending.store(record.clone());
+                let replaced = std::mem::replace(&mut unsettled.digests, digests);
+                ((replaced ^ digests).unsettled(), Some(unsettled))
+            }
+            // The second case is that of a record whose bare tag is settled.
+            None if is_settled || held.is_some_and(|it| it.newest_tag() == record.tag()) => {
+                let replaced = held.map(|it| secrets.digests(it.key(), it.newest_tag()));
+                (replaced.unwrap_or_default() ^ digests, None)
+            }
+            None => {
+                let pending = Pending::new(held.map(|it| it.newest()), record.clone());
+                (digests.unsettled(), Some(Box::new(Unsettled { pending, digests })))
+            }
+        };
+        let slot = self.put(slot, position, &record.parts(), unsettled);
+        self.account(position, before, Some(slot), change);
+        if is_settled {
+            self.settle(slot, position, record.tag(), secrets);
+        }
+    }
+
+    pub fn settle(&mut self, slot: usize, position: u64, tag: Tag, secrets: &Secrets) {
+        self.update_pending(slot, position, secrets, |pending| pending.settle(tag));
+    }
+
+    /// Does nothing unless a write is under way. `update` must leave the newest record as it is.
+    pub fn update_pending(
+        &mut self,
+        slot: usize,
+        position: u64,
+        secrets: &Secrets,
+        update: impl FnOnce(&mut Pending),
+    ) {
+        let Ok(at) = self.unsettled_at(slot) else { return };
+        let before = Totals::counts_of(&self.register(slot));
+        let Unsettled { ref mut pending, digests } = *self.unsettled[at].1;
+        let settled = pending.settled().cloned();
+        update(pending);
+        let change = if pending.is_over() {
+            self.forget_unsettled(slot);
+            secrets.digests_of(settled.as_ref()) ^ digests.unsettled() ^ digests
+        } else if pending.settled().map(Record::tag) != settled.as_ref().map(Record::tag) {
+            secrets.digests_of(settled.as_ref()) ^ secrets.digests_of(pending.settled())
+        } else {
+            Digests::default()
+        };
+        self.account(position, before, Some(slot), change);
+    }
+
+    /// Adds a copy of a register whose key it lacks.
+    pub fn add(&mut self, position: u64, register: &Register, secrets: &Secrets) {
+        let unsettled = register.pending().map(|pending| {
+            let digests = secrets.digests_of(Some(pending.newest()));
+            Box::new(Unsettled { pending: pending.clone(), digests })
+        });
+        let slot = self.find(position, register.key(), secrets);
+        let slot = register.packed().with_parts(|parts| self.put(slot, position, parts, unsettled));
+        self.account(
+            position,
+            Totals::default(),
+            Some(slot),
+            secrets.digests_of_register(register),
+        );
+    }
+
+    pub fn remove(&mut self, slot: usize, position: u64, secrets: &Secrets) {
+        let register = self.register(slot);
+        let (before, change) =
+            (Totals::counts_of(&register), secrets.digests_of_register(&register));
+        self.account(position, before, None, change);
+        self.forget_unsettled(slot);
+        self.unsettled.iter_mut().for_each(|(it, _)| *it -= usize::from(*it > slot));
+        self.records.discard(self.index.address(slot));
+        self.index.remove(slot, self.prefix(position));
+    }
+
+    /// Lifts as [`Records::lift`] does, and settles those registers. `on_lifted` gets each as it was, and its new record.
+    pub fn lifted(
+        &self,
+        below: Epoch,
+        epoch: Epoch,
+        secrets: &Secrets,
+        mut on_lifted: impl FnMut(Register, Record),
+    ) -> Segment {
+        let mut lifted = self.clone();
+        lifted.records.lift(below, epoch);
+        for slot in 0..self.len() {
+            let (old, tag) = (self.register(slot), lifted.newest(slot).tag);
+            if tag != old.newest_tag() {
+                let change = secrets.digests_of_register(&old) ^ secrets.digests(old.key(), tag);
+                lifted.forget_unsettled(slot);
+                lifted.account(
+                    secrets.position(old.key()),
+                    Totals::counts_of(&old),
+                    Some(slot),
+                    change,
+                );
+                on_lifted(old, lifted.newest(slot).unpack());
+            }
+        }
+        lifted
+    }
+
+    /// Moves the live records to new pages, and so frees the old ones.
+    pub fn compact(&mut self) {
+        let old = std::mem::take(&mut self.records);
+        for slot in 0..self.len() {
+            let record = old.get(self.index.address(slot));
+            self.index.set_address(slot, record.with_parts(|parts| self.records.put(parts, None)));
+        }
+    }
+
+    fn put(
+        &mut self,
+        slot: Slot,
+        position: u64,
+        parts: &Parts,
+        unsettled: Option<Box<Unsettled>>,
+    ) -> usize {
+        let address = self.records.put(parts, slot.ok().map(|slot| self.index.address(slot)));
+        match slot {
+            Ok(slot) => self.index.set_address(slot, address),
+            Err(slot) => {
+                self.index.insert(slot, self.prefix(position), address);
+                self.unsettled.iter_mut().for_each(|(it, _)| *it += usize::from(*it >= slot));
+            }
+        }
+        let (Ok(slot) | Err(slot)) = slot;
+        if let Some(unsettled) = unsettled {
+            let at = self.unsettled_at(slot).expect_err("the caller has taken it out");
+            self.unsettled.insert(at, (slot, unsettled));
+        }
+        slot
+    }
+
+    /// Keeps the totals true. The register had the counts `before`, and is now in `slot`, if anywhere.
+    fn account(&mut self, position: u64, before: Totals, slot: Option<usize>, change: Digests) {
+        let after = slot.map(|slot| Totals::counts_of(&self.register(slot))).unwrap_or_default();
+        self.totals.replace(before, Totals { digests: change, ..after });
+        self.cells[self.prefix(position).cell] ^= change.hidden;
+    }
+
+    fn forget_unsettled(&mut self, slot: usize) {
+        if let Ok(at) = self.unsettled_at(slot) {
+            self.unsettled.remove(at);
+        }
+        if self.unsettled.is_empty() {
+            self.unsettled = Vec::new();
+        }
+    }
+
+    fn unsettled_at(&self, slot: usize) -> Result<usize, usize> {
+        self.unsettled.binary_search_by_key(&slot, |&(slot, _)| slot)
+    }
+
+    #[inline]
+    fn newest(&self, slot: usize) -> Packed<'_> {
+        self.records.get(self.index.address(slot))
+    }
+
+    fn prefix(&self, position: u64) -> Prefix {
+        Prefix::of(position, self.range.depth())
+    }
+}

@@ -43,7 +43,7 @@ impl OperatorFolder {
         let member = &self.manifest.nodes[usize::from(last)];
         if member.addresses.is_some() && !member.retired && has_keys && !self.is_finished(last) {
             self.finish_folder(last)?;
-            let site = hosts::added(new, last, first.port)?;
+            let site = hosts::added(new, &self.addresses[..last.into()])?;
             let asked = (Some(site.addresses()), site.rack(), site.notary_only);
             if asked == (member.addresses.clone(), &*member.rack, member.notary_only) {
                 return OperatorFolder::open(&self.dir);
@@ -59,7 +59,7 @@ impl OperatorFolder {
                     node_dir(&self.dir, node).display()
                 )));
             }
-            let site = hosts::added(new, node, first.port)?;
+            let site = hosts::added(new, &self.addresses)?;
             self.check_rack(&site)?;
             let (peer_key, key) = keys::generate_ed25519();
             let (client_key, certified_key) = certificates::generate_key()?;

@@ -47,11 +47,13 @@ pub fn on_loopback(nodes: usize, racks: &[String], base_port: u16) -> Result<Vec
     Ok(first_ports(nodes, base_port)?.enumerate().map(site).collect())
 }
 
-pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
+pub fn from_file(path: &Path, base_port: u16, same_ports: bool) -> Result<Vec<Site>, Error> {
     let text = super::read_argument(path)?;
     let lines = hosts_file::parse(&text)
         .map_err(|why| Error::Request(format!("--hosts {}: {why}", path.display())))?;
-    let ports = first_ports(lines.len(), base_port)?;
+    let hosts = Vec::from_iter(lines.iter().map(|line| &*line.host));
+    let port = |node: usize| first_port(&hosts[..node], hosts[node], base_port, same_ports);
+    let ports = (0..hosts.len()).map(port).collect::<Result<Vec<_>, _>>()?;
     let sites = lines.into_iter().zip(ports).map(|(line, first_port)| Site {
         interface: every_interface(&line.host),
         host: line.host,
@@ -62,12 +64,16 @@ pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
     Ok(sites.collect())
 }
 
-/// The site that a plan would have given this node.
-pub fn added(new: &NewNode, node: NodeId, base_port: u16) -> Result<Site, Error> {
-    let mut site = on_loopback(usize::from(node) + 1, &[], base_port)?.remove(node.into());
+/// The site that a plan would have given the node that follows these.
+pub fn added(new: &NewNode, earlier: &[NodeAddresses]) -> Result<Site, Error> {
+    let base_port = earlier[0].client.port;
+    let mut site = on_loopback(1, &[], base_port)?.remove(0);
     if let Some(host) = &new.host {
         (site.host, site.interface) = (parse_host(host)?, every_interface(host));
     }
+    let same_ports = earlier[1..].iter().any(|it| it.client.port == base_port);
+    let hosts = Vec::from_iter(earlier.iter().map(|it| &*it.client.host));
+    site.first_port = first_port(&hosts, &site.host, base_port, same_ports)?;
     let named_rack = new.rack.as_deref().map(str::trim).filter(|rack| !rack.is_empty());
     Ok(Site { named_rack: named_rack.map(Into::into), notary_only: new.notary, ..site })
 }
@@ -121,6 +127,17 @@ impl Site {
     fn ports(&self) -> [u16; 3] {
         [0, 1, 2].map(|offset| self.first_port + offset)
     }
+}
+
+/// A node's ports follow those of all the earlier nodes, or with `same_ports` only of those on its host.
+fn first_port(
+    earlier: &[&str],
+    host: &str,
+    base_port: u16,
+    same_ports: bool,
+) -> Result<u16, Error> {
+    let before = earlier.iter().filter(|&&other| !same_ports || other == host).count();
+    Ok(first_ports(before + 1, base_port)?.last().expect("there is at least one"))
 }
 
 fn first_ports(nodes: usize, base_port: u16) -> Result<impl Iterator<Item = u16>, Error> {

@@ -58,6 +58,11 @@ pub struct PlanArgs {
     /// Node I uses port P+3I for clients, the next for peers and the next for HTTP
     #[arg(long, value_name = "P", default_value_t = 7000)]
     pub base_port: u16,
+    /// Give every host the ports P, P+1 and P+2. A second node on one host takes the next three
+    // It gains one firewall rule and one pod template for all nodes. It is off because clients of plans that
+    // are made by script expect P+3I. Turn it on for Kubernetes. See journal/packages.md.
+    #[arg(long, requires = "hosts", conflicts_with_all = ["nodes", "racks"])]
+    pub same_ports: bool,
     /// Replicas of each shard
     #[arg(long, default_value_t = 5)]
     pub replicas: usize,
@@ -106,6 +111,7 @@ impl PlanArgs {
             shards: Some(shards),
             placement: None,
             base_port,
+            same_ports: false,
             replicas: 5,
             notaries: None,
             write_quorum: None,
@@ -152,7 +158,7 @@ struct Layout {
 
 fn sites(args: &PlanArgs) -> Result<Vec<Site>, Error> {
     let sites = match &args.hosts {
-        Some(path) => hosts::from_file(path, args.base_port)?,
+        Some(path) => hosts::from_file(path, args.base_port, args.same_ports)?,
         None => {
             let implied = if args.racks.is_empty() { args.replicas } else { args.racks.len() };
             hosts::on_loopback(args.nodes.unwrap_or(implied), &args.racks, args.base_port)?

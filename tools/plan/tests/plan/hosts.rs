@@ -132,3 +132,24 @@ fn a_node_that_is_added_must_agree_with_the_others() {
     assert_eq!(add("db9.example.net", Some("rack-a\r")), Ok((10, "rack-a".into())));
     assert_eq!(add("db10.example.net", Some("rack-d")), Ok((11, "rack-d".into())));
 }
+
+#[test]
+fn ports_are_counted_for_each_host_if_the_plan_asks_and_added_nodes_follow_the_plan() {
+    let same = [7000, 7003, 7000, 7000, 7000, 7000, 7003];
+    for (same_ports, ports) in [(true, same), (false, [7000, 7003, 7006, 7009, 7012, 7015, 7018])] {
+        let cluster = Cluster::planned_with(|args| {
+            use_hosts(args, "a.test\na.test\nb.test\nc.test\nd.test\n");
+            args.same_ports = same_ports;
+        });
+        for host in ["e.test", "B.test"] {
+            let new = NewNode { host: Some(host.into()), ..NewNode::default() };
+            cluster.operator().add_node(&new).unwrap();
+        }
+        for (node, port) in (0..).zip(ports) {
+            let listen = cluster.node(node).listen;
+            let bound = [listen.client, listen.peer, listen.http].map(|it| it.port());
+            assert_eq!(bound, [port, port + 1, port + 2]);
+            assert_eq!(cluster.operator().addresses[usize::from(node)].client.port, port);
+        }
+    }
+}

@@ -9,7 +9,7 @@ mod overview;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::ShardId;
+use pawl_core::{Log, ShardId};
 use pawl_metrics::{Metrics, Page};
 use pawl_resp::Isolation;
 
@@ -38,6 +38,7 @@ pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow:
         // A restart costs a witness, so no state of the shards may make a supervisor try one.
         "/healthz" => Page::alive(),
         "/readyz" => Page::readiness(why_not_ready(&node)),
+        "/readyz/disk" => Page::readiness(why_not_ready(&node).or_else(|| why_not_durable(&node))),
         _ => Page::not_found("try /, /metrics, /healthz or /readyz\n"),
     })?)
 }
@@ -65,5 +66,16 @@ fn why_not_ready(node: &Node) -> Option<String> {
         Some("cut off from its peers\n".into())
     } else {
         None
+    }
+}
+
+/// A node can serve before its disk has all that it recovered. The next node's restart should wait for both.
+fn why_not_durable(node: &Node) -> Option<String> {
+    let log = node.shards.log.0.get()?;
+    let behind = node.shards.on_disk().into_iter().filter(|&shard| log.is_behind(shard)).count();
+    if log.needs_help() || log.may_lack_records() {
+        Some("its disk is failing, or lacks records\n".into())
+    } else {
+        (behind > 0).then(|| format!("{behind} recovered replicas are not on its disk yet\n"))
     }
 }

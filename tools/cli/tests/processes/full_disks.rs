@@ -24,6 +24,18 @@ fn a_stop_and_a_resume_finish_without_a_full_disk() {
 }
 
 #[test]
+fn a_node_with_a_full_disk_takes_clients_but_holds_up_a_rolling_restart() {
+    let cluster = launch();
+    let probe = || http_get(&cluster, 4, "/readyz/disk");
+    eventually("a whole disk", || probe() == "ready\n");
+    fill_disks_until_noticed(&cluster, &[4]);
+    assert_eq!(http_get(&cluster, 4, "/readyz"), "ready\n");
+    assert_says(&probe(), "its disk is failing");
+    free_disk(&cluster, 4);
+    eventually("the disk to catch up", || probe() == "ready\n");
+}
+
+#[test]
 fn a_node_whose_replicas_cannot_flush_still_takes_part_as_a_notary() {
     let plan = Plan { nodes: 8, shards: 32, notaries: true, ..plan(&[]) };
     let cluster = Cluster::launch(&plan).unwrap();

@@ -189,7 +189,8 @@ impl Workload {
     }
 
     fn parse(changes: &str) -> anyhow::Result<Self> {
-        let mut settings: toml::Table = include_str!("../../workloads/customer.toml").parse()?;
+        // A link, since `cargo package` takes only what is in the crate's folder.
+        let mut settings: toml::Table = include_str!("customer.toml").parse()?;
         settings.extend(changes.parse::<toml::Table>()?);
         let workload: Self = settings.try_into()?;
         workload.validate()?;

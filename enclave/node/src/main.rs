@@ -13,6 +13,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     pawl_node::forbid_core_dumps();
+    pawl_trust::use_built_in_resolver();
     let matches = Args::command().version(VERSION.as_str()).get_matches();
     let args = Args::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let Err(error) = pawl_node::run(&args) else { return ExitCode::SUCCESS };

@@ -80,6 +80,21 @@ impl Address {
     }
 }
 
+/// Makes a static program look names up only in `/etc/hosts` and the DNS. Otherwise glibc would load the
+/// modules that `nsswitch.conf` lists, which were built for another glibc. Call it before any thread starts.
+#[allow(unsafe_code)]
+pub fn use_built_in_resolver() {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    {
+        use std::ffi::{c_char, c_int};
+        unsafe extern "C" {
+            fn __nss_configure_lookup(database: *const c_char, services: *const c_char) -> c_int;
+        }
+        // SAFETY: this is its declaration in <nss.h>, and both strings are static and end in NUL.
+        unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
+    }
+}
+
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Address { host, port } = self;

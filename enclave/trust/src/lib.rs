@@ -26,7 +26,7 @@ mod tcp;
 pub mod tls;
 
 pub use access::{Access, Grant, MAX_ACCESS_BYTES, NAMELESS_USER, PasswordHash, Role, User};
-pub use addresses::{Address, Addresses, Listen, NodeAddresses};
+pub use addresses::{Address, Addresses, Listen, NodeAddresses, use_built_in_resolver};
 pub use enclave::{Enclave, EnclaveFile, FileEnclave};
 pub use error::Error;
 pub use folder::NodeFolder;

@@ -57,6 +57,7 @@ enum Command {
 
 fn main() -> ExitCode {
     pawl_node::forbid_core_dumps();
+    pawl_trust::use_built_in_resolver();
     run(Command::parse()).unwrap_or_else(|error| {
         if error.is::<NoConsent>() {
             eprintln!("{error}");

@@ -1,0 +1,99 @@
+{{- /* A StatefulSet for each node, so that a pod has only its own keys, runs in its own zone, and can be retired alone. */}}
+{{- $labels := include "pawl.labels" (list . "node") }}
+{{- $all := .Values.node }}
+{{- range $number, $node := .Values.nodes }}
+{{- if not $node.retired }}
+{{- $name := printf "%s-%d" $.Release.Name $number }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}
+  labels: {{- $labels | nindent 4 }}
+spec:
+  # A node becomes ready only by talking to its peers and the operator.
+  publishNotReadyAddresses: true
+  selector: {{- $labels | nindent 4 }}
+    pawl/node: "{{ $number }}"
+  ports:
+    - {name: clients, port: {{ add $all.basePort 0 }}}
+    - {name: peers, port: {{ add $all.basePort 1 }}}
+    - {name: http, port: {{ add $all.basePort 2 }}}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+  labels: {{- $labels | nindent 4 }}
+    pawl/node: "{{ $number }}"
+spec:
+  # Never more: a second pod would be a clone of the first.
+  replicas: 1
+  serviceName: {{ $name }}
+  # An upgrade restarts nothing. deploy/helm/restart then evicts the pods in turn, which the budget governs.
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+      pawl/node: "{{ $number }}"
+  template:
+    metadata:
+      labels: {{- $labels | nindent 8 }}
+        pawl/node: "{{ $number }}"
+      annotations: {{ toJson $all.podAnnotations }}
+    spec:
+      {{- include "pawl.pod" $ | nindent 6 }}
+      priorityClassName: {{ quote $all.priorityClassName }}
+      tolerations: {{ toJson $all.tolerations }}
+      nodeSelector: {{ merge (empty $node.zone | ternary dict (dict $all.zoneLabel $node.zone)) $all.nodeSelector | toJson }}
+      {{- if $all.onePerMachine }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- $labels | nindent 18 }}
+      {{- end }}
+      containers:
+        - name: node
+          {{- include "pawl.container" $ | nindent 10 }}
+          command: [/usr/bin/pawl-node]
+          args:
+            - --dir=/var/lib/pawl
+            - --max-memory={{ div $all.memoryMiB 2 }}
+            - --log-json
+            {{- range $all.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          ports:
+            - {name: clients, containerPort: {{ add $all.basePort 0 }}}
+            - {name: peers, containerPort: {{ add $all.basePort 1 }}}
+            - {name: http, containerPort: {{ add $all.basePort 2 }}}
+          # There is no liveness probe: one stall could fail it on many nodes, and their memory is the only trusted copy.
+          readinessProbe:
+            httpGet: {path: /readyz/disk, port: http}
+            periodSeconds: 1
+            failureThreshold: 1
+          resources:
+            requests: {cpu: {{ quote $all.cpu }}, memory: {{ int $all.memoryMiB }}Mi}
+            limits: {memory: {{ int $all.memoryMiB }}Mi}
+          volumeMounts:
+            - {name: folder, mountPath: /var/lib/pawl, readOnly: true}
+            {{- if not $node.notary }}
+            - {name: state, mountPath: /var/lib/pawl/state}
+            {{- end }}
+      volumes:
+        - name: folder
+          secret: {secretName: {{ $name }}, defaultMode: 0440}
+  {{- if not $node.notary }}
+  volumeClaimTemplates:
+    - metadata: {name: state}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $all.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ quote $all.storage }}}
+  {{- end }}
+{{- end }}
+{{- end }}

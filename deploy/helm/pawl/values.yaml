@@ -1,0 +1,46 @@
+image:
+  # Where you pushed the image that deploy/package built.
+  repository: ""
+  # The default is the chart's appVersion.
+  tag: ""
+  pullSecrets: []
+
+# An entry for each line of the plan's hosts file, in the same order, and then one for each `pawl add`.
+# Never take an entry out, since the later nodes would get other numbers.
+#   - zone: eu-west-1a    Where the pod must run: the node's rack. Write {} for anywhere
+#     notary: true        A notary only, which gets no volume
+#     retired: true       After `pawl retire`. The pod goes, and its volume stays
+nodes: []
+
+node:
+  # As in `pawl plan --same-ports --base-port`.
+  basePort: 7000
+  zoneLabel: topology.kubernetes.io/zone
+  # Keep this unless it is a trial: nodes on one machine restart together.
+  onePerMachine: true
+  # The pod's memory. The node refuses writes once its data would take more than half of it.
+  memoryMiB: 4096
+  # There is no CPU limit, since a throttled node looks paused to its peers.
+  cpu: "2"
+  # 2.5 times the node's data, and 128 MiB more. This and the class are fixed once a node has been installed.
+  storage: 10Gi
+  storageClass: ""
+  extraArgs: []
+  podAnnotations: {}
+  priorityClassName: ""
+  nodeSelector: {}
+  tolerations: []
+
+# A proxy on every machine, at RELEASE-proxy:6379. For one in your own pod instead, see ../sidecar.yaml.
+proxy:
+  # It gains one set of connections for each machine, in place of each pod. It is off because its port has no
+  # password. Turn it on only if your network plugin enforces NetworkPolicy. See journal/packages.md.
+  enabled: false
+  # Who may use it, as in a NetworkPolicy's `from`. They all act as the user below.
+  allowFrom: []
+  user: reader
+  extraArgs: []
+  resources:
+    requests: {cpu: 100m, memory: 64Mi}
+  nodeSelector: {}
+  tolerations: []

@@ -130,10 +130,12 @@ impl Promises {
     }
 
     fn forget_older(&mut self) {
-        let recent = std::mem::take(&mut self.recent);
-        for ((_, version), entry) in std::mem::replace(&mut self.older, recent) {
+        let mut forgotten = std::mem::take(&mut self.older);
+        for ((_, version), entry) in forgotten.drain() {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
         }
+        forgotten.shrink_to(self.recent.len());
+        self.older = std::mem::replace(&mut self.recent, forgotten);
     }
 
     fn minimum(&self, version: u64) -> Proposal {
@@ -149,10 +151,16 @@ impl Promises {
         if self.recent.len() >= MAX_RECENT {
             self.forget_older();
         }
-        let (promised, trail) = (self.minimum(version), SmallVec::new());
-        let new = Entry { promised, trail, aged: 0, accepted: None, forgotten: promised };
+        let promised = self.minimum(version);
+        let new = || Entry {
+            promised,
+            trail: SmallVec::new(),
+            aged: 0,
+            accepted: None,
+            forgotten: promised,
+        };
         let entry = self.recent.entry((Key::new(key), version));
-        entry.or_insert_with_key(|name| self.older.remove(name).map_or(new, Entry::renewed))
+        entry.or_insert_with_key(|name| self.older.remove(name).map_or_else(new, Entry::renewed))
     }
 }
 

@@ -102,7 +102,8 @@ impl Promises {
     pub fn accept(&mut self, record: &Record, parent: Parent) -> bool {
         let (key, tag) = (record.key(), record.tag());
         let proposal = Proposal::of(tag, self.epoch);
-        if parent == Parent::None && self.get(key, tag.version).is_none() {
+        let is_a_change = tag.version > 0 || matches!(parent, Parent::Record(_));
+        if !is_a_change && self.get(key, tag.version).is_none() {
             return proposal >= self.minimum(tag.version);
         }
         let entry = self.entry(key, tag.version);

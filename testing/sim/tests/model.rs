@@ -39,7 +39,7 @@ fn a_second_read_never_goes_back() {
 
 #[test]
 fn a_retraction_never_undoes_what_a_read_has_finished() {
-    Case { reads: 2, gives_up: true, ..SMALLEST }.check(8);
+    Case { reads: 2, gives_up: true, depth_first: true, ..SMALLEST }.check(8);
 }
 
 #[test]

@@ -166,3 +166,6 @@ impl Shared {
         (frames == expected || (frames > expected && may_have_more)).then_some(items)
     }
 }
+
+#[cfg(test)]
+mod tests;

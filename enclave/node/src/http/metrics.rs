@@ -170,7 +170,7 @@ fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result
     out.gauge("pawl_notary_bytes", "The size of their keys, tags and values.")?.is(noted.bytes)?;
     out.gauge("pawl_notary_kept_values", "The values that its notaries hold.")?
         .is(notaries.iter().map(|report| report.kept_values).sum::<u64>())?;
-    out.gauge("pawl_disk_bytes", "The size of the sealed log.")?
+    out.gauge("pawl_disk_bytes", "The size of the log and the checkpoints.")?
         .is(log.map_or(0, DiskLog::disk_bytes))?;
     out.gauge("pawl_disk_backlog_bytes", "Appended to the log and not yet flushed.")?
         .is(log.map_or(0, DiskLog::backlog_bytes))?;

@@ -32,7 +32,11 @@ pub struct Proposal {
 /// A shard promises only counters below these. So a member that has lost its promises can keep them all, by
 /// refusing whatever is below. Versioned records have a limit of their own, so that they hold up no plain write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Limits([u64; 2]);
+pub struct Limits {
+    counters: [u64; 2],
+    /// In a page: no versioned record that its sender helped to complete under an earlier membership reaches this.
+    pub(crate) of_earlier_memberships: u64,
+}
 
 /// The part of a query that asks for a promise.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -112,14 +116,15 @@ impl Proposal {
 impl Limits {
     /// Only for the records that are versioned, or plain, as those of `version` are.
     pub(crate) fn new(version: u64, limit: u64) -> Limits {
-        Limits(if version > 0 { [0, limit] } else { [limit, 0] })
+        let counters = if version > 0 { [0, limit] } else { [limit, 0] };
+        Limits { counters, of_earlier_memberships: 0 }
     }
 
     pub(crate) fn of(self, version: u64) -> u64 {
-        self.0[usize::from(version > 0)]
+        self.counters[usize::from(version > 0)]
     }
 
     pub(crate) fn raise_to(&mut self, other: Limits) {
-        self.0 = [0, 1].map(|index| self.0[index].max(other.0[index]));
+        self.counters = [0, 1].map(|index| self.counters[index].max(other.counters[index]));
     }
 }

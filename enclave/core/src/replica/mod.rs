@@ -182,6 +182,7 @@ impl Replica {
             && (membership.side() != self.membership.side()
                 || self.membership.may_move_twice_by(membership))
         {
+            serving.promises.has_copied_all &= self.membership.is_handed_over_by(membership);
             serving.promises.promise_up_to_limits();
         }
         self.membership = Arc::new(membership.clone());

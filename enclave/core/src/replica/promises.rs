@@ -26,6 +26,13 @@ pub(super) struct Promises {
     complete_limits: Limits,
     /// For plain records, and for versioned ones.
     minimums: [Proposal; 2],
+    /// Below this counter, versioned records may be complete that no entry here or at another replica shows.
+    forgotten: u64,
+    /// Above the counter of every versioned record that it has taken.
+    above_accepted: u64,
+    /// In a move, the highest [`Limits::of_earlier_memberships`] of its witnesses.
+    pub copied: u64,
+    pub has_copied_all: bool,
     recent: HashMap<(Key, u64), Entry>,
     /// Those that have not been used since `aged_at`.
     older: HashMap<(Key, u64), Entry>,
@@ -42,8 +49,8 @@ struct Entry {
     aged: usize,
     /// The highest versioned record that it has taken. The table drops that when a higher version settles.
     accepted: Option<Record>,
-    /// It may have taken others up to here, or stand for members that have.
-    forgotten: Proposal,
+    /// As in [`Promises`].
+    forgotten: u64,
 }
 
 #[derive(Clone, Copy, Hash)]
@@ -60,13 +67,22 @@ impl Promises {
 
     /// Keeps every promise that an earlier life, or a member of another side, can have made.
     pub fn promise_up_to_limits(&mut self) {
+        // What is complete under Joint has been taken by the new side too.
+        let forgotten = if self.has_copied_all { self.copied } else { self.limits.of(1) };
+        self.forgotten = self.forgotten.max(forgotten);
+        self.on_new_membership();
         let limit = |version| Proposal { counter: self.limits.of(version), writer: 0 };
         self.minimums = [0, 1].map(|version| self.minimum(version).max(limit(version)));
         for (&(_, version), entry) in self.recent.iter_mut().chain(&mut self.older) {
             entry.promised = entry.promised.max(limit(version));
-            entry.forgotten = entry.promised;
+            entry.forgotten = entry.forgotten.max(forgotten);
             entry.trail.iter_mut().for_each(|sent| sent.is_accepted = false);
         }
+    }
+
+    pub fn on_new_membership(&mut self) {
+        self.limits.of_earlier_memberships = self.above_accepted.max(self.forgotten);
+        self.has_copied_all = false;
     }
 
     pub fn on_complete(&mut self, epoch: Epoch, limits: Limits) {
@@ -106,6 +122,9 @@ impl Promises {
         if !is_a_change && self.get(key, tag.version).is_none() {
             return proposal >= self.minimum(tag.version);
         }
+        if tag.version > 0 {
+            self.above_accepted = self.above_accepted.max(proposal.counter + 1);
+        }
         let entry = self.entry(key, tag.version);
         let is_high_enough = proposal >= entry.promised;
         if is_high_enough && tag.version > 0 {
@@ -119,8 +138,8 @@ impl Promises {
     /// The highest record of this version that it has taken, if it is sure to know of any from `since` on.
     pub fn accepted(&self, key: &[u8], version: u64, since: Proposal) -> Option<Option<&Record>> {
         let entry = self.get(key, version);
-        let forgotten = entry.map_or(self.minimum(version), |entry| entry.forgotten);
-        (version > 0 && forgotten < since).then(|| entry?.accepted.as_ref())
+        let forgotten = entry.map_or(self.forgotten, |entry| entry.forgotten);
+        (version > 0 && forgotten <= since.counter).then(|| entry?.accepted.as_ref())
     }
 
     pub fn poll(&mut self, now: Micros) {
@@ -134,6 +153,8 @@ impl Promises {
         let mut forgotten = std::mem::take(&mut self.older);
         for ((_, version), entry) in forgotten.drain() {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
+            let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
+            self.forgotten = self.forgotten.max(above);
         }
         forgotten.shrink_to(self.recent.len());
         self.older = std::mem::replace(&mut self.recent, forgotten);
@@ -152,14 +173,8 @@ impl Promises {
         if self.recent.len() >= MAX_RECENT {
             self.forget_older();
         }
-        let promised = self.minimum(version);
-        let new = || Entry {
-            promised,
-            trail: SmallVec::new(),
-            aged: 0,
-            accepted: None,
-            forgotten: promised,
-        };
+        let (promised, forgotten) = (self.minimum(version), self.forgotten);
+        let new = || Entry { promised, trail: SmallVec::new(), aged: 0, accepted: None, forgotten };
         let entry = self.recent.entry((Key::new(key), version));
         entry.or_insert_with_key(|name| self.older.remove(name).map_or_else(new, Entry::renewed))
     }

@@ -196,6 +196,8 @@ impl Serving {
         if self.obeyed < ballot && self.copy.as_ref().is_none_or(|copy| copy.ballot < ballot) {
             let witnesses = Witnesses::including(me);
             self.copy = Some(Box::new(Copying { ballot, witnesses, logged: None }));
+            self.promises.copied = self.promises.limits.of_earlier_memberships;
+            self.promises.has_copied_all = false;
             self.lives.iter_mut().for_each(Lives::forget_enrollers);
         }
     }
@@ -205,6 +207,7 @@ impl Serving {
     }
 
     pub fn on_new_membership(&mut self) {
+        self.promises.on_new_membership();
         self.copy = None;
     }
 
@@ -302,6 +305,7 @@ impl Serving {
         {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();
+            self.promises.has_copied_all = true;
             copy.logged = Some(self.logged.position);
         }
         if copy.logged.is_some_and(|logged| logged <= context.log.durable())
@@ -368,6 +372,7 @@ impl Target for Serving {
 
     fn learn_limits(&mut self, limits: Limits) {
         self.promises.limits.raise_to(limits);
+        self.promises.copied = self.promises.copied.max(limits.of_earlier_memberships);
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {

@@ -222,6 +222,26 @@ fn a_write_that_is_overtaken_learns_who_won_its_version_unless_the_members_have_
     }
 }
 
+/// The new side has taken the winner's record only if it was written under Joint.
+#[test]
+fn a_write_that_is_overtaken_in_a_move_learns_who_won_only_if_the_new_side_saw_that() {
+    let both = [A, B, X, Y];
+    for (number, nodes, outcome) in
+        [(PREPARING, &both[..2], UNCERTAIN), (JOINT, &both, LOST_THE_RACE)]
+    {
+        let mut shard = moving(&[C, X, Y], &[], number);
+        shard.announce(&NODES);
+        shard.connect(&[A, B, C, X, Y]);
+        let [slow, quick] = race(&mut shard, nodes);
+        assert_eq!(shard.finish(quick, nodes), WRITTEN);
+        assert_eq!(shard.write(8, "eight", nodes), WRITTEN);
+        shard.lose_messages();
+        shard.finish_move(&NODES);
+        shard.update(slow);
+        assert_eq!(shard.finish(slow, &[C, X, Y]), outcome);
+    }
+}
+
 #[test]
 fn a_change_that_was_held_up_is_not_built_on_a_much_later_write() {
     let mut shard = Script::serving(5, 4);

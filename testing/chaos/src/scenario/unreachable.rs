@@ -25,16 +25,18 @@ pub fn play(stage: &mut Stage) -> anyhow::Result<()> {
     let one = *hottest.iter().find(|node| layout.rack.contains(node)).expect("each zone has one");
     stage.notes.hit = layout.losing(1, &[one]);
 
-    let began = now_ns();
+    let safe = |faults_ns: &[_]| Wanted::SafeRequests { faults_ns: faults_ns.to_vec() };
+    let (began, mut faults_ns) = (now_ns(), Vec::new());
     stage.wait(2)?;
-    stage.demand(Wanted::SafeRequests, &shards, began, "with no fault");
+    stage.demand(safe(&faults_ns), &shards, began, "with no fault");
     for nodes in [&[one][..], &layout.rack] {
         for fault in [Fault::Frozen, Fault::Silent, Fault::CutFromPeers] {
             let state = format!("{} {}", named(nodes), fault.name());
             let began = stage.mark(&state);
             fault.begin(stage.cluster, nodes);
             let waited = stage.sleep(SHORTEST_FAULT).and_then(|()| stage.wait(2));
-            stage.demand(Wanted::SafeRequests, &shards, began, &format!("with {state}"));
+            faults_ns.push(began..now_ns());
+            stage.demand(safe(&faults_ns), &shards, began, &format!("with {state}"));
 
             let ended = stage.mark(format!("{} back", named(nodes)));
             nodes.iter().for_each(|&node| stage.cluster.unpause(node));
@@ -42,11 +44,11 @@ pub fn play(stage: &mut Stage) -> anyhow::Result<()> {
             waited?;
             stage.expect_healing(ended)?;
             stage.wait(3)?;
-            stage.demand(Wanted::SafeRequests, &shards, ended, "in the recovery from that");
+            stage.demand(safe(&faults_ns), &shards, ended, "in the recovery from that");
         }
     }
     // The periods above leave out what fell due between them, or just before a fault struck.
-    stage.demand(Wanted::SafeRequests, &shards, stage.origin_ns, "from start to end");
+    stage.demand(safe(&faults_ns), &shards, stage.origin_ns, "from start to end");
     Ok(())
 }
 

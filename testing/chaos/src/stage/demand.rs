@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use pawl_check::{Kind, Op, Outcome};
 use pawl_load::{Class, Ending, Recording, Sample, Stats};
 
 use crate::findings::{Finding, Promise};
@@ -30,8 +31,9 @@ pub enum Wanted {
     Service { except_at: Vec<usize> },
     /// Every request was answered, unless it was under way on one of the `lost` nodes as they went.
     Unbroken { lost: Vec<usize>, back_ns: u64 },
-    /// Every request that is safe to repeat was answered: all but plain writes.
-    SafeRequests,
+    /// Every request that is safe to repeat was answered: all but plain writes. A versioned write may be uncertain
+    /// only if it was under way in one of these faults, and a higher version overtook it.
+    SafeRequests { faults_ns: Vec<Range<u64>> },
     /// Every request was answered, with no excuse.
     Everything,
     /// In each second, read p99 was within [`SLOWDOWN_ALLOWED`] of what it was over a healthy period.
@@ -72,19 +74,23 @@ impl Demand {
                 let cut = self.cut(load, shard_count).expect("it is this kind of demand");
                 Finding::new(None, cut.is_clean(), format!("{when}, {cut}"))
             }
-            Wanted::SafeRequests => {
+            Wanted::SafeRequests { faults_ns } => {
+                let is_excused = |sample: &Sample| {
+                    was_overtaken_in_a_fault(sample, &load.history.ops, faults_ns)
+                };
                 let [reads, versioned, plain] =
                     [Class::Read, Class::VersionedWrite, Class::PlainWrite]
-                        .map(|class| stats(&|sample| sample.class == class));
+                        .map(|class| stats(&|sample| sample.class == class && !is_excused(sample)));
                 let covered = self.covers(shard_count);
                 let seconds = load.timeline(Duration::from_secs(1), |sample| {
                     sample.class == Class::Read && covered(sample)
                 });
                 let worst_us = seconds.iter().map(|second| second.latency.p99_us).max();
                 let text = format!(
-                    "{when}, {}; {}; {}; read p99 was {:.1} ms in the worst second",
+                    "{when}, {}; {}, and {} more were overtaken while in doubt; {}; read p99 was {:.1} ms in the worst second",
                     tell("reads", &reads),
                     tell("versioned writes", &versioned),
+                    stats(&is_excused).failed,
                     tell("plain writes", &plain),
                     worst_us.unwrap_or(0) as f64 / 1e3,
                 );
@@ -164,6 +170,21 @@ impl Demand {
 
 pub(super) fn was_under_way(request: &Sample, death_ns: &Range<u64>) -> bool {
     request.due_ns < death_ns.end + NOTICE_NS && request.ended_ns() > death_ns.start
+}
+
+fn was_overtaken_in_a_fault(sample: &Sample, ops: &[Op], faults_ns: &[Range<u64>]) -> bool {
+    let writes = |outcome| {
+        ops.iter()
+            .filter(move |op| (op.key, op.kind, op.outcome) == (sample.key, Kind::Write, outcome))
+    };
+    let was_overtaken = |own: &Op| {
+        faults_ns.iter().any(|fault| own.invoked_ns < fault.end && own.completed_ns > fault.start)
+            && writes(Outcome::Ok)
+                .any(|it| it.version > own.version && it.completed_ns <= own.completed_ns)
+    };
+    let distance = |op: &&Op| op.completed_ns.abs_diff(sample.ended_ns());
+    (sample.class, sample.ending) == (Class::VersionedWrite, Ending::Uncertain)
+        && writes(Outcome::Uncertain).min_by_key(distance).is_some_and(was_overtaken)
 }
 
 pub(super) fn is_clean(stats: &Stats) -> bool {

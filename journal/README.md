@@ -13,6 +13,12 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Quorums by rack, and notaries](notaries.md): writing through a rack outage, and healing when every replica restarts.
 - [Moves and resets](moves.md): where they depart from the design, and the seven faults that a hostile reading found.
 - [What the operator's commands go by](last-copies.md): who holds what and who reaches whom, in place of the members' states.
+- [One history](one-history.md): numbers that no copy of the operator's folder repeats, and commands that take turns.
+- [Lasting revocations](lasting-revocations.md): how one outlasts a restore, a second operator and a salvage.
+- [Leases](leases.md): one life of a node at a time, what failed, and what it costs.
+- [One winner for each version](changes.md): promises, their limit, and what an outbid change does.
+- [Sending a plain write again](plain-write-copies.md): why its copies are one record.
+- [Inert bare tags](inert-bare-tags.md): why the record stays and the search for its value went.
 
 ## The server
 
@@ -36,6 +42,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
 - [Hardening](hardening.md): overload, floods, clients that hold on, and fuzzing.
 - [A program that is only the node](node-binary.md): what left the enclave, what stayed, and the random numbers that we could not reach.
+- [Commands on large or starved nodes](commands-on-large-nodes.md): tables that are shared and not copied, and waits counted in time.
 
 ## Using and running it
 
@@ -51,6 +58,11 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Adopting manifests](adopting-manifests.md): changing a running node's shards without slowing its reads, which at first it did.
 - [Planning moves](planning-moves.md): choosing where shards go, and spacing notaries when no rack is named.
 - [A second copy of a node](clones.md): the choices behind clone-safe clusters, the faults on the way, and what they cost.
+- [Hashes and conditions](hash-commands.md): their replies, limits and form in an export.
+- [Unknown clients](unknown-clients.md): replies that any library can take, and scans of the whole cluster.
+- [Hosts files](hosts-files.md): which slips can be refused, and which cannot.
+- [Whole exports](whole-exports.md): where the proof goes, and how a restore outranks a delete.
+- [Hang-ups, IPv6 and core dumps](hosts-signals-and-names.md).
 
 ## Looking for bugs
 
@@ -66,6 +78,9 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A hostile reading beside the protocol](hostile-reading-trust.md): the observer could make acknowledged writes vanish, and six lesser findings.
 - [An independent reading of the documents](first-reading.md): where a newcomer stumbled, and what was mended.
 - [A hostile reading of the protocol](hostile-reading-protocol.md): a version that could go back after a resume, and what was found sound.
+- [Stored fixtures](stored-fixtures.md): why the tests keep whole folders that earlier releases wrote.
+- [The audit's 11 failures](audit-failures.md): a relay that queued connections for seconds.
+- [Testing leases and checkpoints](testing-leases-and-checkpoints.md): no wrong answer, and four outages.
 
 ## Bugs
 

@@ -11,7 +11,7 @@ A squeeze could free only what had been copied, which was spread too thinly over
 A segment that would not fit waits until it does, unless the log has garbage for a squeeze to free. Writes go on meanwhile.
 
 The first version of this could lose records from the disk, as independent testing found. It counted on a copy that a later `Clear` had voided, and a squeeze then dropped that copy before it was moved.
-So the rewrite now ends by logging every record that it counted on and did not move. The test of that is in [remains.rs](../enclave/disk/src/remains.rs).
+So the rewrite now ends by logging every record that it counted on and did not move. The test of that is in remains.rs.
 
 **The cost.** The node keeps a hash and a tag for each register until it has finished. With less free room than one segment, which is about 20 MiB at most, `disk-failing` stands until there is more, and the node's log says so.
 

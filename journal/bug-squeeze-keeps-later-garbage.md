@@ -11,4 +11,4 @@ It keeps a record of equal rank, which compaction may just have moved.
 
 **Cost.** A full disk with no garbage is read twice at each attempt, and those still take at most a tenth of the time.
 
-**Test.** `a_record_goes_if_an_earlier_one_outranks_it` and the two tests of what must stay, in [`squeeze.rs`](../enclave/disk/src/squeeze.rs).
+**Test.** `a_record_goes_if_an_earlier_one_outranks_it` and the two tests of what must stay, in `squeeze.rs`.

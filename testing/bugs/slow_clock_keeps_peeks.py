@@ -26,7 +26,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 def is_shown(client):
     """Peeks as the library does, and passes over any advice."""
-    call = struct.pack("<QHIB", 1, 0, 0, 0) + KEY + b"\1"
+    call = struct.pack("<QHQB", 1, 0, 0, 0) + KEY + b"\1"
     client.sock.sendall(struct.pack("<I", len(call)) + call)
     while True:
         reply = client.file.read(struct.unpack("<I", client.file.read(4))[0])

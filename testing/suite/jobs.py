@@ -38,7 +38,7 @@ def faults() -> list[Job]:
     pawl, reports = str(target / "debug/pawl"), f"--out={target}/chaos-reports"
     scripts = [it.relative_to(ROOT / "testing") for it in sorted(ROOT.glob("testing/bugs/**/*.py")) if it.stem != "rig"]
     return [
-        Job("upgrade", ["testing/upgrade/run", reports], 2 * TRIAL_CORES, ROOT, is_confined=True),
+        Job("upgrade", ["testing/upgrade/run", reports], 3 * TRIAL_CORES, ROOT, is_confined=True),
         # A short form of the independent check, so that it keeps up with the commands that it drives.
         Job("audit", ["testing/audit/run", "--pawl", pawl, "--only", *AUDIT_SAMPLE], 2 * TRIAL_CORES, ROOT, is_confined=True),
         # The other tests move shards under stock clients and the library. These are the remaining ways.

@@ -110,6 +110,6 @@ pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
 };
-pub use turn::{Claim, Subject, TURN_LEASE, Turns};
+pub use turn::{Claim, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};
 pub use view::{Prospect, View};

@@ -8,6 +8,8 @@ use crate::Micros;
 
 /// A command renews its claim with every poll. This ends the claim of one that is paused or cut off.
 pub const TURN_LEASE: Micros = 10_000_000;
+/// How far an operator's clock may be from the nodes'.
+pub const MOST_CLOCK_ERROR: Micros = 30 * 60_000_000;
 
 /// Each has a turn of its own, so that a revocation never waits for a move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,12 +26,15 @@ pub struct Claim {
     pub folder: u64,
 }
 
-/// The claims that have been granted, each with its connection and its time.
-pub struct Turns<L>(Vec<(Claim, L, Micros)>);
+pub struct Turns<L> {
+    /// Each with its connection and its time.
+    granted: Vec<(Claim, L, Micros)>,
+    latest_date: Micros,
+}
 
 impl<L> Default for Turns<L> {
     fn default() -> Self {
-        Turns(Vec::new())
+        Turns { granted: Vec::new(), latest_date: 0 }
     }
 }
 
@@ -42,10 +47,22 @@ impl<L: PartialEq> Turns<L> {
         now: Micros,
         is_open: impl Fn(&L) -> bool,
     ) -> bool {
-        self.0.retain(|(_, it, at)| *it != link && now.abs_diff(*at) < TURN_LEASE && is_open(it));
-        let is_granted = self.0.iter().all(|(it, ..)| it.subject != claim.subject || *it == claim);
-        self.0.extend(is_granted.then_some((claim, link, now)));
+        self.granted
+            .retain(|(_, it, at)| *it != link && now.abs_diff(*at) < TURN_LEASE && is_open(it));
+        let is_granted =
+            self.granted.iter().all(|(it, ..)| it.subject != claim.subject || *it == claim);
+        self.granted.extend(is_granted.then_some((claim, link, now)));
         is_granted
+    }
+
+    /// Notes the date under which a holder may sign, and returns the latest before it. The next holder
+    /// signs above that, and so outranks what this one has saved and not sent, whatever their clocks say.
+    pub fn swap_date(&mut self, date: Micros, unix_time: Micros) -> Micros {
+        let before = self.latest_date;
+        if date <= unix_time + MOST_CLOCK_ERROR {
+            self.latest_date = before.max(date);
+        }
+        before
     }
 }
 
@@ -64,6 +81,13 @@ mod tests {
         assert!(!turns.claim(OTHER, "stop", 0, |&link| link != "add"));
         assert!(turns.claim(OTHER, "stop", 0, |&link| link == "stop"));
         assert!(!turns.claim(ONE, "again", 0, |_| true));
+    }
+
+    #[test]
+    fn a_holder_is_told_the_latest_date_that_was_not_far_ahead() {
+        let mut turns = Turns::<()>::default();
+        let dates = [70, 10, 11 + MOST_CLOCK_ERROR, 80, 0];
+        assert_eq!(dates.map(|date| turns.swap_date(date, 10)), [0, 70, 70, 70, 80]);
     }
 
     #[test]

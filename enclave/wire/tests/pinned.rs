@@ -130,9 +130,10 @@ fn frames() -> Vec<Frame> {
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
         Frame::Claim {
             claim: pawl_core::Claim { subject: pawl_core::Subject::Users, folder: 1 },
+            date: 3,
             access_version: 2,
         },
-        Frame::Turn { is_granted: true, unix_time: 1 },
+        Frame::Turn { is_granted: true, latest_date: 2, unix_time: 1 },
         Frame::Delegate { number: 1, shard: 2, access_version: 3, write: Box::new(write) },
         Frame::Delegated { number: 1, outcome: Box::new(Outcome::Stale { version: 2 }) },
     ]

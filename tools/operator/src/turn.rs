@@ -7,11 +7,12 @@ use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use anyhow::ensure;
-use pawl_core::{Claim, Issuer, Micros, NodeId, Subject};
+use pawl_core::{Claim, Issuer, MOST_CLOCK_ERROR, Micros, NodeId, Subject};
 use pawl_plan::OperatorFolder;
 
 const MINUTE: Micros = 60_000_000;
-const MOST_CLOCK_ERROR: Micros = 30 * MINUTE;
+/// Each serial that is signed under one date may be up to a millisecond above the last.
+const DATE_MARGIN: Micros = 10_000;
 
 pub(crate) const TAKEN: &str =
     "a command from another copy of the operator's folder is running: wait for it, or end it";
@@ -20,6 +21,7 @@ pub(crate) const TAKEN: &str =
 #[derive(Clone, Copy)]
 pub(crate) struct Vote {
     pub is_granted: bool,
+    pub latest_date: Micros,
     /// How far this machine's clock is ahead of the node's, in microseconds.
     pub clock_lead: i128,
 }
@@ -60,16 +62,25 @@ impl Votes {
             || 2 * self.0.values().filter(|vote| vote.is_granted).count() > self.0.len()
     }
 
+    /// What is signed under this date outranks all that the earlier holders can have signed.
+    pub fn earliest_date(&self) -> Micros {
+        let dates = self.0.values().map(|vote| vote.latest_date);
+        let credible = unix_time() + 2 * MOST_CLOCK_ERROR;
+        dates.filter(|&date| date <= credible).max().unwrap_or(0) + DATE_MARGIN
+    }
+
     /// A restore outranks the history before it only if neither had a clock that was far out. The hosts
-    /// set the nodes' clocks, so it takes most of the `nodes`, and all that answer, to call this one wrong.
+    /// set the nodes' clocks, so it takes most of the `nodes` to call this one wrong. The rest cannot call it
+    /// right, since one of them may be on this very machine.
     pub fn check_clock(&self, nodes: usize) -> anyhow::Result<()> {
         for (sign, side) in [(1, "ahead of"), (-1, "behind")] {
-            let error = self.0.values().map(|vote| sign * vote.clock_lead).min().unwrap_or(0);
+            let errors = self.0.values().map(|vote| sign * vote.clock_lead);
+            let errors = Vec::from_iter(errors.filter(|&error| error > MOST_CLOCK_ERROR.into()));
             ensure!(
-                error <= MOST_CLOCK_ERROR.into() || 2 * self.0.len() <= nodes,
-                "this machine's clock is {} minutes {side} every node's. Set whichever is wrong, \
+                2 * errors.len() <= nodes,
+                "this machine's clock is {} minutes {side} most nodes'. Set whichever is wrong, \
                  and run this again",
-                error / i128::from(MINUTE)
+                errors.iter().min().unwrap_or(&0) / i128::from(MINUTE)
             );
         }
         Ok(())
@@ -81,13 +92,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_clock_is_wrong_only_if_most_nodes_answer_and_all_of_those_say_so() {
+    fn a_clock_is_wrong_if_and_only_if_most_nodes_say_so() {
         let is_refused = |leads: &[i128]| {
-            let vote =
-                |minutes| Vote { is_granted: true, clock_lead: minutes * i128::from(MINUTE) };
+            let vote = |minutes| Vote {
+                is_granted: true,
+                latest_date: 0,
+                clock_lead: minutes * i128::from(MINUTE),
+            };
             Votes((0..).zip(leads.iter().map(vote)).collect()).check_clock(5).is_err()
         };
         assert!(is_refused(&[59, 60, 61]) && is_refused(&[-59, -60, -61]));
+        assert!(is_refused(&[0, -60, -60, -60]));
         assert!(!is_refused(&[60, 60]) && !is_refused(&[60, 60, 1]) && !is_refused(&[60, 60, -60]));
     }
 }

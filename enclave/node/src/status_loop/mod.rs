@@ -206,8 +206,8 @@ impl StatusLoop {
                     .with(shard, |it| it.inquire(*inquiry, |id| revoked.contains(&id)));
                 self.exchange.links.reply(route, Frame::Finding(found.map(Box::new)));
             }
-            (Identity::Operator, Frame::Claim { claim, access_version }) => {
-                self.answer_claim(route, claim, access_version)
+            (Identity::Operator, Frame::Claim { claim, date, access_version }) => {
+                self.answer_claim(route, claim, date, access_version)
             }
             (Identity::Operator, Frame::Clear { begins }) => {
                 let (begun, ended) = self.clearing.answer(&*self.node, begins);
@@ -235,7 +235,7 @@ impl StatusLoop {
         }
     }
 
-    fn answer_claim(&mut self, route: Route, claim: Claim, access_version: u64) {
+    fn answer_claim(&mut self, route: Route, claim: Claim, date: Micros, access_version: u64) {
         let links = &mut self.exchange.links;
         if self.node.access_version() > access_version {
             links.reply(route, Frame::Access(Box::new(self.node.access().signed().clone())));
@@ -243,7 +243,8 @@ impl StatusLoop {
         let is_granted = self.turns.claim(claim, route, links.now, |&it| links.is_open(it));
         // The node's own time would stay wrong after its host's clock had been set.
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros;
-        links.reply(route, Frame::Turn { is_granted, unix_time });
+        let latest_date = if is_granted { self.turns.swap_date(date, unix_time) } else { 0 };
+        links.reply(route, Frame::Turn { is_granted, latest_date, unix_time });
     }
 
     fn obey(&mut self, orders: Signed<Orders>) {

@@ -41,7 +41,7 @@ fn a_command_waits_for_another_copys_turn_but_a_revocation_does_not() {
     let mut other = link_to(&OperatorFolder::open(&cluster.dir()).unwrap(), 0).unwrap();
     let mut claim = || {
         let claim = Claim { subject: Subject::Cluster, folder: 1 };
-        other.send(&Frame::Claim { claim, access_version: u64::MAX }).unwrap();
+        other.send(&Frame::Claim { claim, date: 0, access_version: u64::MAX }).unwrap();
         matches!(other.receive().unwrap(), Frame::Turn { is_granted: true, .. })
     };
     eventually("a turn", &mut claim);
@@ -53,6 +53,22 @@ fn a_command_waits_for_another_copys_turn_but_a_revocation_does_not() {
     assert_eq!(ask(&mut connect(&cluster, 0), "EXISTS key"), "0");
     drop(other);
     assert!(reset.finish().unwrap().status.success());
+}
+
+#[test]
+fn a_command_outranks_what_a_copy_with_a_fast_clock_may_have_signed_and_not_sent() {
+    let cluster = launch();
+    let open = || OperatorFolder::open(&cluster.dir()).unwrap();
+    let mut other = link_to(&open(), 0).unwrap();
+    let date = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 600_000_000;
+    eventually("a turn", || {
+        let claim = Claim { subject: Subject::Cluster, folder: 1 };
+        other.send(&Frame::Claim { claim, date, access_version: u64::MAX }).unwrap();
+        matches!(other.receive().unwrap(), Frame::Turn { is_granted: true, .. })
+    });
+    drop(other);
+    succeeds(&cluster, "add");
+    assert!(pawl_core::issued_at(open().manifest.serial) > Some(date));
 }
 
 #[test]

@@ -130,7 +130,7 @@ impl Fleet {
     /// Returns a recent Unix time at which the turn was this command's. What it signs under that date
     /// ranks below what any later holder signs, however long it is held up in between.
     pub fn renew_turn(&mut self) -> anyhow::Result<Micros> {
-        if turn::unix_time().abs_diff(self.polled_at) > TURN_LEASE / 2 {
+        if self.date().abs_diff(self.polled_at) > TURN_LEASE / 2 {
             self.poll_afresh();
         }
         self.current_folder()?;
@@ -152,6 +152,11 @@ impl Fleet {
             let mut fleet = Fleet::open(Credential::operator(folder), false, claim)?;
             if fleet.votes.may_begin() {
                 fleet.learn_from_nodes()?;
+                let earliest = fleet.votes.earliest_date();
+                if fleet.polled_at < earliest {
+                    fleet.date_lead = earliest.saturating_sub(turn::unix_time());
+                    fleet.poll();
+                }
                 return Ok(fleet);
             }
             drop(fleet);

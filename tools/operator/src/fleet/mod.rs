@@ -35,8 +35,10 @@ pub(crate) struct Fleet {
     is_looking: bool,
     claim: Option<Claim>,
     votes: Votes,
-    /// The Unix time at which the last poll began.
+    /// The date at which the last poll began.
     polled_at: Micros,
+    /// How far its dates are ahead of this machine's clock, so as to follow those of earlier holders of the turn.
+    date_lead: Micros,
     /// What each node has offered since the folder last learnt from them. Unverified.
     manifests: BTreeMap<NodeId, Signed<Manifest>>,
     access_lists: BTreeMap<NodeId, SignedAccess>,
@@ -49,7 +51,7 @@ pub(crate) struct Fleet {
 struct Line {
     /// It is replaced if its node moves, and what the old address answers is then of no account.
     address: Address,
-    errands: mpsc::SyncSender<(Credential, Option<Errand>)>,
+    errands: mpsc::SyncSender<(Credential, Micros, Option<Errand>)>,
     is_busy: bool,
     has_spoken: Arc<AtomicBool>,
 }
@@ -90,6 +92,7 @@ impl Fleet {
             claim,
             votes: Votes::default(),
             polled_at: 0,
+            date_lead: 0,
             manifests: BTreeMap::new(),
             access_lists: BTreeMap::new(),
             lines: Vec::new(),
@@ -152,8 +155,8 @@ impl Fleet {
             let has_spoken = Arc::clone(&caller.has_spoken);
             let line = Line { address: address.clone(), errands, is_busy: false, has_spoken };
             thread::Builder::new().spawn(move || {
-                inbox.iter().try_for_each(|(credential, orders)| {
-                    caller.credential = credential;
+                inbox.iter().try_for_each(|(credential, date, orders)| {
+                    (caller.credential, caller.date) = (credential, date);
                     let contact = caller.survey(orders);
                     answer
                         .send((node, address.clone(), contact, std::mem::take(&mut caller.news)))
@@ -167,6 +170,10 @@ impl Fleet {
             self.survey.record(node, Contact::Awaited);
         }
         Ok(())
+    }
+
+    fn date(&self) -> Micros {
+        turn::unix_time() + self.date_lead
     }
 
     pub fn poll(&mut self) {
@@ -198,14 +205,14 @@ impl Fleet {
     /// Delivers the orders and surveys every node that is not retired. A node that has yet to answer an earlier poll
     /// is skipped, so callers repeat an order until they see its effect.
     pub fn deliver(&mut self, mut orders: BTreeMap<NodeId, Errand>) {
-        self.polled_at = turn::unix_time();
+        self.polled_at = self.date();
         while self.take_answer(Duration::ZERO).is_some() {}
         let (mut awaited, roster) = (Vec::new(), Arc::clone(&self.credential.roster));
         for (node, line) in (0..).zip(&mut self.lines) {
             // One that has just been retired is told so, if it is still there.
             let is_gone = roster.manifest.is_retired(node) && self.survey.status(node).is_err();
             if !is_gone && !std::mem::replace(&mut line.is_busy, true) {
-                let errand = (self.credential.clone(), orders.remove(&node));
+                let errand = (self.credential.clone(), self.polled_at, orders.remove(&node));
                 line.errands.send(errand).expect("a line outlives its sender");
                 awaited.extend((!self.survey.has_failed(node)).then_some(node));
             }

@@ -1,0 +1,39 @@
+"""One operator's command saves a move's next step and dies. A colleague calls the move off while another shard is halted.
+
+That manifest is not dated, so the first folder's next `pawl status` puts its step in force, and the moving shard halts too.
+In the control the colleague salvages the halted shard first.
+"""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from rig import CONTROL, main, say, until
+
+OTHERS = [10, 11, 12, 13, 14]
+
+
+def scenario(rig):
+    (rig.root / "placement").write_text(str([OTHERS, [0, 1, 2, 3, 4]]))
+    rig.form(racks="abcde" * 3, shards=2, flags=["--placement", rig.root / "placement", "--notaries=0"])
+    first, second = rig.dir, shutil.copytree(rig.dir, rig.root / "second")
+    tracer = rig.begin_slowly("retire", "--yes", "--node=0,1,2,3,4")
+    assert until(lambda: "handover" in (first / "manifest.json").read_text().lower(), 60, 0.005), rig.log("retire")
+    os.kill(int(Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text()), signal.SIGKILL)
+
+    rig.dir = second
+    rig.kill(*OTHERS)
+    rig.start(*OTHERS)
+    rig.await_listening(*OTHERS)
+    rig.tell("resume", "--accept-old-folder")
+    if CONTROL:
+        rig.must("salvage", "--yes")
+    rig.must("rebalance", "--abandon", "--yes")
+    rig.put(0, "key", 2, "current")
+    rig.tell("status", dir=first)
+    say("the shard that was moving reads", seen := rig.ask(0, "GET", "key", seconds=5))
+    return seen != "current"
+
+
+main(scenario)

@@ -80,7 +80,8 @@ pub use membership::{
     UnsoundMembership,
 };
 pub use message::{
-    Answer, Content, Message, Newest, Outbox, Page, Pull, Refusal, Request, Source, Summary,
+    Answer, Checksum, Content, Difference, Message, Newest, Outbox, Page, Pull, Question,
+    RangeAnswer, Refusal, Request, Source,
 };
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Era, Fingerprint, Incarnation, Key, Life, Limits,
+    Confirmation, Digest, Epoch, Era, Fingerprint, HashRange, Incarnation, Key, Life, Limits,
     MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Reading, Record, Roll, RoundId,
-    ShardId, Tag,
+    ShardId, Tag, Usage,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -26,6 +26,11 @@ pub trait Outbox {
     /// Whether a page from this peer, for whichever shard, is on its way to this node.
     fn owes_a_page(&self, _peer: NodeId) -> bool {
         false
+    }
+
+    /// Whether a transfer that awaits a page from this peer may ask it for another.
+    fn has_room_for_page(&self, _peer: NodeId) -> bool {
+        true
     }
 
     /// The round trip to this peer when nothing queues. It is 0 if it is not known.
@@ -170,19 +175,10 @@ pub enum Source {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Pull {
-    Fingerprints,
-    /// Summaries of these buckets, of the first only for the keys above `after`.
-    Index {
-        buckets: Vec<u16>,
-        after: Option<Key>,
-        /// How many short pages the reply may hold.
-        pages: u8,
-    },
-    /// The page covers the first [`page_values`](crate::Settings::page_values) of these. If there are more,
-    /// it goes on in their order until it is full.
-    Fetch {
-        keys: Vec<Key>,
-    },
+    /// Of the whole shard. Every transfer begins with this.
+    Fingerprint,
+    /// The page answers the first of these, and as many more as it has room for.
+    Ranges(Vec<(HashRange, Question)>),
     /// Asks for the roll, and that the sender's life be put on it.
     Enrol(Option<Life>),
     /// Asks for the roll, if that has every life which the shard's earlier sides admitted.
@@ -191,26 +187,47 @@ pub enum Pull {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Page {
-    /// One for each bucket, and the limits of a member that serves.
-    Fingerprints(Vec<Fingerprint>, Limits),
-    /// The first `finished` buckets are covered, and the next as far as `after`.
-    Index { summaries: Vec<Summary>, finished: u16, after: Option<Key> },
-    /// Each record with whether it is settled.
-    Records(Vec<(Record, bool)>),
+    /// Only a member that serves has limits.
+    Fingerprint {
+        fingerprint: Fingerprint,
+        usage: Usage,
+        limits: Limits,
+    },
+    Ranges(Vec<RangeAnswer>),
     /// The reply to an `Enrol` or a `Sponsor`, which says nothing but for its roll.
     Enrolled,
     /// Any other, from a shard that is safe against clones.
     WithRoll(Roll, Box<Page>),
 }
 
-/// A register without its values.
+/// A short hash of a register's key and tags. Two may well collide, so it only says what not to send.
+pub type Checksum = u16;
+
+/// About one range of hash order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Summary {
-    pub key: Key,
-    pub newest: Tag,
-    pub settled: Tag,
-    /// Of the settled record. An unsettled one is always whole.
-    pub content: Content,
+pub enum Question {
+    /// Asks for the fingerprints of its parts that are so many bits deeper.
+    Parts { bits: u8 },
+    /// Asks for its registers, except those that have one of these checksums.
+    Records { held: Vec<Checksum> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum RangeAnswer {
+    /// The fingerprints of its equal parts. It also comes in place of records that no page has room for.
+    Parts(Vec<Fingerprint>),
+    Records(Difference),
+}
+
+/// How a member's registers in a range differ from the checksums that it was sent.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Difference {
+    /// Each with whether it is settled.
+    pub records: Vec<(Record, bool)>,
+    /// The checksums that none of its registers has.
+    pub lacked: Vec<Checksum>,
+    /// Of the registers that it has not sent.
+    pub rest: Fingerprint,
 }
 
 /// What a record has beside its key and its tag.

@@ -80,6 +80,10 @@ impl<'a> Register<'a> {
         self.pending.map_or(Some(self.content()), |pending| pending.settled().map(Record::content))
     }
 
+    pub fn has_bare_tag(&self) -> bool {
+        [Some(self.content()), self.settled_content()].contains(&Some(Content::Bare))
+    }
+
     pub fn exposed(&self) -> Exposure {
         let settled = self.settled_tag();
         self.pending.map_or(Exposure::firm(settled), |it| it.confirmations.exposure(settled))

@@ -2,7 +2,7 @@
 
 use crate::{Membership, ShardId};
 
-/// How many parts a shard is cut into for comparing and listing.
+/// How many parts a shard is cut into for listing.
 pub const BUCKETS: u16 = 256;
 const PAGE_KEYS: usize = 512;
 
@@ -16,8 +16,8 @@ pub struct Settings {
     pub buckets: u16,
     /// The most keys that one message names.
     pub page_keys: usize,
-    /// The most registers whose values one message carries.
-    pub page_values: usize,
+    /// A page of a transfer takes no more registers once it has so many bytes of them.
+    pub page_bytes: usize,
 }
 
 impl Settings {
@@ -27,13 +27,19 @@ impl Settings {
             digest_key,
             buckets: BUCKETS,
             page_keys: PAGE_KEYS,
-            page_values: 96,
+            page_bytes: 256 << 10,
         }
     }
 
     /// The most registers in one segment of a table.
     pub(crate) fn segment_keys(&self) -> usize {
         8 * self.page_keys.min(PAGE_KEYS)
+    }
+
+    /// A transfer divides a range no further once it has so few. The narrowest ranges whose digests
+    /// a table stores nearly always do.
+    pub(crate) fn leaf_keys(&self) -> usize {
+        self.segment_keys().div_ceil(48)
     }
 
     pub fn membership(&self, shard: ShardId) -> &Membership {

@@ -20,8 +20,6 @@ const MOST_PLACES: usize = 128;
 const FEWEST_PLACES: usize = 16;
 /// On a crowded host, the node with the hottest keys may use this many, whatever its share.
 const CORES_TO_BORROW: usize = 4;
-/// Enough to keep the log's one writer busy.
-const MOST_RECOVERY_LOOPS: usize = 3;
 
 pub(crate) struct Cores {
     /// Nodes that were planned on one host divide its cores among themselves, unless this one has
@@ -41,8 +39,9 @@ impl Cores {
         }
     }
 
-    pub fn recovery_loops(&self) -> usize {
-        self.allowed.min(MOST_RECOVERY_LOOPS)
+    /// One for each core that the workers and the write loop may use.
+    pub fn recovery_loops(&self, workers: usize) -> usize {
+        self.allowed.min(workers + 1)
     }
 
     /// The write loop and the log's writer need a core between them.
@@ -80,7 +79,7 @@ impl Files {
 
     /// The peer port gives way before the clients get less than half.
     fn divide(limit: usize, workers: usize, nodes: usize) -> anyhow::Result<Files> {
-        let mut files = Files { limit, loops: workers + MOST_RECOVERY_LOOPS + 3, places: 0 };
+        let mut files = Files { limit, loops: workers + (workers + 1) + 3, places: 0 };
         let least = files.needed(nodes) + FEWEST_PLACES * FILES_PER_PLACE + FEWEST_CLIENTS;
         ensure!(
             limit >= least,

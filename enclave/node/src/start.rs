@@ -130,7 +130,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let (write_poll, status_poll, lease_poll) = (Poll::new()?, Poll::new()?, Poll::new()?);
     let write_loop = WorkQueue::new(&write_poll)?;
     let mailboxes = [Mailbox::new(&status_poll)?, Mailbox::new(&lease_poll)?];
-    let recovery_polls = new_polls(cores.recovery_loops())?;
+    let recovery_polls = new_polls(cores.recovery_loops(workers))?;
     let recovery_loops = recovery_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let (mut node, adopted) =

@@ -1,6 +1,6 @@
 //! The frame decoder, on bytes that are cut short or damaged.
 
-use pawl_core::{Action, Message, Order, Page, Record, Tag};
+use pawl_core::{Action, Difference, Message, Order, Page, RangeAnswer, Record, Tag};
 use pawl_wire::{Frame, MAX_FRAME_BYTES, Orders, decode, encode};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -54,7 +54,8 @@ fn page() -> impl Strategy<Value = Vec<u8>> {
         (Record::new(key.as_bytes(), Tag::MAX, value.as_ref().map(String::as_bytes)), true)
     });
     proptest::collection::vec(record, 0..4).prop_map(|records| {
-        let (page, mut bytes) = (Some(Page::Records(records)), Vec::new());
+        let answer = RangeAnswer::Records(Difference { records, lacked: vec![3], rest: 4 });
+        let (page, mut bytes) = (Some(Page::Ranges(vec![answer])), Vec::new());
         encode(&Frame::Message(Message::Page { round: 1, shard: 2, page }), &mut bytes);
         bytes
     })

@@ -8,10 +8,10 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Content, Descent, Exposure, Finding, Inquiry, Key,
-    Limits, Message, Newest, Order, Outcome, Page, Parent, Prepare, Probe, Promise, Promised,
-    Proposal, Pull, Reading, Record, RecordHeader, Refusal, Report, Request, Source, Standing,
-    Summary, Tag, Usage,
+    Action, Answer, Condition, Confirmation, Descent, Difference, Exposure, Finding, HashRange,
+    Inquiry, Key, Limits, Message, Newest, Order, Outcome, Page, Parent, Prepare, Probe, Promise,
+    Promised, Proposal, Pull, Question, RangeAnswer, Reading, Record, RecordHeader, Refusal,
+    Report, Request, Source, Standing, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
@@ -145,13 +145,13 @@ fn messages() -> impl Iterator<Item = Message> {
     let refusals = [Refusal::Recovering, Refusal::Stranded, Refusal::Outdated, Refusal::Backlogged];
     let replies = answers().map(|answer| Ok((24, answer))).into_iter().chain(refusals.map(Err));
     let pulls = [
-        (Source::Serving { epoch: 5, membership: 6 }, Pull::Fingerprints),
+        (Source::Serving { epoch: 5, membership: 6 }, Pull::Fingerprint),
         (
             Source::Fenced { ballot: 5 },
-            Pull::Index { buckets: vec![6], after: Some(key()), pages: 7 },
+            Pull::Ranges(vec![(HashRange::new(1 << 63, 6), Question::Parts { bits: 2 })]),
         ),
         (Source::Any, Pull::Sponsor),
-        (Source::Any, Pull::Fetch { keys: vec![key()] }),
+        (Source::Any, Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: vec![7] })])),
     ];
     let notices = [
         Message::Settle { shard, epoch: 5, key: key(), tag: TAG, limits: Limits::default() },
@@ -208,13 +208,12 @@ fn answers() -> [Answer; 7] {
     ]
 }
 
-fn pages() -> [Page; 3] {
-    let summary = |content| Summary { key: key(), newest: Tag::MAX, settled: TAG, content };
-    let summaries = [Content::Value, Content::Tombstone, Content::Bare].map(summary).into();
+fn pages() -> [Page; 2] {
+    let difference = Difference { records: vec![(record(), true)], lacked: vec![6], rest: 7 };
+    let usage = Usage { registers: 6, bytes: 7 };
     [
-        Page::Fingerprints(vec![5], Limits::default()),
-        Page::Index { summaries, finished: 5, after: Some(key()) },
-        Page::Records(vec![(record(), true)]),
+        Page::Fingerprint { fingerprint: 5, usage, limits: Limits::default() },
+        Page::Ranges(vec![RangeAnswer::Parts(vec![5]), RangeAnswer::Records(difference)]),
     ]
 }
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use pawl_core::{Parent, Limits, 
     Action, Answer, CallReply, Content, Exposure, Key, Membership, Message, Order, Outcome, Page,
-    Peeked, Pull, QuorumRule, Reading, Record, Report, Request, Side, Source, Standing, Summary,
+    Peeked, Pull, QuorumRule, Reading, Record, Report, Request, Side, Source, Standing, Difference, RangeAnswer,
     Tag,
 };
 use pawl_plan::{OperatorFolder, PlanArgs};
@@ -79,13 +79,13 @@ pub fn replies() -> [CallReply; 8] {
 
 pub fn frames() -> Vec<Frame> {
     let (round, shard, key) = (1, 0, || Key::new(b"a"));
-    let summary = Summary { key: key(), newest: TAG, settled: TAG, content: Content::Bare };
+    let difference = Difference { records: vec![(record(), true)], lacked: vec![1], rest: 1 };
     let page = |page| Message::Page { round, shard, page: Some(page) };
     let store = Request::Store { epoch: 1, record: record(), parent: Parent::None, limits: Limits::default() };
     let messages = [
         Message::Request { round, shard, membership: 0, request: store },
         Message::Reply { round, reply: Ok((1, Answer::Read(reading()))) },
-        page(Page::Index { summaries: vec![summary], finished: 1, after: Some(key()) }),
+        page(Page::Ranges(vec![RangeAnswer::Parts(vec![1, 2]), RangeAnswer::Records(difference)])),
     ];
     let report = Report {
         shard,

@@ -64,7 +64,11 @@ marks! {
  CheckpointBehind,
     RestartInRecovery,
     RecoveredFromFalseDisk,
-    IndexPaged,
+    /// A transfer asked for the parts of a range that was itself a part of a part.
+    ComparedDeeply,
+    /// One poll asked one peer for several pages.
+    PagesPipelined,
+
     /// A replica began to serve while the others that served were no read quorum.
     RecoveredFromNotaries,
     /// Recovery or gathering took a record off a disk.

@@ -185,7 +185,7 @@ impl Node {
         shard: ShardId,
         now: Micros,
         peers: &[(NodeId, Report)],
-        out: &mut Sent,
+        out: &mut dyn Outbox,
     ) {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
             let gate = self.leasing.gate();

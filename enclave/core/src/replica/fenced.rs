@@ -37,7 +37,6 @@ pub(super) struct Fenced {
 }
 
 #[derive(Clone, Hash)]
-#[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
     /// Undoing what these epochs have left, from this position on.
     Lowering(Abandoned, u64),
@@ -52,8 +51,8 @@ enum Stage {
         departures: u32,
         /// When it turned to the present source.
         turned_at: Option<Micros>,
-        /// The fewest buckets that any transfer from the present source has had left to list.
-        fewest_left: usize,
+        /// The fewest positions that any transfer from the present source has had left.
+        fewest_left: u128,
         /// Only a salvage has these.
         rivals: Option<Box<Rivals>>,
     },
@@ -144,7 +143,7 @@ impl Fenced {
         shard: ShardId,
         log: &dyn Log,
     ) {
-        let rest = if from > 0 || self.rebuild.restart_in_turns() {
+        let rest = if from > 0 || self.rebuild.restart() {
             self.rebuild.lower_versions(&abandoned, from, shard, log)
         } else {
             Some(0)
@@ -194,7 +193,7 @@ impl Fenced {
         let latest = outdated.map(|&(latest, _)| latest);
         let rivals = lift_below.map(|_| Rivals::new(sources.clone(), latest, &self.rebuild).into());
         sources.retain(is_current);
-        let (transfer, failures, departures, fewest_left) = (None, 0, 0, usize::MAX);
+        let (transfer, failures, departures, fewest_left) = (None, 0, 0, u128::MAX);
         self.stage = Stage::Gathering {
             sources,
             lift_below,
@@ -221,8 +220,8 @@ impl Fenced {
             None => transfer.on_page(arrival, rebuild),
         }
         let has_learnt = stock(&self.rebuild, rivals.as_deref()) != before;
-        // A listing may bring nothing for a long time. One that only repeats itself gets no further.
-        let left = transfer.buckets_left().unwrap_or(usize::MAX);
+        // A comparison may bring nothing for a long time. One that only repeats itself gets no further.
+        let left = transfer.positions_left();
         let is_further = left < *fewest_left;
         *fewest_left = left.min(*fewest_left);
         self.progress = self.progress.saturating_add((has_learnt || is_further).into());
@@ -255,16 +254,24 @@ impl Fenced {
             if let Some(place) = sources.iter().position(|&peer| Some(peer) == next) {
                 sources.rotate_left(place + 1);
                 *departures += 1;
-                (*transfer, *turned_at, *fewest_left) = (None, None, usize::MAX);
+                (*transfer, *turned_at, *fewest_left) = (None, None, u128::MAX);
             }
             while let Some(&peer) = sources.last() {
-                turned_at.get_or_insert(context.now);
+                let since = *turned_at.get_or_insert(context.now);
+                let is_over = sources.len() > 1 && is_turn_over(since, *departures, context);
                 let current = transfer.get_or_insert_with(|| {
-                    let puller =
-                        Puller::new(peer, Source::Fenced { ballot: self.ballot }, *failures);
-                    Transfer::new(puller, self.rebuild.cached().settings())
+                    Transfer::new(Puller::new(
+                        peer,
+                        Source::Fenced { ballot: self.ballot },
+                        *failures,
+                    ))
                 });
-                match current.poll(context) {
+                // At the end of its turn a source is asked for no more, so that no page is wasted.
+                let must_wait = context.must_wait;
+                context.must_wait |= is_over && !current.puller().is_idle();
+                let progress = current.poll(self.rebuild.proven(), context);
+                context.must_wait = must_wait;
+                match progress {
                     Progress::Running => return,
                     // That source has left the ballot for good, and asking on would take the
                     // turns of this node's other shards.
@@ -278,7 +285,7 @@ impl Fenced {
                     }
                     Progress::Done => {
                         sources.pop();
-                        (*turned_at, *fewest_left) = (None, usize::MAX);
+                        (*turned_at, *fewest_left) = (None, u128::MAX);
                     }
                 }
                 *transfer = None;
@@ -326,8 +333,7 @@ impl Fenced {
 }
 
 /// The source to turn to, if the present one has a slow page or has had its turn. Small pages seem quick
-/// even on a narrow link, so it takes both. Each of the `departures` has doubled the turn, so that in
-/// the end one is long enough for any source.
+/// even on a narrow link, so it takes both.
 fn next_source(
     transfer: &Transfer,
     sources: &[NodeId],
@@ -336,12 +342,17 @@ fn next_source(
     context: &Context,
 ) -> Option<NodeId> {
     let mut others = sources.iter().rev().copied().filter(|&it| it != transfer.peer());
-    let turn = BRIEF_WAIT.saturating_mul(Micros::saturating_pow(2, departures));
-    if transfer.is_between_pages() && context.now.abs_diff(turned_at) >= turn {
+    if transfer.is_between_pages() && is_turn_over(turned_at, departures, context) {
         others.next()
     } else {
         transfer.puller().quicker(others, departures, context)
     }
+}
+
+/// Each of the `departures` has doubled the turn, so that in the end one is long enough for any source.
+fn is_turn_over(turned_at: Micros, departures: u32, context: &Context) -> bool {
+    let turn = BRIEF_WAIT.saturating_mul(Micros::saturating_pow(2, departures));
+    context.now.abs_diff(turned_at) >= turn
 }
 
 /// Changes with all that a gathering learns. A digest says nothing of values, and they may be all that

@@ -22,10 +22,12 @@ mod logged;
 mod promises;
 mod pull;
 mod quota;
+mod range_set;
 mod rebuild;
 mod recovering;
 mod rivals;
 mod serving;
+mod source;
 mod successors;
 mod transfer;
 mod witnesses;
@@ -41,6 +43,7 @@ use self::logged::Logged;
 use self::rebuild::{Abandoned, Rebuild};
 use self::recovering::Recovering;
 use self::serving::Serving;
+use self::source::serve;
 use self::successors::Successors;
 use crate::log::NoDisk;
 
@@ -336,7 +339,7 @@ impl Replica {
     }
 
     /// Takes the next step of recovery, catch-up or gathering, given the latest reports of the
-    /// other members that can be reached. Each call asks for a page or so, and for none if it
+    /// other members that can be reached. Each call asks for a few pages, and for none if it
     /// `must_wait`, so the caller sets the pace: call it after each page, after each flush, and
     /// several times a second.
     pub fn poll(
@@ -470,7 +473,7 @@ impl Replica {
     pub fn wants_another_turn(&self, log: &dyn Log) -> bool {
         !self.own(log).is_backlogged()
             && match &self.state {
-                State::Recovering(recovering) => recovering.is_concluding(),
+                State::Recovering(recovering) => recovering.wants_another_turn(),
                 State::Fenced(fenced) => fenced.wants_another_turn(),
                 State::Loading(_) | State::Serving(_) | State::Crossing(_) => false,
             }
@@ -591,7 +594,7 @@ impl Replica {
     fn begin_again(&mut self) {
         self.me.incarnation = self.unique.draw();
         self.may_have_missed_moves = false;
-        self.state = State::Recovering(Recovering::new(self.dismantle().restart()));
+        self.state = State::Recovering(Recovering::new(self.dismantle()));
     }
 
     /// For a life that may not cross to a new side as it is. One that serves keeps its memory.
@@ -770,14 +773,5 @@ impl Context<'_> {
         for group in peers.chunk_by_mut(|&a, &b| is_preferred(a) == is_preferred(b)) {
             group.rotate_left(turn % group.len());
         }
-    }
-}
-
-fn serve(table: &Table, limits: Limits, pull: Pull) -> Page {
-    match pull {
-        Pull::Fingerprints => Page::Fingerprints(table.fingerprints().collect(), limits),
-        Pull::Index { buckets, after, pages } => transfer::index(table, &buckets, after, pages),
-        Pull::Fetch { keys } => transfer::fetch(table, &keys),
-        Pull::Enrol(_) | Pull::Sponsor => Page::Enrolled,
     }
 }

@@ -1,4 +1,4 @@
-//! Asking another member for one page, and waiting for it.
+//! Asking another member for pages, and waiting for them.
 
 use super::Context;
 use crate::timing::is_due;
@@ -8,6 +8,8 @@ use crate::{Log, Message, Micros, NodeId, Page, Pull, RoundId, ShardId, Source};
 ///
 /// A page that is known to be on its way is not late but slow, and fails no attempt.
 const PATIENCE: Micros = 250_000;
+
+const MOST_IN_FLIGHT: usize = 64;
 
 pub(super) struct Arrival<'a> {
     pub from: NodeId,
@@ -26,54 +28,78 @@ pub(super) enum Progress {
     TimedOut,
 }
 
-/// An exchange with one peer, with at most one page in flight.
+/// An exchange with one peer.
 #[derive(Clone, Hash)]
 pub(super) struct Puller {
     pub peer: NodeId,
     source: Source,
     patience: Micros,
-    /// The round in flight, and when to give up on it.
-    waiting: Option<(RoundId, Micros)>,
+    /// Oldest first.
+    in_flight: Vec<Asked>,
+    /// How many pages may be in flight. Each that comes adds one, and a slow one begins that again.
+    window: usize,
     pub is_refused: bool,
+}
+
+#[derive(Clone, Hash)]
+struct Asked {
+    round: RoundId,
+    at: Micros,
+    pull: Pull,
 }
 
 impl Puller {
     pub fn new(peer: NodeId, source: Source, failures: u32) -> Puller {
         let patience = PATIENCE << failures.min(3);
-        Puller { peer, source, patience, waiting: None, is_refused: false }
+        Puller { peer, source, patience, in_flight: Vec::new(), window: 1, is_refused: false }
     }
 
-    /// If the last page has come, asks for the `next`, which is `None` when there is no more.
-    pub fn poll(&mut self, context: &mut Context, next: impl FnOnce() -> Option<Pull>) -> Progress {
-        let is_overdue = |(round, deadline)| {
-            is_due(deadline, self.patience, context.now) && !context.out.is_page_coming(round)
+    /// Asks for the `next` pages while there is room. That is told whether none is in flight, and gives
+    /// `None` if it has nothing to ask.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        mut next: impl FnMut(bool) -> Option<Pull>,
+    ) -> Progress {
+        let is_overdue = |it: &Asked| {
+            is_due(it.at.saturating_add(self.patience), self.patience, context.now)
+                && !context.out.is_page_coming(it.round)
         };
         if self.is_refused {
             return Progress::Refused;
         }
-        if self.waiting.is_some_and(is_overdue) {
+        if self.in_flight.first().is_some_and(is_overdue) {
             return Progress::TimedOut;
         }
-        if self.waiting.is_some() || context.must_wait {
-            return Progress::Running;
+        if self.is_slow(0, context) {
+            self.window = 0;
         }
-        let Some(pull) = next() else { return Progress::Done };
-        let (round, shard) = (context.unique.draw(), context.me.shard);
-        self.waiting = Some((round, context.now.saturating_add(self.patience)));
-        context.out.send(self.peer, Message::Pull { round, shard, source: self.source, pull });
+        while !context.must_wait && self.has_room(context) {
+            let Some(pull) = next(self.is_idle()) else {
+                return if self.is_idle() { Progress::Done } else { Progress::Running };
+            };
+            let (round, shard) = (context.unique.draw(), context.me.shard);
+            self.in_flight.push(Asked { round, at: context.now, pull: pull.clone() });
+            context.out.send(self.peer, Message::Pull { round, shard, source: self.source, pull });
+        }
         Progress::Running
     }
 
+    fn has_room(&self, context: &Context) -> bool {
+        self.in_flight.is_empty()
+            || (self.in_flight.len() < self.window && context.out.has_room_for_page(self.peer))
+    }
+
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_none() && !self.is_refused
+        self.in_flight.is_empty() && !self.is_refused
     }
 
     /// Whether a page has been on its way for [`PATIENCE`], doubled so many times.
     pub fn is_slow(&self, doublings: u32, context: &Context) -> bool {
-        self.waiting.is_some_and(|(round, deadline)| {
-            let waited = context.now.abs_diff(deadline.saturating_sub(self.patience));
+        self.in_flight.first().is_some_and(|oldest| {
+            let waited = context.now.abs_diff(oldest.at);
             waited >= PATIENCE.saturating_mul(Micros::saturating_pow(2, doublings))
-                && context.out.is_page_coming(round)
+                && context.out.is_page_coming(oldest.round)
         })
     }
 
@@ -93,10 +119,12 @@ impl Puller {
         others.find(|&other| other != self.peer && !context.out.owes_a_page(other))
     }
 
-    /// Takes the page out of `arrival`, if it is the one that is awaited.
-    pub fn accept(&mut self, arrival: &mut Arrival) -> Option<Page> {
-        self.waiting.take_if(|(round, _)| (self.peer, *round) == (arrival.from, arrival.round))?;
-        self.is_refused = arrival.page.is_none();
-        arrival.page.take()
+    /// Takes the page out of `arrival` if it is awaited, and gives it with its pull.
+    pub fn accept(&mut self, arrival: &mut Arrival) -> Option<(Pull, Page)> {
+        let is_answered = |it: &Asked| (self.peer, it.round) == (arrival.from, arrival.round);
+        let asked = self.in_flight.remove(self.in_flight.iter().position(is_answered)?);
+        self.window = MOST_IN_FLIGHT.min(self.window + 1);
+        self.is_refused |= arrival.page.is_none();
+        Some((asked.pull, arrival.page.take()?))
     }
 }

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::logged::Logged;
+use super::range_set::RangeSet;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Epoch, Fingerprint, HashRange, Limits, Log, Record, Settings, ShardId, Tag, Usage};
+use crate::{Epoch, HashRange, Key, Limits, Log, Record, Settings, ShardId, Tag, Usage};
 
 /// To share a segment, and free the one that it replaces, is work for each page, which holds about this many records.
 const SHARING_SPEEDUP: usize = 64;
@@ -18,7 +19,11 @@ pub(super) struct Rebuild {
     /// Unverified. Every record is marked settled, which is the likeliest match for a peer's
     /// digest; it reaches `proven` as settled only if a peer says so.
     cached: Table,
+    /// It begins as a copy of the cache, with which it shares its memory. A peer then confirms each range,
+    /// and what that peer lacks is taken out.
     proven: Table,
+    /// The ranges in which `proven` is still only that copy. `None` until it has been made.
+    unconfirmed: Option<RangeSet>,
     /// `None` while that is the usage of `cached`.
     on_disk: Option<Usage>,
     /// The position at which [`Rebuild::conclude`] takes its next turn.
@@ -45,6 +50,7 @@ impl Rebuild {
         Rebuild {
             proven: Table::new(table.settings()),
             cached: table,
+            unconfirmed: None,
             on_disk: None,
             concluded_to: 0,
             logged,
@@ -66,20 +72,15 @@ impl Rebuild {
         self.on_disk.unwrap_or_else(|| self.cached.usage())
     }
 
-    /// Moves everything into a new rebuild in which nothing is proven.
-    pub fn restart(&mut self) -> Rebuild {
-        self.cached.adopt(&self.proven);
-        Rebuild { may_defer: self.may_defer, ..Rebuild::new(self.cached.take(), self.logged) }
-    }
-
     /// Moves everything out as it is.
     pub fn take(&mut self) -> Rebuild {
         let empty = Rebuild::new(Table::new(self.cached.settings()), self.logged);
         Rebuild { may_defer: false, concluded_to: 0, ..std::mem::replace(self, empty) }
     }
 
-    /// Takes one turn at [`Rebuild::restart`], in place, and says whether that is done.
-    pub fn restart_in_turns(&mut self) -> bool {
+    /// Takes one turn at moving what is proven back into the cache, and says whether that is done.
+    #[must_use]
+    pub fn restart(&mut self) -> bool {
         self.on_disk = Some(self.usage_on_disk());
         // What is done has left `proven`, so each turn can begin at the beginning.
         let rest = take_turn(self.settings(), 0, |from| {
@@ -90,7 +91,10 @@ impl Rebuild {
         });
         let is_done = rest.is_none();
         if is_done {
-            *self = self.restart();
+            *self = Rebuild {
+                may_defer: self.may_defer,
+                ..Rebuild::new(self.cached.take(), self.logged)
+            };
         }
         is_done
     }
@@ -98,6 +102,7 @@ impl Rebuild {
     /// Accepts the whole disk, on the operator's word.
     pub fn trust_cache(&mut self) {
         self.proven.adopt(&self.cached);
+        self.unconfirmed = Some(RangeSet::default());
     }
 
     /// Moves the proven versioned records of epochs before `below` up into `ballot`.
@@ -169,6 +174,7 @@ impl Rebuild {
     /// Takes one turn at making what is proven the whole state, in memory and on disk, and says whether it is.
     #[must_use]
     pub fn conclude(&mut self, shard: ShardId, log: &dyn Log) -> bool {
+        assert!(!self.has_unconfirmed(), "a transfer covers every range");
         self.on_disk = Some(self.usage_on_disk());
         let rest = take_turn(self.settings(), self.concluded_to, |from| {
             let (range, work) = next_step(from, &self.proven, &[&self.cached]);
@@ -188,21 +194,13 @@ impl Rebuild {
     }
 
     fn take_unproven_off_disk(&mut self, range: HashRange, shard: ShardId, log: &dyn Log) {
-        for register in self.cached.range(range) {
+        let bits = (self.cached.range_len(range) / self.settings().leaf_keys()).checked_ilog2();
+        let parts = range.split(bits.map_or(0, |bits| bits as u8 + 1));
+        let differing = parts.filter(|&part| !self.cached.has_same_tags(&self.proven, part));
+        for register in differing.flat_map(|part| self.cached.range(part)) {
             if register.newest_tag() > self.proven.newest_tag(register.key()) {
                 let proven = self.proven.newest(register.key());
                 self.logged.replace(&register.newest(), proven, shard, log);
-            }
-        }
-    }
-
-    /// Adopts the buckets that match in as few ranges as it can, so that the two tables share whole segments.
-    fn adopt_matching(&mut self, range: HashRange, matches: &[bool]) {
-        if !matches.contains(&false) {
-            self.proven.adopt_range(&self.cached, range);
-        } else if matches.contains(&true) {
-            for (half, matches) in range.split(1).zip(matches.chunks(matches.len() / 2)) {
-                self.adopt_matching(half, matches);
             }
         }
     }
@@ -249,11 +247,34 @@ pub(super) fn next_step(from: u64, table: &Table, others: &[&Table]) -> (HashRan
 }
 
 impl Target for Rebuild {
-    fn known(&self) -> &Table {
+    fn begin(&mut self, limits: Limits) {
+        self.limits.raise_to(limits);
+        if self.unconfirmed.is_none() {
+            (self.proven, self.unconfirmed) = (self.cached.clone(), Some(RangeSet::all()));
+        }
+    }
+
+    fn compared(&self) -> &Table {
         &self.proven
     }
 
+    fn has_unconfirmed(&self) -> bool {
+        self.unconfirmed.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    fn confirm(&mut self, range: HashRange, except: &[Key]) {
+        let Some(unconfirmed) = &mut self.unconfirmed else { return };
+        for key in except {
+            if unconfirmed.contains(self.proven.position(key)) {
+                self.proven.remove(key);
+            }
+        }
+        unconfirmed.remove(range);
+    }
+
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
+        let whole = record.is_bare().then(|| self.cached.whole_record(record.key(), record.tag()));
+        let record = whole.as_ref().and_then(Option::as_ref).unwrap_or(record);
         let find = |table: &Table| table.get(record.key()).map(|it| (it.rank(), it.size_bytes()));
         let on_disk = find(&self.cached).max(find(&self.proven));
         self.proven.insert(record, is_settled);
@@ -268,20 +289,5 @@ impl Target for Rebuild {
                 self.logged.keep(record, held, shard, log);
             }
         }
-    }
-
-    fn learn_limits(&mut self, limits: Limits) {
-        self.limits.raise_to(limits);
-    }
-
-    fn reuse_buckets(&mut self, theirs: &[Fingerprint]) -> Vec<bool> {
-        let ours = self.cached.fingerprints().enumerate();
-        let matches = Vec::from_iter(ours.map(|(bucket, ours)| theirs.get(bucket) == Some(&ours)));
-        self.adopt_matching(HashRange::ALL, &matches);
-        matches
-    }
-
-    fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
-        [&self.proven, &self.cached].into_iter().find_map(|table| table.whole_record(key, tag))
     }
 }

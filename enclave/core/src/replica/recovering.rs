@@ -28,6 +28,8 @@ pub(super) struct Recovering {
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
+    /// What an earlier attempt proved goes back into the cache.
+    Restarting,
     Copying(Witnesses),
     Concluding,
     Flushing,
@@ -36,13 +38,16 @@ enum Stage {
 impl Recovering {
     pub fn new(mut rebuild: Rebuild) -> Recovering {
         rebuild.may_defer = true;
-        Recovering {
-            rebuild,
-            epoch: 0,
-            lives: None,
-            pause: None,
-            stage: Stage::Copying(Witnesses::default()),
-        }
+        let mut recovering =
+            Recovering { rebuild, epoch: 0, lives: None, pause: None, stage: Stage::Restarting };
+        recovering.restart();
+        recovering
+    }
+
+    /// Takes one turn at it. The rest follows as it is polled.
+    fn restart(&mut self) {
+        let is_done = self.rebuild.restart();
+        self.stage = if is_done { Stage::Copying(Witnesses::default()) } else { Stage::Restarting };
     }
 
     pub fn pause(&mut self, time: Micros, now: Micros) {
@@ -53,8 +58,8 @@ impl Recovering {
         self.epoch
     }
 
-    pub fn is_concluding(&self) -> bool {
-        matches!(self.stage, Stage::Concluding)
+    pub fn wants_another_turn(&self) -> bool {
+        matches!(self.stage, Stage::Restarting | Stage::Concluding)
     }
 
     pub fn lacks_witnesses(&self) -> bool {
@@ -87,7 +92,8 @@ impl Recovering {
             return standing;
         }
         let percent = match &self.stage {
-            Stage::Copying(it) => (it.percent(self.rebuild.cached().settings()) * 9 / 10) as u8,
+            Stage::Restarting => 0,
+            Stage::Copying(it) => (it.percent() * 9 / 10) as u8,
             Stage::Concluding | Stage::Flushing => 99,
         };
         Standing::Recovering { percent, lacks_witnesses: self.lacks_witnesses() }
@@ -106,12 +112,17 @@ impl Recovering {
         is_early: bool,
         context: &mut Context,
     ) -> Option<Serving> {
+        if matches!(self.stage, Stage::Restarting) {
+            self.restart();
+        }
         self.pause.take_if(|&mut (until, time)| is_due(until, time, context.now));
         if self.pause.is_some() {
             return None;
         }
         self.copy(peers, is_early, context);
-        if self.is_concluding() && self.rebuild.conclude(context.me.shard, context.log) {
+        if matches!(self.stage, Stage::Concluding)
+            && self.rebuild.conclude(context.me.shard, context.log)
+        {
             self.stage = Stage::Flushing;
         }
         // The static bound counts on a serving replica's disk to hold what its memory does, unless it is behind.
@@ -129,11 +140,11 @@ impl Recovering {
     }
 
     fn copy(&mut self, peers: &[(NodeId, Report)], is_early: bool, context: &mut Context) {
-        let Stage::Copying(witnesses) = &mut self.stage else { return };
+        let Stage::Copying(witnesses) = &self.stage else { return };
         let (epoch, serving) = serving_peers(peers);
         if epoch > self.epoch && witnesses.is_between_passes() {
-            (self.epoch, self.rebuild) = (epoch, self.rebuild.restart());
-            *witnesses = Witnesses::default();
+            self.epoch = epoch;
+            self.restart();
             // A wrong guess is safe. No page with a roll is believed by a life that has none.
             let has_roll = |(_, report): &(NodeId, Report)| {
                 report.standing.serving_epoch() == Some(epoch) && report.roll != 0
@@ -141,6 +152,7 @@ impl Recovering {
             self.lives = peers.iter().any(has_roll).then(|| Lives::new(context.me.node, epoch));
         }
 
+        let Stage::Copying(witnesses) = &mut self.stage else { return };
         if let Some(lives) = &mut self.lives {
             lives.seek_enrolment(peers, context);
             // With too few to be witnesses it goes on, to find that it is stranded.
@@ -151,8 +163,7 @@ impl Recovering {
                 return;
             }
         }
-        if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) || is_early
-        {
+        if !witnesses.poll(self.epoch, peers, self.rebuild.proven(), context) || is_early {
             return;
         }
         self.stage = Stage::Concluding;

@@ -17,9 +17,7 @@ use super::rebuild::{Rebuild, next_step, take_turn};
 use super::transfer::Target;
 use crate::register::Register;
 use crate::table::Table;
-use crate::{
-    Content, Epoch, Fingerprint, HashRange, Log, NodeId, Proposal, Record, ShardId, Summary, Tag,
-};
+use crate::{Epoch, HashRange, Key, Limits, Log, NodeId, Proposal, Record, ShardId, Tag};
 
 #[derive(Clone, Hash)]
 pub(super) struct Rivals {
@@ -151,8 +149,23 @@ impl Look<'_> {
 }
 
 impl Target for Look<'_> {
-    fn known(&self) -> &Table {
-        self.rivals.found.as_ref().unwrap_or(self.rebuild.proven())
+    fn begin(&mut self, limits: Limits) {
+        if self.rivals.found.is_none() {
+            self.rebuild.begin(limits);
+        }
+    }
+
+    /// A further look needs nothing that is in the union, since it judges this member's own records too.
+    fn compared(&self) -> &Table {
+        self.rebuild.proven()
+    }
+
+    fn has_unconfirmed(&self) -> bool {
+        self.rebuild.has_unconfirmed()
+    }
+
+    fn confirm(&mut self, range: HashRange, except: &[Key]) {
+        self.rebuild.confirm(range, except);
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
@@ -167,30 +180,5 @@ impl Target for Look<'_> {
         } else {
             self.rebuild.learn(record, is_settled, shard, log);
         }
-    }
-
-    fn reuse_buckets(&mut self, theirs: &[Fingerprint]) -> Vec<bool> {
-        let reused = match self.rivals.found {
-            Some(_) => self
-                .rebuild
-                .cached()
-                .fingerprints()
-                .zip(theirs)
-                .map(|(ours, &theirs)| ours == theirs)
-                .collect(),
-            None => self.rebuild.reuse_buckets(theirs),
-        };
-        let proven = self.rebuild.proven().fingerprints().zip(theirs);
-        proven.zip(reused).map(|((ours, &theirs), is_reused)| is_reused || ours == theirs).collect()
-    }
-
-    fn wants(&self, summary: &Summary) -> bool {
-        let is_whole = summary.newest > summary.settled || summary.content != Content::Bare;
-        self.rivals.found.is_none() || self.is_rival(&summary.key, (summary.newest, is_whole))
-    }
-
-    fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
-        let held = self.rivals.tables().find_map(|table| table.whole_record(key, tag));
-        held.or_else(|| self.rebuild.reusable(key, tag))
     }
 }

@@ -261,7 +261,7 @@ impl Serving {
     }
 
     fn store_limits(&mut self, limits: Limits, me: Me) -> Answer {
-        self.learn_limits(limits);
+        self.promises.limits.raise_to(limits);
         Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }
     }
 
@@ -300,9 +300,7 @@ impl Serving {
     fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
         self.lives.iter_mut().for_each(|lives| lives.seek_proof(peers, context));
-        if copy.logged.is_none()
-            && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)
-        {
+        if copy.logged.is_none() && copy.witnesses.poll(self.epoch, peers, &self.table, context) {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();
             self.promises.has_copied_all = true;
@@ -339,7 +337,9 @@ impl Serving {
             }
         }
         let is_full = self.quota.is_spent(&self.table);
-        self.catch_up.take_if(|transfer| is_full || transfer.poll(context) != Progress::Running);
+        self.catch_up.take_if(|transfer| {
+            is_full || transfer.poll(&self.table, context) != Progress::Running
+        });
     }
 
     /// The replicas that have other tags, or more values: one may have come back with the value of a bare tag.
@@ -354,8 +354,7 @@ impl Serving {
     }
 
     fn transfer_from(&self, peer: NodeId, context: &Context) -> Transfer {
-        let puller = Puller::new(peer, context.serving_in(self.epoch), 2);
-        Transfer::new(puller, self.table.settings())
+        Transfer::new(Puller::new(peer, context.serving_in(self.epoch), 2))
     }
 }
 
@@ -366,11 +365,11 @@ fn in_turn(mut peers: Vec<NodeId>, last: Option<NodeId>) -> impl Iterator<Item =
 }
 
 impl Target for Serving {
-    fn known(&self) -> &Table {
+    fn compared(&self) -> &Table {
         &self.table
     }
 
-    fn learn_limits(&mut self, limits: Limits) {
+    fn begin(&mut self, limits: Limits) {
         self.promises.limits.raise_to(limits);
         self.promises.copied = self.promises.copied.max(limits.of_earlier_memberships);
     }

@@ -3,8 +3,9 @@
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
 use super::transfer::{Target, Transfer};
+use crate::table::Table;
 use crate::voters::Voters;
-use crate::{Epoch, NodeId, Report, Settings};
+use crate::{Epoch, HashRange, NodeId, Report};
 
 /// After this many failed passes, a member tries witnesses of the other kind, and so on in turn.
 const FAILURES_WITH_ONE_KIND: u32 = 4;
@@ -40,10 +41,10 @@ impl Witnesses {
     }
 
     /// Of the first pass, which is nearly all the work.
-    pub fn percent(&self, settings: &Settings) -> usize {
-        let buckets = usize::from(settings.buckets);
-        let left = self.transfer.as_ref().and_then(Transfer::buckets_left).unwrap_or(buckets);
-        if self.heard.is_empty() { 100 * (buckets - left) / buckets } else { 100 }
+    pub fn percent(&self) -> u128 {
+        let all = HashRange::ALL.width();
+        let left = self.transfer.as_ref().map_or(all, Transfer::positions_left);
+        if self.heard.is_empty() { 100 * (all - left) / all } else { 100 }
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival, target: &mut impl Target) {
@@ -57,7 +58,7 @@ impl Witnesses {
         &mut self,
         epoch: Epoch,
         peers: &[(NodeId, Report)],
-        settings: &Settings,
+        table: &Table,
         context: &mut Context,
     ) -> bool {
         let mut left = self.witness_to_leave(epoch, peers, context);
@@ -68,12 +69,11 @@ impl Witnesses {
         while !context.membership.is_read_quorum(|node| self.heard.contains(node)) {
             if self.transfer.is_none() {
                 self.transfer = self.choose(epoch, peers, left.take(), context).map(|peer| {
-                    let puller = Puller::new(peer, context.serving_in(epoch), self.failures);
-                    Transfer::new(puller, settings)
+                    Transfer::new(Puller::new(peer, context.serving_in(epoch), self.failures))
                 });
             }
             let Some(transfer) = &mut self.transfer else { return false };
-            match transfer.poll(context) {
+            match transfer.poll(table, context) {
                 Progress::Running => return false,
                 Progress::Refused | Progress::TimedOut => {
                     self.failures = self.failures.wrapping_add(1)

@@ -1,12 +1,13 @@
 //! The keyed hashes that place a register, and that let two tables be compared.
 
+use std::hash::Hasher;
 use std::ops::{BitXor, BitXorAssign};
 
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
 use crate::register::Register;
-use crate::{Content, Record, Tag};
+use crate::{Checksum, Content, Record, Tag};
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
 /// up to date one register at a time. Values play no part, so a bare tag has the same digest as its
@@ -65,6 +66,19 @@ impl Secrets {
     /// Keys with one position could not be split apart, so a client must not be able to find any.
     pub fn position(&self, key: &[u8]) -> u64 {
         SipHasher13::new_with_key(&self.position).hash(key)
+    }
+
+    pub fn checksum(&self, register: &Register) -> Checksum {
+        let mut hasher = SipHasher13::new_with_key(&self.position);
+        let settled = register.pending().map(|_| register.settled_tag());
+        for Tag { epoch, version, counter, writer } in
+            settled.into_iter().chain([register.newest_tag()])
+        {
+            let words = [epoch, version, counter, writer as u64, (writer >> 64) as u64];
+            hasher.write(words.map(u64::to_le_bytes).as_flattened());
+        }
+        hasher.write(register.key());
+        hasher.finish() as Checksum
     }
 
     pub fn fingerprint(&self, hidden: Digest) -> Fingerprint {

@@ -50,6 +50,11 @@ impl HashRange {
         self.first..=self.last()
     }
 
+    /// How many positions it has.
+    pub fn width(self) -> u128 {
+        1 << (Self::MAX_DEPTH - self.depth)
+    }
+
     /// The first position after it.
     pub fn next(self) -> Option<u64> {
         self.last().checked_add(1)

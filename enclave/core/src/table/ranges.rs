@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::segment::Segment;
 use super::{Digest, Fingerprint, HashRange, Table};
 use crate::register::Register;
-use crate::{Content, Epoch, Key, Record};
+use crate::{Checksum, Content, Epoch, Key, Record};
 
 impl Table {
     /// In hash order. It takes time only for the registers that are taken from it.
@@ -39,6 +39,31 @@ impl Table {
 
     pub fn range_fingerprint(&self, range: HashRange) -> Fingerprint {
         self.secrets.fingerprint(self.hidden_digest(range))
+    }
+
+    /// Of a range without registers.
+    pub fn empty_fingerprint(&self) -> Fingerprint {
+        self.secrets.fingerprint(0)
+    }
+
+    /// Of a `part` of a range's registers. The `others` are all the rest.
+    pub fn part_fingerprint(
+        &self,
+        range: HashRange,
+        part: &[Register],
+        others: &[Register],
+    ) -> Fingerprint {
+        let (start, fewer) = if part.len() <= others.len() {
+            (0, part)
+        } else {
+            (self.hidden_digest(range), others)
+        };
+        let add = |sum, register| sum ^ self.secrets.digests_of_register(register).hidden;
+        self.secrets.fingerprint(fewer.iter().fold(start, add))
+    }
+
+    pub fn checksum(&self, register: &Register) -> Checksum {
+        self.secrets.checksum(register)
     }
 
     pub fn has_same_tags(&self, other: &Table, range: HashRange) -> bool {
@@ -138,10 +163,6 @@ impl Table {
     /// Of each bucket.
     pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
         (0..self.settings.buckets).map(|bucket| self.range_fingerprint(self.bucket_range(bucket)))
-    }
-
-    pub fn bucket_matches(&self, bucket: u16, theirs: Fingerprint) -> bool {
-        theirs == self.range_fingerprint(self.bucket_range(bucket))
     }
 
     /// The lowest `limit` registers above `after`, in order, and whether there are more. A bucket that does not exist has none.

@@ -22,6 +22,8 @@ impl Outbox for Links {
 struct Trip {
     pull_bytes: usize,
     page_bytes: usize,
+    /// Pages that were in flight together have the same.
+    number: usize,
 }
 
 /// Refills an empty replica.
@@ -42,10 +44,15 @@ fn refill(distance: Micros, count: usize, size_of: fn(usize) -> (usize, usize)) 
     let (mut rig, mut trips) = (Rig::recovering(ME, &[]), Vec::new());
     let mut links = Links { distance, asked: Vec::new() };
     while !rig.replica.is_serving() {
+        let number = trips.last().map_or(1, |it: &Trip| it.number + 1);
         for (to, pull) in std::mem::take(&mut links.asked) {
             let pull_bytes = borsh::to_vec(&pull).unwrap().len();
             let page = peers[usize::from(to) - 1].1.receive(ME, pull).unwrap();
-            trips.push(Trip { pull_bytes, page_bytes: borsh::to_vec(&page).unwrap().len() });
+            trips.push(Trip {
+                pull_bytes,
+                page_bytes: borsh::to_vec(&page).unwrap().len(),
+                number,
+            });
             rig.receive(to, page);
         }
         rig.replica.poll(0, &reports, false, &rig.disk, &mut links);
@@ -56,9 +63,10 @@ fn refill(distance: Micros, count: usize, size_of: fn(usize) -> (usize, usize)) 
 }
 
 #[test]
-fn small_registers_take_few_round_trips_from_far_away_and_short_pages_from_near_by() {
-    let [near, far] = [0, 100_000].map(|distance| refill(distance, 10_000, |_| (8, 20)).len());
-    assert!(near > 120 && far < 16, "it took {near} pages from near by, and {far} from far away");
+fn many_pages_take_few_round_trips() {
+    let pages = refill(100_000, 100_000, |_| (8, 100));
+    let trips = pages.last().unwrap().number;
+    assert!(pages.len() > 120 && trips < 16, "{} pages took {trips} round trips", pages.len());
 }
 
 #[test]

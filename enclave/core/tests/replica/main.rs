@@ -2,6 +2,7 @@
 //! check nearly always hides in a whole run. Such runs are in `pawl-sim`.
 
 mod copying;
+mod differences;
 mod distance;
 mod lost;
 mod narrow_links;
@@ -99,6 +100,9 @@ impl Rig {
             },
         );
         rig.poll(&[]);
+        while rig.replica.wants_another_turn(&rig.disk) {
+            rig.poll(&[]);
+        }
         rig.obey(
             EPOCH,
             Action::Vouch { digest: rig.report().digest, lives: None, era: pawl_core::FIRST_ERA },

@@ -85,7 +85,7 @@ fn a_replica_leaves_a_second_slow_witness_that_had_seemed_idle() {
 fn a_replica_wastes_no_page_while_every_witness_owes_one() {
     let mut links = Links::new(|_| 60 * SECOND, &[1, 2, 5, 6]);
     assert!(links.refill(&[1, 2, 5, 6], 400 * SECOND));
-    assert_eq!(links.asked, [1, 1, 1, 2]);
+    assert_eq!(links.asked, [1, 1, 2]);
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn a_gathering_copies_from_a_quick_source_and_only_compares_itself_with_a_slow_o
     let mut links = Links::new(|node| if node == 1 { 10 * SECOND } else { 0 }, &[]);
     let (mut rig, mut peers) = gathering([&[record(1)], &[record(1)]]);
     assert!(links.run(&mut rig, &mut peers, 12 * SECOND, has_gathered), "{:?}", links.asked);
-    assert_eq!(links.asked, [1, 2, 2, 2, 1]);
+    assert_eq!(links.asked, [1, 2, 2, 1]);
 }
 
 #[test]

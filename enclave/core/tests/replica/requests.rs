@@ -138,7 +138,7 @@ fn a_follow_up_is_promised_while_a_write_is_exposed_and_made_once_it_has_ended()
 
 #[test]
 fn a_replica_offers_nothing_until_it_has_read_all_of_its_disk() {
-    let pull = Message::Pull { round: 1, shard: 0, source: Source::Any, pull: Pull::Fingerprints };
+    let pull = Message::Pull { round: 1, shard: 0, source: Source::Any, pull: Pull::Fingerprint };
     let page = Rig::loading(ME).receive(1, pull);
     assert_eq!(page, Some(Message::Page { round: 1, shard: 0, page: None }));
 }

@@ -1,6 +1,6 @@
 //! No order and no poll goes through the whole of a large shard.
 
-use pawl_core::{Action, Record, Standing, Tag};
+use pawl_core::{Action, Record, Report, Standing, Tag};
 
 use crate::{EPOCH, ME, Rig};
 
@@ -42,6 +42,27 @@ fn a_fence_takes_back_what_was_gathered_in_turns() {
     rig.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() });
     assert!(take_turns(&mut rig) >= u64::from(REGISTERS) / MOST_IN_A_TURN);
     assert_eq!((rig.report().usage, rig.report().highest_epoch), (on_disk, EPOCH));
+}
+
+#[test]
+fn a_recovery_that_begins_again_takes_back_what_it_copied_in_turns() {
+    let shard = |counter| {
+        let record = |key: u32| Record::new(&key.to_le_bytes(), crate::tag(counter), None);
+        Vec::from_iter((0..REGISTERS).map(record))
+    };
+    let mut rig = Rig::recovering(ME, &shard(1));
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &shard(2))));
+    rig.replica.set_early(true);
+    (0..100).for_each(|_| rig.exchange(&mut peers));
+
+    let standing = Standing::Serving { epoch: EPOCH + 1, writable: true };
+    let later = peers.each_ref().map(|(node, it)| (*node, Report { standing, ..it.report() }));
+    let has_it_all = |_| {
+        rig.replica.poll(0, &later, false, &rig.disk, &mut rig.asked);
+        rig.report().digest == later[0].1.digest
+    };
+    let turns = (0..1_000).position(has_it_all).unwrap() as u64;
+    assert!(turns + 1 >= u64::from(REGISTERS) / MOST_IN_A_TURN);
 }
 
 fn fenced() -> Rig {

@@ -193,7 +193,9 @@ impl Links {
         }
     }
 
-    fn send_when_dialled(&mut self, to: NodeId, frame: &Frame) {
+    /// Unless there is a link or a dial already, or one has just failed.
+    pub fn dial(&mut self, to: NodeId) {
+        self.follow_manifest();
         let outgoing = &mut self.outgoing[usize::from(to)];
         // A peer that has called since a dial failed has most likely been restarted.
         let is_due = |at| self.now >= at || self.node.reach.called_at(to) + INTERVAL > at;
@@ -203,7 +205,11 @@ impl Links {
         {
             *outgoing = Outgoing::Dialling { output: Vec::new() };
         }
-        if let Outgoing::Dialling { output } = outgoing
+    }
+
+    fn send_when_dialled(&mut self, to: NodeId, frame: &Frame) {
+        self.dial(to);
+        if let Outgoing::Dialling { output } = &mut self.outgoing[usize::from(to)]
             && output.len() < MAX_BYTES_WHILE_DIALLING
         {
             // No format is agreed yet, so this must be in the oldest.

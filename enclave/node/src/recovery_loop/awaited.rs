@@ -25,6 +25,10 @@ impl Awaited {
         self.0.entry(to).or_default().push_back(Asked { round, link: link.serial, at: now });
     }
 
+    pub fn count(&self, from: NodeId) -> usize {
+        self.0.get(&from).map_or(0, VecDeque::len)
+    }
+
     /// Returns the rounds that are awaited no longer, which include this one.
     pub fn on_page(&mut self, from: NodeId, round: RoundId) -> Vec<RoundId> {
         let Some(asked) = self.0.get_mut(&from) else { return Vec::new() };

@@ -2,7 +2,7 @@
 //! gathering.
 //!
 //! Filling an empty node is mostly decrypting and touching new memory, which one core cannot do
-//! within the ten seconds promised. So a few recovery loops divide the shards among themselves.
+//! within the ten seconds promised. So a recovery loop for each core takes a share of the shards.
 
 mod awaited;
 mod pacer;
@@ -15,7 +15,7 @@ use pawl_core::{Message, Micros, ShardId};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
-use self::pacer::{MAX_PAGES_IN_FLIGHT, Pacer};
+use self::pacer::Pacer;
 use crate::peers::Exchange;
 use crate::state::Node;
 
@@ -35,8 +35,6 @@ pub(crate) struct RecoveryLoop {
     exchange: Exchange,
     pacer: Pacer,
     index: usize,
-    /// Counts the pages that have come, to give each of the last shards its turn.
-    pages: usize,
     rounds_at: Micros,
     /// When the next page of a move is due, if this recovery loop has any moves.
     move_at: Option<Micros>,
@@ -50,7 +48,6 @@ impl RecoveryLoop {
             exchange: Exchange::new(&node, Lane::Recovery(index), poll)?,
             pacer: Pacer::default(),
             index: index.into(),
-            pages: 0,
             rounds_at: 0,
             move_at: None,
             move_polls: 0,
@@ -59,6 +56,7 @@ impl RecoveryLoop {
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
+        self.dial_first_witnesses();
         loop {
             let due_at = self.move_at.map_or(self.rounds_at, |at| at.min(self.rounds_at));
             let due_at = if std::mem::take(&mut self.pacer.unfinished) > 0 { 0 } else { due_at };
@@ -80,11 +78,19 @@ impl RecoveryLoop {
         }
     }
 
+    /// While the disk is read, and before any peer has said whether it serves.
+    fn dial_first_witnesses(&mut self) {
+        if let Some(&shard) = self.share_of(&self.node.shards.held()).first() {
+            let layout = self.node.layout();
+            let members = layout.settings.membership(shard).members().iter();
+            members.filter(|&&it| it != self.node.id).for_each(|&it| self.exchange.links.dial(it));
+        }
+    }
+
     fn handle(&mut self, from: Identity, frame: Frame) {
         if let (Identity::Node(from), Frame::Message(page @ Message::Page { shard, round, .. })) =
             (from, frame)
         {
-            self.pages += 1;
             self.node.shards.receive(from, shard, page);
             self.pacer.on_page(&self.node, from, shard, round);
             let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);
@@ -120,18 +126,11 @@ impl RecoveryLoop {
         }
     }
 
-    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest. But a
-    /// shard has one page in flight, and a few that were left till last would crawl. So the last
-    /// ones take turns, and end together.
+    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
     fn rebuild(&mut self) {
         let node = &self.node;
         let mut shards = self.share_of(&node.recovery_plan.read().recoveries);
         shards.retain(|&shard| !node.shards.is_serving(shard));
-        if let count @ 1.. = shards.len()
-            && count <= 2 * MAX_PAGES_IN_FLIGHT
-        {
-            shards.rotate_left(self.pages % count);
-        }
         for shard in shards {
             // The next flush may be the one that makes room, or that ends this recovery.
             self.exchange.await_next_flush();

@@ -3,13 +3,20 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{Message, Micros, NodeId, Outbox, RoundId, ShardId};
+use pawl_core::{Message, Micros, NodeId, Outbox, RoundId, ShardId, serving_peers};
 
 use super::awaited::Awaited;
 use crate::peers::Links;
 use crate::state::Node;
 
-pub(super) const MAX_PAGES_IN_FLIGHT: usize = 8;
+/// So many shards may await pages at once.
+pub(super) const MOST_TRANSFERS: usize = 8;
+/// With these on their way, the witness makes one page while this node takes in another.
+const NEAR_PAGES_ON_A_LINK: usize = 4;
+/// About what a page takes to take in. So a link needs one more for each such part of its round trip.
+const PAGE_TIME: Micros = 1_000;
+/// The witness would drop what did not fit its link's queue.
+const MOST_PAGES_ON_A_LINK: usize = 48;
 /// Live writes queue behind whatever recovery has put in the log.
 const MAX_BACKLOG_BYTES: u64 = 16 << 20;
 /// A page that is this late no longer holds up those from other witnesses.
@@ -51,7 +58,7 @@ impl Pacer {
     pub fn is_full(&mut self, links: &Links) -> bool {
         self.asked_at.retain(|_, (asked_at, _)| links.now < *asked_at + OVERDUE);
         let is_busy = |&(_, witness): &(_, NodeId)| links.advice.of(witness).pressure > 0;
-        self.asked_at.len() >= MAX_PAGES_IN_FLIGHT || self.asked_at.values().any(is_busy)
+        self.asked_at.len() >= MOST_TRANSFERS || self.asked_at.values().any(is_busy)
     }
 
     pub fn poll(&mut self, node: &Node, shard: ShardId, links: &mut Links) {
@@ -74,6 +81,10 @@ impl Pacer {
         let layout = node.layout();
         let mut peers = node.view.read().reports(shard, &layout.settings);
         peers.retain(|&(peer, _)| peer != node.id);
+        // A handshake takes several round trips, so the next witness is dialled while the first is copied.
+        if !shards.is_serving(shard) {
+            serving_peers(&peers).1.into_iter().for_each(|peer| links.dial(peer));
+        }
         let (must_wait, out) = (
             is_held || is_full || is_disk_behind || !node.leasing.gate().is_leased,
             &mut CountingOutbox { node, links, pacer: self },
@@ -115,6 +126,13 @@ impl Outbox for CountingOutbox<'_> {
 
     fn owes_a_page(&self, peer: NodeId) -> bool {
         self.node.pages_coming.lock().values().any(|&witness| witness == peer)
+    }
+
+    fn has_room_for_page(&self, peer: NodeId) -> bool {
+        let most = NEAR_PAGES_ON_A_LINK + (self.distance_to(peer) / PAGE_TIME) as usize;
+        self.links.is_connected(peer)
+            && self.links.advice.of(peer).pressure == 0
+            && self.pacer.awaited.count(peer) < most.min(MOST_PAGES_ON_A_LINK)
     }
 
     fn distance_to(&self, peer: NodeId) -> Micros {

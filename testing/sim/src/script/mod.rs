@@ -14,8 +14,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Confirmation, Electorate, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull,
-    Report, Request, Settings, ShardState, Standing, Tag,
+    Confirmation, Electorate, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Page,
+    Pull, Report, Request, Settings, ShardState, Standing, Tag,
 };
 
 use self::clients::Client;
@@ -44,8 +44,9 @@ const MOST_POLLS: usize = 200;
 #[derive(Clone)]
 pub struct Script {
     pub ledger: Ledger,
-    /// What replicas have asked of each other so far.
+    /// What replicas have asked of each other so far, and have answered.
     pub pulls: Vec<Pull>,
+    pub pages: Vec<Page>,
     /// The next request is coordinated as if on this node, though it outlives the node's restarts.
     pub home: Option<NodeId>,
     /// The next request is coordinated under this membership, and not under the latest.
@@ -106,10 +107,11 @@ impl Script {
 
     fn with_buckets(count: usize, membership: Membership, buckets: u16) -> Script {
         let (ids, settings) = (0..count as NodeId, Settings::new(vec![membership], [7; 32]));
-        let settings = Arc::new(Settings { buckets, page_keys: 2, page_values: 2, ..settings });
+        let settings = Arc::new(Settings { buckets, page_keys: 2, page_bytes: 128, ..settings });
         Script {
             ledger: Ledger::default(),
             pulls: Vec::new(),
+            pages: Vec::new(),
             home: None,
             behind: None,
             after: None,
@@ -318,6 +320,9 @@ impl Script {
                 None => Some(reply),
             };
             let Some(reply) = screened else { continue };
+            if let Message::Page { page: Some(page), .. } = &reply {
+                self.pages.push(page.clone());
+            }
             if usize::from(asker) < self.nodes.len() {
                 let mut out = Sent::new();
                 self.node(asker).receive(to, reply, now, &mut out);

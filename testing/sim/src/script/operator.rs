@@ -1,8 +1,8 @@
 //! A script's operator.
 
 use pawl_core::{
-    Goal, Issuer, Membership, Micros, NodeId, Order, PasswordId, Procedure, QuorumRule, RackId,
-    Revival, Step, find_revivals,
+    Goal, Issuer, Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Procedure,
+    QuorumRule, RackId, Revival, Step, find_revivals,
 };
 
 use super::{ALL, NOTARIES, Script};
@@ -119,10 +119,13 @@ impl Script {
         }
     }
 
-    /// Lets a member that gathers ask for so many pages, and take them in.
+    /// Lets a member that gathers ask for so many pages, one at a time, and take them in.
     pub fn copy_pages(&mut self, node: NodeId, pages: usize) {
         for _ in 0..pages {
-            self.poll(node, &[]);
+            let (now, mut out) = (self.now, Unpipelined(Vec::new()));
+            self.node(node).poll(0, now, &[], &mut out);
+            super::flush(self.node(node), &mut out.0);
+            self.post(node, out.0);
             self.exchange_all(|envelope| envelope.from == node);
         }
     }
@@ -144,5 +147,17 @@ impl Script {
         let reports = self.reports(nodes);
         procedure.set_broken_links(self.cuts.iter().copied());
         procedure.step(&mut self.ledger, &reports)
+    }
+}
+
+struct Unpipelined(Vec<(NodeId, Message)>);
+
+impl Outbox for Unpipelined {
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.0.push((to, message));
+    }
+
+    fn has_room_for_page(&self, _: NodeId) -> bool {
+        false
     }
 }

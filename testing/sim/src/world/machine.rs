@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Action, Entry, Message, Micros, NodeId, Report, Settings};
+use pawl_core::{Action, Entry, Message, Micros, NodeId, Pull, Report, Settings};
 
 use super::direct::Watch;
 use super::events::{Event, Stimulus, Timer};
@@ -283,7 +283,13 @@ impl World {
             let clock = self.clock(id);
             let Machine { node, peers, is_false, .. } = &mut self.machines[usize::from(id)];
             let before = node.report(shard).expect("it is a member");
+            let sent = out.len();
             node.poll(shard, clock, &peers[usize::from(shard)], out);
+            let is_pull = |it: &Message| matches!(it, Message::Pull { pull: Pull::Ranges(asked), .. } if !asked.is_empty());
+            let pulls =
+                Vec::from_iter(out[sent..].iter().filter(|it| is_pull(&it.1)).map(|it| it.0));
+            self.coverage
+                .add(Mark::PagesPipelined, pulls.windows(2).any(|it| it[0] == it[1]).into());
             if node.is_serving(shard)
                 && !node.disk.behind.get_mut().contains(&shard)
                 && std::mem::take(&mut is_false[usize::from(shard)])

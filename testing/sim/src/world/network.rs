@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Descent, Message, Micros, NodeId, Page, Promise, Refusal, Report, Request, ShardId,
+    Answer, Descent, Message, Micros, NodeId, Page, Promise, Pull, Question, Refusal, Report,
+    Request, ShardId,
 };
 
 use super::events::{Event, Stimulus};
@@ -133,8 +134,12 @@ impl World {
             Message::Reply { reply: Err(Refusal::Backlogged), .. } => {
                 self.coverage.hit(Mark::Backlogged);
             }
-            Message::Page { page: Some(Page::Index { after: Some(_), .. }), .. } => {
-                self.coverage.hit(Mark::IndexPaged);
+            Message::Pull { pull: Pull::Ranges(questions), .. }
+                if questions
+                    .iter()
+                    .any(|it| it.0.depth() > 2 && matches!(it.1, Question::Parts { .. })) =>
+            {
+                self.coverage.hit(Mark::ComparedDeeply)
             }
             _ => {}
         }

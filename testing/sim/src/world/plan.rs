@@ -181,7 +181,7 @@ impl Plan {
             memberships: memberships.collect(),
             buckets: dice.pick(&[1, 2, 4]),
             page_keys: dice.pick(&[1, 2, 512]),
-            page_values: dice.pick(&[1, 2, 96]),
+            page_bytes: dice.pick(&[64, 512, 1 << 18]),
             ..Settings::new(Vec::new(), [dice.below(256) as u8; 32])
         })
     }

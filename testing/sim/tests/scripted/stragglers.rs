@@ -217,7 +217,10 @@ fn the_members_that_a_vouch_has_missed_follow_two_that_it_reached_and_fetch_noth
     shard.connect(&ALL);
     assert!(ALL.iter().all(|&node| shard.is_serving(node)));
     assert!(
-        shard.pulls.iter().all(|pull| !matches!(pull, Pull::Fetch { keys } if !keys.is_empty()))
+        shard
+            .pulls
+            .iter()
+            .all(|pull| !matches!(pull, Pull::Ranges(questions) if !questions.is_empty()))
     );
 }
 

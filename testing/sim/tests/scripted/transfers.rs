@@ -1,6 +1,6 @@
 //! Recovery and catching up move only what differs, and in pages.
 
-use pawl_core::{Key, Operation, Pull, Standing};
+use pawl_core::{Key, Operation, Page, Pull, RangeAnswer, Standing};
 use pawl_sim::script::Round::{Confirm, Settle, Store};
 use pawl_sim::script::*;
 
@@ -16,7 +16,7 @@ fn a_current_disk_costs_one_comparison_with_each_witness() {
     shard.recover(A, &[B, C]);
 
     assert!(shard.is_serving(A));
-    assert_eq!(shard.pulls, [Pull::Fingerprints, Pull::Fingerprints]);
+    assert_eq!(shard.pulls, [Pull::Fingerprint, Pull::Fingerprint]);
     assert_eq!(shard.disk(A), disk);
 }
 
@@ -38,9 +38,21 @@ fn an_empty_disk_is_filled_a_page_at_a_time() {
     shard.restart(A, EMPTY);
     shard.recover_halfway(A, &[B, C]);
 
-    assert_eq!(fetched(&shard).iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 2]);
+    let pages = fetched(&shard);
+    assert!(pages.len() > 1 && pages.concat().len() == 6, "{pages:?}");
     let halfway = Standing::Recovering { percent: 90, lacks_witnesses: false };
     assert_eq!(shard.reports(&[A])[0].1.standing, halfway);
+}
+
+#[test]
+fn a_write_that_only_one_witness_has_is_recovered_whichever_comes_first() {
+    for (holder, keeps_disk) in [(B, true), (C, true), (B, false), (C, false)] {
+        let mut shard = with_keys(40);
+        shard.write(0, "new", &[A, holder, D, E]);
+        shard.restart(A, if keeps_disk { shard.disk(A) } else { EMPTY });
+        shard.recover(A, &[B, C]);
+        assert_eq!(shard.read(&[A, if holder == B { C } else { B }]), value("new"));
+    }
 }
 
 #[test]
@@ -91,10 +103,15 @@ fn with_keys(count: u8) -> Script {
     shard
 }
 
+/// The keys of each page that had any.
 fn fetched(shard: &Script) -> Vec<Vec<Key>> {
-    let keys = |pull: &Pull| match pull {
-        Pull::Fetch { keys } => Some(keys.clone()),
-        _ => None,
+    let keys = |page: &Page| {
+        let Page::Ranges(answers) = page else { return Vec::new() };
+        let records = answers.iter().flat_map(|answer| match answer {
+            RangeAnswer::Records(difference) => &difference.records[..],
+            RangeAnswer::Parts(_) => &[],
+        });
+        records.map(|it| Key::new(it.0.key())).collect()
     };
-    shard.pulls.iter().filter_map(keys).collect()
+    shard.pages.iter().map(keys).filter(|it| !it.is_empty()).collect()
 }

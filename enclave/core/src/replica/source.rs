@@ -1,0 +1,82 @@
+//! The peer's side of a [transfer](super::transfer). It keeps no state, and does a bounded amount of work for a pull.
+
+use crate::register::Register;
+use crate::table::Table;
+use crate::{Checksum, Difference, HashRange, Limits, Page, Pull, Question, RangeAnswer, Settings};
+
+/// One answer divides a range by at most so many bits.
+pub(super) const MOST_BITS: u8 = 4;
+
+/// In one pull. Each may take both members through a few dozen registers, under the shard's lock.
+pub(super) fn most_questions(settings: &Settings) -> usize {
+    settings.page_keys.min(32)
+}
+
+pub(super) fn serve(table: &Table, limits: Limits, pull: Pull) -> Page {
+    match pull {
+        Pull::Fingerprint => {
+            Page::Fingerprint { fingerprint: table.fingerprint(), usage: table.usage(), limits }
+        }
+        Pull::Ranges(questions) => Page::Ranges(answer(table, questions)),
+        Pull::Enrol(_) | Pull::Sponsor => Page::Enrolled,
+    }
+}
+
+fn answer(table: &Table, questions: Vec<(HashRange, Question)>) -> Vec<RangeAnswer> {
+    let (mut answers, mut room) = (Vec::new(), table.settings().page_bytes);
+    for (range, question) in questions.into_iter().take(most_questions(table.settings())) {
+        answers.push(match question {
+            Question::Parts { bits } => parts(table, range, bits),
+            Question::Records { held } => match difference(table, range, held, &mut room) {
+                Some(difference) => RangeAnswer::Records(difference),
+                None if answers.is_empty() => parts(table, range, 1),
+                None => break,
+            },
+        });
+    }
+    answers
+}
+
+fn parts(table: &Table, range: HashRange, bits: u8) -> RangeAnswer {
+    let parts = range.split(bits.clamp(1, MOST_BITS));
+    RangeAnswer::Parts(parts.map(|part| table.range_fingerprint(part)).collect())
+}
+
+/// `None` if the `room` runs out before the last register that must be sent.
+fn difference(
+    table: &Table,
+    range: HashRange,
+    mut held: Vec<Checksum>,
+    room: &mut usize,
+) -> Option<Difference> {
+    held.truncate(table.settings().leaf_keys());
+    held.sort_unstable();
+    held.dedup();
+    let (mut sent, mut shared, mut is_found) = (Vec::new(), Vec::new(), vec![false; held.len()]);
+    let find = |register: &Register| {
+        held.first().and_then(|_| held.binary_search(&table.checksum(register)).ok())
+    };
+    for register in table.range(range) {
+        if let Some(place) = find(&register) {
+            is_found[place] = true;
+            shared.push(register);
+        } else if *room == 0 && range.depth() < HashRange::MAX_DEPTH {
+            return None;
+        } else {
+            *room = room.saturating_sub(sent_bytes(&register));
+            sent.push(register);
+        }
+    }
+    let mut records = Vec::with_capacity(sent.len());
+    for register in &sent {
+        records.extend(register.settled().map(|it| (it, true)));
+        records.extend(register.unsettled().last().map(|it| (it.clone(), false)));
+    }
+    let lacked = held.into_iter().zip(is_found).filter(|it| !it.1).map(|it| it.0).collect();
+    Some(Difference { records, lacked, rest: table.part_fingerprint(range, &shared, &sent) })
+}
+
+fn sent_bytes(register: &Register) -> usize {
+    let below = register.pending().and_then(|it| it.settled());
+    register.size_bytes() + below.map_or(0, |it| it.size_bytes())
+}

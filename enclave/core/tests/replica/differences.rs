@@ -1,0 +1,95 @@
+//! What it costs to bring a large shard up to date, and that nothing is missed.
+
+use pawl_core::{MAX_HASH_BYTES, Page, Question, RangeAnswer};
+
+use super::*;
+
+const REGISTERS: u32 = 60_000;
+
+fn register(number: u32, counter: u64) -> Record {
+    Record::new(format!("{number:024}").as_bytes(), tag(counter), Some(&[7; 64]))
+}
+
+/// Every register whose number is a multiple of `one_in` has this counter, and the rest have 5.
+fn shard(one_in: u32, counter: u64) -> Vec<Record> {
+    (0..REGISTERS).map(|it| register(it, if it % one_in == 0 { counter } else { 5 })).collect()
+}
+
+/// Returns the pulls and pages that it took for `rig` to serve just what the first peer holds.
+fn transfer(mut rig: Rig, peers: &mut [(NodeId, Rig)]) -> Vec<Message> {
+    let mut messages = Vec::new();
+    rig.poll(peers);
+    while !(rig.asked.is_empty() && rig.replica.is_serving()) {
+        for (to, pull) in std::mem::take(&mut rig.asked) {
+            let page = peers[usize::from(to) - 1].1.receive(ME, pull.clone()).unwrap();
+            messages.extend([pull, page.clone()]);
+            rig.receive(to, page);
+        }
+        rig.poll(peers);
+    }
+    let [ours, theirs] = [&rig, &peers[0].1].map(Rig::report);
+    assert_eq!((ours.fingerprint, ours.usage), (theirs.fingerprint, theirs.usage));
+    messages
+}
+
+#[test]
+fn a_recovery_and_a_catch_up_move_at_most_five_times_what_changed() {
+    let old = shard(1, 5);
+    for one_in in [1, 10, 100, 1_000, 3_000] {
+        let new = shard(one_in, 6);
+        let changed = (REGISTERS / one_in) as usize * new[0].size_bytes();
+        let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &new)));
+        for rig in [Rig::recovering(ME, &old), Rig::serving(ME, &old)] {
+            let messages = transfer(rig, &mut peers);
+            let moved: usize = messages.iter().map(|it| borsh::object_length(it).unwrap()).sum();
+            println!("one in {one_in}: {moved} bytes moved for {changed}");
+            assert!(moved <= 5 * changed);
+        }
+    }
+}
+
+/// The second witness is empty, so it cannot make up for what the first one's pass missed.
+#[test]
+fn a_checksum_that_collides_hides_no_change() {
+    let mut peers = [(1, Rig::serving(1, &shard(1, 6))), (2, Rig::serving(2, &[]))];
+    let messages = transfer(Rig::recovering(ME, &shard(1, 5)), &mut peers);
+    let whole = Question::Records { held: Vec::new() };
+    let asks_again = |message: &Message| match message {
+        Message::Pull { pull: Pull::Ranges(asked), .. } => asked.iter().any(|it| it.1 == whole),
+        _ => false,
+    };
+    assert!(messages.iter().any(asks_again), "no checksums collided");
+}
+
+#[test]
+fn what_only_the_disk_has_is_not_recovered() {
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &shard(1, 5)[100..])));
+    transfer(Rig::recovering(ME, &shard(500, 6)), &mut peers);
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[])));
+    transfer(Rig::recovering(ME, &shard(500, 6)), &mut peers);
+}
+
+#[test]
+fn what_one_witness_has_confirmed_stays_though_the_next_lacks_it() {
+    let (new, old) = (shard(500, 6), shard(1, 5));
+    let mut peers = [(1, Rig::serving(1, &new)), (2, Rig::serving(2, &old[100..]))];
+    transfer(Rig::recovering(ME, &new), &mut peers);
+}
+
+#[test]
+fn ranges_that_a_page_has_no_room_for_are_asked_for_again() {
+    let old = &shard(1, 5)[..1_000];
+    let grown = |it: &Record| Record::hash(it.key(), tag(6), &[7; MAX_HASH_BYTES], it.authorship());
+    let new = Vec::from_iter(old.iter().map(grown));
+    let mut peers = [(1, Rig::serving(1, &new)), (2, Rig::serving(2, &[]))];
+    let messages = transfer(Rig::recovering(ME, old), &mut peers);
+    let is_cut_short = |pair: &[Message]| match pair {
+        [
+            Message::Pull { pull: Pull::Ranges(asked), .. },
+            Message::Page { page: Some(Page::Ranges(answers)), .. },
+        ] => answers.len() < asked.len() && matches!(answers[0], RangeAnswer::Parts(_)),
+        _ => false,
+    };
+    assert!(messages.chunks(2).any(is_cut_short));
+    assert!(messages.iter().all(|it| borsh::object_length(it).unwrap() < 300_000));
+}

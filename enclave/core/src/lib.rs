@@ -61,7 +61,8 @@ pub use clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use command::{Applied, Command, Contents, Test, Value};
 pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
 pub use direct::{
-    Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, MAX_LISTINGS, Peeked,
+    Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, LinkChange, MAX_LISTINGS,
+    Peeked, ShardMap,
 };
 pub use epochs::{Binding, Epochs};
 pub use era::{Era, FIRST_ERA, Period};
@@ -108,8 +109,8 @@ pub use stored::{RecordReader, RecordWriter, StoredRecord};
 pub use table::check_table;
 pub use table::{Digest, Fingerprint, HashRange, Usage};
 pub use timing::{
-    Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
-    LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
+    Advice, BEAT, BRIEF_WAIT, Beat, Breadth, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat,
+    INTERVAL, LONGEST_UNREAD, Load, MEMORY, Micros, Probe, Room, SLOW_ROUND, TARGET, hot_shard,
 };
 pub use turn::{Claim, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};

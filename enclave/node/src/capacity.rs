@@ -111,6 +111,13 @@ mod tests {
         assert_eq!(files.clients_among(100), 0);
     }
 
+    /// The tests of the clients' covers, in `pawl-plan`, count on these.
+    #[test]
+    fn a_node_of_four_cores_gives_clients_most_of_20_000_files() {
+        let room = |nodes| Files::divide(20_000, 3, nodes).unwrap().clients_among(nodes);
+        assert!(room(20) >= 18_400 && room(100) >= 17_000);
+    }
+
     #[test]
     fn a_retired_node_takes_no_share_of_its_hosts_cores() {
         let dir = tempfile::tempdir().unwrap();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_HASH_BYTES, MAX_LISTINGS,
-    MAX_VERSION, Membership, NodeId, Operation, Outcome, Peeked, Period, ShardId, Tag, Write,
+    MAX_VERSION, NodeId, Operation, Outcome, Peeked, Period, ShardId, ShardMap, Tag, Write,
     WriteName,
 };
 use slab::Slab;
@@ -33,9 +33,9 @@ const MAX_CALLS: usize = 4_096;
 pub struct Welcome {
     /// A client believes this, and not the address that it dialled.
     pub node: NodeId,
-    /// Indexed by shard. This and the addresses are the *map*, which is left empty for a client that
+    /// This and the addresses are the *map*, which is left empty for a client that
     /// has given its digest.
-    pub memberships: Vec<Membership>,
+    pub memberships: ShardMap,
     /// Each node's host and client port. The host may have changed these.
     pub addresses: Vec<(String, u16)>,
 }
@@ -125,15 +125,12 @@ pub fn decode_frame<T: BorshDeserialize>(
 impl Welcome {
     /// Of the map.
     pub fn digest(&self) -> String {
-        digest_of(self.memberships.iter(), &self.addresses)
+        digest_of(&self.memberships, &self.addresses)
     }
 }
 
-fn digest_of<'a>(
-    memberships: impl Iterator<Item = &'a Membership>,
-    addresses: &[(String, u16)],
-) -> String {
-    let map = borsh::to_vec(&(Vec::from_iter(memberships), addresses)).expect("it is plain data");
+fn digest_of(memberships: &ShardMap, addresses: &[(String, u16)]) -> String {
+    let map = borsh::to_vec(&(memberships, addresses)).expect("it is plain data");
     format!("{:x}", xxh3_128(&map))
 }
 
@@ -149,11 +146,12 @@ impl Direct {
             unreachable!("it has replicas")
         };
         let (addresses, addresses_given) = (addresses(node), node.node_count());
-        let memberships = (0..server.shard_count() as ShardId).map(|shard| node.membership(shard));
+        let memberships =
+            (0..server.shard_count() as ShardId).map(|shard| node.membership(shard)).collect();
         let mut welcome =
-            Welcome { node: node.this_node(), memberships: vec![], addresses: vec![] };
-        if digest.is_none_or(|it| it != digest_of(memberships.clone(), &addresses).as_bytes()) {
-            (welcome.memberships, welcome.addresses) = (memberships.cloned().collect(), addresses);
+            Welcome { node: node.this_node(), memberships: ShardMap::default(), addresses: vec![] };
+        if digest.is_none_or(|it| it != digest_of(&memberships, &addresses).as_bytes()) {
+            (welcome.memberships, welcome.addresses) = (memberships, addresses);
         }
         let bytes = borsh::to_vec(&(welcome, &*advice)).expect("it is plain data");
         let advice = Some(advice);

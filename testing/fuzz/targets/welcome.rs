@@ -27,7 +27,7 @@ static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| {
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let welcome = |node| Welcome {
         node,
-        memberships: vec![samples::at_rest()],
+        memberships: vec![samples::at_rest()].into(),
         addresses: vec![(String::new(), 0); 9],
     };
     let first_call: CallId = 1 << 16;

@@ -139,6 +139,16 @@ fn so_does_a_slow_node() {
     assert_has_its_share(&run, 1, seconds(8..9));
 }
 
+/// Clients keep a quorum of each shard, or one member of it.
+#[test]
+fn clients_that_keep_a_cover_lose_no_read_with_a_zone() {
+    for full_percent in [80, 95] {
+        let run = play(Trial { packets: 0, full_percent, ..Trial::of(Case::ZoneReturns, 3) });
+        assert_eq!(run.over(seconds(0..8)).reads.failed(), 0);
+        assert!(full_percent > 80 || run.over(0..LEAD_IN).reads.p99() < MILLISECOND / 2);
+    }
+}
+
 #[test]
 fn a_deploy_fails_no_request() {
     let run = play(Trial::of(Case::Deploy, 6));

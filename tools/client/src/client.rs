@@ -20,7 +20,7 @@ const MAX_QUEUED: usize = 1 << 16;
 /// As many as the longest `PAWL.SCAN` asks for.
 const LISTINGS_AT_ONCE: usize = 64;
 
-/// One connection to each node, shared by all clones. They close when the last is dropped.
+/// Connections to the nodes, shared by all clones. They close when the last is dropped.
 ///
 /// Every request but a listing ends within 1.8 s, or 2 s for [`Client::set`]. Requests that overlap may take
 /// effect in any order.
@@ -40,7 +40,8 @@ pub struct Register(Option<Record>);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
     pub counts: DirectCounts,
-    /// The nodes that hold replicas, and how many of them are connected.
+    /// The nodes that it means to be connected to, and how many of them it is. In a small crowd, those are
+    /// all that hold replicas.
     pub nodes: usize,
     pub connected: usize,
 }

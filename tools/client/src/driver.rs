@@ -13,8 +13,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use pawl_core::{
     Advice, Ask, BRIEF_WAIT, Call, CallId, CallReply, Calls, DEAD_CONNECTION, DEADLINE,
-    DirectClient, Failure, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
-    Period, ShardId, Ticket,
+    DirectClient, Failure, LinkChange, Membership, MembershipNumber, Micros, NodeId, Operation,
+    Outcome, Period, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
@@ -53,10 +53,6 @@ pub(crate) struct Driver {
     digest: String,
     /// The one node to use, if the configuration allows no other.
     pinned: Option<NodeId>,
-    /// The nodes that hold replicas, on either side of a move, or else the pinned one.
-    holders: BTreeSet<NodeId>,
-    /// Those that have a dial under way, or waiting for its turn.
-    dialling: BTreeSet<NodeId>,
     refresh: Refresh,
     dials_before_refresh: u32,
     /// Each gives its node, and how many dials to it had failed before.
@@ -97,8 +93,6 @@ impl Driver {
             config,
             advertised: Vec::new(),
             digest: welcome.digest(),
-            holders: BTreeSet::new(),
-            dialling: BTreeSet::new(),
             refresh: Refresh::new(),
             dials_before_refresh: rand::random_range(DIALS_BEFORE_REFRESH),
             dials: JoinSet::new(),
@@ -112,17 +106,15 @@ impl Driver {
             began: Instant::now(),
             reviewed_at: 0,
             stats,
-            epochs: welcome.memberships.iter().map(|_| Mutex::new(Period::FIRST)).collect(),
+            epochs: (0..welcome.memberships.len()).map(|_| Mutex::new(Period::FIRST)).collect(),
             requests: Vec::new(),
             replies: Vec::new(),
             outcomes: Vec::new(),
         };
         learn_addresses(&mut driver.advertised, &welcome.addresses);
-        if driver.config.is_pinned || holders(&welcome.memberships).contains(&welcome.node) {
-            driver.on_connected(welcome.node, stream, advice, password);
-        }
-        driver.follow_memberships();
-        let mut others = driver.begin_dials();
+        driver.pinned.into_iter().for_each(|node| driver.core.pin(node));
+        driver.on_connected(welcome.node, stream, advice, password);
+        let mut others = driver.change_links(driver.now());
         let first_attempts = async {
             while !others.is_empty()
                 && let Some(Ok((node, failures, dialled))) = driver.dials.join_next().await
@@ -180,7 +172,6 @@ impl Driver {
         // Other shards may have moved too.
         if has_moved {
             self.refresh.want();
-            self.follow_memberships();
         }
         if is_timer_due {
             self.core.tick(now, &mut self.links);
@@ -190,19 +181,22 @@ impl Driver {
         self.ask_for_epochs(now, context);
         loop {
             failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
+            // Only a poll of the dials arranges for the end of a new one to wake this task.
+            if !self.change_links(now).is_empty() {
+                context.waker().wake_by_ref();
+            }
             self.core.before_sending();
             self.links.flush(&mut failed);
             if failed.is_empty() {
                 break;
             }
         }
+        if has_moved || is_timer_due {
+            self.count_connections();
+        }
         self.return_outcomes(now);
         let window = || Duration::from_micros(self.core.dial_window(now));
-        self.refresh.begin(&self.config, window, &self.advertised, &self.holders, context);
-        // Only a poll of the dials arranges for the end of a new one to wake this task.
-        if !self.begin_dials().is_empty() {
-            context.waker().wake_by_ref();
-        }
+        self.refresh.begin(&self.config, window, &self.advertised, || self.core.holders(), context);
         self.set_timer(context);
         if is_open || !self.waiting.is_empty() { Poll::Pending } else { Poll::Ready(()) }
     }
@@ -255,7 +249,7 @@ impl Driver {
         let refuses = |node| self.refusers.contains(&node);
         let are_enough = || match self.pinned {
             Some(node) => refuses(node),
-            None => self.core.memberships().iter().any(|shard| shard.is_read_quorum(refuses)),
+            None => self.core.memberships().runs().any(|shard| shard.is_read_quorum(refuses)),
         };
         !self.refusers.is_empty() && self.links.connected().next().is_none() && are_enough()
     }
@@ -288,7 +282,7 @@ impl Driver {
 
     fn set_timer(&mut self, context: &mut Context) {
         let wake_at =
-            self.core.wake_at().into_iter().chain(self.core.next_dial_at(self.now())).min();
+            self.core.wake_at().into_iter().chain(self.core.next_change_at(self.now())).min();
         let after = |at| self.began + Duration::from_micros(at);
         let deadline = wake_at.map_or_else(|| Instant::now() + IDLE, after);
         self.timer.as_mut().reset(deadline);
@@ -334,16 +328,15 @@ impl Driver {
     }
 
     fn on_failed(&mut self, node: NodeId, error: &io::Error, now: Micros) {
-        if self.links.connected().any(|open| open == node) {
+        if self.links.is_open(node) {
             tracing::warn!(node, %error, "lost the connection to a node");
             self.links.close(node);
             self.core.on_disconnected(node, now, &mut self.links);
             self.count_connections();
             // Nodes may be retiring, and an idle client must ask before it has nobody left to ask.
-            if 2 * self.links.connected().count() <= self.holders.len() {
+            if 2 * self.links.connected().count() <= self.core.wanted().len() {
                 self.refresh.want();
             }
-            self.dial(node, 0);
         }
     }
 
@@ -362,9 +355,9 @@ impl Driver {
     }
 
     fn count_connections(&self) {
-        let connected = self.links.connected().filter(|node| self.holders.contains(node)).count();
+        let connected = self.core.wanted().filter(|&node| self.links.is_open(node)).count();
         let mut stats = self.stats.lock();
-        (stats.nodes, stats.connected) = (self.holders.len(), connected);
+        (stats.nodes, stats.connected) = (self.core.wanted().len(), connected);
     }
 
     fn on_welcome(&mut self, welcome: &Welcome) {
@@ -373,26 +366,11 @@ impl Driver {
         }
         self.digest = welcome.digest();
         learn_addresses(&mut self.advertised, &welcome.addresses);
-        let now = self.now();
-        for (shard, membership) in (0..).zip(&welcome.memberships) {
-            self.core.adopt(shard, membership, now, &mut self.links);
-        }
-        self.follow_memberships();
-    }
-
-    /// Dials a move's newcomers before reads need them. A connection to a node that holds nothing
-    /// is left open, since writes may be under way on it.
-    fn follow_memberships(&mut self) {
-        self.holders =
-            self.pinned.map_or_else(|| holders(self.core.memberships()), |node| [node].into());
-        let mut missing = &self.holders - &self.dialling;
-        self.links.connected().for_each(|node| _ = missing.remove(&node));
-        missing.into_iter().for_each(|node| self.dial(node, 0));
+        self.core.adopt_all(&welcome.memberships, self.now(), &mut self.links);
         self.count_connections();
     }
 
     fn on_dialled(&mut self, node: NodeId, failures: u32, dialled: Dialled) {
-        self.dialling.remove(&node);
         match dialled {
             // Its replies would be judged by quorums that are not its own.
             Ok(Opened { welcome, .. }) if !self.is_of_one_plan(&welcome) => {
@@ -423,39 +401,40 @@ impl Driver {
         if failures == self.dials_before_refresh {
             self.refresh.want();
         }
-        self.dial(node, failures.saturating_add(1));
+        self.core.on_dial_failed(node, self.now());
+        self.count_connections();
     }
 
     /// A move gives a membership a new number, so two of one number are never different. A node
     /// that gives no map has the client's own.
     fn is_of_one_plan(&self, welcome: &Welcome) -> bool {
         let (ours, theirs) = (self.core.memberships(), &welcome.memberships);
-        let agree = |(one, other): (&Membership, &Membership)| {
+        let agree = |(shard, one): (ShardId, &Membership)| {
+            let other = &theirs[shard];
             one.number() != other.number() || one == other
         };
-        theirs.is_empty() || (ours.len() == theirs.len() && ours.iter().zip(theirs).all(agree))
+        theirs.is_empty() || (ours.len() == theirs.len() && ours.iter().all(agree))
     }
 
-    fn dial(&mut self, node: NodeId, failures: u32) {
-        if self.holders.contains(&node) {
-            self.dialling.insert(node);
-            self.core.want_dial(node, failures, self.now());
-        }
-    }
-
-    /// Gives the nodes whose turn had come.
-    fn begin_dials(&mut self) -> BTreeSet<NodeId> {
+    /// Opens and closes what the core says. Gives the nodes whose dials have begun.
+    fn change_links(&mut self, now: Micros) -> BTreeSet<NodeId> {
         let mut begun = BTreeSet::new();
-        while let Some((node, failures)) = self.core.take_due_dial(self.now()) {
-            let Some(address) = self.address_of(node, failures) else {
-                self.dialling.remove(&node);
-                self.refresh.want();
-                continue;
-            };
-            let dial =
-                dial::dial(address, self.config.credentials.clone(), Some(self.digest.clone()));
-            self.dials.spawn(async move { (node, failures, dial.await) });
-            begun.insert(node);
+        while let Some(change) = self.core.take_change(now, &mut self.links) {
+            match change {
+                LinkChange::Close(node) => self.links.close(node),
+                LinkChange::Dial { node, failures } => {
+                    let Some(address) = self.address_of(node, failures) else {
+                        self.core.on_dial_failed(node, now);
+                        self.refresh.want();
+                        continue;
+                    };
+                    let digest = Some(self.digest.clone());
+                    let dial = dial::dial(address, self.config.credentials.clone(), digest);
+                    self.dials.spawn(async move { (node, failures, dial.await) });
+                    begun.insert(node);
+                }
+            }
+            self.count_connections();
         }
         begun
     }
@@ -477,10 +456,4 @@ impl Driver {
 fn learn_addresses(known: &mut Vec<Address>, given: &[(String, u16)]) {
     let address = |(host, port): &(String, u16)| Address { host: host.clone(), port: *port };
     known.splice(..known.len().min(given.len()), given.iter().map(address));
-}
-
-fn holders(memberships: &[Membership]) -> BTreeSet<NodeId> {
-    let other_sides = memberships.iter().filter_map(|it| it.moving()).map(|(_, side)| side);
-    let sides = memberships.iter().map(Membership::side).chain(other_sides);
-    sides.flat_map(|side| side.replicas()).copied().collect()
 }

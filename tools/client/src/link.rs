@@ -66,6 +66,10 @@ impl Links {
         self.all[usize::from(node)] = None;
     }
 
+    pub fn is_open(&self, node: NodeId) -> bool {
+        self.all.get(usize::from(node)).is_some_and(Option::is_some)
+    }
+
     pub fn connected(&self) -> impl Iterator<Item = NodeId> {
         (0..).zip(&self.all).filter_map(|(node, link)| link.is_some().then_some(node))
     }

@@ -1,6 +1,5 @@
 //! Asking the cluster where its shards are now, by way of a fresh welcome.
 
-use std::collections::BTreeSet;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -62,14 +61,14 @@ impl Refresh {
         config: &Config,
         window: impl FnOnce() -> Duration,
         advertised: &[Address],
-        holders: &BTreeSet<NodeId>,
+        holders: impl FnOnce() -> Vec<NodeId>,
         context: &Context,
     ) {
         // A pinned client dials one node alone, and that dial brings a welcome.
         if config.is_pinned || !self.attempt.is_empty() || !std::mem::take(&mut self.is_wanted) {
             return;
         }
-        let Some(address) = self.choose_address(config, advertised, holders) else { return };
+        let Some(address) = self.choose_address(config, advertised, &holders()) else { return };
         let credentials = config.credentials.clone();
         let window = if self.is_urgent { Duration::ZERO } else { window() };
         let at = Instant::now().max(self.began + INTERVAL)
@@ -103,7 +102,7 @@ impl Refresh {
         &mut self,
         config: &Config,
         advertised: &[Address],
-        holders: &BTreeSet<NodeId>,
+        holders: &[NodeId],
     ) -> Option<Address> {
         let held = holders.iter().filter_map(|&node| advertised.get(usize::from(node)));
         let mut choices = Vec::from_iter(held.chain(&config.addresses).cloned());

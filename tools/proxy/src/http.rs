@@ -71,7 +71,7 @@ fn requests(proxy: &Proxy, out: &mut Exposition) -> fmt::Result {
 
 fn library(stats: &[Stats], out: &mut Exposition) -> fmt::Result {
     let sum = |count: fn(&Stats) -> u64| stats.iter().map(count).sum::<u64>();
-    out.gauge("pawl_proxy_nodes", "Nodes that hold replicas.")?.is(stats
+    out.gauge("pawl_proxy_nodes", "Nodes that the proxy means to be connected to.")?.is(stats
         .iter()
         .map(|it| it.nodes)
         .max()

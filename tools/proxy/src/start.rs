@@ -50,7 +50,7 @@ pub struct Args {
     /// Serve /metrics, /healthz and /readyz here
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
-    /// How many threads serve clients. Each has its own connection to every node
+    /// How many threads serve clients. Each has its own connections to the nodes
     #[arg(long, default_value = "1", value_name = "COUNT")]
     threads: NonZero<u16>,
     /// Refuse connections beyond this many

@@ -126,7 +126,7 @@ impl Coordinator {
             operations: 0,
             operations_per_shard: vec![0; settings.memberships.len()],
             refused_at: vec![None; settings.memberships.len()],
-            admission: Admission::new(settings.memberships.len(), BRIEF_WAIT),
+            admission: Admission::new(BRIEF_WAIT),
             listings: Listings::default(),
             rounds: [Rounds::of_reads(), Rounds::of_writes()],
             prepared: HashMap::new(),

@@ -5,7 +5,9 @@
 //! to do, it hands to a node to coordinate.
 
 mod call;
+mod cover;
 mod dials;
+mod map;
 mod nodes;
 mod peek;
 mod relay;
@@ -14,11 +16,12 @@ mod task;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use slab::Slab;
 
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
-use self::dials::{Dials, is_short_of_connections};
+use self::dials::Dials;
+pub use self::map::ShardMap;
 use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
 use crate::rank::Ranks;
@@ -26,8 +29,8 @@ use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{
-    Advice, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, Period,
-    ShardId, Tag, Ticket, Write,
+    Advice, Breadth, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period, ShardId,
+    Tag, Ticket, Write,
 };
 
 const MAX_TASKS: usize = 1 << 16;
@@ -45,7 +48,7 @@ const SOUNDING: CallId = 0;
 /// Its clock must never go back.
 #[derive(Clone)]
 pub struct DirectClient {
-    memberships: Vec<Membership>,
+    memberships: ShardMap,
     nodes: Nodes,
     dials: Dials,
     ranks: Ranks,
@@ -57,7 +60,8 @@ pub struct DirectClient {
     counts: DirectCounts,
     /// A call's id is a count of tasks, with the task's slot in its low bits.
     tasks: Slab<(Task, Micros)>,
-    tasks_per_shard: Vec<usize>,
+    /// Of the shards that have any.
+    tasks_per_shard: HashMap<ShardId, usize>,
     begun: u64,
     /// An entry is void unless its time is the one that its task is stored with.
     timers: BinaryHeap<Reverse<(Micros, CallId)>>,
@@ -73,6 +77,15 @@ pub struct DirectClient {
 enum Hedged {
     Peek,
     Relay,
+}
+
+/// What is to be done about one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkChange {
+    /// It ends in a welcome, or in [`DirectClient::on_dial_failed`]. So many dials have failed before it.
+    Dial { node: NodeId, failures: u32 },
+    /// No request waits for this node, and the client already takes it for disconnected.
+    Close(NodeId),
 }
 
 /// What a client has done since it began.
@@ -130,16 +143,16 @@ struct Context<'a> {
 }
 
 impl DirectClient {
-    /// `memberships` is indexed by shard, and must come from a node. No node is connected yet.
-    pub fn new(memberships: Vec<Membership>, entropy: u64) -> DirectClient {
-        let mut nodes = Nodes::new(entropy);
+    /// `memberships` must come from a node. No node is connected yet.
+    pub fn new(memberships: impl Into<ShardMap>, entropy: u64) -> DirectClient {
+        let (memberships, mut nodes) = (memberships.into(), Nodes::new(entropy));
         nodes.follow(&memberships);
         DirectClient {
-            admission: Admission::new(memberships.len(), 2 * BRIEF_WAIT),
-            tasks_per_shard: vec![0; memberships.len()],
+            admission: Admission::new(2 * BRIEF_WAIT),
+            tasks_per_shard: HashMap::new(),
             memberships,
+            dials: Dials::new(nodes.draw_below(u64::MAX)),
             nodes,
-            dials: Dials::default(),
             ranks: Ranks::new(u128::from(entropy) << 64),
             budgets: Default::default(),
             rate: Default::default(),
@@ -153,8 +166,27 @@ impl DirectClient {
         }
     }
 
-    pub fn memberships(&self) -> &[Membership] {
+    pub fn memberships(&self) -> &ShardMap {
         &self.memberships
+    }
+
+    /// The nodes that hold replicas, on either side of a move.
+    pub fn holders(&self) -> Vec<NodeId> {
+        cover::holders(&self.memberships)
+    }
+
+    /// The nodes that it means to be connected to.
+    pub fn wanted(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.dials.wanted.iter().copied()
+    }
+
+    pub fn breadth(&self) -> Breadth {
+        self.dials.breadth
+    }
+
+    /// No other node will be dialled. To be called before the first welcome.
+    pub fn pin(&mut self, node: NodeId) {
+        self.dials.pin(node);
     }
 
     /// To be called before writes are submitted. The time ranks them above writes that others abandoned.
@@ -186,11 +218,10 @@ impl DirectClient {
             place = Place::Hold;
         }
         // A shard may hold no more than is left free, so those that are down leave room for the rest.
-        let of_shard = &mut self.tasks_per_shard[usize::from(shard)];
-        if *of_shard >= MAX_TASKS - self.tasks.len() {
+        if self.tasks_per_shard.get(&shard).copied().unwrap_or(0) >= MAX_TASKS - self.tasks.len() {
             return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
         }
-        *of_shard += 1;
+        *self.tasks_per_shard.entry(shard).or_default() += 1;
         self.begun += 1;
         self.count_request(now);
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
@@ -199,8 +230,7 @@ impl DirectClient {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
             // The rounds ahead of it may be stuck where a new one would not be.
-            let patience =
-                self.nodes.longest_patience(self.memberships[usize::from(shard)].replicas());
+            let patience = self.nodes.longest_patience(self.memberships[shard].replicas());
             task.stage = Stage::Held(now.saturating_add(patience.min(LONGEST_HOLD)));
         }
         let slot = self.tasks.insert((task, 0));
@@ -243,8 +273,7 @@ impl DirectClient {
         }
     }
 
-    /// Takes up a membership that a node has given, unless it is older. The caller should then
-    /// connect to any replicas that are new.
+    /// Takes up a membership that a node has given, unless it is older.
     pub fn adopt(
         &mut self,
         shard: ShardId,
@@ -252,13 +281,16 @@ impl DirectClient {
         now: Micros,
         out: &mut dyn Calls,
     ) {
-        let held = self.memberships.get_mut(usize::from(shard));
-        let Some(held) = held.filter(|held| held.number() < membership.number()) else { return };
-        *held = membership.clone();
-        self.nodes.follow(&self.memberships);
-        let of_shard = self.tasks.iter().filter(|(_, (task, _))| task.shard == shard);
-        let ids = of_shard.map(|(_, (task, _))| task.id).collect();
-        self.step_each(ids, now, out, Task::on_new_membership);
+        if self.memberships.get(shard).is_some_and(|held| held.number() < membership.number()) {
+            self.adopt_each(|it| (it == shard).then_some(membership), now, out);
+        }
+    }
+
+    /// The same for every shard.
+    pub fn adopt_all(&mut self, given: &ShardMap, now: Micros, out: &mut dyn Calls) {
+        if *given != self.memberships {
+            self.adopt_each(|shard| given.get(shard), now, out);
+        }
     }
 
     /// The node must have said, over an authenticated connection, that this is its number.
@@ -267,34 +299,44 @@ impl DirectClient {
     }
 
     pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
-        self.nodes.on_advice(node, advice);
-        self.nodes.heed(node, now, now);
+        self.nodes.on_welcome(node, advice, now);
+        self.dials.on_welcome(node, &self.memberships, &mut self.nodes, now);
     }
 
-    /// [`DirectClient::take_due_dial`] will give this node once, when its turn has come.
-    pub fn want_dial(&mut self, node: NodeId, failures: u32, now: Micros) {
-        self.dials.want(node, failures, &mut self.nodes, now);
+    pub fn on_dial_failed(&mut self, node: NodeId, now: Micros) {
+        self.dials.on_dial_failed(node, &self.memberships, &mut self.nodes, now);
     }
 
-    /// Gives a node to dial now, and how many dials to it have failed.
-    pub fn take_due_dial(&mut self, now: Micros) -> Option<(NodeId, u32)> {
-        self.nodes.forget_old_advice(now);
-        self.dials.take_due(&mut self.nodes, now)
+    /// To be called after each turn's events, and at [`DirectClient::next_change_at`], until it gives `None`.
+    pub fn take_change(&mut self, now: Micros, out: &mut dyn Calls) -> Option<LinkChange> {
+        let DirectClient { memberships, nodes, dials, tasks, .. } = self;
+        nodes.forget_old_advice(now);
+        dials.review(memberships, nodes, now, out);
+        if let Some((node, failures)) = dials.take_due(nodes, now) {
+            return Some(LinkChange::Dial { node, failures });
+        }
+        let is_idle = |&node: &NodeId| !tasks.iter().any(|(_, (task, _))| task.awaits(node));
+        let node = dials.surplus.iter().copied().find(is_idle)?;
+        (!dials.is_short(nodes, now)).then(|| {
+            self.on_disconnected(node, now, out);
+            LinkChange::Close(node)
+        })
     }
 
-    pub fn next_dial_at(&self, now: Micros) -> Option<Micros> {
-        self.dials.next(&self.nodes, now).map(|(_, at)| at)
+    pub fn next_change_at(&self, now: Micros) -> Option<Micros> {
+        self.dials.due_at(&self.nodes, now)
     }
 
     /// Over how long to spread any other dial that the whole crowd may want at once.
     pub fn dial_window(&self, now: Micros) -> Micros {
-        let is_urgent = !self.nodes.peers.is_quiet || is_short_of_connections(&self.nodes, now);
+        let is_urgent = !self.nodes.peers.is_quiet || self.dials.is_short(&self.nodes, now);
         if is_urgent { 0 } else { self.nodes.dial_window }
     }
 
     /// Nothing more will come of the calls that were sent to `node`.
     pub fn on_disconnected(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
         self.nodes.on_disconnected(node);
+        self.dials.on_disconnected(node, &self.memberships, &mut self.nodes, now);
         let ids = self.tasks.iter().map(|(_, (task, _))| task.id).collect();
         self.step_each(ids, now, out, |task, context| task.on_disconnected(node, context));
     }
@@ -355,6 +397,22 @@ impl DirectClient {
         self.counts
     }
 
+    fn adopt_each<'a>(
+        &mut self,
+        given: impl Fn(ShardId) -> Option<&'a Membership>,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        let held = &self.memberships;
+        let newer = |shard| given(shard).filter(|it| held[shard].number() < it.number());
+        let moved = self.tasks.iter().filter(|(_, (task, _))| newer(task.shard).is_some());
+        let ids = moved.map(|(_, (task, _))| task.id).collect();
+        self.memberships = held.iter().map(|(shard, old)| newer(shard).unwrap_or(old)).collect();
+        self.nodes.follow(&self.memberships);
+        self.dials.on_moved(&self.memberships, &mut self.nodes, now);
+        self.step_each(ids, now, out, Task::on_new_membership);
+    }
+
     fn slot_of(&self, id: CallId) -> Option<usize> {
         let slot = (id % MAX_TASKS as u64) as usize;
         self.tasks.get(slot).is_some_and(|(task, _)| task.id == id).then_some(slot)
@@ -385,6 +443,9 @@ impl DirectClient {
             _ => *counts = [1, 0],
         }
         self.nodes.peers.is_quiet = counts.iter().all(|&count| count < BUSY_CLIENT);
+        if !self.nodes.peers.is_quiet {
+            self.dials.on_busy(&self.memberships, &mut self.nodes, now);
+        }
     }
 
     /// Gives a task an event. If that ends it, or its wait, then others of its shard may begin.
@@ -433,7 +494,7 @@ impl DirectClient {
         let DirectClient { memberships, nodes, budgets, rounds, relayed, counts, tasks, .. } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
-        let membership = &memberships[usize::from(shard)];
+        let membership = &memberships[shard];
 
         let context = &mut Context {
             id,
@@ -456,7 +517,7 @@ impl DirectClient {
             return;
         };
         let (task, _) = tasks.remove(slot);
-        self.tasks_per_shard[usize::from(shard)] -= 1;
+        self.tasks_per_shard.entry(shard).and_replace_entry_with(|_, it| (it > 1).then(|| it - 1));
         let had_begun = task.stage == Stage::Begun;
         if had_begun {
             self.admission.on_ended(shard);
@@ -488,17 +549,8 @@ impl Context<'_> {
         self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });
     }
 
-    /// Only a peek is answered at once, so only a peek shows whether a node is alive or gets advice about the
-    /// others. A node that owes one, or has just been asked, needs no other.
     fn sound(&mut self, node: NodeId) {
-        let peers = &self.nodes.peers;
-        if !peers.owes_a_reply(node) && peers.unasked_for(node, self.now) >= INTERVAL {
-            self.nodes.on_sounding(node, self.now);
-            // The empty key is of the first shard, and no membership of that is newer than this one.
-            let ask = Ask::Peek { key: Key::new(b""), wants_value: false };
-            let membership = MembershipNumber::MAX;
-            self.out.send(node, Call { id: SOUNDING, shard: 0, membership, ask });
-        }
+        self.nodes.sound(node, self.now, self.out);
     }
 
     /// Asking another node in place of dead ones adds no load, so it is not charged to the budget. A

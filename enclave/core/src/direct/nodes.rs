@@ -6,23 +6,25 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{CallId, MAX_LISTINGS, SOUNDING};
+use super::{Ask, Call, CallId, Calls, MAX_LISTINGS, SOUNDING, ShardMap, cover};
 use crate::timing::{DEADLINE, Draw, INTERVAL, MEMORY, Peers, Welcome, is_due};
-use crate::{Advice, Membership, Micros, NodeId, ShardId};
+use crate::{Advice, Key, Membership, MembershipNumber, Micros, NodeId, RackId, Room, ShardId};
 
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
 /// A relay takes at most this many times an even share of the reads that look for one. Otherwise the whole
 /// crowd would fall on the last node with room, before any of them had heard that it had none left.
 const MOST_RELAY_SHARES: usize = 3;
+/// A client goes by the median room of this many nodes. One alone may have just started, or have a low limit.
+const ROOM_SAMPLE: usize = 3;
 
 #[derive(Clone)]
 pub(super) struct Nodes {
     pub peers: Peers,
     /// Indexed by node.
     all: Vec<Node>,
-    /// Indexed by node: whether it is a member of any shard. One that is not may have been retired.
-    in_use: Vec<bool>,
+    /// Indexed by node: its rack, if it is a member of any shard. One that is not may have been retired.
+    racks: Vec<Option<RackId>>,
     /// When the advice in `peers` was last borne out by a reply.
     advised_at: Option<Micros>,
     /// Whose advice that is, and about when that node gave it.
@@ -41,6 +43,8 @@ struct Node {
     is_connected: bool,
     /// The last that it gave. A node repeats none that still stands.
     advice: Advice,
+    /// When it last replied or gave its welcome.
+    heard_at: Micros,
     /// What it has lately done wrong, and until when that is held against it.
     fault: Option<(Fault, Micros)>,
     /// Since its last reply it has been blamed or called away, or advice has lapsed. So its connection may be dead.
@@ -79,7 +83,7 @@ impl Nodes {
         Nodes {
             peers,
             all: Vec::new(),
-            in_use: Vec::new(),
+            racks: Vec::new(),
             advised_at: None,
             adviser: (0, 0),
             dial_window: 0,
@@ -90,16 +94,58 @@ impl Nodes {
         }
     }
 
-    pub fn follow(&mut self, memberships: &[Membership]) {
-        self.in_use.clear();
-        for &node in memberships.iter().flat_map(Membership::members) {
-            self.in_use.resize(self.in_use.len().max(usize::from(node) + 1), false);
-            self.in_use[usize::from(node)] = true;
+    pub fn follow(&mut self, map: &ShardMap) {
+        self.racks.clear();
+        for side in cover::sides(map) {
+            for &node in side.members() {
+                self.racks.resize(self.racks.len().max(usize::from(node) + 1), None);
+                self.racks[usize::from(node)] = side.rack(node);
+            }
         }
     }
 
+    pub fn rack(&self, node: NodeId) -> Option<RackId> {
+        *self.racks.get(usize::from(node))?
+    }
+
     pub fn is_in_use(&self, node: NodeId) -> bool {
-        self.in_use.get(usize::from(node)) == Some(&true)
+        self.rack(node).is_some()
+    }
+
+    pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
+        self.all[usize::from(node)].heard_at = now;
+        self.on_advice(node, advice);
+        self.heed(node, now, now);
+    }
+
+    pub fn least_room(&self) -> Option<Room> {
+        self.connected().map(|node| self.all[usize::from(node)].advice.room).min()
+    }
+
+    /// By the nodes that were heard last.
+    pub fn usual_room(&self) -> Option<Room> {
+        let sample = self.last_heard().into_iter().take(ROOM_SAMPLE);
+        let mut rooms = Vec::from_iter(sample.map(|it| self.all[usize::from(it)].advice.room));
+        rooms.sort_unstable();
+        rooms.get(rooms.len() / 2).copied()
+    }
+
+    /// Sounds as many nodes as [`Nodes::usual_room`] needs to be up to date. False if that is none.
+    pub fn ask_for_room(&mut self, now: Micros, out: &mut dyn Calls) -> bool {
+        let is_recent = |it: &NodeId| now.abs_diff(self.all[usize::from(*it)].heard_at) < DEADLINE;
+        let (recent, mut old): (Vec<_>, Vec<_>) =
+            self.last_heard().into_iter().partition(is_recent);
+        old.retain(|&node| !self.peers.owes_a_reply(node));
+        let count = ROOM_SAMPLE.saturating_sub(recent.len()).min(old.len());
+        old.iter().rev().take(count).for_each(|&node| self.sound(node, now, out));
+        count > 0
+    }
+
+    /// The connected nodes, the latest first.
+    fn last_heard(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.connected());
+        nodes.sort_by_key(|&node| std::cmp::Reverse(self.all[usize::from(node)].heard_at));
+        nodes
     }
 
     pub fn on_connected(&mut self, node: NodeId) {
@@ -122,9 +168,17 @@ impl Nodes {
         self.peers.on_request(node, id.into(), now);
     }
 
-    pub fn on_sounding(&mut self, node: NodeId, now: Micros) {
-        self.on_peek(node, SOUNDING, now);
-        self.in_touch_at = now;
+    /// Only a peek is answered at once, so only a peek shows whether a node is alive or gets advice about the
+    /// others. A node that owes one, or has just been asked, needs no other.
+    pub fn sound(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
+        if !self.peers.owes_a_reply(node) && self.peers.unasked_for(node, now) >= INTERVAL {
+            self.on_peek(node, SOUNDING, now);
+            self.in_touch_at = now;
+            // The empty key is of the first shard, and no membership of that is newer than this one.
+            let ask = Ask::Peek { key: Key::new(b""), wants_value: false };
+            let membership = MembershipNumber::MAX;
+            out.send(node, Call { id: SOUNDING, shard: 0, membership, ask });
+        }
     }
 
     /// Whether an interval has passed with no reply, and no node sounded for one.
@@ -168,6 +222,7 @@ impl Nodes {
         self.peers.on_reply(node, id.into(), now);
         self.in_touch_at = now;
         let it = &mut self.all[usize::from(node)];
+        it.heard_at = now;
         (it.is_in_question, it.has_answered_accusers) = (false, true);
         let given_at = peeked_at.unwrap_or(now.saturating_sub(self.peers.newest_took()));
         if self.advised_at.is_none() || node == self.adviser.0 || given_at > self.adviser.1 {
@@ -220,6 +275,13 @@ impl Nodes {
         self.is_connected(node)
             && !self.peers.is_away(node, now)
             && self.fault(node, now) != Some(Fault::Refused)
+    }
+
+    /// Whether the shard seems to have a read quorum up, but only with replicas that are not connected.
+    pub fn is_quorum_out_of_reach(&self, membership: &Membership, now: Micros) -> bool {
+        let is_up = |node| membership.is_replica(node) && !self.peers.is_away(node, now);
+        !membership.is_read_quorum(|node| self.is_connected(node) && is_up(node))
+            && membership.is_read_quorum(is_up)
     }
 
     /// Whether the client would have heard by now if this node had been dead for long.

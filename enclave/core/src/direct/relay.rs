@@ -270,17 +270,19 @@ impl Relay {
 }
 
 /// A replica makes the best coordinator, and the same one for all clients keeps the writes of a
-/// register from meeting each other. But any node will do, except those that are `awaited` already.
+/// register from meeting each other. A notary is next best. But any node will do, except those that
+/// are `awaited` already.
 pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<NodeId> {
     let Context { membership, nodes, now, .. } = context;
     let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
-    let is_late = |node: &NodeId| awaited.contains(*node) || nodes.peers.is_late(*node, *now);
-    let is_doubtful =
-        |node| replicas.clone().filter(is_late).any(|it| membership.share_a_rack(it, node));
+    let late = replicas.clone().filter(|&node| nodes.peers.is_late(node, *now));
+    let late = Voters::from_iter(late.chain(awaited.iter()));
+    let is_doubtful = |node| late.iter().any(|it| nodes.rack(it) == nodes.rack(node));
     let standing = |&node: &NodeId| (nodes.suspicion_as_coordinator(node, *now), is_doubtful(node));
     let is_free = |node: &NodeId| !awaited.contains(*node);
     let best = replicas.clone().filter(is_free).min_by_key(standing);
-    let spread = |node: &NodeId| (standing(node), nodes.luck((*node).into()));
+    let spread =
+        |node: &NodeId| (standing(node), !membership.contains(*node), nodes.luck((*node).into()));
     if best.is_some() && replicas.clone().any(|node| nodes.is_promising(node, *now)) {
         return best;
     }

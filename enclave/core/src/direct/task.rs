@@ -110,6 +110,9 @@ impl Task {
                 let relay = Relay::begin(self.operation.clone(), Some(node), context);
                 self.relay = Some(Box::new(relay));
             }
+            // It would only wait for a replica that is away, and then be relayed.
+            (Operation::Read { .. }, Way::Direct)
+                if context.nodes.is_quorum_out_of_reach(context.membership, context.now) => {}
             (Operation::Read { key }, Way::Direct) => {
                 self.peek = Some(Peek::for_a_read(key.clone(), context))
             }
@@ -161,6 +164,11 @@ impl Task {
 
     pub fn on_new_membership(&mut self, context: &mut Context) {
         self.peek.iter_mut().for_each(|peek| peek.begin_again(context));
+    }
+
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.peek.as_ref().is_some_and(|peek| peek.awaits(node))
+            || self.relay.as_ref().is_some_and(|relay| relay.awaits(node))
     }
 
     pub fn on_disconnected(&mut self, node: NodeId, context: &mut Context) {

@@ -7,6 +7,8 @@
 
 use std::collections::VecDeque;
 
+use hashbrown::HashMap;
+
 use super::{BRIEF_WAIT, DEADLINE, Micros};
 use crate::ShardId;
 
@@ -21,8 +23,8 @@ const LONGEST_QUEUE: Micros = DEADLINE - BRIEF_WAIT;
 pub(crate) struct Admission<T> {
     period: Micros,
     under_way: usize,
-    /// Indexed by shard.
-    queues: Vec<Queue<T>>,
+    /// Of the shards that have lately had requests.
+    queues: HashMap<ShardId, Queue<T>>,
 }
 
 #[derive(Clone)]
@@ -37,38 +39,31 @@ struct Queue<T> {
 }
 
 impl<T> Admission<T> {
-    pub fn new(shards: usize, period: Micros) -> Admission<T> {
-        let queue = |_| Queue {
-            under_way: 0,
-            period_began: 0,
-            ended: 0,
-            pace: 0,
-            waiting: VecDeque::new(),
-        };
-        Admission { period, under_way: 0, queues: (0..shards).map(queue).collect() }
+    pub fn new(period: Micros) -> Admission<T> {
+        Admission { period, under_way: 0, queues: HashMap::new() }
     }
 
     /// Gives the time at which [`Admission::expire`] will give it back, unless it has been admitted.
     pub fn push(&mut self, shard: ShardId, request: T, now: Micros) -> Micros {
-        self.queues[usize::from(shard)].waiting.push_back((request, now));
+        self.queue(shard, now).waiting.push_back((request, now));
         now.saturating_add(LONGEST_QUEUE)
     }
 
     /// Counts a new request as under way, if nothing waits ahead of it and there is room.
     pub fn admit_at_once(&mut self, shard: ShardId, now: Micros) -> bool {
-        self.queues[usize::from(shard)].waiting.is_empty() && self.take_room(shard, now)
+        self.queue(shard, now).waiting.is_empty() && self.take_room(shard, now)
     }
 
     /// Gives a request that is to begin now, and when it came. Behind one that has used up much of its
     /// time, the newest go first, since they still have the time to finish.
     pub fn admit(&mut self, shard: ShardId, now: Micros) -> Option<(T, Micros)> {
-        let waiting = &mut self.queues[usize::from(shard)].waiting;
+        let waiting = &mut self.queues.get_mut(&shard)?.waiting;
         let Some(&(_, oldest)) = waiting.front() else {
             waiting.shrink_to(SPARE);
             return None;
         };
         self.take_room(shard, now).then_some(())?;
-        let waiting = &mut self.queues[usize::from(shard)].waiting;
+        let waiting = &mut self.queues.get_mut(&shard)?.waiting;
         if now.abs_diff(oldest) >= 2 * BRIEF_WAIT {
             waiting.pop_back()
         } else {
@@ -78,33 +73,51 @@ impl<T> Admission<T> {
 
     /// Gives a request that has waited too long.
     pub fn expire(&mut self, shard: ShardId, now: Micros) -> Option<T> {
-        let waiting = &mut self.queues[usize::from(shard)].waiting;
+        let waiting = &mut self.queues.get_mut(&shard)?.waiting;
         Some(waiting.pop_front_if(|(_, came_at)| now.abs_diff(*came_at) >= LONGEST_QUEUE)?.0)
     }
 
     pub fn take_waiting(&mut self, shard: ShardId) -> impl Iterator<Item = T> + use<T> {
-        let waiting = std::mem::take(&mut self.queues[usize::from(shard)].waiting);
-        waiting.into_iter().map(|(request, _)| request)
+        let waiting = self.queues.get_mut(&shard).map(|it| std::mem::take(&mut it.waiting));
+        waiting.into_iter().flatten().map(|(request, _)| request)
     }
 
     pub fn on_ended(&mut self, shard: ShardId) {
-        let queue = &mut self.queues[usize::from(shard)];
+        let queue = self.queues.get_mut(&shard).expect("a request is under way");
         self.under_way -= 1;
         queue.under_way -= 1;
         queue.ended += 1;
     }
 
     fn take_room(&mut self, shard: ShardId, now: Micros) -> bool {
-        let queue = &mut self.queues[usize::from(shard)];
+        let (period, is_few) = (self.period, self.under_way < FEW);
+        let queue = self.queue(shard, now);
         let elapsed = now.abs_diff(queue.period_began);
-        if elapsed >= self.period {
-            let ended = std::mem::take(&mut queue.ended) as u64 * self.period / elapsed;
+        if elapsed >= period {
+            let ended = std::mem::take(&mut queue.ended) as u64 * period / elapsed;
             (queue.period_began, queue.pace) = (now, ended as usize);
         }
-        let has_room =
-            self.under_way < FEW || queue.under_way < SPARE + queue.ended.max(queue.pace);
-        self.under_way += usize::from(has_room);
+        let has_room = is_few || queue.under_way < SPARE + queue.ended.max(queue.pace);
         queue.under_way += usize::from(has_room);
+        self.under_way += usize::from(has_room);
         has_room
+    }
+
+    /// Before the table grows, it drops the idle queues whose pace has faded to that of a new one.
+    fn queue(&mut self, shard: ShardId, now: Micros) -> &mut Queue<T> {
+        if self.queues.len() == self.queues.capacity() && !self.queues.contains_key(&shard) {
+            self.queues.retain(|_, it| {
+                let has_faded = now.abs_diff(it.period_began) / self.period > it.ended as u64;
+                it.under_way > 0 || !it.waiting.is_empty() || !has_faded
+            });
+            self.queues.reserve(self.queues.len());
+        }
+        self.queues.entry(shard).or_insert_with(|| Queue {
+            under_way: 0,
+            period_began: 0,
+            ended: 0,
+            pace: 0,
+            waiting: VecDeque::new(),
+        })
     }
 }

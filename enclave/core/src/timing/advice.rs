@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::pressure::BEARABLE;
-use super::{GRANULE, Micros, TARGET};
+use super::{GRANULE, Micros, Room, TARGET};
 use crate::{NodeId, ShardId};
 
 /// Fewer clients may all dial at once. Counting in steps also keeps the advice from changing with each.
@@ -23,6 +23,7 @@ pub struct Advice {
     hot_shards: Vec<ShardId>,
     /// How many clients the node has lately had, in steps of [`CROWD_STEP`].
     crowd: u16,
+    pub(crate) room: Room,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -68,6 +69,10 @@ impl Advice {
 
     pub fn for_a_crowd_of(self, clients: u64) -> Advice {
         Advice { crowd: (clients / CROWD_STEP).try_into().unwrap_or(u16::MAX), ..self }
+    }
+
+    pub fn with_room(self, room: Room) -> Advice {
+        Advice { room, ..self }
     }
 
     /// The time over which the crowd is to spread its dials to any one node.

@@ -22,7 +22,9 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::pressure::{Load, Pressure};
-use super::{Advice, BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, TARGET};
+use super::{
+    Advice, BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, Room, TARGET,
+};
 use crate::{Membership, NodeId, ShardId};
 
 type Beats = u64;
@@ -64,6 +66,7 @@ pub struct Heartbeat {
     /// The most clients in this span of [`PATH_MEMORY`], and in the one before. Those that have just
     /// gone may be about to come back.
     most_clients: [u64; 2],
+    room: Room,
     hot_shard: Option<ShardId>,
     /// Of the round trips since the last beat, by how little one was longer than its path's quickest.
     least_delay: Option<Micros>,
@@ -160,6 +163,7 @@ impl Heartbeat {
             pressure: Pressure::default(),
             flooded_at: None,
             most_clients: [0; 2],
+            room: Room::default(),
             hot_shard: None,
             least_delay: None,
             beat_at: 0,
@@ -191,6 +195,7 @@ impl Heartbeat {
         let advice = Advice::from_iter(peers.chain([(self.me, self.condition())]));
         advice
             .with_hot_shards(self.hot_shards())
+            .with_room(self.room)
             .for_a_crowd_of(self.most_clients[0].max(self.most_clients[1]))
     }
 
@@ -386,6 +391,7 @@ impl Heartbeat {
             self.most_clients = [0, self.most_clients[0]];
         }
         self.most_clients[0] = self.most_clients[0].max(load.clients);
+        self.room = load.room;
 
         let next = self.peers.iter().position(|peer| !peer.is_absent(now));
         let is_next_late = next.is_some_and(|next| self.peers[next].owed(now) >= LATE);

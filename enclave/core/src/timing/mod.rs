@@ -8,6 +8,7 @@
 //! | How much may be under way at once? | [`Admission`], by Little's law |
 //! | Which nodes are gone, and which are busy? | [`Heartbeat`], whose findings are [`Advice`] |
 //! | How busy is this node? | `Pressure`, by CoDel's test for a standing queue |
+//! | How many connections may a client keep? | [`Room`] |
 
 mod admission;
 mod advice;
@@ -15,6 +16,7 @@ mod budget;
 mod heartbeat;
 mod peers;
 mod pressure;
+mod room;
 mod round_trip;
 
 pub(crate) use self::admission::Admission;
@@ -24,6 +26,7 @@ pub(crate) use self::budget::Budget;
 pub use self::heartbeat::{Beat, Heartbeat, Probe};
 pub(crate) use self::peers::Peers;
 pub use self::pressure::{Load, hot_shard};
+pub use self::room::{Breadth, Room};
 
 /// A reading of the host's clock.
 pub type Micros = u64;

@@ -8,7 +8,7 @@
 //! are clients told to hold requests back, and then no more than the *surge*, which is the load beyond
 //! what this node has carried with ease. So a network that has merely slowed costs no request.
 
-use super::{BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, TARGET};
+use super::{BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, Room, TARGET};
 use crate::ShardId;
 
 /// Clients have heard of a rise by then, and acted on it.
@@ -34,6 +34,7 @@ pub struct Load {
     /// How many times it found requests in a client's input.
     pub arrivals: u64,
     pub clients: u64,
+    pub room: Room,
     /// It is recovering or stopping, so clients should go elsewhere.
     pub is_unready: bool,
 }

@@ -2,6 +2,7 @@
 //! Runs with real replicas are in `pawl-sim`.
 
 mod choice;
+mod covers;
 mod crowd;
 mod deaths;
 mod dials;

@@ -14,7 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Claim, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Micros, NodeId, Replica,
+    BEAT, Claim, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Micros, NodeId, Replica, Room,
     ShardId, ShardState, Turns, Usage,
 };
 use pawl_resp::Isolation;
@@ -298,9 +298,11 @@ impl StatusLoop {
             || node.leasing.turns_clients_away.load(Relaxed)
             || (!self.rebuilding.is_empty()
                 && node.view.read().is_rebuilding(node.id, &self.exchange.layout.settings));
+        let clients = node.clients.load(Relaxed);
         let mut load = Load {
             hot_shard: node.shards.take_hot_shard(),
-            clients: node.clients.load(Relaxed) as u64,
+            clients: clients as u64,
+            room: Room::of(clients, node.client_limit.most()),
             is_unready,
             ..Load::default()
         };

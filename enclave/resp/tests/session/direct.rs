@@ -98,7 +98,10 @@ fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
     client.apply(0);
     let Ok(Some((Reply::Bulk(welcome), length))) = parse_reply(&client.out) else { panic!() };
     let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
-    assert_eq!((welcome.node, &welcome.memberships), (6, &client.node.memberships));
+    assert_eq!(
+        (welcome.node, &welcome.memberships),
+        (6, &client.node.memberships.iter().collect())
+    );
     client.out.drain(..length);
     assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
 }
@@ -136,7 +139,7 @@ fn a_client_that_has_a_map_is_welcomed_at_once_and_is_sent_only_another_map() {
     let whole = rejoin(&mut Client::new(), "another");
     assert_eq!(whole.memberships.len(), 4);
     let brief = rejoin(&mut Client::new(), &whole.digest());
-    assert_eq!(brief, Welcome { node: 6, memberships: vec![], addresses: vec![] });
+    assert_eq!(brief, Welcome { node: 6, memberships: Default::default(), addresses: vec![] });
 }
 
 #[test]

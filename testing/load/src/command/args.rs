@@ -42,7 +42,7 @@ pub struct Args {
     #[command(flatten)]
     pub consent: Consent,
 
-    /// Go through the client library, as this many instances that each connect to every node
+    /// Go through the client library, as this many instances with connections of their own
     #[arg(long, value_name = "COUNT", help_heading = "Through the library or the proxy")]
     #[arg(conflicts_with_all = ["routing", "connections", "pings", "hit_nodes", "tls_ca"])]
     pub instances: Option<usize>,

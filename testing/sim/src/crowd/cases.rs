@@ -1,6 +1,6 @@
 //! What a crowd is put through. Each case has the usual load before and after it.
 
-use pawl_core::NodeId;
+use pawl_core::{NodeId, Room};
 
 use super::{Crowd, MILLISECOND, NODES, SECOND, Seconds, Traffic, ZONES};
 
@@ -56,18 +56,22 @@ pub struct Trial {
     /// How many packets a node may send in a second, or 0 for no limit
     #[arg(long, default_value_t = 6_000)]
     pub packets: u64,
+    /// How full of clients the nodes say that they are. From 50, clients keep only a cover
+    #[arg(long, default_value_t = 0)]
+    pub full_percent: usize,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
 
 impl Trial {
     pub fn of(case: Case, seconds: u64) -> Trial {
-        Trial { case, load: 1.0, seconds, clients: 1_000, packets: 6_000, seed: 1 }
+        Trial { case, load: 1.0, seconds, clients: 1_000, packets: 6_000, full_percent: 0, seed: 1 }
     }
 
     pub fn play(&self) -> Seconds {
         let packets = Some(self.packets).filter(|&packets| packets > 0);
-        let mut crowd = Crowd::new(self.clients, packets, self.seed);
+        let mut crowd =
+            Crowd::with_room(Room::of(self.full_percent, 100), self.clients, packets, self.seed);
         let before = if matches!(self.case, Case::HotFromIdle | Case::Noisy) { 0.05 } else { 1.0 };
         crowd.run(LEAD_IN as u64, Traffic::usual(before));
         for second in 0..self.seconds {

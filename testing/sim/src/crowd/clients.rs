@@ -72,13 +72,13 @@ impl Crowd {
         }
     }
 
-    pub(super) fn end_client_turn(&mut self, client: usize, out: Out) {
-        self.begin_dials(client);
+    pub(super) fn end_client_turn(&mut self, client: usize, mut out: Out) {
+        self.begin_dials(client, &mut out);
         let (now, mut outcomes) = (self.now(), Vec::new());
         let (core, tick_at) = &mut self.clients[client];
         core.before_sending();
         core.take_outcomes(&mut outcomes);
-        let wake_at = core.wake_at().into_iter().chain(core.next_dial_at(now)).min();
+        let wake_at = core.wake_at().into_iter().chain(core.next_change_at(now)).min();
         if let Some(at) = wake_at.filter(|&at| tick_at.is_none_or(|set| at < set)) {
             *tick_at = Some(at);
             self.agenda.add(at.saturating_sub(now), Event::ClientTick(client));

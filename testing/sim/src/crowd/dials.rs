@@ -1,6 +1,6 @@
 //! Clients that restart or lose a node, and the packets that their logins cost.
 
-use pawl_core::{Advice, DirectClient, NodeId};
+use pawl_core::{Advice, Call, DirectClient, LinkChange, NodeId};
 
 use super::network::{End, Lane, Payload, Way};
 use super::{Crowd, NODES};
@@ -11,7 +11,7 @@ const ROUND_TRIPS: u8 = 3;
 impl Crowd {
     /// The new client takes the place's requests once it has its first connection.
     pub fn restart_client(&mut self, place: usize) {
-        let memberships = self.clients[0].0.memberships().to_vec();
+        let memberships = self.clients[0].0.memberships().clone();
         self.starting.insert(self.clients.len(), place);
         self.clients.push((DirectClient::new(memberships, self.dice.entropy() as u64), None));
         let first = self.dice.below(NODES.into()) as NodeId;
@@ -24,16 +24,17 @@ impl Crowd {
         for client in self.places.clone() {
             let (now, mut out) = (self.now(), Vec::new());
             self.clients[client].0.on_disconnected(node, now, &mut out);
-            self.clients[client].0.want_dial(node, 0, now);
             self.end_client_turn(client, out);
         }
         self.end_turn();
     }
 
-    pub(super) fn begin_dials(&mut self, client: usize) {
+    pub(super) fn begin_dials(&mut self, client: usize, out: &mut Vec<(NodeId, Call)>) {
         let now = self.now();
-        while let Some((node, _)) = self.clients[client].0.take_due_dial(now) {
-            self.dial(client, node, ROUND_TRIPS);
+        while let Some(change) = self.clients[client].0.take_change(now, out) {
+            if let LinkChange::Dial { node, .. } = change {
+                self.dial(client, node, ROUND_TRIPS);
+            }
         }
     }
 
@@ -47,7 +48,6 @@ impl Crowd {
         core.on_welcome(node, advice, now);
         if let Some(place) = self.starting.remove(&client) {
             self.places[place] = client;
-            (0..NODES).filter(|&other| other != node).for_each(|it| core.want_dial(it, 0, now));
         }
     }
 

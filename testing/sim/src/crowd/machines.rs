@@ -130,7 +130,7 @@ impl Crowd {
         let (now, machine) = (self.now(), &mut self.machines[usize::from(id)]);
         let hot_shard = hot_shard(std::mem::take(&mut machine.reads).into_iter());
         let (arrivals, clients) = (std::mem::take(&mut machine.arrivals), self.places.len() as u64);
-        let load = Load { hot_shard, arrivals, clients, ..Load::default() };
+        let load = Load { hot_shard, arrivals, clients, room: self.room, ..Load::default() };
         let mut beat = machine.heartbeat.beat(load, now);
         if count.is_multiple_of(BEATS_PER_SURVEY) {
             machine.heartbeat.on_survey();

@@ -17,7 +17,8 @@ use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, Op, Outcome};
 use pawl_core::{
-    Advice, BEAT, DirectClient, Membership, Micros, NodeId, QuorumRule, Settings, ShardId,
+    Advice, BEAT, DirectClient, LinkChange, Membership, Micros, NodeId, QuorumRule, Room, Settings,
+    ShardId,
 };
 use slab::Slab;
 
@@ -48,6 +49,8 @@ pub struct Crowd {
     places: Vec<usize>,
     /// The place that each new client is to take.
     starting: BTreeMap<usize, usize>,
+    /// What every node says that it has.
+    room: Room,
     traffic: Traffic,
     /// No request begins after this.
     ends_at: Micros,
@@ -77,13 +80,32 @@ pub struct Seconds(Vec<Tally>);
 impl Crowd {
     /// Twenty nodes in three zones, with notaries. Node N is in zone N modulo 3.
     pub fn new(clients: usize, packets_a_second: Option<u64>, seed: u64) -> Crowd {
+        Crowd::with_room(Room::Empty, clients, packets_a_second, seed)
+    }
+
+    /// With less room the shards lie on a ring, where covers are smallest.
+    pub fn with_room(
+        room: Room,
+        clients: usize,
+        packets_a_second: Option<u64>,
+        seed: u64,
+    ) -> Crowd {
         let mut dice = Dice::new(seed);
-        let memberships = Vec::from_iter((0..SHARDS).map(|shard| place(shard, &mut dice)));
+        let memberships = Vec::from_iter((0..SHARDS).map(|shard| match room {
+            Room::Empty => place(shard, &mut dice),
+            _ => place_on_a_ring(shard),
+        }));
         let settings = Arc::new(Settings { buckets: 1, ..Settings::new(memberships, [1; 32]) });
         let client = |_| {
             let mut client = DirectClient::new(settings.memberships.clone(), dice.entropy() as u64);
-            (0..NODES).for_each(|node| client.on_connected(node));
-            client.on_welcome(0, Advice::default(), 0);
+            client.on_connected(0);
+            client.on_welcome(0, Advice::default().with_room(room), 0);
+            while let Some(change) = client.take_change(0, &mut Vec::new()) {
+                if let LinkChange::Dial { node, .. } = change {
+                    client.on_connected(node);
+                    client.on_welcome(node, Advice::default().with_room(room), 0);
+                }
+            }
             (client, None)
         };
         let mut crowd = Crowd {
@@ -94,6 +116,7 @@ impl Crowd {
             dice,
             network: Network::default(),
             machines: machines::initialised(&settings, NODES),
+            room,
             traffic: Traffic::usual(1.0),
             ends_at: 0,
             open: Slab::new(),
@@ -226,6 +249,22 @@ impl std::fmt::Display for Seconds {
             .enumerate()
             .try_for_each(|(second, tally)| writeln!(f, "{second:>3}  {tally}"))
     }
+}
+
+/// Neighbours hold the replicas, and the next node of each zone is a notary.
+fn place_on_a_ring(shard: ShardId) -> Membership {
+    let first = shard * NODES / SHARDS;
+    let (mut replicas, mut notaries) = (Vec::new(), Vec::new());
+    for node in (first..first + NODES).map(|it| it % NODES) {
+        let mates = |of: &[NodeId]| of.iter().filter(|&&it| it % ZONES == node % ZONES).count();
+        if replicas.len() < 5 && mates(&replicas) < 2 {
+            replicas.push(node);
+        } else if mates(&notaries) == 0 {
+            notaries.push(node);
+        }
+    }
+    Membership::new(&replicas, &notaries, QuorumRule::ByRack, |node| node % ZONES)
+        .expect("it is sound")
 }
 
 /// Two replicas in each of two zones and one in the third, and a notary in each zone.

@@ -140,6 +140,39 @@ fn a_revoked_password_stops_working() {
     assert_eq!(ask(local, "SET key stolen"), "NOPERM");
 }
 
+/// Forty clients of fifteen nodes that take 28 each.
+#[test]
+fn more_clients_than_a_node_takes_all_get_in_and_lose_no_read_with_a_zone() {
+    let racks = Vec::from_iter((0..15).map(|node| format!("zone-{}", node % 3)));
+    let plan = Plan { nodes: 15, shards: 30, racks, notaries: true, ..plan(&["--max-clients=28"]) };
+    let cluster = Cluster::launch(&Plan { insecure_clients: false, ..plan }).unwrap();
+    let join = |_| {
+        let mut joined = None;
+        eventually("room for a client", || {
+            joined = Blocking::connect(config(&cluster, "writer")).ok();
+            joined.is_some()
+        });
+        joined.unwrap()
+    };
+    let clients = Vec::from_iter((0..40).map(join));
+    let keys = Vec::from_iter((0..40).map(|key| format!("key-{key}")));
+    for (client, key) in clients.iter().zip(&keys) {
+        assert_eq!(client.wait(client.rotate(key, 7, "value")), Ok(()));
+    }
+    let reads_directly = |client: &&Blocking| {
+        let before = client.stats().counts.relayed;
+        assert!(client.wait(client.fetch(&keys)).unwrap().iter().all(|it| it.version() == 7));
+        client.stats().counts.relayed == before
+    };
+    eventually("most clients to read in one round trip", || {
+        // Any sooner, and they would count as busy.
+        thread::sleep(Duration::from_millis(200));
+        clients.iter().filter(reads_directly).count() > 28
+    });
+    (0..15).step_by(3).for_each(|node| cluster.pause(node));
+    clients.iter().for_each(|client| _ = reads_directly(&client));
+}
+
 /// One request has not the time to be refused by so many nodes in turn.
 #[test]
 fn one_nodes_word_of_a_revocation_ends_every_connection_with_that_password() {

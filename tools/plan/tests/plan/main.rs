@@ -1,6 +1,7 @@
 //! Nobody gets in who does not belong, shown through the public interfaces of this crate and
 //! `pawl-trust`.
 
+mod covers;
 mod folders;
 mod hosts;
 mod planning;

@@ -34,8 +34,12 @@ pub fn facts(uptime_micros: u64) -> Vec<(&'static str, String)> {
     let seconds = |ticks| format!("{:.6}", ticks as f64 / clock_ticks_per_second() as f64);
     facts.extend(field(14).map(|ticks| ("used_cpu_user", seconds(ticks))));
     facts.extend(field(15).map(|ticks| ("used_cpu_sys", seconds(ticks))));
-    facts.extend(
-        field(24).map(|pages| ("used_memory_rss", (pages * page_size() as u64).to_string())),
-    );
+    facts.extend(resident_bytes().map(|bytes| ("used_memory_rss", bytes.to_string())));
     facts
+}
+
+pub fn resident_bytes() -> Option<u64> {
+    let pages: u64 =
+        fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * page_size() as u64)
 }

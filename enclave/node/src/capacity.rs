@@ -1,6 +1,7 @@
-//! How much of its machine a node may use: cores for workers, and open files for clients.
+//! How much of its machine a node may use: cores for workers, memory for registers, and open files for clients.
 
 use std::num::NonZero;
+use std::path::Path;
 use std::{fs, thread};
 
 use anyhow::ensure;
@@ -20,6 +21,8 @@ const MOST_PLACES: usize = 128;
 const FEWEST_PLACES: usize = 16;
 /// On a crowded host, the node with the hottest keys may use this many, whatever its share.
 const CORES_TO_BORROW: usize = 4;
+/// For the program, its connections and the log's queue. A small container keeps half its memory for them.
+const RESERVED_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Cores {
     /// Nodes that were planned on one host divide its cores among themselves, unless this one has
@@ -48,6 +51,37 @@ impl Cores {
     pub fn workers(&self) -> usize {
         (self.share.max(CORES_TO_BORROW).min(self.allowed) - 1).max(1)
     }
+}
+
+/// The quota of a node that is given none. Replicas fill up together, so without one the kernel might kill them
+/// together. The last quarter is for writes that are under way at the quota, and for recoveries.
+pub(crate) fn default_quota_bytes(folder: &NodeFolder) -> Option<u64> {
+    let limit = memory_limit_bytes(Path::new("/"), nodes_on_this_host(folder).max(1) as u64)?;
+    Some((limit - RESERVED_BYTES.min(limit / 2)) / 4 * 3)
+}
+
+/// The lowest limit of this process's control group and those above it. If none is below the machine's memory,
+/// the `nodes` divide that.
+fn memory_limit_bytes(root: &Path, nodes: u64) -> Option<u64> {
+    let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
+    let number = |text: &str| text.split_whitespace().next()?.parse::<u64>().ok();
+    let machine =
+        number(read(Path::new("proc/meminfo")).strip_prefix("MemTotal:")?)?.saturating_mul(1 << 10);
+    let limit_of = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let file = match controllers {
+            "" => "memory.max",
+            "memory" => "memory.limit_in_bytes",
+            _ => return None,
+        };
+        let mount = Path::new("sys/fs/cgroup").join(controllers);
+        Path::new(group)
+            .ancestors()
+            .filter_map(|it| number(&read(&mount.join(it).join(file))))
+            .min()
+    };
+    let container = read(Path::new("proc/self/cgroup")).lines().filter_map(limit_of).min();
+    Some(container.filter(|&limit| limit < machine).unwrap_or(machine / nodes))
 }
 
 fn nodes_on_this_host(folder: &NodeFolder) -> usize {
@@ -116,6 +150,26 @@ mod tests {
     fn a_node_of_four_cores_gives_clients_most_of_20_000_files() {
         let room = |nodes| Files::divide(20_000, 3, nodes).unwrap().clients_among(nodes);
         assert!(room(20) >= 18_400 && room(100) >= 17_000);
+    }
+
+    #[test]
+    fn the_memory_limit_is_the_containers_or_else_a_share_of_the_machines() {
+        let limit = |groups, files: &[(&str, &str)]| {
+            let root = tempfile::tempdir().unwrap();
+            let proc = [("proc/meminfo", "MemTotal:  1000 kB\n"), ("proc/self/cgroup", groups)];
+            let files = files.iter().map(|&(path, text)| (format!("sys/fs/cgroup/{path}"), text));
+            for (path, text) in files.chain(proc.map(|(path, text)| (path.to_string(), text))) {
+                fs::create_dir_all(root.path().join(&path).parent().unwrap()).unwrap();
+                fs::write(root.path().join(path), text).unwrap();
+            }
+            memory_limit_bytes(root.path(), 4).unwrap()
+        };
+        assert_eq!(limit("0::/\n", &[("memory.max", "900000\n")]), 900_000);
+        assert_eq!(limit("0::/a/b\n", &[("a/b/memory.max", "max\n"), ("a/memory.max", "7\n")]), 7);
+        let first_version = |text| {
+            limit("5:cpu:/\n4:memory:/docker/id\n", &[("memory/memory.limit_in_bytes", text)])
+        };
+        assert_eq!(["8\n", "9223372036854771712\n"].map(first_version), [8, 256_000]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
-use crate::capacity::{Cores, Files};
+use crate::capacity::{Cores, Files, default_quota_bytes};
 use crate::layout::check_format;
 use crate::peers::{LeaseLoop, Replaced};
 use crate::recovery_loop::RecoveryLoop;
@@ -58,7 +58,8 @@ pub struct Args {
     // Turn it on where a node has cores to itself. See journal/cheaper-writes.md.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub dedicated_cores: usize,
-    /// Refuse writes once replicas and notaries would hold more than this [default: no limit]
+    /// Refuse writes once replicas and notaries would hold more than this [default: about three quarters
+    /// of the container's limit, or of this node's share of the machine]
     #[arg(long, value_name = "MIB")]
     pub max_memory: Option<u64>,
     /// Refuse connections beyond this many [default: as many as the open-file limit allows]
@@ -135,7 +136,8 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let (stop, stopped) = mpsc::sync_channel(1);
     let (mut node, adopted) =
         Node::new(folder, queues, worker_count, write_loop, mailboxes, recovery_loops, stop);
-    node.quota_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
+    let asked_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
+    node.quota_bytes = asked_bytes.or_else(|| default_quota_bytes(&node.folder));
     node.client_limit.set(max_clients);
     let node = Arc::new(node);
     let (id, clients, replicas) = (node.id, node.folder.listen.client, node.shards.on_disk().len());

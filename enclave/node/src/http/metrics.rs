@@ -168,6 +168,14 @@ fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result
     out.gauge("pawl_notary_registers", "Registers whose tags this node's notaries hold.")?
         .is(noted.registers)?;
     out.gauge("pawl_notary_bytes", "The size of their keys, tags and values.")?.is(noted.bytes)?;
+    out.gauge("pawl_memory_used_bytes", "What the registers count toward the memory quota.")?
+        .is((stored + noted).memory_bytes())?;
+    out.gauge("pawl_memory_quota_bytes", "The memory quota, or 0 if there is none.")?
+        .is(node.quota_bytes.unwrap_or(0))?;
+    if let Some(bytes) = pawl_metrics::process::resident_bytes() {
+        out.gauge("process_resident_memory_bytes", "The memory that this process holds.")?
+            .is(bytes)?;
+    }
     out.gauge("pawl_notary_kept_values", "The values that its notaries hold.")?
         .is(notaries.iter().map(|report| report.kept_values).sum::<u64>())?;
     out.gauge("pawl_disk_bytes", "The size of the log and the checkpoints.")?

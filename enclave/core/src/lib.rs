@@ -107,7 +107,7 @@ pub use status::{Alarm, Status};
 pub use stored::{RecordReader, RecordWriter, StoredRecord};
 #[cfg(feature = "fuzzing")]
 pub use table::check_table;
-pub use table::{Digest, Fingerprint, HashRange, Usage};
+pub use table::{Digest, Fingerprint, HashRange, PREFETCH_KEYS, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Breadth, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat,
     INTERVAL, LONGEST_UNREAD, Load, MEMORY, Micros, Probe, Room, SLOW_ROUND, TARGET, hot_shard,

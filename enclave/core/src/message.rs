@@ -252,6 +252,16 @@ impl Message {
         }
     }
 
+    /// The key that a replica will look up for it, unless an earlier round has just had it do so.
+    pub fn key_to_prefetch(&self) -> Option<(ShardId, &[u8])> {
+        let Message::Request { shard, request, .. } = self else { return None };
+        match request {
+            Request::Read { key, .. } | Request::Query { key, .. } => Some((*shard, key)),
+            Request::Store { record, .. } => Some((*shard, record.key())),
+            _ => None,
+        }
+    }
+
     pub fn may_hold_up_a_read(&self) -> bool {
         matches!(
             self,

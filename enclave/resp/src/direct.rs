@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_HASH_BYTES, MAX_LISTINGS,
-    MAX_VERSION, NodeId, Operation, Outcome, Peeked, Period, ShardId, ShardMap, Tag, Write,
-    WriteName,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_HASH_BYTES, MAX_KEY_BYTES,
+    MAX_LISTINGS, MAX_VERSION, NodeId, Operation, Outcome, PREFETCH_KEYS, Peeked, Period, ShardId,
+    ShardMap, Tag, Write, WriteName,
 };
 use slab::Slab;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::answer::author;
@@ -44,6 +45,9 @@ pub struct Welcome {
 pub trait Replicas {
     /// A shard that this node expects to be able to read.
     fn readable_shard(&self) -> ShardId;
+
+    /// A hint that peeks of these keys will follow.
+    fn prefetch(&self, _keys: &[(ShardId, Key)]) {}
 
     /// What this node's replica says of a register, if it has one that serves.
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked>;
@@ -77,6 +81,8 @@ pub(crate) struct Direct {
     number: u64,
     calls: Slab<(CallId, Pending)>,
     listings: usize,
+    /// How many of the next calls have been looked at for keys to prefetch.
+    prefetched: usize,
     /// How many nodes' addresses the client has been given.
     addresses_given: usize,
     /// What it was last given, or `None` if it has been told that it is revoked.
@@ -156,7 +162,18 @@ impl Direct {
         let bytes = borsh::to_vec(&(welcome, &*advice)).expect("it is plain data");
         let advice = Some(advice);
         let (number, login) = (replicas(server).count_login(), unchecked.unwrap_or(0));
-        (Direct { number, calls: Slab::new(), listings: 0, addresses_given, advice, login }, bytes)
+        (
+            Direct {
+                number,
+                calls: Slab::new(),
+                listings: 0,
+                prefetched: 0,
+                addresses_given,
+                advice,
+                login,
+            },
+            bytes,
+        )
     }
 
     /// Goes ahead of a reply, and so shares its packet. A login that has been revoked is told nothing.
@@ -207,6 +224,10 @@ impl Direct {
             }
             return Ok(Some(length));
         }
+        if self.prefetched == 0 && length < input.len() {
+            self.prefetched = prefetch(input, server);
+        }
+        self.prefetched = self.prefetched.saturating_sub(1);
         let Call { id, shard, membership, ask } = call;
         if let crate::Identity::Node(node) = server.identity()
             && node.membership(shard).number() > membership
@@ -356,6 +377,22 @@ impl Direct {
         }
         CallReply::Peeked(peeked)
     }
+}
+
+/// Prefetches for the peeks among the first few calls, and says how many calls those are.
+fn prefetch(mut input: &[u8], server: &mut impl Server) -> usize {
+    let (mut keys, mut calls) = (SmallVec::<[_; PREFETCH_KEYS]>::new(), 0);
+    // A longer call is no peek, and is not worth decoding twice.
+    while calls < PREFETCH_KEYS
+        && let Ok(Some((call, length))) = decode_frame::<Call>(input, 2 * MAX_KEY_BYTES)
+    {
+        if let Ask::Peek { key, .. } = call.ask {
+            keys.push((call.shard, key));
+        }
+        (input, calls) = (&input[length..], calls + 1);
+    }
+    replicas(server).prefetch(&keys);
+    calls
 }
 
 /// A read whose only use is its quorum. A write that an outage catches leaves its register unreadable, so

@@ -544,6 +544,12 @@ impl Replica {
         matches!(&self.state, State::Serving(serving) if serving.is_copying())
     }
 
+    /// Makes the lookups of these keys that follow quicker, and has no other effect. It pays from two keys to
+    /// [`PREFETCH_KEYS`](crate::PREFETCH_KEYS).
+    pub fn prefetch<'a>(keys: impl Iterator<Item = (&'a Replica, &'a [u8])>) {
+        crate::table::prefetch(keys.map(|(replica, key)| (replica.tables().0, key)));
+    }
+
     pub fn is_loading(&self) -> bool {
         matches!(self.state, State::Loading(_))
     }

@@ -23,8 +23,12 @@ impl Directory {
     }
 
     pub fn get(&self, position: u64) -> Option<&Arc<Segment>> {
-        let segment = self.places.get(self.nearest(position))?.as_ref();
-        segment.filter(|it| it.range.contains(position))
+        self.candidate(position).filter(|it| it.range.contains(position))
+    }
+
+    /// The only segment that can hold this position. It is not read.
+    pub fn candidate(&self, position: u64) -> Option<&Arc<Segment>> {
+        self.places.get(self.nearest(position))?.as_ref()
     }
 
     /// Those that overlap these positions, in order.
@@ -69,7 +73,6 @@ impl Directory {
         segment
     }
 
-    /// The place of the only segment that can hold this position.
     fn nearest(&self, position: u64) -> usize {
         let mut place = self.place_of(position);
         while place > 0 && self.places[place].is_none() {

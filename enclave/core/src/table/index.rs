@@ -48,17 +48,32 @@ impl Index {
 
     /// The slots that have this prefix. If there are none, the range is where one would go.
     pub fn slots(&self, prefix: Prefix) -> Range<usize> {
-        let start = usize::from(self.starts[prefix.cell]);
-        let cell = &self.entries[start..self.starts[prefix.cell + 1].into()];
+        let (start, cell, guess) = self.guess(prefix);
         let is_below = |entry: &Entry| u16::from_le_bytes(entry.rest) < prefix.rest;
         // The window's ends load together, where each step of a search of the whole cell would be a cache miss.
-        let guess = (cell.len() * usize::from(prefix.rest)) >> 16;
         let (low, high) = (guess.saturating_sub(WINDOW), guess + WINDOW);
         let low = if low == 0 || is_below(&cell[low]) { low } else { 0 };
         let high = if cell.get(high).is_none_or(is_below) { cell.len() } else { high };
         let first = low + cell[low..high].partition_point(is_below);
         let same = cell[first..].iter().take_while(|it| it.rest == prefix.rest.to_le_bytes());
         start + first..start + first + same.count()
+    }
+
+    /// Loads what [`Index::slots`] is likely to need.
+    pub fn touch(&self, prefix: Prefix) -> usize {
+        let (start, _, guess) = self.guess(prefix);
+        let at = |slot: usize| self.entries.get(slot).map_or(0, |entry| entry.rest[0]);
+        (at((start + guess).saturating_sub(WINDOW))
+            ^ at(start + guess)
+            ^ at(start + guess + WINDOW))
+        .into()
+    }
+
+    /// The first slot of this prefix's cell, its entries, and the likeliest of them.
+    fn guess(&self, prefix: Prefix) -> (usize, &[Entry], usize) {
+        let start = usize::from(self.starts[prefix.cell]);
+        let cell = &self.entries[start..self.starts[prefix.cell + 1].into()];
+        (start, cell, (cell.len() * usize::from(prefix.rest)) >> 16)
     }
 
     pub fn address(&self, slot: usize) -> Address {

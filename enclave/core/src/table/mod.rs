@@ -10,6 +10,7 @@ mod index;
 mod model;
 mod packed;
 mod pages;
+mod prefetch;
 mod range;
 mod ranges;
 mod segment;
@@ -26,6 +27,8 @@ use directory::Directory;
 #[cfg(feature = "fuzzing")]
 pub use model::check_table;
 pub(crate) use packed::Packed;
+pub use prefetch::PREFETCH_KEYS;
+pub(crate) use prefetch::prefetch;
 pub use range::HashRange;
 use segment::{Segment, Slot};
 pub use usage::Usage;

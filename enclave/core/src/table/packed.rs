@@ -69,6 +69,11 @@ impl Records {
         Packed { key, tag, shape, records: self, password, time_offset, body_at, body_bytes }
     }
 
+    /// Loads what [`Records::get`] needs besides the page.
+    pub fn touch(&self) -> usize {
+        self.pages.len() ^ self.shapes.len() ^ self.passwords.len()
+    }
+
     /// Takes the place of the `replaced` record if it can.
     pub fn put(&mut self, parts: &Parts, replaced: Option<Address>) -> Address {
         let mut buffer = [0; MAX_HEAD_BYTES];

@@ -21,7 +21,7 @@ pub(super) struct Segment {
     pub range: HashRange,
     /// The registers that have a write under way, in the order of their slots.
     unsettled: Vec<(usize, Box<Unsettled>)>,
-    index: Index,
+    pub index: Index,
     /// The newest of each register, settled or not.
     pub records: Records,
     pub totals: Totals,
@@ -280,7 +280,7 @@ impl Segment {
         self.records.get(self.index.address(slot))
     }
 
-    fn prefix(&self, position: u64) -> Prefix {
+    pub fn prefix(&self, position: u64) -> Prefix {
         Prefix::of(position, self.range.depth())
     }
 }

@@ -175,6 +175,10 @@ impl pawl_resp::Replicas for Serving<'_> {
         held.clone().chain(all).find(is_readable).or(held.min()).unwrap_or(0)
     }
 
+    fn prefetch(&self, keys: &[(ShardId, Key)]) {
+        self.requests.node.shards.prefetch(keys.iter().map(|(shard, key)| (*shard, &**key)));
+    }
+
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
         self.requests.taken_on += 1;
         // Its copy is falling behind, and so may be its list of users. After any other loss of its

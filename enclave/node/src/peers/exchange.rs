@@ -10,8 +10,8 @@ use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
     Clearable, Coordinator, Failure, Forward, Forwarder, Gate, Log, LoopClearing, Message, Micros,
-    NodeId, Operation, Outcome, Position, Prospect, Response, Screened, ShardId, Ticket, Write,
-    WriteName,
+    NodeId, Operation, Outcome, PREFETCH_KEYS, Position, Prospect, Response, Screened, ShardId,
+    Ticket, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -242,7 +242,15 @@ impl Exchange {
     pub fn deliver(&mut self) {
         // Nothing is read from a socket meanwhile, so one look at the clock does for every frame.
         let mut gate = None;
-        while let Some((route, frame)) = self.links.inbox.pop_front() {
+        for count in 0.. {
+            if count % PREFETCH_KEYS == 0 {
+                let frames = self.links.inbox.iter().take(PREFETCH_KEYS);
+                self.node.shards.prefetch(frames.filter_map(|(_, frame)| match frame {
+                    Frame::Message(message) => message.key_to_prefetch(),
+                    _ => None,
+                }));
+            }
+            let Some((route, frame)) = self.links.inbox.pop_front() else { break };
             self.follow_access();
             self.follow_manifest();
             self.handled += 1;

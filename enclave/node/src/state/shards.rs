@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, DiskStamp, Entry, Log, Membership, Message, NodeId, Peeked, Position, Processes, Record,
-    Refusal, Replica, Report, Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, DiskStamp, Entry, Log, Membership, Message, NodeId, PREFETCH_KEYS, Peeked, Position,
+    Processes, Record, Refusal, Replica, Report, Response, ScanPosition, Settings, ShardId, Tag,
+    Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -217,6 +218,18 @@ impl Shards {
             slot.reads.fetch_add(1, Relaxed);
         }
         replica.as_mut()?.receive(from, message, &self.log)
+    }
+
+    /// See [`Replica::prefetch`]. It holds several shards' locks for a moment, so it waits for none.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (ShardId, &'a [u8])> + Clone) {
+        if keys.clone().nth(1).is_none() {
+            return;
+        }
+        let lock = |(shard, _)| Some((shard, self.serving(shard)?.replica.try_lock()?));
+        let mut locked = Vec::with_capacity(PREFETCH_KEYS);
+        locked.extend(keys.clone().filter_map(lock));
+        let replica = |shard| locked.iter().find(|it| it.0 == shard)?.1.as_ref();
+        Replica::prefetch(keys.filter_map(|(shard, key)| Some((replica(shard)?, key))));
     }
 
     pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {

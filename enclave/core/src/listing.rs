@@ -13,7 +13,7 @@ const LISTED_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Listing {
-    /// In order.
+    /// In order of their bytes, or in hash order in one member's page.
     pub keys: Vec<(Key, Presence)>,
     pub size: Size,
 }
@@ -36,7 +36,7 @@ pub struct Size {
 }
 
 impl Listing {
-    /// One member's first keys above `after`, and whether it has more.
+    /// One member's first keys that follow `after`, and whether it has more.
     pub(crate) fn page(table: &Table, bucket: u16, after: Option<&[u8]>) -> (Listing, bool) {
         let (registers, more) = table.page(bucket, after, table.settings().page_keys);
         let mut bytes = 0;

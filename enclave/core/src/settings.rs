@@ -12,6 +12,8 @@ pub struct Settings {
     pub memberships: Vec<Membership>,
     /// Secret, because the host chooses what is on a disk and must not be able to match a digest.
     pub digest_key: [u8; 32],
+    /// Derived from that.
+    pub position_key: [u8; 16],
     /// A power of two.
     pub buckets: u16,
     /// The most keys that one message names.
@@ -22,13 +24,21 @@ pub struct Settings {
 
 impl Settings {
     pub fn new(memberships: Vec<Membership>, digest_key: [u8; 32]) -> Settings {
+        let position_key =
+            *blake3::derive_key("pawl position", &digest_key).first_chunk().expect("32 bytes");
         Settings {
+            position_key,
             memberships,
             digest_key,
             buckets: BUCKETS,
             page_keys: PAGE_KEYS,
             page_bytes: 256 << 10,
         }
+    }
+
+    /// Where a key comes in hash order. Tables keep and list their keys by this, and then by their bytes.
+    pub fn position(&self, key: &[u8]) -> u64 {
+        crate::table::position(&self.position_key, key)
     }
 
     /// The most registers in one segment of a table.

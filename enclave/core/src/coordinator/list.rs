@@ -13,7 +13,8 @@ use super::round::{Context, EpochCheck, Reply};
 use crate::timing::INTERVAL;
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Key, Listing, Membership, NodeId, Outcome, Presence, Request, RoundId, Size,
+    Answer, Epoch, Key, Listing, Membership, NO_BUCKET, NodeId, Outcome, Presence, Request,
+    RoundId, Settings, Size,
 };
 
 #[derive(Clone, Hash)]
@@ -80,14 +81,14 @@ impl List {
     }
 
     /// Whether this is a new page of a member's that has several.
-    pub fn is_further(&self, reply: &Reply) -> bool {
+    pub fn is_further(&self, reply: &Reply, settings: &Settings) -> bool {
         let Some((epoch, Answer::Keys { page, more })) = &reply.answer else { return false };
         let reached = self.reached.get(&reply.from);
         reply.round == self.round
             && *epoch >= self.epoch
             && !self.finished.contains(reply.from)
             && (*more || reached.is_some())
-            && page.keys.last().map(|(key, _)| key) > reached
+            && page.keys.last().is_some_and(|(last, _)| follows(last, reached, settings))
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
@@ -115,8 +116,10 @@ impl List {
         if !more {
             self.finished.insert(reply.from);
             self.soundings.remove(&reply.from);
-        } else if let Some((last, _)) =
-            page.keys.last().filter(|(it, _)| Some(it) > self.reached.get(&reply.from))
+        } else if let Some((last, _)) = page
+            .keys
+            .last()
+            .filter(|(it, _)| follows(it, self.reached.get(&reply.from), context.settings))
         {
             // A page that came twice must not start a second chain of requests.
             self.reached.insert(reply.from, last.clone());
@@ -150,8 +153,7 @@ impl List {
                     self.ask(node, context);
                 } else {
                     let round = *self.soundings.entry(node).or_insert_with(|| context.new_round());
-                    let after = Some(Key::new(&[u8::MAX; 8]));
-                    context.ask(node, round, Request::List { bucket: self.bucket, after });
+                    context.ask(node, round, Request::List { bucket: NO_BUCKET, after: None });
                 }
             }
         }
@@ -182,4 +184,9 @@ impl List {
         let after = self.reached.get(&node).cloned();
         context.ask(node, self.round, Request::List { bucket: self.bucket, after });
     }
+}
+
+/// In the order in which members list their keys.
+fn follows(key: &Key, other: Option<&Key>, settings: &Settings) -> bool {
+    other.is_none_or(|other| (settings.position(key), key) > (settings.position(other), other))
 }

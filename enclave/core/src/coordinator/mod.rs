@@ -232,7 +232,9 @@ impl Coordinator {
             let context =
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
             let reply = Reply { from, round, answer: reply.ok() };
-            if task.is_patient && matches!(&task.work, Work::List(it) if it.is_further(&reply)) {
+            if task.is_patient
+                && matches!(&task.work, Work::List(it) if it.is_further(&reply, context.settings))
+            {
                 task.started = now;
             }
             task.work.on_reply(reply, context)

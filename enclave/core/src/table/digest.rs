@@ -7,7 +7,7 @@ use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
 use crate::register::Register;
-use crate::{Checksum, Content, Record, Tag};
+use crate::{Checksum, Content, Record, Settings, Tag};
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
 /// up to date one register at a time. Values play no part, so a bare tag has the same digest as its
@@ -54,18 +54,16 @@ pub(crate) struct Totals {
 }
 
 impl Secrets {
-    pub fn new(digest_key: &[u8; 32]) -> Secrets {
-        let position = blake3::derive_key("pawl position", digest_key);
+    pub fn new(Settings { digest_key, position_key, .. }: &Settings) -> Secrets {
         Secrets {
-            position: *position.first_chunk().expect("32 bytes"),
+            position: *position_key,
             digest: *digest_key,
             fingerprint: blake3::derive_key("pawl fingerprint", digest_key),
         }
     }
 
-    /// Keys with one position could not be split apart, so a client must not be able to find any.
     pub fn position(&self, key: &[u8]) -> u64 {
-        SipHasher13::new_with_key(&self.position).hash(key)
+        position(&self.position, key)
     }
 
     pub fn checksum(&self, register: &Register) -> Checksum {
@@ -160,6 +158,11 @@ impl Totals {
         self.bare = self.bare + new.bare - old.bare;
         self.settled_values = self.settled_values + new.settled_values - old.settled_values;
     }
+}
+
+/// Keys with one position could not be split apart, so a client must not be able to find any.
+pub(crate) fn position(secret: &[u8; 16], key: &[u8]) -> u64 {
+    SipHasher13::new_with_key(secret).hash(key)
 }
 
 /// What is hashed for one record. It is a stored format, since `resume` recomputes a stop's digest.

@@ -21,6 +21,7 @@ mod usage;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+pub(crate) use digest::position;
 pub use digest::{Digest, Fingerprint};
 use digest::{Secrets, Totals};
 use directory::Directory;
@@ -53,7 +54,7 @@ impl Table {
     pub fn new(settings: &Arc<Settings>) -> Table {
         Table {
             settings: Arc::clone(settings),
-            secrets: Secrets::new(&settings.digest_key),
+            secrets: Secrets::new(settings),
             segments: Directory::default(),
             highest_epoch: 0,
             written_epoch: 0,

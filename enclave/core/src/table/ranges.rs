@@ -165,7 +165,7 @@ impl Table {
         (0..self.settings.buckets).map(|bucket| self.range_fingerprint(self.bucket_range(bucket)))
     }
 
-    /// The lowest `limit` registers above `after`, in order, and whether there are more. A bucket that does not exist has none.
+    /// A bucket's first `limit` registers that follow `after` in hash order, and whether there are more. A bucket that does not exist has none.
     pub fn page(
         &self,
         bucket: u16,
@@ -175,15 +175,12 @@ impl Table {
         if bucket >= self.settings.buckets {
             return (Vec::new(), false);
         }
-        let is_wanted = |register: &Register| after.is_none_or(|after| register.key() > after);
-        let mut page: Vec<_> = self.range(self.bucket_range(bucket)).filter(is_wanted).collect();
-        let more = page.len() > limit;
-        if more {
-            page.select_nth_unstable_by_key(limit, |register| register.key());
-            page.truncate(limit);
-        }
-        page.sort_unstable_by_key(|register| register.key());
-        (page, more)
+        let (range, after) =
+            (self.bucket_range(bucket), after.map(|key| (self.position(key), key)));
+        let first = after.map_or(0, |(position, _)| position).clamp(range.first(), range.last());
+        let is_listed = |it: &Register| Some((self.position(it.key()), it.key())) <= after;
+        let mut rest = self.between(first..=range.last()).skip_while(is_listed);
+        (rest.by_ref().take(limit).collect(), rest.next().is_some())
     }
 
     fn hidden_digest(&self, range: HashRange) -> Digest {

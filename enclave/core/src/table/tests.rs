@@ -61,6 +61,21 @@ fn every_key_of_a_large_table_is_found_and_comes_in_hash_order() {
 }
 
 #[test]
+fn the_pages_of_a_bucket_have_each_of_its_keys_once_even_if_the_last_is_removed() {
+    let (mut table, mut listed) = (filled(10_000), Vec::<Vec<u8>>::new());
+    let expected = Vec::from_iter(table.range(table.bucket_range(7)).map(|it| it.key().to_vec()));
+    while listed.len() < expected.len() {
+        let (page, more) = table.page(7, listed.last().map(Vec::as_slice), 3);
+        listed.extend(page.iter().map(|it| it.key().to_vec()));
+        assert_eq!(more, listed.len() < expected.len());
+        if listed.len() % 2 == 0 {
+            table.remove(listed.last().unwrap());
+        }
+    }
+    assert_eq!(listed, expected);
+}
+
+#[test]
 fn a_copy_that_is_changed_everywhere_or_lifted_still_shares_its_pages() {
     let mut table = filled(0);
     (0..20_000).for_each(|key| write(&mut table, key, 1, 64));

@@ -107,14 +107,17 @@ fn the_answers_to_soundings_end_no_listing() {
 
 #[test]
 fn a_scans_first_bucket_goes_on_while_pages_come_and_no_longer() {
+    let mut in_order = Vec::from_iter((0..10).map(|number| Key::new(&[number])));
+    in_order.sort_by_key(|key| pawl_core::Settings::new(Vec::new(), [0; 32]).position(key));
     for is_finished in [true, false] {
         let mut rig = scanning(1);
         let rounds = [rig.asked[0].1, rig.asked.last().unwrap().1];
-        let mut give = |number: u8, more| {
+        let mut give = |number: usize, more| {
             rig.now += DEADLINE / 2;
             rig.coordinator.tick(rig.now, &mut rig.out);
             for (node, round) in [0, 1].into_iter().flat_map(|node| rounds.map(|it| (node, it))) {
-                let page = Answer::Keys { page: [Key::new(&[number])].into_iter().collect(), more };
+                let page =
+                    Answer::Keys { page: [in_order[number].clone()].into_iter().collect(), more };
                 rig.coordinator.on_reply(node, round, Ok((1, page)), rig.now, &mut rig.out);
             }
         };

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::iter::repeat_n;
 use std::sync::Arc;
 
-/// With its reference counts, a page is 8 KiB.
-const PAGE_BYTES: usize = (8 << 10) - 2 * size_of::<usize>();
+/// With its reference counts, a page is 7 KiB. mimalloc fits nine of those in 64 KiB, but only seven of 8 KiB.
+const PAGE_BYTES: usize = (7 << 10) - 2 * size_of::<usize>();
 
 /// Counts bytes from the beginning of the first page.
 pub(super) type Address = usize;

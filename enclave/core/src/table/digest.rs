@@ -6,7 +6,7 @@ use std::ops::{BitXor, BitXorAssign};
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
-use crate::register::Register;
+use crate::register::{Pending, Register};
 use crate::{Checksum, Content, Record, Settings, Tag};
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
@@ -138,14 +138,24 @@ impl BitXorAssign for Digests {
 impl Totals {
     /// The digests are left at zero.
     pub(super) fn counts_of(register: &Register) -> Totals {
+        Totals::counts(register.size_bytes(), register.content(), register.pending())
+    }
+
+    /// The same, without reading the pages.
+    pub(super) fn counts_with(newest: &Record, pending: Option<&Pending>) -> Totals {
+        Totals::counts(newest.size_bytes(), newest.content(), pending.filter(|it| !it.is_over()))
+    }
+
+    fn counts(size_bytes: usize, content: Content, pending: Option<&Pending>) -> Totals {
+        let settled = pending.map_or(Some(content), |it| it.settled().map(Record::content));
         Totals {
             digests: Digests::default(),
-            bytes: register.size_bytes() as u64,
+            bytes: size_bytes as u64,
             registers: 1,
-            live: (register.content() != Content::Tombstone).into(),
-            unsettled: (!register.is_settled()).into(),
-            bare: (register.content() == Content::Bare).into(),
-            settled_values: (register.settled_content() == Some(Content::Value)).into(),
+            live: (content != Content::Tombstone).into(),
+            unsettled: pending.is_some().into(),
+            bare: (content == Content::Bare).into(),
+            settled_values: (settled == Some(Content::Value)).into(),
         }
     }
 

@@ -41,9 +41,9 @@ impl Directory {
         self.get(first).into_iter().chain(within.unwrap_or_default().iter().flatten())
     }
 
-    /// Changes the segment that begins at `first`, or a copy if it is shared. The caller takes it out if that empties it.
-    pub fn update<T>(&mut self, first: u64, change: impl FnOnce(&mut Segment) -> T) -> T {
-        let place = self.place_of(first);
+    /// Changes the segment that holds this position, or a copy if it is shared. The caller takes it out if that empties it.
+    pub fn update<T>(&mut self, position: u64, change: impl FnOnce(&mut Segment) -> T) -> T {
+        let place = self.nearest(position);
         let segment = Arc::make_mut(self.places[place].as_mut().expect("the caller has found it"));
         let before = segment.totals;
         let result = change(segment);

@@ -166,19 +166,11 @@ impl Table {
 
     /// False if the register has no record as high.
     pub fn confirm(&mut self, key: &[u8], confirmation: Confirmation) -> bool {
-        let position = self.position(key);
-        let Some((segment, Ok(slot))) = self.find(position, key) else {
-            return confirmation.tag == Tag::NONE;
-        };
-        let register = segment.register(slot);
-        if register.newest_tag() < confirmation.tag {
-            return false;
-        }
-        if !register.is_settled() {
-            let add = |pending: &mut Pending| pending.confirmations.add(confirmation);
-            self.update(position, |segment, _| segment.pending_mut(slot).map(add));
-        }
-        true
+        let confirmed = self.with_pending(key, |pending| {
+            let is_held = pending.newest().tag() >= confirmation.tag;
+            is_held.then(|| pending.confirmations.add(confirmation)).is_some()
+        });
+        confirmed.unwrap_or_else(|| self.newest_tag(key) >= confirmation.tag)
     }
 
     /// `None` unless a write is under way. `update` must leave the register's records as they are.
@@ -188,7 +180,7 @@ impl Table {
         update: impl FnOnce(&mut Pending) -> T,
     ) -> Option<T> {
         let (position, slot) = self.find_unsettled(key)?;
-        self.update(position, |segment, _| segment.pending_mut(slot).map(update))
+        self.segments.update(position, |segment| segment.pending_mut(slot).map(update))
     }
 
     /// Makes readers wait for the newest record of every register that has a write under way.
@@ -231,8 +223,7 @@ impl Table {
 
     fn find_unsettled(&self, key: &[u8]) -> Option<(u64, usize)> {
         let position = self.position(key);
-        let (segment, slot) = self.find(position, key)?;
-        slot.ok().filter(|&slot| !segment.register(slot).is_settled()).map(|slot| (position, slot))
+        Some((position, self.segments.get(position)?.find_unsettled(position, key)?))
     }
 
     /// Changes the segment that holds a position, which is made if there is none. Then keeps it within its limits.

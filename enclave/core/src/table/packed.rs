@@ -185,8 +185,12 @@ fn intern<T: PartialEq>(known: &mut SmallVec<[T; 2]>, item: T) -> u64 {
     }) as u64
 }
 
+/// Nearly all take one byte, and the library's loop is several times as long for those.
 #[inline]
 fn put_varint(rest: &mut &mut [u8], number: u64) {
+    if number < 0x80 {
+        return put_bytes(rest, &[number as u8]);
+    }
     leb128::write::unsigned(rest, number).expect("there is room");
 }
 
@@ -197,6 +201,10 @@ fn put_bytes(rest: &mut &mut [u8], bytes: &[u8]) {
 
 #[inline]
 fn take_varint(rest: &mut &[u8]) -> u64 {
+    if let [byte @ ..0x80, after @ ..] = *rest {
+        *rest = after;
+        return (*byte).into();
+    }
     leb128::read::unsigned(rest).expect("it was written whole")
 }
 

@@ -97,6 +97,14 @@ impl Segment {
         }
     }
 
+    /// Finds a register that has a write under way, and reads no page.
+    pub fn find_unsettled(&self, position: u64, key: &[u8]) -> Option<usize> {
+        self.index.slots(self.prefix(position)).find(|&slot| {
+            self.unsettled_at(slot)
+                .is_ok_and(|at| self.unsettled[at].1.pending.newest().key() == key)
+        })
+    }
+
     pub fn pending_mut(&mut self, slot: usize) -> Option<&mut Pending> {
         self.unsettled_at(slot).ok().map(|at| &mut self.unsettled[at].1.pending)
     }
@@ -134,8 +142,9 @@ impl Segment {
                 (digests.unsettled(), Some(Box::new(Unsettled { pending, digests })))
             }
         };
+        let after = Totals::counts_with(record, unsettled.as_ref().map(|it| &it.pending));
         let slot = self.put(slot, position, &record.parts(), unsettled);
-        self.account(position, before, Some(slot), change);
+        self.account(position, before, after, change);
         if is_settled {
             self.settle(slot, position, record.tag(), secrets);
         }
@@ -154,10 +163,11 @@ impl Segment {
         update: impl FnOnce(&mut Pending),
     ) {
         let Ok(at) = self.unsettled_at(slot) else { return };
-        let before = Totals::counts_of(&self.register(slot));
         let Unsettled { ref mut pending, digests } = *self.unsettled[at].1;
         let settled = pending.settled().cloned();
+        let before = Totals::counts_with(pending.newest(), Some(pending));
         update(pending);
+        let after = Totals::counts_with(pending.newest(), Some(pending));
         let change = if pending.is_over() {
             self.forget_unsettled(slot);
             secrets.digests_of(settled.as_ref()) ^ digests.unsettled() ^ digests
@@ -166,7 +176,7 @@ impl Segment {
         } else {
             Digests::default()
         };
-        self.account(position, before, Some(slot), change);
+        self.account(position, before, after, change);
     }
 
     /// Adds a copy of a register whose key it lacks.
@@ -176,20 +186,16 @@ impl Segment {
             Box::new(Unsettled { pending: pending.clone(), digests })
         });
         let slot = self.find(position, register.key(), secrets);
-        let slot = register.packed().with_parts(|parts| self.put(slot, position, parts, unsettled));
-        self.account(
-            position,
-            Totals::default(),
-            Some(slot),
-            secrets.digests_of_register(register),
-        );
+        register.packed().with_parts(|parts| self.put(slot, position, parts, unsettled));
+        let change = secrets.digests_of_register(register);
+        self.account(position, Totals::default(), Totals::counts_of(register), change);
     }
 
     pub fn remove(&mut self, slot: usize, position: u64, secrets: &Secrets) {
         let register = self.register(slot);
         let (before, change) =
             (Totals::counts_of(&register), secrets.digests_of_register(&register));
-        self.account(position, before, None, change);
+        self.account(position, before, Totals::default(), change);
         self.forget_unsettled(slot);
         self.unsettled.iter_mut().for_each(|(it, _)| *it -= usize::from(*it > slot));
         self.records.discard(self.index.address(slot));
@@ -211,13 +217,10 @@ impl Segment {
             if tag != old.newest_tag() {
                 let change = secrets.digests_of_register(&old) ^ secrets.digests(old.key(), tag);
                 lifted.forget_unsettled(slot);
-                lifted.account(
-                    secrets.position(old.key()),
-                    Totals::counts_of(&old),
-                    Some(slot),
-                    change,
-                );
-                on_lifted(old, lifted.newest(slot).unpack());
+                let new = lifted.newest(slot).unpack();
+                let (before, after) = (Totals::counts_of(&old), Totals::counts_with(&new, None));
+                lifted.account(secrets.position(old.key()), before, after, change);
+                on_lifted(old, new);
             }
         }
         lifted
@@ -255,9 +258,8 @@ impl Segment {
         slot
     }
 
-    /// Keeps the totals true. The register had the counts `before`, and is now in `slot`, if anywhere.
-    fn account(&mut self, position: u64, before: Totals, slot: Option<usize>, change: Digests) {
-        let after = slot.map(|slot| Totals::counts_of(&self.register(slot))).unwrap_or_default();
+    /// Keeps the totals true when a register's counts change.
+    fn account(&mut self, position: u64, before: Totals, after: Totals, change: Digests) {
         self.totals.replace(before, Totals { digests: change, ..after });
         self.cells[self.prefix(position).cell] ^= change.hidden;
     }

@@ -1,6 +1,6 @@
 //! Has the shards of a salvage take turns, so that a node needs little more memory than it has in use.
 //!
-//! From its lift until the vouch, a member holds each versioned record twice. So a shard's order to
+//! While it gathers, a member with an old disk holds both that and the union. So a shard's order to
 //! gather is held back until all its members have room for that. Fences are never held back, so every
 //! shard is bound to the members that were shown. And the protocol allows any order to be late.
 

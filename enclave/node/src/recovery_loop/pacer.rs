@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{Message, Micros, NodeId, Outbox, RoundId, ShardId, serving_peers};
+use pawl_core::{Condition, Message, Micros, NodeId, Outbox, RoundId, ShardId, serving_peers};
 
 use super::awaited::Awaited;
 use crate::peers::Links;
@@ -129,9 +129,14 @@ impl Outbox for CountingOutbox<'_> {
     }
 
     fn has_room_for_page(&self, peer: NodeId) -> bool {
-        let most = NEAR_PAGES_ON_A_LINK + (self.distance_to(peer) / PAGE_TIME) as usize;
+        let to_fill_link = (self.distance_to(peer) / PAGE_TIME) as usize;
+        let most = match self.links.advice.of(peer).pressure {
+            0 => to_fill_link + NEAR_PAGES_ON_A_LINK,
+            1..=Condition::FULL => to_fill_link,
+            // It is shedding requests.
+            _ => 0,
+        };
         self.links.is_connected(peer)
-            && self.links.advice.of(peer).pressure == 0
             && self.pacer.awaited.count(peer) < most.min(MOST_PAGES_ON_A_LINK)
     }
 

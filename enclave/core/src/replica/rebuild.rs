@@ -16,7 +16,7 @@ const SHARING_SPEEDUP: usize = 64;
 /// The disk holds, for each register, the higher of its `cached` and `proven` records.
 #[derive(Clone, Hash)]
 pub(super) struct Rebuild {
-    /// Unverified. Every record is marked settled, which is the likeliest match for a peer's
+    /// Unverified. Every record from the disk is marked settled, which is the likeliest match for a peer's
     /// digest; it reaches `proven` as settled only if a peer says so.
     cached: Table,
     /// It begins as a copy of the cache, with which it shares its memory. A peer then confirms each range,
@@ -28,6 +28,8 @@ pub(super) struct Rebuild {
     on_disk: Option<Usage>,
     /// The position at which [`Rebuild::conclude`] takes its next turn.
     concluded_to: u64,
+    /// The same for [`Rebuild::update_cache`].
+    updated_to: Option<u64>,
     pub logged: Logged,
     /// Only a recovery leaves records to a checkpoint.
     pub may_defer: bool,
@@ -53,6 +55,7 @@ impl Rebuild {
             unconfirmed: None,
             on_disk: None,
             concluded_to: 0,
+            updated_to: Some(0),
             logged,
             may_defer: false,
             limits: Limits::default(),
@@ -97,6 +100,27 @@ impl Rebuild {
             };
         }
         is_done
+    }
+
+    /// Takes one turn at bringing the cache up to date where a peer has confirmed it. That frees the
+    /// records that were replaced, which from a very old disk would be a second copy of the shard.
+    pub fn update_cache(&mut self) {
+        let mut registers = 0;
+        while let (Some(from), Some(unconfirmed)) = (self.updated_to, &self.unconfirmed)
+            && registers < self.cached.settings().segment_keys()
+            && let (range, work) = next_step(from, &self.proven, &[&self.cached])
+            && !unconfirmed.overlaps(range)
+        {
+            registers += work / SHARING_SPEEDUP;
+            if self.cached.range_len(range) > 0 && !self.cached.has_same_tags(&self.proven, range) {
+                let unproven = self.unproven(range);
+                self.on_disk = Some(self.usage_on_disk());
+                self.cached.copy_range(&self.proven, range);
+                unproven.iter().for_each(|record| _ = self.cached.insert(record, true));
+                registers += work;
+            }
+            self.updated_to = range.next();
+        }
     }
 
     /// Accepts the whole disk, on the operator's word.
@@ -194,15 +218,19 @@ impl Rebuild {
     }
 
     fn take_unproven_off_disk(&mut self, range: HashRange, shard: ShardId, log: &dyn Log) {
+        for record in self.unproven(range) {
+            self.logged.replace(&record, self.proven.newest(record.key()), shard, log);
+        }
+    }
+
+    /// The cached records that are above what is proven.
+    fn unproven(&self, range: HashRange) -> Vec<Record> {
         let bits = (self.cached.range_len(range) / self.settings().leaf_keys()).checked_ilog2();
         let parts = range.split(bits.map_or(0, |bits| bits as u8 + 1));
         let differing = parts.filter(|&part| !self.cached.has_same_tags(&self.proven, part));
-        for register in differing.flat_map(|part| self.cached.range(part)) {
-            if register.newest_tag() > self.proven.newest_tag(register.key()) {
-                let proven = self.proven.newest(register.key());
-                self.logged.replace(&register.newest(), proven, shard, log);
-            }
-        }
+        let registers = differing.flat_map(|part| self.cached.range(part));
+        let unproven = registers.filter(|it| it.newest_tag() > self.proven.newest_tag(it.key()));
+        unproven.map(|it| it.newest()).collect()
     }
 
     pub fn settings(&self) -> Arc<Settings> {

@@ -102,6 +102,7 @@ impl Recovering {
     pub fn on_page(&mut self, arrival: &mut Arrival) {
         if let Stage::Copying(witnesses) = &mut self.stage {
             witnesses.on_page(arrival, &mut self.rebuild);
+            self.rebuild.update_cache();
         }
     }
 
@@ -153,6 +154,7 @@ impl Recovering {
         }
 
         let Stage::Copying(witnesses) = &mut self.stage else { return };
+        self.rebuild.update_cache();
         if let Some(lives) = &mut self.lives {
             lives.seek_enrolment(peers, context);
             // With too few to be witnesses it goes on, to find that it is stranded.

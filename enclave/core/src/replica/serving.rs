@@ -1,5 +1,7 @@
 //! A member that is known to hold everything it has ever helped to complete.
 
+use std::collections::VecDeque;
+
 use super::lives::Lives;
 use super::logged::Logged;
 use super::promises::Promises;
@@ -13,13 +15,16 @@ use crate::register::{Pending, Register};
 use crate::table::Table;
 use crate::timing::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Era, Exposure, Limits, Log, MembershipNumber, Micros, Newest,
-    NodeId, Peeked, Period, Position, Prepare, Reading, Record, Refusal, Report, Request, RoundId,
-    ShardId, Tag,
+    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Limits, Log, MembershipNumber, Micros,
+    Newest, NodeId, Peeked, Period, Position, Prepare, Reading, Record, Refusal, Report, Request,
+    RoundId, ShardId, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
 const CATCH_UP_INTERVAL: Micros = 5_000_000;
+
+/// A peer's report is up to a second old, and a member is polled twice in that time.
+const RECENT_DIGESTS: usize = 4;
 
 /// A record this small costs little to send unasked, and saves a round trip if the replica that was
 /// asked for it is behind.
@@ -37,6 +42,8 @@ pub(super) struct Serving {
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
     catch_ups: usize,
+    /// The last few that a poll has found. A peer that reports one of them had nothing that this member lacks.
+    recent_digests: VecDeque<Digest>,
     /// How often this catch-up has left a slow peer.
     catch_up_departures: u32,
     /// The ballot of the last order of a move that has been carried out.
@@ -67,6 +74,7 @@ impl Serving {
             catch_up: None,
             catch_up_at: None,
             catch_ups: 0,
+            recent_digests: VecDeque::new(),
             catch_up_departures: 0,
             obeyed: 0,
             copy: None,
@@ -319,6 +327,10 @@ impl Serving {
 
     /// Picks up the writes that this member has missed, which keeps reads to one round.
     fn catch_up(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+        if !self.recent_digests.contains(&self.table.digest()) {
+            self.recent_digests.truncate(RECENT_DIGESTS - 1);
+            self.recent_digests.push_front(self.table.digest());
+        }
         // Shards start at different points of the interval, so that they do not all go at once.
         let stagger = Micros::from(context.me.shard) * 37_000 % CATCH_UP_INTERVAL;
         let due = *self.catch_up_at.get_or_insert(context.now.saturating_add(stagger));
@@ -346,7 +358,7 @@ impl Serving {
     fn differing(&self, peers: &[(NodeId, Report)], context: &Context) -> Vec<NodeId> {
         let differs = |(peer, report): &&(NodeId, Report)| {
             report.standing.serving_epoch() == Some(self.epoch)
-                && (report.digest != self.table.digest()
+                && (!self.recent_digests.contains(&report.digest)
                     || report.lost < self.table.totals().bare.into())
                 && context.membership.is_replica(*peer)
         };

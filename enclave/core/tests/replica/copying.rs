@@ -84,9 +84,11 @@ fn a_replica_whose_disk_was_not_flushed_serves_only_once_that_is_made_good() {
 fn compaction_leaves_room_for_what_has_been_copied_so_far_and_none_for_a_notary() {
     let other = Record::new(b"other", tag(1), None);
     let mut peers = [1, 2].map(|it| (it, Rig::serving(it, std::slice::from_ref(&other))));
-    let mut rig = Rig::recovering(ME, &[record(1)]);
-    (0..3).for_each(|_| rig.exchange(&mut peers));
-    assert_eq!((rig.report().usage.registers, rig.replica.live_usage().registers), (1, 2));
+    for (disk, expected) in [(&[][..], (0, 1)), (&[record(1)], (2, 2))] {
+        let mut rig = Rig::recovering(ME, disk);
+        (0..3).for_each(|_| rig.exchange(&mut peers));
+        assert_eq!((rig.report().usage.registers, rig.replica.live_usage().registers), expected);
+    }
 
     let mut notary = Rig::serving(5, &[]);
     notary.store(&record(1));

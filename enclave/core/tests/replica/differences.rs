@@ -77,6 +77,32 @@ fn what_one_witness_has_confirmed_stays_though_the_next_lacks_it() {
 }
 
 #[test]
+fn a_report_from_before_the_last_writes_starts_no_catch_up() {
+    let (mut rig, peers) = (Rig::serving(ME, &[record(1)]), [(1, Rig::serving(1, &[record(1)]))]);
+    for counter in 2..5 {
+        rig.poll(&peers);
+        rig.store(&record(counter));
+        rig.now += 5_000_000;
+    }
+    assert_eq!(rig.asked, []);
+    rig.poll(&[(1, Rig::serving(1, &[record(9)]))]);
+    assert_eq!(rig.asked.len(), 1);
+}
+
+/// A report is of the cache.
+#[test]
+fn the_cache_drops_what_a_recovery_replaces_and_keeps_what_a_salvage_may_want() {
+    let only_on_disk = [register(REGISTERS, 9)];
+    let mut rig = Rig::recovering(ME, &[&shard(1, 5)[..], &only_on_disk].concat());
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &shard(1, 6))));
+    rig.replica.set_early(true);
+    (0..100).for_each(|_| rig.exchange(&mut peers));
+    let expected = Rig::recovering(ME, &[&shard(1, 6)[..], &only_on_disk].concat());
+    assert!(!rig.replica.is_serving());
+    assert_eq!(rig.report().fingerprint, expected.report().fingerprint);
+}
+
+#[test]
 fn ranges_that_a_page_has_no_room_for_are_asked_for_again() {
     let old = &shard(1, 5)[..1_000];
     let grown = |it: &Record| Record::hash(it.key(), tag(6), &[7; MAX_HASH_BYTES], it.authorship());

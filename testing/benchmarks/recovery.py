@@ -1,0 +1,256 @@
+#!/usr/bin/env python3
+"""Times recovery, catch-up and a move on large nodes. `pawl bench` checks every answer meanwhile.
+
+true, old, empty    three nodes restart under load with such disks; an old one lacks 1% of the writes
+catch-up            the bytes that one node with an old disk is sent, with no load
+move                shards move one at a time to a new node, under load; it must come last
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import shutil
+import statistics
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import clusters
+import tools
+
+CASES = ["true", "old", "empty", "catch-up", "move"]
+HIT = [0, 1, 2]
+HEALTHY_S = 4
+# With its key of about 24 bytes, and its tag.
+RECORD_BYTES = 147
+WORKLOAD = """
+connections = 2000
+reads_per_s = {reads}
+writes_per_s = {writes}
+zipf = {zipf}
+registers = [{{ name = "key-vers", weight = 1, bytes = [64, 64], versioned = false }}]
+"""
+
+
+class Large(clusters.Pawl):
+    def __init__(self, site: clusters.Site, options: argparse.Namespace) -> None:
+        binary = options.pawl or tools.pawl()
+        super().__init__(site, clusters.Shape(nodes=options.nodes), binary, None)
+        self.options = options
+        self.node_cores = [super(Large, self).cores(node) for node in self.nodes]
+
+    def cores(self, node: int) -> Any:
+        """A node that is added shares all the others'."""
+        return self.node_cores[node] if node in self.nodes else self.site.server_cores
+
+    def form(self) -> None:
+        if self.dir.exists():
+            self.start(*self.nodes)
+            self.insist("resume")
+        else:
+            self.plan("--shards", self.options.shards)
+            self.start(*self.nodes)
+            self.pawl("init")
+            began = time.time()
+            self.write_first(self.options.registers)
+            say(f"filled in {time.time() - began:.0f} s")
+        self.await_ready(*self.nodes)
+
+    def insist(self, command: str) -> None:
+        """An earlier release may need several tries at this size."""
+        began = time.time()
+        for tries in range(1, 6):
+            if clusters.output_of(self.binary, command, "--dir", self.dir) is not None:  # type: ignore[attr-defined]
+                return say(f"{command}: {time.time() - began:.1f} s, at try {tries}")
+        raise RuntimeError(f"{command} keeps failing")
+
+    def get(self, node: int, path: str) -> str | None:
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with contextlib.suppress(OSError):
+            return str(direct.open(f"http://{self.http(node)}{path}", timeout=5).read().decode())
+        return None
+
+    def await_ready(self, *nodes: int) -> None:
+        clusters.wait_until(lambda: all(self.get(it, "/readyz") for it in nodes), "recovery", 300)
+
+    def registers(self, node: int) -> int:
+        metrics = self.get(node, "/metrics") or ""
+        return int(re.findall(r"^pawl_registers (\d+)", metrics, re.MULTILINE)[0])
+
+    def bench(self, registers: int, *flags: object) -> Any:
+        workload = self.folder / "workload.toml"
+        workload.write_text(WORKLOAD.format(**vars(self.options)))
+        command = [self.binary, "bench", "--yes", "--json", "--workload", workload]
+        command += [*self.bench_flags(), "--merchants", registers, *flags]
+        return clusters.spawn(  # type: ignore[attr-defined]
+            command, self.site.load_cores, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+        )
+
+    def write_first(self, registers: int) -> None:
+        report_of(self.bench(registers, "--preload", "--duration", 0, "--no-check", "--threads", 2))
+
+    def set_aside_old_disks(self, *nodes: int) -> None:
+        """Only the newest files can still grow, so the rest need no copy."""
+        for node in nodes:
+            self.spare(node).mkdir()
+            files = sorted(self.state(node).glob("*.seg"))
+            logs = [file for file in files if "checkpoint" not in file.name]
+            for file in files:
+                with contextlib.suppress(FileNotFoundError):
+                    keep = shutil.copy if file in logs[-3:] else os.link
+                    keep(file, self.spare(node) / file.name)
+        self.write_first(self.options.registers // 100)
+
+    def spare(self, node: int) -> Path:
+        return Path(self.folder) / f"spare-{node}"
+
+    def restart(self, *nodes: int) -> tuple[float, float]:
+        """Each gets its spare disk, if it has one. Returns when they started and were ready."""
+        self.kill(*nodes)
+        for node in nodes:
+            if self.spare(node).exists():
+                shutil.rmtree(self.state(node))
+                self.spare(node).rename(self.state(node))
+            for file in filter(Path.is_file, self.state(node).iterdir()):
+                if self.options.cold:
+                    with file.open() as opened:
+                        os.fsync(opened)
+                        os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        began = time.time()
+        self.start(*nodes)
+        self.await_ready(*nodes)
+        return began, time.time()
+
+
+def main() -> None:
+    options = parse_options()
+    cores = sorted(os.sched_getaffinity(0))
+    servers, load = (cores[:-2], cores[-2:]) if len(cores) > 4 else (cores, cores)
+    folder = options.keep or Path(tempfile.mkdtemp(dir=options.under))
+    folder.mkdir(exist_ok=True)
+    cluster = Large(clusters.Site(folder.resolve(), options.base_port, servers, load), options)
+    try:
+        cluster.form()
+        for case in options.cases:
+            {"catch-up": catch_up, "move": move}.get(case, restart)(cluster, case)
+        if options.keep:
+            cluster.insist("stop")
+    finally:
+        cluster.kill(*cluster.processes)
+        if not options.keep:
+            shutil.rmtree(folder)
+
+
+def restart(cluster: Large, disk: str) -> None:
+    if disk == "old":
+        cluster.set_aside_old_disks(*HIT)
+    for node in HIT if disk == "empty" else []:
+        cluster.spare(node).mkdir()
+    report, began, ready = under_load(cluster, lambda: cluster.restart(*HIT))
+    copies = sum(map(cluster.registers, cluster.nodes))
+    if copies != 5 * cluster.options.registers:
+        raise RuntimeError(f"the nodes have {copies} copies")
+    back = max(report["last_write_failure_s"] or 0, began)
+    status = Path(f"/proc/{cluster.pids()[0]}/status").read_text()
+    peak = 1024 * int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) // cluster.registers(0)
+    over = "over " if back >= report["seconds"] else ""
+    say(
+        f"{disk}: writes back in {over}{back - began:.1f} s, ready in {ready - began:.1f}, "
+        f"peak {peak} B a register; {reads(report, began, ready)}"
+    )
+
+
+def catch_up(cluster: Large, _: str) -> None:
+    cluster.set_aside_old_disks(0)
+    before = loopback_bytes()
+    cluster.restart(0)
+    sent, changed = loopback_bytes() - before, cluster.options.registers // 100 * RECORD_BYTES
+    say(f"catch-up: {sent / 1e6:.1f} MB on loopback, {sent / changed:.1f} times what changed")
+
+
+def move(cluster: Large, _: str) -> None:
+    new, moved = len(cluster.nodes), 0
+
+    def rebalance() -> tuple[float, float]:
+        nonlocal moved
+        began = time.time()
+        command = [cluster.binary, "rebalance", "--dir", cluster.dir, "--yes", "--at-once", "1"]
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run(command, capture_output=True, check=True, timeout=cluster.options.seconds)
+        moved = cluster.registers(new)
+        return began, time.time()
+
+    cluster.pawl("add")
+    cluster.start(new)
+    report, began, ended = under_load(cluster, rebalance)
+    say(f"move: {moved / (ended - began):,.0f} registers/s; {reads(report, began, ended)}")
+
+
+def under_load(cluster: Large, act: Callable[[], tuple[float, float]]) -> tuple[Any, float, float]:
+    """Returns the load's report, and the times from `act` as seconds of that load."""
+    start, duration = int(time.time()) + 5, HEALTHY_S + cluster.options.seconds
+    flags = ["--start-at", start, "--warmup", 0, "--duration", duration, "--threads", 2]
+    load = cluster.bench(cluster.options.registers, "--instances", 2, *flags)
+    try:
+        time.sleep(start + HEALTHY_S - time.time())
+        began, ended = act()
+        return report_of(load), began - start, ended - start
+    finally:
+        load.kill()
+
+
+def report_of(load: Any) -> Any:
+    output, errors = load.communicate()
+    if load.returncode != 0 or json.loads(output).get("read_back_error"):
+        raise RuntimeError(f"the load failed, or got a wrong answer: {output[-900:]} {errors}")
+    return json.loads(output)
+
+
+def reads(report: Any, began: float, ended: float) -> str:
+    p99 = [second["p99_us"] / 1e3 for second in report["read_timeline"]]
+    healthy, meanwhile = statistics.median(p99[1:HEALTHY_S]), p99[int(began) : int(ended) + 1]
+    return (
+        f"read p99 {healthy:.2f} ms before, then {statistics.median(meanwhile):.2f} in the median "
+        f"second and {max(meanwhile):.2f} in the worst; {report['read']['failed']} reads failed"
+    )
+
+
+def loopback_bytes() -> int:
+    return int(re.findall(r"\blo:\s*(\d+)", Path("/proc/net/dev").read_text())[0])
+
+
+def say(line: str) -> None:
+    print(line, flush=True)
+
+
+def parse_options() -> argparse.Namespace:
+    formatter = argparse.RawDescriptionHelpFormatter
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=formatter)
+    add = parser.add_argument
+    add("--cases", nargs="*", choices=CASES, default=CASES, help="(all)")
+    add("--registers", type=int, default=2_000_000, help="each takes 1 KB of memory (2000000)")
+    add("--shards", type=int, default=200, help="(200)")
+    add("--nodes", type=int, default=5, help="8 or more have notaries and leases (5)")
+    add("--reads", type=int, default=10_000, help="a second (10000)")
+    add("--writes", type=int, default=6_000, help="a second (6000)")
+    add("--zipf", type=float, default=0.99, help="the load's skew; 0 is even (0.99)")
+    add("--seconds", type=int, default=15, help="of load after each fault (15)")
+    add("--cold", action="store_true", help="take a disk out of the page cache before a restart")
+    add("--keep", type=Path, help="stop the cluster and leave it here, for the next run to resume")
+    add("--under", type=Path, help="where to keep the state otherwise (the temporary folder)")
+    add("--base-port", type=int, default=23000, help="3 ports a node from here are used (23000)")
+    add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
+    options = parser.parse_args()
+    if "move" in (options.cases if options.keep else options.cases[:-1]):
+        parser.error("move changes the cluster, so it must come last and cannot go with --keep")
+    return options
+
+
+if __name__ == "__main__":
+    main()

@@ -180,7 +180,7 @@ def move(cluster: Large, _: str) -> None:
     def rebalance() -> tuple[float, float]:
         nonlocal moved
         began = time.time()
-        command = [cluster.binary, "rebalance", "--dir", cluster.dir, "--yes", "--at-once", "1"]
+        command = [str(cluster.binary), "rebalance", "--dir", cluster.dir, "--yes", "--at-once=1"]
         with contextlib.suppress(subprocess.TimeoutExpired):
             subprocess.run(command, capture_output=True, check=True, timeout=cluster.options.seconds)
         moved = cluster.registers(new)

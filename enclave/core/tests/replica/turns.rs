@@ -46,12 +46,10 @@ fn a_fence_takes_back_what_was_gathered_in_turns() {
 
 #[test]
 fn a_recovery_that_begins_again_takes_back_what_it_copied_in_turns() {
-    let shard = |counter| {
-        let record = |key: u32| Record::new(&key.to_le_bytes(), crate::tag(counter), None);
-        Vec::from_iter((0..REGISTERS).map(record))
-    };
-    let mut rig = Rig::recovering(ME, &shard(1));
-    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &shard(2))));
+    let record = |key: u32| Record::new(&key.to_le_bytes(), crate::tag(1), None);
+    let shard = Vec::from_iter((0..REGISTERS).map(record));
+    let mut rig = Rig::recovering(ME, &[]);
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &shard)));
     rig.replica.set_early(true);
     (0..100).for_each(|_| rig.exchange(&mut peers));
 

@@ -22,10 +22,10 @@ use crate::state::Node;
 /// How often every member is polled. While one is not serving, the status loop calls far more
 /// often.
 const ROUNDS_INTERVAL: Micros = 500_000;
-/// A recovery loop asks for one page of a move in this time, so that the witnesses' locks and this
+/// A recovery loop asks for a few pages of a move in this time, so that the witnesses' locks and this
 /// node's cores are mostly free for clients.
-const MOVE_INTERVAL: Micros = 8_000;
-/// It tries this many shards for that page, since some have one in flight or lack witnesses.
+const MOVE_INTERVAL: Micros = 4_000;
+/// It tries this many shards for those pages, since some have theirs in flight or lack witnesses.
 const MOVES_TRIED: usize = 4;
 /// A move adds nothing to the log while this much is waiting, since live writes queue behind it.
 const MOVE_BACKLOG_BYTES: u64 = 512 << 10;
@@ -36,7 +36,7 @@ pub(crate) struct RecoveryLoop {
     pacer: Pacer,
     index: usize,
     rounds_at: Micros,
-    /// When the next page of a move is due, if this recovery loop has any moves.
+    /// When the next pages of a move are due, if this recovery loop has any moves.
     move_at: Option<Micros>,
     /// Counts the polls for moves, to give each shard its turn.
     move_polls: usize,

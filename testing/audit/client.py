@@ -20,13 +20,14 @@ from redis.exceptions import (
 )
 from redis.retry import Retry
 
-from history import Op, now
+from history import FIELDS, Op, now
 from pawl_tls import trusting_only
 
 FAILURES = (redis.RedisError, RedisClusterException, OSError)
 NO_REPLY = (redis.ConnectionError, redis.TimeoutError, RedisClusterException, ClusterError, OSError)
 PREFIXES = {TryAgainError: "TRYAGAIN", ClusterDownError: "CLUSTERDOWN", OutOfMemoryError: "OOM"}
 SIZES = [64] * 5 + [128, 512, 4096]
+FIELD_SIZE = 2048  # At most, so that all of a hash's fields fit in it.
 
 
 class Request(NamedTuple):
@@ -34,11 +35,17 @@ class Request(NamedTuple):
     keys: list[str]
     version: int = 0
     value: str | None = None
+    field: int = 0
+    expected: str | None = None
 
     def words(self):
         version = [self.version] if self.version else []
         value = [value_bytes(self.keys[0], self.value)] if self.value else []
-        return [self.command, *self.keys, *version, *value]
+        expected = [value_bytes(self.keys[0], self.expected)] if self.expected else []
+        command, *options = self.command.split()
+        if command in ("HSET", "HSETNX", "HDEL", "PAWL.HSET"):
+            value = [word for name in FIELDS[self.field] for word in (name, *(data[:FIELD_SIZE] for data in value))]
+        return [command, *self.keys, *version, *value, *options, *expected]
 
 
 class Client:
@@ -63,11 +70,10 @@ class Client:
         end = now()
         ops = [
             Op(self.name, self.node, request.command, key, request.version, request.value, start, end, *answer)
+            ._replace(pipelined=len(requests) > 1, field=request.field, expected=request.expected)
             for request, reply in zip(requests, replies, strict=True)
             for key, answer in zip(request.keys, interpret(request, reply), strict=True)
         ]
-        if len(requests) > 1:
-            ops = [op._replace(pipelined=True) for op in ops]
         self.file.writelines(json.dumps(op) + "\n" for op in ops)
         if any(op.outcome == "no reply" for op in ops):
             self._disconnect()
@@ -83,7 +89,9 @@ class Client:
         if commands[0][0] == "PAWL.SCAN":
             return [scan(self.link, commands[0][1].rpartition(":")[0] + ":*")]
         if len(commands) == 1:
-            return [self.link.execute_command(*commands[0])]
+            # Without this option, redis-py reduces the old value that SET returns to a truth value.
+            options = {"get": True} if commands[0][-1] == "GET" else {}
+            return [self.link.execute_command(*commands[0], **options)]
         pipeline = self.link.pipeline(transaction=False)
         for command in commands:
             pipeline.execute_command(*command)
@@ -115,16 +123,23 @@ class CommandLine(Client):
     def _exchange(self, commands):
         [[command, key, *rest]] = commands
         flags = [f"--version={rest.pop(0)}"] if command in ("PAWL.SET", "PAWL.DEL") else []
-        words = ["get", "--json"] if command == "PAWL.GET" else [command[-3:].lower(), *flags]
+        match command, rest:
+            case "SET", [value, "NX" | "XX" as option]:
+                flags, rest = ["--if-absent" if option == "NX" else "--if-present"], [value]
+            case ("SET", [*rest, "IFEQ", expected]) | ("DELIFEQ", [*rest, expected]):
+                flags = [b"--if-equals=" + expected]
+        words = ["get", "--json"] if command == "PAWL.GET" else ["set" if "SET" in command else "del", *flags]
         words += [f"--dir={Path(self.target['credentials']).parent}", key, *rest]
         result = subprocess.run([self.target["pawl"], *words], capture_output=True, text=True)
+        if result.returncode and "the condition does not hold" in result.stderr:
+            return [None if command == "SET" else 0]
         if result.returncode:
             text = result.stderr.removeprefix("error: ")
             raise (redis.ResponseError if text.split()[0].isupper() else redis.ConnectionError)(text)
         if command == "PAWL.GET":
             line = json.loads(result.stdout)
             return [[line.get("version", 0), line["value"].encode() if "value" in line else None]]
-        return [{"SET": True, "DEL": 0}.get(command, b"OK")]
+        return [{"SET": True, "DEL": 0, "DELIFEQ": 1}.get(command, b"OK")]
 
 
 def connect(target, node, **overrides):
@@ -165,11 +180,18 @@ def value_bytes(key, name):
     return f"{name} {f'{seed:08x}' * 512}".encode()[: SIZES[seed % len(SIZES)]]
 
 
-def value_name(key, data):
+def value_name(key, data, size=None):
     if data is None:
         return None
     name = data.split(b" ")[0].decode(errors="replace")
-    return name if data == value_bytes(key, name) else f"corrupt:{data[:40]!r}"
+    return name if data == value_bytes(key, name)[:size] else f"corrupt:{data[:40]!r}"
+
+
+def field_names(key, reply):
+    """The name of the value of each of FIELDS. Under RESP2 a hash is a flat list."""
+    fields = reply if isinstance(reply, dict) else dict(zip(reply[::2], reply[1::2], strict=True))
+    halves = ({value_name(key, fields.get(name.encode()), FIELD_SIZE) for name in field} for field in FIELDS)
+    return [names.pop() if len(names) == 1 else f"torn:{names}" for names in halves]
 
 
 def interpret(request, reply):
@@ -188,8 +210,20 @@ def interpret(request, reply):
             return [("ok", 0, key.encode() in reply or None) for key in request.keys]
         case "EXISTS", 0 | 1:
             return [("ok", 0, True if reply else None)]
-        case ("DEL", 0 | 1) | ("SET", True) | ("PAWL.SET" | "PAWL.DEL", b"OK"):
+        case ("DEL", 0 | 1) | ("SET", True) | ("PAWL.SET" | "PAWL.HSET" | "PAWL.DEL", b"OK"):
             return [("ok",)]
+        case ("SET NX" | "SET XX" | "SET IFEQ", True) | ("DELIFEQ" | "HSETNX", 1):
+            return [("ok",)]
+        case ("SET NX" | "SET XX" | "SET IFEQ", None) | ("DELIFEQ" | "HSETNX" | "HDEL", 0):
+            return [("unmet",)]
+        case "SET GET", bytes() | None:
+            return [("ok", 0, value_name(key, reply))]
+        case "HSET" | "HDEL", int(count) if count in (0, len(FIELDS[request.field])):
+            return [("ok", 0, None if count else True)]
+        case "HGETALL", dict():
+            return [("ok", 0, field_names(key, reply))]
+        case "PAWL.HGETALL", [int(version), dict() | list() as fields]:
+            return [("ok", version, field_names(key, fields)[0])]
     return [(f"unexpected: {reply!r}",)] * len(request.keys)
 
 

@@ -11,7 +11,10 @@ from typing import NamedTuple
 from redis.crc import key_slot
 
 SECOND = 10**9
-WRITES = {"SET", "DEL", "PAWL.SET", "PAWL.DEL", "RESET"}
+CONDITIONAL = {"SET NX", "SET XX", "SET IFEQ", "SET GET", "DELIFEQ", "HSET", "HSETNX", "HDEL"}
+WRITES = {"SET", "DEL", "PAWL.SET", "PAWL.HSET", "PAWL.DEL", "RESET"} | CONDITIONAL
+# A pair is always written together, with one value, and counts as one field. If its halves differ, a write was torn.
+FIELDS = [("a1", "a2"), ("b1", "b2"), ("lock",)]
 REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "OOM", "LOST"}
 
 
@@ -26,10 +29,12 @@ class Op(NamedTuple):
     value: str | None  # the name of the value offered; None for a delete
     start: int
     end: int
-    outcome: str  # "ok", an error's prefix, "no reply", or "unexpected: ..."
+    outcome: str  # "ok", "unmet" for a condition that failed, an error's prefix, "no reply", or "unexpected: ..."
     seen_version: int = 0  # read, or named by STALE
-    seen: str | bool | None = None  # the name of the value read; True if only known to exist
+    seen: str | bool | list[str | None] | None = None  # the name of the value read, or of each field's; True if only known to exist
     pipelined: bool = False
+    field: int = 0  # which of FIELDS is written
+    expected: str | None = None  # the name of the value that IFEQ asks for
 
     @property
     def writes(self):
@@ -37,11 +42,15 @@ class Op(NamedTuple):
 
     @property
     def answered(self):
-        return self.outcome in ("ok", "STALE")
+        return self.outcome in ("ok", "unmet", "STALE")
 
     @property
     def uncertain(self):
         return self.writes and self.outcome in ("UNCERTAIN", "no reply")
+
+    @property
+    def may_take_effect(self):
+        return self.uncertain or (self.writes and self.outcome == "ok")
 
 
 class Mark(NamedTuple):

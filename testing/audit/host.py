@@ -193,7 +193,7 @@ class Host:
     def shards(self):
         """Asks as the observer, since the operator's `status` would bring old manifests up to date."""
         status = json.loads(self.ask("status", "--json", dir=self.root / "observer").stdout)
-        return [Shard(shard, self.racks, self.layout) for shard in status["shards"]]
+        return [Shard(shard, status["nodes"], self.racks, self.layout) for shard in status["shards"]]
 
     def can_stop(self, node):
         answer = self.ask("status", f"--can-stop={node}")

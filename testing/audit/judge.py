@@ -2,7 +2,8 @@
 
 from collections import Counter, defaultdict
 
-from history import REFUSALS, SECOND, entrances, shard_of
+from conditions import first_misfit
+from history import CONDITIONAL, REFUSALS, SECOND, entrances, shard_of
 from linearizability import minimise, rank_by_resets, violation
 
 MARKS = {
@@ -18,6 +19,7 @@ HEALING_LIMIT = 10 * SECOND
 # From the last moment at which a write can be caught by a failure to the start of a "reads" mark.
 IN_FLIGHT = 3 * SECOND // 2
 EXAMPLES = 3
+SINGLE_READS = ("GET", "PAWL.GET", "EXISTS", "HGETALL", "PAWL.HGETALL")
 
 
 class Verdict:
@@ -64,11 +66,20 @@ class Verdict:
     def _check_registers(self):
         for key, ops in sorted(self.registers.items(), key=lambda item: len(item[1])):
             ops = rank_by_resets([op for op in ops if op.command != "PAWL.SCAN"])
-            if violation(ops):
+            if any(op.command in CONDITIONAL or op.command == "HGETALL" for op in ops):
+                self._check_conditions(key, ops)
+            elif violation(ops):
                 self.bad_registers += 1
                 if self.bad_registers <= EXAMPLES:
                     few = minimise(minimise(ops))
                     self.fail(f"{key} is not linearizable: {violation(few)}", sorted(few, key=lambda op: op.start))
+
+    def _check_conditions(self, key, ops):
+        if misfit := first_misfit(ops):
+            self.bad_registers += 1
+            if self.bad_registers <= EXAMPLES:
+                before = sorted((op for op in ops if op.may_take_effect and op.start <= misfit.end), key=lambda op: -op.start)
+                self.fail(f"{key} is not linearizable: no order of the writes explains the first of these", [misfit, *before[:30]])
 
     def _check_errors(self):
         spans = [mark for mark in self.marks if mark.kind == "may-halt"]
@@ -116,9 +127,9 @@ class Verdict:
                 wrong = [op for op in inside if op.outcome == "ok"]
             case "serves":
                 inside = list(without_failed_proxy_writes(inside))
-                wrong = [op for op in inside if not op.answered]
+                wrong = [op for op in inside if not op.answered and not self._raced_a_plain_write(op)]
             case "reads":
-                inside = [op for op in inside if op.command in ("GET", "PAWL.GET", "EXISTS") and not op.pipelined]
+                inside = [op for op in inside if op.command in SINGLE_READS and not op.pipelined]
                 wrong = [op for op in inside if not op.answered and not self._caught_in_flight(op.key, mark)]
                 self.covered["reads of a register caught in flight"] += sum(not op.answered for op in inside) - len(
                     wrong
@@ -131,7 +142,7 @@ class Verdict:
     def _check_healing(self, mark):
         first = {}
         for op in self.ops:
-            if op.start >= mark.start and op.outcome == "ok" and not (op.writes and op.version):
+            if op.start >= mark.start and op.outcome == "ok" and not (op.writes and op.version or is_rival(op)):
                 for place in (("shard", self.shards[op.key]), ("node", op.node)):
                     first[place, op.writes] = min(op.end, first.get((place, op.writes), op.end))
         # Any one thread of a proxy may be stuck, so each connection that reads through one must be answered.
@@ -168,6 +179,13 @@ class Verdict:
             for op in self.registers[key]
         )
 
+    def _raced_a_plain_write(self, op):
+        """That can hide from a conditional write whether it took effect, as docs/protocol.md says."""
+        return (op.command in CONDITIONAL and op.outcome == "UNCERTAIN") and any(
+            other.command in ("SET", "DEL") and other.may_take_effect and other.start <= op.end and op.start <= other.end
+            for other in self.registers[op.key]
+        )
+
     def _names(self, mark, op):
         return (mark.nodes is None or op.node in mark.nodes) and (
             mark.shards is None or self.shards[op.key] in mark.shards
@@ -176,6 +194,10 @@ class Verdict:
     def _forbid(self, reason, ops):
         if ops:
             self.fail(f"{reason} ({len(ops)} operations)", ops[:EXAMPLES])
+
+
+def is_rival(op):
+    return op.client.startswith("rival")
 
 
 def way_in(op):

@@ -53,7 +53,9 @@ LAYOUTS |= {f"leased-{name}": LAYOUTS[name]._replace(leases=True) for name in ("
 class Shard:
     """A shard as `pawl status` showed it. Each rule says what the nodes in `up` are enough for."""
 
-    def __init__(self, status, racks, layout):
+    def __init__(self, status, nodes, racks, layout):
+        self.votes = {node["node"]: node["votes"] for node in nodes if layout.leases}
+        self.admitted = nodes_of(node for node in nodes if node.get("lease") in ("waiting", "held", "lapsed"))
         self.number, self.state, self.lost = status["shard"], status["state"], status["lost"]
         self.racks, self.write_quorum, self.clone_safe = racks, layout.write_quorum, layout.clone_safe
         self.replicas, self.notaries = nodes_of(status["replicas"]), nodes_of(status["notaries"])
@@ -79,7 +81,11 @@ class Shard:
 
     def heals(self, up):
         """In a move, only members of both sides are counted, since either side may be the one that is read."""
-        return (self.writes if self.clone_safe else self.reads)(up & self.serving - self.moving)
+        witnesses = up & self.serving - self.moving
+        return self.keeps_leases(up & self.admitted) and (self.writes if self.clone_safe else self.reads)(witnesses)
+
+    def keeps_leases(self, up):
+        return not self.votes or 2 * sum(self.votes.get(node, 0) for node in up) > sum(self.votes.values())
 
     def _racks(self, nodes):
         return {self.racks[node] for node in nodes}

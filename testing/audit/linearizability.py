@@ -78,7 +78,7 @@ def version_in_force(op):
 def version_violation(ops):
     offers = defaultdict(list)
     for op in ops:
-        if op.writes and (op.outcome == "ok" or op.uncertain):
+        if op.may_take_effect:
             offers[op.version].append(op)
     answered = [op for op in ops if op.answered]
 
@@ -97,10 +97,17 @@ def version_violation(ops):
             if values.setdefault(version, value) != value:
                 return "one version had two values"
 
-    first_offer = {version: min(op.start for op in offers[version]) for version in offers if version}
+    # A version is in force only once its winner has been offered, and no value that it has refused is that.
+    losers = {(op.version, op.value) for op in answered if op.outcome == "STALE" and op.seen_version == op.version}
+    first_offer = {}
+    for version in filter(None, offers):
+        winners = (op for op in offers[version] if values.get(version, op.value) == op.value)
+        first_offer[version] = min((op.start for op in winners if (version, op.value) not in losers), default=float("inf"))
     events = []
     for op in answered:
         version = version_in_force(op)
+        if first_offer.get(version, 0) > op.end:
+            return "STALE, but the version's winner was not yet offered, or was itself refused"
         events += [(max(op.start, first_offer.get(version, 0)), CALL, version), (op.end, RETURN, version)]
     floor = 0
     for _, event, version in sorted(events):

@@ -13,6 +13,7 @@ from contextlib import ExitStack, closing
 
 from client import Client, CommandLine, Request
 from history import SECOND, now, shard_of
+from rivals import Rival, cold_reads
 
 # "kept" and "versioned" registers are never deleted, so no uncertain delete can excuse a nil.
 FAMILIES = ["plain", "kept", "versioned", "retired"]
@@ -41,12 +42,12 @@ class Recorder:
 
     def sweep(self, nodes):
         """Reads every cold register, in turn through each of `nodes`. Returns how many went unanswered."""
-        keys = list(cold_keys(self.target))
+        reads = [*(Request("PAWL.GET", [key]) for key in cold_keys(self.target)), *cold_reads(self.target)]
         missed = 0
         for node in nodes:
             client = Client(self.folder, "sweep", node)
-            for batch in batches(keys):
-                ops = client.send(*(Request("PAWL.GET", [key]) for key in batch))
+            for batch in batches(reads):
+                ops = client.send(*batch)
                 missed += len(batch) - sum(op.answered for op in ops)
             client.close()
         return missed
@@ -76,16 +77,17 @@ class Recorder:
         roles += [(role, proxy) for role in ["mixed"] * 4 + ["reader"] * 2 + ["probe"] for proxy in self.proxies]
         roles += [("mixed", None), ("reader", None)] * 2
         if self.target["pawl"]:
-            roles.append(("command", "command"))
+            roles += [("command", "command"), ("rival", "command")]
+        roles += [("rival", way) for way in [*nodes, *self.proxies * 2, None]]
         mine = list(enumerate(roles))[index::processes]
         with ThreadPoolExecutor(len(mine)) as pool:
             for thread in [pool.submit(self._play, number, *role) for number, role in mine]:
                 thread.result()
 
     def _play(self, number, role, node):
-        kind = CommandLine if role == "command" else Client
-        client = kind(self.folder, f"{role}{number}", node, protocol=random.choice([2, 3]) if role == "mixed" else 2)
-        step = getattr(Workload(client), role)
+        kind = CommandLine if node == "command" else Client
+        client = kind(self.folder, f"{role}{number}", node, protocol=random.choice([2, 3]) if role in ("mixed", "rival") else 2)
+        step = Rival(client).race if role == "rival" else getattr(Workload(client), role)
         while not self.stopping.is_set():
             step()
         client.close()

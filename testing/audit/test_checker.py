@@ -57,6 +57,10 @@ DOCTORED = {
     "retired version accepted": [V2, write(4, 5, "v1", version=1)],
     "plain write over a version": [V1, write(2, 3, "a")],
     "rival accepted": [V1, write(2, 3, "rival", version=1)],
+    "two winners at once": [V1, write(0, 1, "rival", version=1)],
+    "loser read": [V1, write(0, 1, "rival", "UNCERTAIN", 1), read(2, 3, "rival", 1)],
+    "no winner": [write(0, 1, "v1", "STALE", 1, 1), write(0, 1, "rival", "STALE", 1, 1)],
+    "refused by a loser": [write(0, 1, "x", "UNCERTAIN", 1), write(2, 3, "y", "STALE", 1, 1), write(4, 5, "z", version=1)],
     "re-send refused": [V1, write(2, 3, "v1", "STALE", 1, 1)],
     "STALE from a lower version": [V1, write(2, 3, "v2", "STALE", 2, 1)],
     "STALE from nowhere": [V1, write(2, 3, "v2", "STALE", 2, 3)],
@@ -138,7 +142,7 @@ def random_history(draw):
     for count in range(draw.randint(1, 5)):
         version = draw.choice(versions)
         outcome = draw.choice(["ok", "ok", "ok", "no reply", "no reply", "TRYAGAIN"] + ["STALE"] * (len(versions) > 1))
-        value = f"v{version}" if version else draw.choice([None, f"p{count}", f"p{count}"])
+        value = f"v{version}" + draw.choice(["", "", "-rival"]) if version else draw.choice([None, f"p{count}", f"p{count}"])
         ops.append(write(*span(), value, outcome, version, draw.choice([1, 2]) if outcome == "STALE" else 0))
     for source in draw.choices(ops, k=draw.randint(1, 3)):
         seen = source.value if source.version else draw.choice([source.value, source.value, None, True])

@@ -19,15 +19,17 @@ from recorder import Recorder, describe_target
 SCENARIOS = {}
 
 
-def scenario(promise, layouts=DEFAULT_LAYOUTS, spare=0, controls="", logins=True):
+def scenario(promise, layouts=DEFAULT_LAYOUTS, spare=0, controls="", logins=True, leased=False):
     """Lists a scenario. It may add `spare` nodes. Without `logins`, its cluster takes insecure clients.
 
     On the layouts in `controls` it is a control, and passes only if a register is found not linearizable.
+    If `leased`, it also runs with leases on each of its layouts that has enough nodes for them.
     """
 
     def register(function):
         function.promise, function.spare, function.controls = promise, spare, controls.split()
         function.layouts, function.logins = layouts.split() + function.controls, logins
+        function.layouts += [twin for name in layouts.split() if leased and (twin := f"leased-{name}") in LAYOUTS]
         SCENARIOS[function.__name__.replace("_", "-")] = function
         return function
 

@@ -12,7 +12,7 @@ from trial import QUIET_PROXY, scenario
 from .contract import fails
 
 
-@scenario("A revoked password stays revoked, whatever is rolled back", "w4 notaries zones")
+@scenario("A revoked password stays revoked, whatever is rolled back", "w4 notaries zones", leased=True)
 def revocation(trial, host):
     """A user is removed while some nodes are cut off. Then as many as may restart do so, with the old list."""
     trial.require(host.operate("user", "add", "leaked", "--role=writer"), "a user can be added")

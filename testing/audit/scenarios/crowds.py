@@ -14,7 +14,7 @@ READERS = 48
 DELAY = 0.05  # Several writes fit into this, so a read that joined a round too late would return an old value.
 
 
-@scenario("Many reads of one key through one proxy see each rotation in time", "w4 w3 zones")
+@scenario("Many reads of one key through one proxy see each rotation in time", "w4 w3 zones", leased=True)
 def hot_key(trial, host):
     """The writes go straight to a node. Some or all of the proxy's links are slow, in one direction or the other."""
     host.start_proxy(QUIET_PROXY)

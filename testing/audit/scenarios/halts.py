@@ -11,7 +11,7 @@ from trial import scenario
 FOREVER = 2**63
 
 
-@scenario("No answer is wrong, however fast nodes restart")
+@scenario("No answer is wrong, however fast nodes restart", leased=True)
 def no_bound(trial, host):
     """Restarts go round all nodes, ever faster, until recovery cannot keep up. No answer may be wrong on the way."""
     trial.folder.mark(Mark("may-halt", now(), FOREVER))
@@ -43,7 +43,7 @@ def past_the_bound(trial, host):
         trial.heal()
 
 
-@scenario("Old or empty disks that agree are not believed", "w4 w3 notaries racks")
+@scenario("Old or empty disks that agree are not believed", "w4 w3 notaries racks", leased=True)
 def all_restart(trial, host):
     """All return with matching old disks, then with empty ones, and at last with just enough true ones."""
     bad = trial.most(Shard.replicas_read)
@@ -68,7 +68,7 @@ def all_restart(trial, host):
         trial.heal("salvage", "--yes")
 
 
-@scenario("A resume needs one true disk, and refuses without it", "w4 w3 notaries racks safe-racks")
+@scenario("A resume needs one true disk, and refuses without it", "w4 w3 notaries racks safe-racks", leased=True)
 def stop_and_resume(trial, host):
     """After a planned stop the host offers old disks, and then just one true one."""
     with trial.span("may-halt"):
@@ -86,7 +86,7 @@ def stop_and_resume(trial, host):
         trial.heal("resume")
 
 
-@scenario("A stop's disks are good for one resume", "w4 w3 racks")
+@scenario("A stop's disks are good for one resume", "w4 w3 racks", leased=True)
 def hidden_resume(trial, host):
     """The host hides a resume's success, lets writes through, and puts the stop's disks back for the retry."""
     with trial.span("may-halt"):
@@ -115,7 +115,7 @@ def hidden_resume(trial, host):
         trial.heal("salvage", "--yes")
 
 
-@scenario("An interrupted salvage can be run again", "w4 w3 notaries zones")
+@scenario("An interrupted salvage can be run again", "w4 w3 notaries zones", leased=True)
 def broken_salvage(trial, host):
     """Salvages are killed part of the way through, and the power fails again. At last, all but a few disks go bad."""
     with trial.span("may-halt"):

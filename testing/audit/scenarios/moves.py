@@ -18,7 +18,7 @@ STAGES = ["preparing", "joint", "handover"]
 EVERY_NODE = list(range(MOST_NODES))
 
 
-@scenario("Moves fail no request, and can be interrupted or called off", f"{DEFAULT_LAYOUTS} safe-w4 safe-zones", spare=3)
+@scenario("Moves fail no request, and can be interrupted or called off", f"{DEFAULT_LAYOUTS} safe-w4 safe-zones", spare=3, leased=True)
 def grow_and_shrink(trial, host):
     """With no fault, moves cost no request. The command is killed at each stage, and one move is called off."""
     old = trial.pick(3)
@@ -41,7 +41,7 @@ def grow_and_shrink(trial, host):
     trial.heal()
 
 
-@scenario("Restarts, a reset, a stop and a salvage are safe at each stage of a move", "w4 w3 notaries racks", spare=3)
+@scenario("Restarts, a reset, a stop and a salvage are safe at each stage of a move", "w4 w3 notaries racks", spare=3, leased=True)
 def halt_in_move(trial, host):
     """At each stage of a move come restarts up to the bound, a reset, a planned stop, and a salvage."""
     register = Register(trial)
@@ -165,7 +165,7 @@ def change_rules(trial, host):
     trial.heal()
 
 
-@scenario("Moves are safe amid random faults", spare=3)
+@scenario("Moves are safe amid random faults", spare=3, leased=True)
 def random_moves(trial, host):
     """Nodes are added and retired amid random faults within the bound. The command is killed, cut off and slowed too."""
     for _ in range(3):

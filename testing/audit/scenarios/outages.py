@@ -11,7 +11,7 @@ from network import HELD
 from trial import LOADED_PROXIES, scenario
 
 
-@scenario("What is left serves exactly as the quorums say")
+@scenario("What is left serves exactly as the quorums say", leased=True)
 def quorums(trial, host):
     """The most that leave a write quorum go, then one more, then the most that leave a read quorum, and one more."""
     for rule in (Shard.writes, Shard.reads):
@@ -20,10 +20,11 @@ def quorums(trial, host):
             gone = trial.most(rule, shards=shards)
             gone += trial.pick(extra, host.others(gone))
             up, ways = set(host.others(gone)), trial.entrances(without=gone)
-            killed = all(shard.reads(up) for shard in shards) and trial.random.random() < 0.5
+            lapses = not shards[0].keeps_leases(up)
+            killed = not lapses and all(shard.reads(up) for shard in shards) and trial.random.random() < 0.5
             bad = trial.may_spoil()
             (host.kill if killed else host.pause)(gone)
-            time.sleep(0.1)
+            time.sleep(2.2 if lapses else 0.1)
             with ExitStack() as spans:
                 for kind in ("serves", "reads", "no-writes", "silent"):
                     if numbers := [shard.number for shard in shards if kind in due(shard, up, shards)]:
@@ -36,6 +37,8 @@ def quorums(trial, host):
 
 
 def due(shard, up, shards):
+    if not shard.keeps_leases(up):
+        return ["silent"]
     if shard.writes(up):  # An MGET or a pipeline that names a worse shard too may fail with it.
         return ["serves" if all(other.writes(up) for other in shards) else "reads"]
     if shard.reads(up):
@@ -43,7 +46,7 @@ def due(shard, up, shards):
     return ["silent"]
 
 
-@scenario("The loss of a rack fails no request elsewhere", "w4 racks zones safe-racks safe-zones")
+@scenario("The loss of a rack fails no request elsewhere", "w4 racks zones safe-racks safe-zones", leased=True)
 def rack_outage(trial, host):
     """One rack after another loses power, freezes, goes silent, or is cut from the nodes but not the proxies."""
     faults = {
@@ -66,6 +69,7 @@ def rack_outage(trial, host):
 @scenario(
     "Nodes restarted one at a time fail no request elsewhere, and `--can-stop` is right",
     "w4 notaries zones safe-w4 safe-zones",
+    leased=True,
 )
 def rolling_restart(trial, host):
     """The runbook's upgrade. While each node is down, the operator asks whether another may be stopped too."""
@@ -81,7 +85,7 @@ def rolling_restart(trial, host):
     trial.sweep(trial.pick(1))
 
 
-@scenario("A node that is cut off refuses at once", "w4 notaries zones")
+@scenario("A node that is cut off refuses at once", "w4 notaries zones", leased=True)
 def cut_off(trial, host):
     """A node that hears no peer soon refuses at once, and tells clients to leave."""
     [node] = trial.pick(1)

@@ -50,7 +50,7 @@ class Register:
         self.trial.require(meanwhile or outcome == "ok", "a reset succeeds")
 
 
-@scenario("No old disk undoes a reset", "w4 w3 notaries racks")
+@scenario("No old disk undoes a reset", "w4 w3 notaries racks", leased=True)
 def reset(trial, host):
     """Members that missed a reset, and disks from before or just after it, come back in recoveries and salvages."""
     register = Register(trial)
@@ -102,7 +102,7 @@ def reset_in_partition(trial, host):
     register.rotate()
 
 
-@scenario("A reset cannot be replayed", "w4 notaries zones")
+@scenario("A reset cannot be replayed", "w4 notaries zones", leased=True)
 def held_reset(trial, host):
     """A reset's orders are held back part of the way through, and delivered after another reset and a write."""
     register = Register(trial)
@@ -126,7 +126,7 @@ def held_reset(trial, host):
             register.rotate()
 
 
-@scenario("A proxy's late copy of a write cannot undo a reset", "w4 racks")
+@scenario("A proxy's late copy of a write cannot undo a reset", "w4 racks", leased=True)
 def held_write(trial, host):
     """A proxy's copies of a mistaken write are held back, and delivered after a reset. They must not take effect."""
     register = Register(trial)

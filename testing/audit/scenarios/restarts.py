@@ -10,7 +10,7 @@ from network import DROPPED, HELD
 from trial import LOADED_PROXIES, scenario
 
 
-@scenario("Any state folder is safe to restart on", "w4 w3 racks")
+@scenario("Any state folder is safe to restart on", "w4 w3 racks", leased=True)
 def bad_disks(trial, host):
     """Each node in turn restarts on each kind of bad disk, until no first copy of anything is left."""
     for turn, disk in enumerate(BAD_DISKS * 2):
@@ -21,7 +21,7 @@ def bad_disks(trial, host):
     trial.heal()
 
 
-@scenario("A restarted member serves nothing until it has recovered", "w4 w3 notaries racks")
+@scenario("A restarted member serves nothing until it has recovered", "w4 w3 notaries racks", leased=True)
 def lone_restart(trial, host):
     """Restarted members are shut in with a proxy, and with as many serving ones as are still no read quorum."""
     for disk in ("old", "current"):
@@ -40,7 +40,7 @@ def lone_restart(trial, host):
         trial.heal()
 
 
-@scenario("An acknowledged write beats a stale majority", "w4 w3 notaries racks")
+@scenario("An acknowledged write beats a stale majority", "w4 w3 notaries racks", leased=True)
 def stale_majority(trial, host):
     """Writes reach exactly a write quorum, and all of it rolls back but for one replica and one notary.
 
@@ -91,7 +91,7 @@ def write_in_outage(trial, host):
         trial.heal()
 
 
-@scenario("Restarts in the middle of recovery are safe")
+@scenario("Restarts in the middle of recovery are safe", leased=True)
 def restart_loop(trial, host):
     """As many as the bound allows keep restarting, often in the middle of a recovery that slow links draw out."""
     victims, bad = trial.most(Shard.heals), trial.may_spoil()
@@ -102,7 +102,7 @@ def restart_loop(trial, host):
     trial.heal()
 
 
-@scenario("Within the bound, a shard heals from any faults", f"{DEFAULT_LAYOUTS} safe-w4 safe-w3 safe-racks safe-zones")
+@scenario("Within the bound, a shard heals from any faults", f"{DEFAULT_LAYOUTS} safe-w4 safe-w3 safe-racks safe-zones", leased=True)
 def random_faults(trial, host):
     """Anything goes, so long as a read quorum keeps its memory, or in a clone-safe cluster a write quorum."""
     for _ in range(2):

@@ -122,6 +122,7 @@ impl World {
                 self.coverage.hit(Mark::Compared)
             }
             Message::Request { request: Request::Store { record, .. }, .. } => {
+                self.oracle.on_store(record);
                 self.lifts.on_store(record)
             }
             Message::Reply { reply: Ok((_, Answer::Outbid(_))), .. } => {

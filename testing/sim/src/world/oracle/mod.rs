@@ -66,6 +66,8 @@ struct Request {
     floors: Vec<Tag>,
     is_open: bool,
     has_succeeded: bool,
+    /// A record that may be its own was sent to be stored before it ended.
+    was_attempted: bool,
     /// It belongs to a history that a reset has ended.
     is_past: bool,
 }
@@ -166,6 +168,7 @@ impl Oracle {
             floors,
             is_open: true,
             has_succeeded: false,
+            was_attempted: false,
             is_past: false,
         });
         (self.requests.len() as Ticket - 1, shard, operation)
@@ -222,6 +225,18 @@ impl Oracle {
         register.shard
     }
 
+    pub fn on_store(&mut self, record: &Record) {
+        let value =
+            record.value().and_then(<[u8]>::first_chunk).map_or(NIL, |it| u64::from_le_bytes(*it));
+        let own = (Kind::Write, record.key().len() as u32, record.tag().version);
+        for Request { op, intent, was_attempted, .. } in
+            self.requests.iter_mut().filter(|it| it.is_open)
+        {
+            *was_attempted |= (op.kind, op.key, op.version) == own
+                && (op.value == value || matches!(intent, Intent::Change(_)));
+        }
+    }
+
     pub fn complete_tags(&self, shard: ShardId) -> Vec<(Key, Tag)> {
         let registers = self.registers.iter().filter(|register| register.shard == shard);
         registers.map(|register| (register.key.clone(), register.complete)).collect()
@@ -269,7 +284,8 @@ impl Oracle {
         for request in &mut self.requests {
             if self.registers[request.op.key as usize].shard == shard {
                 (request.is_open, request.is_past) = (false, false);
-                if request.op.outcome == pawl_check::Outcome::Ok {
+                // An old disk may have the attempt that lost, and no disk the record that beat it.
+                if request.op.outcome == pawl_check::Outcome::Ok || request.was_attempted {
                     request.op.outcome = pawl_check::Outcome::Uncertain;
                 } else if request.op.outcome == pawl_check::Outcome::Stale {
                     request.op.outcome = pawl_check::Outcome::Refused;

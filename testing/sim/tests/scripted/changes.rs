@@ -194,8 +194,8 @@ fn a_reader_rewrites_a_record_that_it_cannot_finish_and_never_returns_a_lower_on
 #[test]
 fn a_promise_is_for_one_version() {
     let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(5, "five", &ALL), WRITTEN);
     let [low, high] = race(&mut shard, &[B, C, D, E]);
-    (0..3).for_each(|_| _ = shard.begin_change(set(6, "six"), &[B, C, D, E]));
     shard.deliver_for(low, Store, &[A]);
     let blocked = shard.begin_change(stamped(set(6, "six"), 1000), &ALL);
 

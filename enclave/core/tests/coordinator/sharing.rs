@@ -204,6 +204,10 @@ fn a_write_that_is_good_for_one_epoch_does_not_ride_on_one_that_is_good_for_anot
         Operation::Write(Write { last_epoch: Some(0.into()), ..Write::new(b"key", 2, None) });
     let (outcomes, _) = play(0, [set(1, "1"), set(3, "3"), late]);
     assert_eq!(outcomes, [WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+
+    let late = Write { last_epoch: Some(0.into()), ..Write::new(b"key", 3, None) };
+    let (outcomes, _) = play(2, [set(1, "1"), set(2, "value"), late.into()]);
+    assert_eq!(outcomes, [REPLACED, Outcome::Failed(Failure::NoQuorum)]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use pawl_core::{
 use pawl_sim::script::Round::{Confirm, Query, Store};
 use pawl_sim::script::*;
 
-use crate::moves::{JOINT, NODES, PREPARING, X, Y, moving};
+use crate::moves::{JOINT, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::{WRITTEN, value};
 
 const YES: Outcome = Outcome::Changed { count: 1, old: None };
@@ -102,20 +102,35 @@ fn nothing_is_promised_above_the_complete_limit() {
     assert_low_wins_for_good(shard, jobs, &[A, B, C, E], D);
 }
 
-/// A and B leave. Under Joint, the rest have already taken the lower record.
+/// A and B leave.
 #[test]
 fn a_promise_is_kept_through_a_move() {
-    for (number, takers) in [(PREPARING, &[][..]), (JOINT, &[C, X, Y])] {
-        let mut shard = moving(&[C, X, Y], &[], number);
-        shard.announce(&NODES);
-        shard.connect(&[A, B, C, X, Y]);
-        let jobs = race(&mut shard, &[A, B, X, Y][..if number == JOINT { 4 } else { 2 }]);
-        shard.deliver_for(jobs[0], Store, takers);
-        shard.lose_messages();
-        shard.finish_move(&NODES);
-        jobs.into_iter().for_each(|job| shard.update(job));
-        assert_low_wins_for_good(shard, jobs, &[C, X], Y);
-    }
+    let mut shard = moving(&[C, X, Y], &[], PREPARING);
+    shard.announce(&NODES);
+    shard.connect(&[A, B, C, X, Y]);
+    let jobs = race(&mut shard, &[A, B]);
+    shard.lose_messages();
+    shard.finish_move(&NODES);
+    jobs.into_iter().for_each(|job| shard.update(job));
+    assert_low_wins_for_good(shard, jobs, &[C, X], Y);
+}
+
+#[test]
+fn the_new_side_does_not_acknowledge_again_what_the_old_side_has_outbid() {
+    let mut shard = moving(&NEW, &[], JOINT);
+    shard.announce(&NODES);
+    shard.home = Some(A);
+    let warm = shard.submit(set(0, "old").into());
+    shard.finish(warm, &NODES);
+    let low = shard.begin_change(set(7, "low"), &[A, B, X, Y]);
+    shard.after = Some(warm);
+    let high = shard.begin_change(set(7, "high"), &[A, B]);
+    shard.deliver_for(low, Store, &[X, Y]);
+    shard.deliver_for(high, Store, &[Z]);
+    shard.lose_messages();
+    shard.finish_move(&NODES);
+    shard.update(low);
+    assert_ne!(shard.finish(low, &[X, Y]), run(&mut shard, set(7, "high"), &[Z, Y]));
 }
 
 #[test]
@@ -167,7 +182,7 @@ fn an_attempt_is_buried_before_its_write_is_refused() {
     let outcome = shard.finish(write, &[A, B, C, D]);
     assert!(matches!(outcome, Outcome::Floor(..)), "{outcome:?}");
     shard.lose_messages();
-    assert_eq!(run(&mut shard, swap("refused", "seen"), &[B, C, D, E]), NO);
+    assert_eq!(run(&mut shard, stamped(swap("refused", "seen"), 3000), &[E, B, C, D]), NO);
 }
 
 #[test]
@@ -182,7 +197,9 @@ fn a_reader_rewrites_a_record_that_it_cannot_finish_and_never_returns_a_lower_on
     let read = shard.begin_read();
     shard.deliver_for(read, Round::Read, &[A, B]);
     shard.deliver_for(read, Store, &ALL);
-    shard.bid(read, &ALL);
+    shard.restart(A, EMPTY);
+    shard.recover(A, &[C, D]);
+    shard.bid(read, &[A, C, D, E]);
     [Store, Confirm, Round::Settle].into_iter().for_each(|it| shard.deliver_for(read, it, &ALL));
     assert!(
         matches!(shard.outcome(read), Some(Outcome::Read(Some(it))) if it.value() == Some(b"low"))
@@ -342,8 +359,10 @@ fn assert_low_wins_for_good(
     assert_eq!(run(&mut shard, set(7, "high"), &[&[other], &quorum[1..]].concat()), LOST_THE_RACE);
 }
 
+/// The first of `nodes` is heard first.
 fn run(shard: &mut Script, write: Write, nodes: &[NodeId]) -> Outcome {
     let job = shard.submit(write.into());
+    shard.deliver_for(job, Query, &nodes[..1]);
     shard.finish(job, nodes)
 }
 

@@ -69,12 +69,14 @@ impl Epochs {
     }
 
     /// A member reports that it serves in this epoch. It may lag behind the others, but it goes back from
-    /// its own last report only if its shard has.
-    pub fn on_report(&mut self, node: NodeId, shard: ShardId, period: Period, now: Micros) {
+    /// its own last report only if its shard has. Returns whether it has gone back.
+    pub fn on_report(&mut self, node: NodeId, shard: ShardId, period: Period, now: Micros) -> bool {
         let before = self.reported.insert((node, shard), period.epoch);
-        if period.epoch >= self.entry(shard).period.epoch || before > Some(period.epoch) {
+        let has_gone_back = before > Some(period.epoch);
+        if period.epoch >= self.entry(shard).period.epoch || has_gone_back {
             self.on_current(shard, period, now);
         }
+        has_gone_back
     }
 
     fn entry(&mut self, shard: ShardId) -> &mut Sighting {

@@ -114,4 +114,4 @@ pub use timing::{
 };
 pub use turn::{Claim, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};
-pub use view::{Prospect, View};
+pub use view::{Changes, News, Outline, Polls, Prospect, Revision, StatusPoll, View};

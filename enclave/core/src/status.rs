@@ -54,6 +54,23 @@ impl Status {
         self.lease.as_ref().is_none_or(|lease| lease.state == LeaseState::Held)
     }
 
+    /// Whether the two agree in all that every other node should hear of at once, apart from the reports.
+    pub(crate) fn has_health_of(&self, other: &Status) -> bool {
+        let flags = |it: &Status| (it.is_stopping, it.is_shut_out());
+        self.alarms == other.alarms && flags(self) == flags(other)
+    }
+
+    pub(crate) fn with_reports(&self, reports: Vec<Report>) -> Status {
+        Status {
+            reports,
+            alarms: self.alarms.clone(),
+            release: self.release.clone(),
+            absent_peers: self.absent_peers.clone(),
+            lease: self.lease.clone(),
+            ..*self
+        }
+    }
+
     pub fn report(&self, shard: ShardId) -> Option<&Report> {
         let index = self.reports.binary_search_by_key(&shard, |report| report.shard).ok()?;
         Some(&self.reports[index])

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Epoch, Finding, Incarnation, Inquiry, Key, LeaseEcho, LeaseProbe, Message, Order, Outcome,
-    Probe, Report, ShardId, Status,
+    Changes, Epoch, Finding, Incarnation, Inquiry, Key, LeaseEcho, LeaseProbe, Message, Order,
+    Outcome, Probe, Report, ShardId, Status, StatusPoll,
 };
 use pawl_trust::{
     Amendment, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest, Signable, Signed, SignedAccess,
@@ -93,6 +93,9 @@ pub enum Frame {
     /// Asks a voter for a `LeaseEcho`.
     LeaseProbe(Box<LeaseProbe>),
     LeaseEcho(Box<LeaseEcho>),
+    /// One node asks another for `Changes` to its status.
+    StatusPoll(Box<StatusPoll>),
+    Changes(Box<Changes>),
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.

@@ -8,10 +8,11 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Descent, Difference, Exposure, Finding, HashRange,
-    Inquiry, Key, Limits, Message, Newest, Order, Outcome, Page, Parent, Prepare, Probe, Promise,
-    Promised, Proposal, Pull, Question, RangeAnswer, Reading, Record, RecordHeader, Refusal,
-    Report, Request, Source, Standing, Tag, Usage,
+    Action, Answer, Changes, Condition, Confirmation, Descent, Difference, Exposure, Finding,
+    HashRange, Inquiry, Key, Limits, Membership, Message, Newest, Order, Outcome, Outline, Page,
+    Parent, Prepare, Probe, Promise, Promised, Proposal, Pull, Question, RangeAnswer, Reading,
+    Record, RecordHeader, Refusal, Report, Request, Revision, Settings, Source, Standing,
+    StatusPoll, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
@@ -76,6 +77,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Finding(_) => "finding",
         Frame::LeaseProbe(_) => "lease-probe",
         Frame::LeaseEcho(_) => "lease-echo",
+        Frame::StatusPoll(_) => "status-poll",
+        Frame::Changes(_) => "changes",
     }
 }
 
@@ -109,6 +112,11 @@ fn frames() -> Vec<Frame> {
     vec![
         Frame::LeaseProbe(Box::new(probe)),
         Frame::LeaseEcho(Box::new(echo)),
+        Frame::StatusPoll(Box::new(StatusPoll {
+            known: Revision { process: 1, number: 2 },
+            announced: Revision { process: 3, number: 4 },
+        })),
+        Frame::Changes(Box::new(changes())),
         Frame::Survey,
         Frame::Status(Box::new(status())),
         Frame::Orders(Box::new(signed(orders()))),
@@ -223,6 +231,14 @@ fn key() -> Key {
 
 fn record() -> Record {
     Record::new(b"k", TAG, Some(b"v"))
+}
+
+fn changes() -> Changes {
+    let shards = status().reports.iter().map(|it| usize::from(it.shard) + 1).max().unwrap();
+    let settings =
+        Settings::new(vec![Membership::counted(&[0, 1, 2], 2).unwrap(); shards], [0; 32]);
+    let outline = Some(Outline::of(0, &status().reports, &settings));
+    Changes { since: 1, until: 2, status: status(), outline }
 }
 
 fn status() -> Status {

@@ -25,6 +25,7 @@ mod quota;
 mod range_set;
 mod rebuild;
 mod recovering;
+mod rest;
 mod rivals;
 mod serving;
 mod source;

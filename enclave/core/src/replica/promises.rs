@@ -149,6 +149,10 @@ impl Promises {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.recent.is_empty() && self.older.is_empty()
+    }
+
     fn forget_older(&mut self) {
         let mut forgotten = std::mem::take(&mut self.older);
         for ((_, version), entry) in forgotten.drain() {

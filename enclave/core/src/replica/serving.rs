@@ -228,6 +228,14 @@ impl Serving {
         }
     }
 
+    /// Whether it has no background work, unless a peer's report gives it some.
+    pub fn is_idle(&self) -> bool {
+        self.catch_up.is_none()
+            && self.copy.is_none()
+            && self.promises.is_empty()
+            && self.table.totals().unsettled == 0
+    }
+
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.promises.poll(context.now);

@@ -293,9 +293,9 @@ impl Heartbeat {
         self.is_silenced
     }
 
-    /// The node has surveyed every peer, which shows a silence as well as a probe does.
-    pub fn on_survey(&mut self) {
-        for peer in &mut self.peers {
+    /// The node has surveyed some peers, which shows a silence as well as a probe does.
+    pub fn on_survey(&mut self, is_asked: impl Fn(NodeId) -> bool) {
+        for peer in self.peers.iter_mut().filter(|peer| is_asked(peer.id)) {
             peer.ask(self.beats);
             peer.surveyed_at.get_or_insert(self.beats);
         }
@@ -594,7 +594,7 @@ mod tests {
         let nodes = &mut cluster(20);
         run(nodes, 100, |from, to| (from.min(to), from.max(to)) != (3, 4));
         // Node 4 does not probe node 3, so it takes a survey to show it.
-        nodes[4].on_survey();
+        nodes[4].on_survey(|_| true);
         run(nodes, SILENT, |from, to| (from.min(to), from.max(to)) != (3, 4));
         assert!((0..20).filter(|&node| nodes[node].absent().count() > 0).eq([3, 4]));
     }
@@ -632,7 +632,7 @@ mod tests {
             let (nodes, shards) = (&mut cluster(20), [[0, 5, 6, 10, 15]]);
             let is_open = |from, to| (from < side) == (to < side);
             begin(nodes);
-            nodes[0].on_survey();
+            nodes[0].on_survey(|_| true);
             // A stall that a request can wait out is no cut.
             run(nodes, GONE - 1, is_open);
             assert_eq!(verdict(nodes, &shards), (vec![false], false));
@@ -684,7 +684,7 @@ mod tests {
         let (nodes, shards) =
             (&mut cluster(20), [Membership::counted(&[0, 5, 10, 15, 16], 4).unwrap()]);
         let judge = |nodes: &mut [Heartbeat], beats, peers_hear_all: bool| {
-            nodes[0].on_survey();
+            nodes[0].on_survey(|_| true);
             run(nodes, beats, |from, to| from.min(to) > 0 || from.max(to) < 15);
             assert_eq!(nodes[0].judge_shards(&shards, |_, it| it < 15 || peers_hear_all), [false]);
             nodes[0].is_stranded()
@@ -718,7 +718,7 @@ mod tests {
             let probed = node.beat(Load::default(), 0).probed;
             coming.extend(probed.into_iter().map(|peer| (beat + round_trip, peer, false)));
             if beat.is_multiple_of(HALF_A_SECOND) {
-                node.on_survey();
+                node.on_survey(|_| true);
                 coming.extend((1..20).map(|peer| (beat + round_trip, peer, true)));
             }
             assert!(

@@ -5,11 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
     Advice, BRIEF_WAIT, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
-    Period, ShardId, ShardState, Tag, Ticket, Usage, View, WriteName,
+    Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
 };
 use pawl_resp::{Binding, Isolation, check_of_logins};
 use pawl_trust::{Access, VerifiedAccess};
-use pawl_wire::Status;
 use slab::Slab;
 
 use super::follow_ups::{Caller, FollowUps};
@@ -130,7 +129,8 @@ impl Serving<'_> {
 
     fn is_readable(&self, shard: ShardId, view: &View) -> bool {
         let settings = &self.exchange.layout.settings;
-        let state = ShardState::of(settings.membership(shard), &view.reports(shard, settings));
+        let state =
+            ShardState::of(settings.membership(shard), &view.brief_reports(shard, settings));
         matches!(state, ShardState::Serving | ShardState::ReadOnly)
     }
 
@@ -309,8 +309,7 @@ impl pawl_resp::Server for Serving<'_> {
             node.shards.held().iter().partition(|&&shard| node.shards.is_on_disk(shard));
         let serving =
             |held: &[ShardId]| held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
-        let usage = |status: &Status| status.reports.iter().map(|it| it.usage).sum::<Usage>();
-        let usage = node.view.read().status(node.id).map(usage).unwrap_or_default();
+        let usage = node.view.read().usage_with(&[]);
         let commands: u64 = node.meters.iter().map(|meter| meter.commands.get()).sum();
         let mut facts = vec![
             ("node", node.id.to_string()),
@@ -355,7 +354,7 @@ impl pawl_resp::Topology for Serving<'_> {
 
     fn is_last_resort(&self, node: NodeId) -> bool {
         self.exchange.links.advice.of(node).is_away
-            || self.requests.node.view.read().is_rebuilding(node, &self.exchange.layout.settings)
+            || self.requests.node.view.read().is_rebuilding(node)
     }
 
     fn keys_in(&self, shard: ShardId) -> u64 {

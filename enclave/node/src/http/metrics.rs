@@ -121,6 +121,11 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
         node.shards.held().iter().map(|&id| Shard::of(&layout, view, id)).collect();
     out.gauge("pawl_shards", "How many shards the cluster has, whoever holds them.")?
         .is(layout.manifest().memberships().len())?;
+    out.gauge(
+        "pawl_active_shards",
+        "This node's shards that have just changed, or have work to do.",
+    )?
+    .is(node.shards.active().len())?;
     out.gauge("pawl_shard_restarts_to_halt", "The fewest restarts that would halt the shard.")?
         .by("shard", shards.iter().map(|shard| (shard.shard, shard.restarts_to_halt)))?;
     out.gauge("pawl_shard_one_restart_from_readmit", "1 if the shard is clone-safe, and one more restart could stop its writes until `pawl readmit`.")?
@@ -191,7 +196,7 @@ fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result
 
 fn peers(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     let asked = node.layout().manifest().node_ids().filter(|&peer| view.has_asked(peer));
-    out.gauge("pawl_unreachable_peers", "Nodes that this one watches and cannot reach.")?
+    out.gauge("pawl_unreachable_peers", "Nodes that this one cannot reach.")?
         .is(asked.filter(|&peer| view.status(peer).is_none()).count())?;
     let restarts: Vec<_> = node.peer_restarts.lock().restarts().collect();
     out.counter("pawl_peer_restarts_total", "New incarnations of the peer that this node met.")?

@@ -105,12 +105,11 @@ impl Overview<'_> {
 impl Shard {
     pub fn of(layout: &Layout, view: &View, shard: ShardId) -> Shard {
         let membership = layout.settings.membership(shard);
-        let reports = view.reports(shard, &layout.settings);
+        let reports = view.brief_reports(shard, &layout.settings);
         let (_, serving) = serving_peers(&reports);
         let can_recover = membership.is_read_quorum(|node| serving.contains(&node));
-        let member = |&node: &NodeId| {
-            Member::of(node, view.status(node).and_then(|it| it.report(shard)), can_recover)
-        };
+        let member =
+            |&node: &NodeId| Member::of(node, view.brief_report(node, shard).as_ref(), can_recover);
         let is_clone_safe = reports.iter().any(|(_, report)| report.roll != 0);
         Shard {
             shard,

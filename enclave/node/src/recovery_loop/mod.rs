@@ -70,7 +70,7 @@ impl RecoveryLoop {
             self.pacer.poll_deferred(&self.node, &mut self.exchange.links);
             if self.exchange.links.now >= self.rounds_at {
                 self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;
-                for shard in self.share_of(&self.node.shards.held()) {
+                for shard in self.share_of(&self.node.shards.active()) {
                     self.pacer.poll(&self.node, shard, &mut self.exchange.links);
                 }
             }

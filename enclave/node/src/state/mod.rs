@@ -5,6 +5,7 @@ mod mailbox;
 mod meter;
 mod peer_restarts;
 mod reach;
+mod shard_set;
 mod shards;
 mod worker_count;
 
@@ -134,7 +135,7 @@ impl Node {
             write_loop,
             status_loop,
             recovery_loops,
-            view: RwLock::new(View::knowing(&folder.eras)),
+            view: RwLock::new(View::new(folder.node, &folder.eras)),
             recovery_plan: RwLock::default(),
             pages_coming: Mutex::default(),
             peer_restarts: Mutex::default(),

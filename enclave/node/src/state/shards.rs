@@ -7,19 +7,24 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_core::{
     Cache, DiskStamp, Entry, Log, Membership, Message, NodeId, PREFETCH_KEYS, Peeked, Position,
-    Processes, Record, Refusal, Replica, Report, Response, ScanPosition, Settings, ShardId, Tag,
-    Usage, hot_shard,
+    Processes, Record, Refusal, Replica, Report, Request, Response, ScanPosition, Settings,
+    ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
 use pawl_wire::Alarm;
 
 use super::Leasing;
+use super::shard_set::ShardSet;
 use crate::layout::Layout;
 
 pub(crate) struct Shards {
     /// One for each shard of the cluster, so that a move changes nothing outside a slot's lock.
     slots: Vec<Slot>,
+    /// Those that may have changed since they were last found at rest. One is taken out only under its lock.
+    active: ShardSet,
+    /// Those that have been read since the last beat.
+    read: ShardSet,
     node: NodeId,
     enclave: Arc<dyn Enclave>,
     leasing: Arc<Leasing>,
@@ -30,7 +35,7 @@ pub(crate) struct Shards {
 #[derive(Default)]
 struct Slot {
     /// `None` where this node has neither a replica nor a notary.
-    replica: Mutex<Option<Replica>>,
+    replica: Mutex<Option<Box<Replica>>>,
     /// Hints that can be read without the lock.
     is_held: AtomicBool,
     is_on_disk: AtomicBool,
@@ -64,17 +69,21 @@ impl Shards {
         enclave: Arc<dyn Enclave>,
         leasing: Arc<Leasing>,
     ) -> Shards {
-        let node = enclave.node();
+        let (node, count) = (enclave.node(), settings.memberships.len());
+        let active = ShardSet::new(count);
         let slot = |(shard, membership): (ShardId, &Membership)| {
             let (slot, create) =
                 (Slot::default(), || Replica::new(settings, node, shard, enclave.random_u128()));
-            let replica = membership.contains(node).then(create);
-            slot.publish(replica.as_ref());
+            let replica = membership.contains(node).then(create).map(Box::new);
+            active.set(shard, replica.is_some());
+            slot.publish(replica.as_deref());
             Slot { replica: Mutex::new(replica), ..slot }
         };
         let slots = (0..).zip(&settings.memberships).map(slot).collect();
         Shards {
             slots,
+            active,
+            read: ShardSet::new(count),
             node,
             enclave,
             leasing,
@@ -93,13 +102,14 @@ impl Shards {
                 continue;
             }
             let mut replica = slot.replica.lock();
-            dropped.extend(replica.take_if(|replica| !replica.adopt(membership)));
+            dropped.extend(replica.take_if(|replica| !replica.adopt(membership)).map(|it| *it));
             if replica.is_none() && membership.contains(self.node) {
-                *replica =
-                    Some(Replica::new(settings, self.node, shard, self.enclave.random_u128()));
+                let entropy = self.enclave.random_u128();
+                *replica = Some(Box::new(Replica::new(settings, self.node, shard, entropy)));
                 slot.awaited_serial.store(layout.serial(), Relaxed);
             }
-            slot.publish(replica.as_ref());
+            slot.publish(replica.as_deref());
+            self.active.set(shard, true);
         }
         dropped
     }
@@ -178,6 +188,37 @@ impl Shards {
         self.select(|slot| &slot.is_held)
     }
 
+    /// Those that need polls and sweeps, or whose reports may have changed, in order. One may have just left.
+    pub fn active(&self) -> Vec<ShardId> {
+        self.active.to_vec()
+    }
+
+    /// Something outside these shards has changed that bears on them.
+    pub fn activate(&self, shards: impl IntoIterator<Item = ShardId>) {
+        let is_held =
+            |&shard: &ShardId| self.slot(shard).is_some_and(|it| it.is_held.load(Relaxed));
+        shards.into_iter().filter(is_held).for_each(|shard| self.active.set(shard, true));
+    }
+
+    /// Tells a member whether its node is at its quota, and gives its report. If it is at rest by the other
+    /// members' reports, the shard is no longer active.
+    pub fn review(
+        &self,
+        shard: ShardId,
+        at_quota: bool,
+        peers: &[(NodeId, Report)],
+    ) -> Option<Report> {
+        let mut held = self.slot(shard)?.replica.lock();
+        let Some(replica) = held.as_mut() else {
+            self.active.set(shard, false);
+            return None;
+        };
+        replica.set_at_quota(at_quota);
+        let report = replica.report(&self.log);
+        self.active.set(shard, !replica.is_at_rest(&report, peers));
+        Some(report)
+    }
+
     /// Those of which it is a replica, in order.
     pub fn on_disk(&self) -> Vec<ShardId> {
         self.select(|slot| &slot.is_on_disk)
@@ -191,12 +232,18 @@ impl Shards {
         self.serving(shard).is_some()
     }
 
+    pub fn is_copying(&self, shard: ShardId) -> bool {
+        self.slot(shard)
+            .is_some_and(|it| it.replica.lock().as_ref().is_some_and(|it| it.is_copying()))
+    }
+
     /// Runs `action` under the lock of this node's replica or notary of the shard, if it has one.
     pub fn with<T>(&self, shard: ShardId, action: impl FnOnce(&mut Replica) -> T) -> Option<T> {
         let slot = self.slot(shard)?;
         let mut held = slot.replica.lock();
         let replica = held.as_mut()?;
         let result = action(replica);
+        self.active.set(shard, true);
         slot.is_serving.store(replica.is_serving(), Relaxed);
         Some(result)
     }
@@ -214,8 +261,11 @@ impl Shards {
             (None, Message::Settle { .. } | Message::Retract { .. }) if !can_wait => return None,
             (None, _) => slot.replica.lock(),
         };
-        if matches!(message, Message::Request { .. }) && message.may_hold_up_a_read() {
-            slot.reads.fetch_add(1, Relaxed);
+        match message {
+            Message::Request {
+                request: Request::Read { .. } | Request::Compare { .. }, ..
+            } => self.count_read(shard, slot),
+            _ => self.active.set(shard, true),
         }
         replica.as_mut()?.receive(from, message, &self.log)
     }
@@ -228,14 +278,19 @@ impl Shards {
         let lock = |(shard, _)| Some((shard, self.serving(shard)?.replica.try_lock()?));
         let mut locked = Vec::with_capacity(PREFETCH_KEYS);
         locked.extend(keys.clone().filter_map(lock));
-        let replica = |shard| locked.iter().find(|it| it.0 == shard)?.1.as_ref();
+        let replica = |shard| locked.iter().find(|it| it.0 == shard)?.1.as_deref();
         Replica::prefetch(keys.filter_map(|(shard, key)| Some((replica(shard)?, key))));
     }
 
     pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
         let slot = self.serving(shard).filter(|_| self.leasing.gate().is_open())?;
-        slot.reads.fetch_add(1, Relaxed);
+        self.count_read(shard, slot);
         self.show(slot.replica.lock().as_ref()?, |replica| replica.peek(key, wants_value))
+    }
+
+    fn count_read(&self, shard: ShardId, slot: &Slot) {
+        slot.reads.fetch_add(1, Relaxed);
+        self.read.set(shard, true);
     }
 
     fn show(&self, replica: &Replica, peek: impl Fn(&Replica) -> Option<Peeked>) -> Option<Peeked> {
@@ -245,8 +300,10 @@ impl Shards {
 
     /// By the reads since the last call.
     pub fn take_hot_shard(&self) -> Option<ShardId> {
-        let read = (0..).zip(&self.slots).filter(|(_, slot)| slot.reads.load(Relaxed) > 0);
-        hot_shard(read.map(|(shard, slot)| (shard, slot.reads.swap(0, Relaxed))))
+        hot_shard(self.read.to_vec().into_iter().map(|shard| {
+            self.read.set(shard, false);
+            (shard, self.slots[usize::from(shard)].reads.swap(0, Relaxed))
+        }))
     }
 
     /// If there is no follow-up yet, `worker` becomes one of the shard's watchers.
@@ -267,9 +324,9 @@ impl Shards {
     }
 
     pub fn reports(&self) -> Vec<Report> {
-        self.held()
-            .into_iter()
-            .filter_map(|shard| self.with(shard, |replica| replica.report(&self.log)))
+        self.slots
+            .iter()
+            .filter_map(|it| Some(it.replica.lock().as_ref()?.report(&self.log)))
             .collect()
     }
 
@@ -290,7 +347,7 @@ impl Shards {
 impl Live for Shards {
     fn usage(&self) -> Vec<Option<Usage>> {
         let usage = |slot: &Slot| {
-            slot.replica.lock().as_ref().filter(|it| !it.is_notary()).map(Replica::live_usage)
+            slot.replica.lock().as_deref().filter(|it| !it.is_notary()).map(Replica::live_usage)
         };
         self.slots.iter().map(usage).collect()
     }

@@ -1,6 +1,6 @@
 //! Tells the log when one of this node's shards gets into danger, and when it is out again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
 use pawl_core::{
@@ -15,7 +15,11 @@ use crate::state::Node;
 const HALT_GRACE: Micros = 1_000_000;
 
 #[derive(Default)]
-pub(super) struct DangerLog(BTreeMap<ShardId, History>);
+pub(super) struct DangerLog {
+    histories: BTreeMap<ShardId, History>,
+    /// The shards whose reports may have changed, or whose condition has yet to be told.
+    pub due: BTreeSet<ShardId>,
+}
 
 #[derive(Default)]
 struct History {
@@ -50,15 +54,17 @@ impl DangerLog {
     pub fn log_changes(&mut self, node: &Node, now: Micros) {
         let mut changes = BTreeMap::<Condition, Vec<ShardId>>::new();
         let settings = &node.layout().settings;
-        for shard in node.shards.held() {
+        for shard in std::mem::take(&mut self.due) {
             let reports = node.view.read().reports(shard, settings);
             let membership = settings.membership(shard);
             let failing = node.view.read().failing_disks(membership);
             let Some(condition) = Condition::of(membership, &reports, &failing) else { continue };
             let (epoch, _) = serving_peers(&reports);
-            if let Some(news) = self.0.entry(shard).or_default().look(condition, epoch, now) {
+            let history = self.histories.entry(shard).or_default();
+            if let Some(news) = history.look(condition, epoch, now) {
                 changes.entry(news).or_default().push(shard);
             }
+            self.due.extend((history.seen != history.told).then_some(shard));
         }
         for (condition, shards) in changes {
             match condition {

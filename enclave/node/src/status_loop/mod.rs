@@ -2,7 +2,6 @@
 //! orders.
 
 mod danger_log;
-mod glances;
 mod recovery_order;
 
 use std::cell::Cell;
@@ -14,8 +13,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Claim, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Micros, NodeId, Replica, Room,
-    ShardId, ShardState, Turns, Usage,
+    BEAT, Changes, Claim, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Log, Micros, NodeId,
+    Polls, ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Turns,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -24,9 +23,8 @@ use pawl_wire::{
 };
 
 use self::danger_log::DangerLog;
-use self::glances::Glances;
 use self::recovery_order::{Case, Need, RecoveryOrder};
-use crate::layout::is_newcomer;
+use crate::layout::{Layout, is_newcomer};
 use crate::peers::{Exchange, Route};
 use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan, Throttle};
 
@@ -34,18 +32,19 @@ use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan, Throttle};
 pub(crate) const CALM_TICK: Micros = 500_000;
 /// The same, while one of this node's replicas or notaries is not serving, or is copying.
 const URGENT_TICK: Micros = 100_000;
-const UNREACHABLE_AFTER: Micros = 1_600_000;
+/// After a review, the loop leaves this many times as long to its other work, unless a calm tick falls due.
+const PAUSE_PER_REVIEW: Micros = 8;
 /// A write is abandoned once it has stayed unsettled from one sweep to the next.
 const SWEEP_INTERVAL: Micros = 1_000_000;
-/// In a larger cluster, a node watches only those that it shares a shard with.
-const MOST_NODES_TO_WATCH_ALL: usize = 128;
 
 pub(crate) struct StatusLoop {
     node: Arc<Node>,
     exchange: Exchange,
-    watched: Vec<NodeId>,
-    /// Of the manifest that `watched` was drawn from.
-    watched_serial: u64,
+    polls: Polls,
+    /// Of the manifest that `polls` and `heartbeat` have their peers from.
+    peers_serial: u64,
+    /// The revision of this node's status at which it last polled every peer.
+    announced: u64,
     heartbeat: Heartbeat,
     /// The absent peers, the lost ones and whether this node is silenced, as the other threads have been told.
     published: Option<([Vec<NodeId>; 2], Vec<NodeId>, bool)>,
@@ -60,6 +59,10 @@ pub(crate) struct StatusLoop {
     wrong_passwords: Throttle,
     ignored_frames: Throttle,
     quota_bytes: u64,
+    /// As the members have been told.
+    is_at_quota: bool,
+    /// Whether the log was backlogged at the last review, which shows in every replica's report.
+    was_backlogged: bool,
     /// It has obeyed an order to exit. However long that takes, no command may count on it again.
     is_dismissed: bool,
     beat_at: Micros,
@@ -67,18 +70,21 @@ pub(crate) struct StatusLoop {
     looked_at: Cell<Micros>,
     ticked_at: Micros,
     swept_at: Micros,
-    glances: Glances,
+    calm_tick_at: Micros,
+    /// See [`PAUSE_PER_REVIEW`].
+    may_review_at: Micros,
 }
 
 impl StatusLoop {
     pub fn new(node: Arc<Node>, poll: Poll, quota_bytes: u64) -> anyhow::Result<StatusLoop> {
         let exchange = Exchange::new(&node, Lane::Status, poll)?;
-        let (watched, heartbeat) = peers_to_watch(&node, exchange.layout.manifest());
+        let mut polls = Polls::default();
         Ok(StatusLoop {
-            watched_serial: exchange.layout.serial(),
+            peers_serial: exchange.layout.serial(),
+            heartbeat: adopt_peers(&node, &exchange.layout, &mut polls),
             exchange,
-            heartbeat,
-            watched,
+            polls,
+            announced: 0,
             published: None,
             rebuilding: node.shards.held(),
             copying: Vec::new(),
@@ -89,26 +95,29 @@ impl StatusLoop {
             wrong_passwords: Throttle::default(),
             ignored_frames: Throttle::default(),
             quota_bytes,
+            is_at_quota: false,
+            was_backlogged: false,
             is_dismissed: false,
             beat_at: 0,
             looked_at: Cell::new(node.now()),
             ticked_at: 0,
             swept_at: 0,
-            glances: Glances::new(node.id),
+            calm_tick_at: 0,
+            may_review_at: 0,
             node,
         })
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
+        self.review();
         loop {
             let until_due = self.tick_at().min(self.beat_at).saturating_sub(self.node.now());
             self.exchange.begin_turn(Some(until_due), |_, _| {})?;
-            let frames =
-                self.exchange.receive_noting(|peer| match self.watched.binary_search(&peer) {
-                    Ok(_) => self.heartbeat.on_link_failed(peer),
-                    Err(_) => self.node.view.write().record_glance(peer, false),
-                });
-            if self.exchange.layout.serial() > self.watched_serial {
+            let frames = self.exchange.receive_noting(|peer| {
+                self.heartbeat.on_link_failed(peer);
+                self.polls.on_ended(peer);
+            });
+            if self.exchange.layout.serial() > self.peers_serial {
                 self.on_new_manifest();
             }
             for (route, frame) in frames {
@@ -122,7 +131,9 @@ impl StatusLoop {
             if self.exchange.links.now >= self.tick_at() {
                 self.tick();
             }
-            if self.rebuilding.iter().any(|&shard| self.node.shards.is_serving(shard)) {
+            if self.exchange.links.now >= self.may_review_at
+                && self.rebuilding.iter().any(|&shard| self.node.shards.is_serving(shard))
+            {
                 self.review();
             }
             // This turn may have brought a witness or an order.
@@ -135,32 +146,18 @@ impl StatusLoop {
 
     fn on_new_manifest(&mut self) {
         let (node, layout) = (&self.node, &self.exchange.layout);
-        let (watched, heartbeat) = peers_to_watch(node, layout.manifest());
-        self.heartbeat.change_peers(heartbeat);
-        node.view.write().retain(|peer| peer == node.id || watched.contains(&peer));
-        // Members act only on reports of their own membership, so new ones are wanted at once.
-        watched.iter().for_each(|&peer| self.exchange.links.send_frame(peer, Frame::Survey));
-        (self.watched, self.watched_serial) = (watched, layout.serial());
-        self.published = None;
+        self.heartbeat.change_peers(adopt_peers(node, layout, &mut self.polls));
+        node.view.write().retain(|peer| self.polls.is_peer(peer), &layout.settings);
+        (self.peers_serial, self.published) = (layout.serial(), None);
         self.review();
+        // Members act only on reports of their own membership, so new ones are wanted at once.
+        self.poll(self.polls.neighbours([]));
     }
 
     fn handle(&mut self, route: Route, frame: Frame) {
-        if let (Identity::Node(from), Frame::Status(_)) = (route.from, &frame) {
-            self.node.leasing.with(|lease, now| lease.on_reached(from, route.process, now));
-        }
         match (route.from, frame) {
-            (Identity::Node(from), Frame::Status(status))
-                if self.watched.binary_search(&from).is_err() =>
-            {
-                self.glances.on_status(&self.node, from, &status, self.exchange.links.now)
-            }
-            (Identity::Node(from), Frame::Status(status)) => {
-                self.heartbeat.on_status(from);
-                if self.node.view.write().record(from, status, self.exchange.links.now) {
-                    tracing::info!(peer = from, "a peer is reachable");
-                }
-            }
+            (Identity::Node(from), Frame::StatusPoll(poll)) => self.answer(route, from, *poll),
+            (Identity::Node(from), Frame::Changes(changes)) => self.record(route, from, *changes),
             (Identity::Node(from), Frame::Probe(probe)) => {
                 let echo = self.heartbeat.on_probe(from, probe);
                 self.exchange.links.reply(route, Frame::Echo(echo));
@@ -170,15 +167,7 @@ impl StatusLoop {
             }
             (from, Frame::Survey) => {
                 self.node.has_met_operator.fetch_or(from == Identity::Operator, Relaxed);
-                // Peers make do with the last tick's, which saves taking every lock for each.
-                let recent = self
-                    .node
-                    .view
-                    .read()
-                    .status(self.node.id)
-                    .filter(|_| matches!(from, Identity::Node(_)))
-                    .cloned();
-                let mut status = recent.unwrap_or_else(|| self.status());
+                let mut status = self.status(self.node.shards.reports());
                 // A digest is an XOR. Whoever watches it change can find writes that cancel, and a
                 // disk without those would match a stop that was recorded with no fingerprint.
                 if from == Identity::Observer {
@@ -188,9 +177,6 @@ impl StatusLoop {
                     status.lease = self.node.leasing.report();
                 }
                 self.exchange.links.reply(route, Frame::Status(Box::new(status)));
-                if let Identity::Node(peer) = from {
-                    self.dial_back(peer);
-                }
             }
             (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
             // Another process may be acting for this node. The operator repeats an order until it is obeyed.
@@ -227,11 +213,44 @@ impl StatusLoop {
         }
     }
 
-    /// A peer that has just started would otherwise count as down, and be left out of the slot map,
-    /// until the next tick. Its survey is not taken for an answer, since a cut may go only one way.
-    fn dial_back(&mut self, peer: NodeId) {
-        if self.watched.binary_search(&peer).is_ok() && self.exchange.links.hasten_dial(peer) {
-            self.exchange.links.send_frame(peer, Frame::Survey);
+    fn poll(&mut self, peers: impl IntoIterator<Item = NodeId>) {
+        for peer in peers {
+            let poll = self.node.view.read().poll_for(peer);
+            self.polls.on_sent(peer, self.exchange.links.now);
+            self.exchange.links.send_frame(peer, Frame::StatusPoll(Box::new(poll)));
+        }
+    }
+
+    /// The peer's poll is not taken for an answer, since a cut may go only one way.
+    fn answer(&mut self, route: Route, peer: NodeId, poll: StatusPoll) {
+        let (layout, view) = (self.node.layout(), self.node.view.read());
+        let (changes, has_news) =
+            (view.answer(peer, poll, &layout.settings), view.is_behind(peer, poll));
+        drop(view);
+        if let Some(changes) = changes {
+            self.exchange.links.reply(route, Frame::Changes(Box::new(changes)));
+        }
+        // One that has just started would otherwise count as down, and be left out of the slot map, until the next tick.
+        if self.polls.is_peer(peer)
+            && (self.exchange.links.hasten_dial(peer) || (has_news && self.polls.on_news(peer)))
+        {
+            self.poll([peer]);
+        }
+    }
+
+    fn record(&mut self, route: Route, peer: NodeId, changes: Changes) {
+        if !self.polls.is_peer(peer) {
+            return;
+        }
+        self.node.leasing.with(|lease, now| lease.on_reached(peer, route.process, now));
+        self.heartbeat.on_status(peer);
+        let news = self.node.view.write().record(peer, changes, self.exchange.links.now);
+        self.node.shards.activate(news.shards);
+        if self.polls.on_ended(peer) {
+            self.poll([peer]);
+        }
+        if news.is_reachable_again {
+            tracing::info!(peer, "a peer is reachable");
         }
     }
 
@@ -270,7 +289,7 @@ impl StatusLoop {
             return;
         }
         self.review();
-        if self.node.view.read().all_reports().any(|report| dismissal.is_overtaken_by(report)) {
+        if self.node.view.read().all_brief_reports().any(|it| dismissal.is_overtaken_by(&it)) {
             return tracing::warn!("ignored an order to exit, since a later command has begun");
         }
         tracing::info!("the operator has ordered this node to exit");
@@ -296,8 +315,7 @@ impl StatusLoop {
         links.dialling().for_each(|peer| self.heartbeat.on_dialling(peer));
         let is_unready = node.is_stopping.load(Relaxed)
             || node.leasing.turns_clients_away.load(Relaxed)
-            || (!self.rebuilding.is_empty()
-                && node.view.read().is_rebuilding(node.id, &self.exchange.layout.settings));
+            || node.view.read().is_rebuilding(node.id);
         let clients = node.clients.load(Relaxed);
         let mut load = Load {
             hot_shard: node.shards.take_hot_shard(),
@@ -351,7 +369,8 @@ impl StatusLoop {
     }
 
     fn tick_at(&self) -> Micros {
-        self.ticked_at + if self.is_urgent() { URGENT_TICK } else { CALM_TICK }
+        let urgent_at = if self.is_urgent() { self.ticked_at + URGENT_TICK } else { Micros::MAX };
+        urgent_at.max(self.may_review_at).min(self.calm_tick_at)
     }
 
     fn is_urgent(&self) -> bool {
@@ -359,27 +378,16 @@ impl StatusLoop {
     }
 
     fn tick(&mut self) {
-        let (node, links) = (&self.node, &mut self.exchange.links);
-        let is_first = std::mem::replace(&mut self.ticked_at, links.now) == 0;
-        for &peer in &self.watched {
-            if !is_first {
-                let since = if links.is_connected(peer) {
-                    links.now.saturating_sub(UNREACHABLE_AFTER)
-                } else {
-                    Micros::MAX
-                };
-                if node.view.write().expire(peer, since) {
-                    tracing::warn!(peer, "a peer is unreachable");
-                }
-            }
-            links.send_frame(peer, Frame::Survey);
+        if std::mem::replace(&mut self.ticked_at, self.exchange.links.now) > 0 {
+            self.expire_peers();
         }
-        self.heartbeat.on_survey();
+        self.review();
+        let due = self.peers_due();
+        self.heartbeat.on_survey(|peer| due.contains(&peer));
+        self.poll(due);
         // What the other peers say of the lost ones may have changed.
         self.published.take_if(|(_, lost, _)| !lost.is_empty());
-        self.glances.tick(&self.node, &self.watched, &mut self.exchange);
         self.publish_distances();
-        self.review();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
             self.swept_at = self.ticked_at;
@@ -389,47 +397,104 @@ impl StatusLoop {
         self.node.worker_count.review(self.ticked_at);
     }
 
+    fn expire_peers(&mut self) {
+        let (node, links, mut reached) = (&self.node, &self.exchange.links, Vec::new());
+        for &peer in self.polls.peers() {
+            if links.is_connected(peer) && !self.polls.is_overdue(peer, links.now) {
+                let process = node.view.read().status(peer).map(|it| it.incarnation as ProcessId);
+                reached
+                    .extend(process.filter(|_| !self.polls.is_awaited(peer)).map(|it| (peer, it)));
+            } else if node.view.write().expire(peer) {
+                node.shards.activate(node.view.read().shared_shards(peer));
+                tracing::warn!(peer, "a peer is unreachable");
+            }
+        }
+        // A process that answered its last poll, however long ago, is still the one at its node's address.
+        node.leasing.with(|lease, now| {
+            reached.into_iter().for_each(|(peer, process)| lease.on_reached(peer, process, now))
+        });
+    }
+
+    fn peers_due(&mut self) -> BTreeSet<NodeId> {
+        if self.ticked_at < self.calm_tick_at {
+            let neighbours = self.polls.neighbours([]).into_iter();
+            return neighbours.filter(|&peer| !self.polls.is_awaited(peer)).collect();
+        }
+        self.calm_tick_at = self.ticked_at + CALM_TICK;
+        let view = self.node.view.read();
+        let announced = view.announced().number;
+        if std::mem::replace(&mut self.announced, announced) < announced {
+            return self.polls.peers().iter().copied().collect();
+        }
+        self.polls.due(self.heartbeat.absent(), |peer| view.status(peer).is_some())
+    }
+
     fn publish_distances(&self) {
         for (peer, distance) in self.heartbeat.distances() {
             self.node.reach.publish_distance(peer, distance);
         }
     }
 
-    /// Publishes this node's status, and logs what has changed.
+    /// Publishes what has changed in this node's status. It looks only at the active shards.
     fn review(&mut self) {
-        let (node, status) = (&self.node, self.status());
-        let at_quota = status.alarms.contains(&Alarm::AtMemoryQuota(node.id));
-        node.view.write().record(node.id, Box::new(status), self.exchange.links.now);
-
-        let settings = &self.exchange.layout.settings;
-        node.shards.log.review_foreign(|| node.view.read().is_all_in_memory(settings));
-
+        let (node, settings) = (&self.node, &self.exchange.layout.settings);
+        let began = node.now();
+        let is_backlogged = node.shards.log.is_backlogged();
+        if std::mem::replace(&mut self.was_backlogged, is_backlogged) != is_backlogged {
+            node.shards.activate(node.shards.on_disk());
+        }
         let was_rebuilding = !self.rebuilding.is_empty();
         self.rebuilding.clear();
         self.copying.clear();
-        for shard in node.shards.held() {
-            node.shards.with(shard, |replica| {
-                replica.set_at_quota(at_quota);
-                self.copying.extend(replica.is_copying().then_some(shard));
-            });
-            self.rebuilding.extend((!node.shards.is_serving(shard)).then_some(shard));
+        let (mut reports, mut left, mut working) = (Vec::new(), Vec::new(), Vec::new());
+        for shard in node.shards.active() {
+            let mut peers = node.view.read().reports(shard, settings);
+            peers.retain(|&(peer, _)| peer != node.id);
+            let Some(report) = node.shards.review(shard, self.is_at_quota, &peers) else {
+                left.push(shard);
+                continue;
+            };
+            match report.standing {
+                // The log may have changed and changed back since the look above.
+                Standing::Serving { writable, .. } if writable == is_backlogged => {
+                    node.shards.activate(node.shards.is_on_disk(shard).then_some(shard))
+                }
+                Standing::Serving { .. } => {}
+                _ => {
+                    self.rebuilding.push(shard);
+                    working.extend((!report.is_waiting(&peers)).then_some(shard));
+                }
+            }
+            self.copying.extend(node.shards.is_copying(shard).then_some(shard));
+            self.danger_log.due.insert(shard);
+            reports.push(report);
         }
-        let recovery_plan = self.recovery_plan();
+        let status = self.status(reports);
+        let at_quota = status.alarms.contains(&Alarm::AtMemoryQuota(node.id));
+        node.view.write().publish(status, &left, settings, self.exchange.links.now);
+        if std::mem::replace(&mut self.is_at_quota, at_quota) != at_quota {
+            for shard in node.shards.held() {
+                node.shards.with(shard, |replica| replica.set_at_quota(at_quota));
+            }
+        }
+        node.shards.log.review_foreign(|| node.view.read().is_all_in_memory(settings));
+
+        let recovery_plan = self.recovery_plan(working);
         *self.node.recovery_plan.write() = recovery_plan;
+        let now = self.node.now();
+        self.may_review_at = now + PAUSE_PER_REVIEW * (now - began);
         if was_rebuilding && self.rebuilding.is_empty() {
             tracing::info!("every replica and notary is serving");
             // The ticks slow down now, and peers that started with this node were last seen loading.
-            let links = &mut self.exchange.links;
-            self.watched.iter().for_each(|&peer| links.send_frame(peer, Frame::Survey));
+            self.poll(self.polls.neighbours([]));
         }
     }
 
-    /// Moves wait while this node has a recovery that can make progress.
-    fn recovery_plan(&mut self) -> RecoveryPlan {
+    /// Moves wait while this node has a recovery that can make progress. Members that wait are polled only in the rounds.
+    fn recovery_plan(&mut self, working: Vec<ShardId>) -> RecoveryPlan {
         let settings = &self.exchange.layout.settings;
         let is_filling = |&shard: &ShardId| is_newcomer(settings.membership(shard), self.node.id);
-        let (filling, recovering): (Vec<_>, Vec<_>) =
-            self.rebuilding.iter().copied().partition(is_filling);
+        let (filling, recovering): (Vec<_>, Vec<_>) = working.into_iter().partition(is_filling);
         let cases = self.cases(&recovering);
         let can_flush = !self.node.shards.log.0.get().is_some_and(|log| log.is_failing());
         let must_wait =
@@ -451,10 +516,10 @@ impl StatusLoop {
         recovering.iter().map(case).collect()
     }
 
-    fn status(&self) -> Status {
+    fn status(&self, reports: Vec<Report>) -> Status {
         self.excuse_hold_up();
-        let (node, reports) = (&self.node, self.node.shards.reports());
-        let cost = reports.iter().map(|report| report.usage).sum::<Usage>().memory_bytes();
+        let node = &self.node;
+        let cost = node.view.read().usage_with(&reports).memory_bytes();
         let mut alarms: Vec<_> =
             node.peer_restarts.lock().alarms(self.exchange.links.now).collect();
         if cost >= self.quota_bytes {
@@ -484,7 +549,7 @@ impl StatusLoop {
 
     /// Only so many are finished at once, so each sweep begins at another shard.
     fn finish_abandoned_writes(&mut self) {
-        let mut shards = self.node.shards.held();
+        let mut shards = self.node.shards.active();
         let first = (self.swept_at / SWEEP_INTERVAL) as usize % shards.len().max(1);
         shards.rotate_left(first);
         for shard in shards {
@@ -509,17 +574,12 @@ impl StatusLoop {
     }
 }
 
-/// In rising order, and with a heartbeat that has heard from none of them.
-fn peers_to_watch(node: &Node, manifest: &Manifest) -> (Vec<NodeId>, Heartbeat) {
-    let shared = manifest.memberships().iter().filter(|shard| shard.contains(node.id));
-    let mut watched: BTreeSet<_> = shared.flat_map(|shard| shard.members()).copied().collect();
-    if manifest.active_node_ids().count() <= MOST_NODES_TO_WATCH_ALL {
-        watched.extend(manifest.active_node_ids());
-    }
-    watched.remove(&node.id);
-    let (watched, near) = (Vec::from_iter(watched), near_nodes(node, manifest));
-    let heartbeat = Heartbeat::new(node.id, &watched, |peer| !near.contains(&peer));
-    (watched, heartbeat)
+/// Gives `polls` the layout's peers, and returns a heartbeat that has heard from none of them.
+fn adopt_peers(node: &Node, layout: &Layout, polls: &mut Polls) -> Heartbeat {
+    let peers = layout.manifest().active_node_ids().filter(|&peer| peer != node.id);
+    polls.adopt(node.id, peers.collect(), &layout.settings.memberships);
+    let near = near_nodes(node, layout.manifest());
+    Heartbeat::new(node.id, polls.peers(), |peer| !near.contains(&peer))
 }
 
 /// The nodes that may be silenced together with this one: its rack. But with fewer than three racks,

@@ -367,7 +367,7 @@ fn writes_that_may_have_waited_long_are_refused() {
 /// As a reset does.
 fn open_epoch(client: &mut Client, epoch: u64) {
     let period = Period { epoch, era: epoch };
-    (0..4).for_each(|shard| client.node.epochs.on_report(0, shard, period, client.node.clock));
+    (0..4).for_each(|shard| _ = client.node.epochs.on_report(0, shard, period, client.node.clock));
 }
 
 #[test]
@@ -535,8 +535,8 @@ fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
     ];
     for (while_young, later, may_write) in cases {
         let mut epochs = Epochs::default();
-        while_young.into_iter().for_each(|period| epochs.on_report(0, 0, period, 0));
-        later.iter().for_each(|&period| epochs.on_report(0, 0, period, old));
+        while_young.into_iter().for_each(|period| _ = epochs.on_report(0, 0, period, 0));
+        later.iter().for_each(|&period| _ = epochs.on_report(0, 0, period, old));
         let binding = if may_write { Binding::To(epochs.latest()[0]) } else { Binding::Outdated };
         assert_eq!(epochs.binding(0, 0, old), binding, "{while_young:?}, then {later:?}");
     }

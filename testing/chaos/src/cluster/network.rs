@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
@@ -40,6 +41,7 @@ type Direction = (End, End);
 pub struct Network {
     links: Mutex<HashMap<Direction, Arc<Mutex<Link>>>>,
     proxies: Mutex<Vec<SocketAddr>>,
+    carried: Arc<AtomicU64>,
 }
 
 impl Network {
@@ -54,6 +56,11 @@ impl Network {
 
     pub fn isolate(&self, end: End) {
         self.set(|sender, receiver| sender == end || receiver == end, Link::Cut);
+    }
+
+    /// By all the proxies, both ways.
+    pub fn bytes_carried(&self) -> u64 {
+        self.carried.load(Relaxed)
     }
 
     pub fn heal(&self) {
@@ -85,11 +92,13 @@ impl Network {
         let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let address = socket.local_addr()?;
         self.proxies.lock().push(address);
+        let carried = Arc::clone(&self.carried);
         thread::Builder::new().spawn(move || {
             for near in socket.incoming().take_while(|_| there.strong_count() > 0) {
                 // If the target is off, the dialler sees its connection closed and tries again.
-                let _ =
-                    near.and_then(|near| join(near, TcpStream::connect(target)?, &there, &back));
+                let _ = near.and_then(|near| {
+                    join(near, TcpStream::connect(target)?, &there, &back, &carried)
+                });
             }
         })?;
         Ok(address)
@@ -106,19 +115,31 @@ impl Drop for Network {
 
 type Condition = Weak<Mutex<Link>>;
 
-fn join(near: TcpStream, far: TcpStream, there: &Condition, back: &Condition) -> io::Result<()> {
+fn join(
+    near: TcpStream,
+    far: TcpStream,
+    there: &Condition,
+    back: &Condition,
+    carried: &Arc<AtomicU64>,
+) -> io::Result<()> {
     let (near, far) = (Arc::new(near), Arc::new(far));
     for (from, to, link) in [(near.clone(), far.clone(), there.clone()), (far, near, back.clone())]
     {
+        let carried = Arc::clone(carried);
         thread::Builder::new().spawn(move || {
-            let _ = carry(&from, &to, &link);
+            let _ = carry(&from, &to, &link, &carried);
             let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
         })?;
     }
     Ok(())
 }
 
-fn carry(mut from: &TcpStream, mut to: &TcpStream, link: &Condition) -> io::Result<()> {
+fn carry(
+    mut from: &TcpStream,
+    mut to: &TcpStream,
+    link: &Condition,
+    carried: &AtomicU64,
+) -> io::Result<()> {
     let condition = || link.upgrade().map(|link| *link.lock());
     to.set_nodelay(true)?;
     let mut buffer = vec![0; 256 << 10];
@@ -132,6 +153,7 @@ fn carry(mut from: &TcpStream, mut to: &TcpStream, link: &Condition) -> io::Resu
             Some(_) if length > 0 => to.write_all(&buffer[..length])?,
             _ => return Ok(()),
         }
+        carried.fetch_add(length as u64, Relaxed);
     }
     from.set_read_timeout(Some(POLL))?;
     while condition() == Some(Link::Cut) {

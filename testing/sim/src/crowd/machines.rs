@@ -133,7 +133,7 @@ impl Crowd {
         let load = Load { hot_shard, arrivals, clients, room: self.room, ..Load::default() };
         let mut beat = machine.heartbeat.beat(load, now);
         if count.is_multiple_of(BEATS_PER_SURVEY) {
-            machine.heartbeat.on_survey();
+            machine.heartbeat.on_survey(|_| true);
             beat.probed = (0..NODES).filter(|&peer| peer != id).collect();
         }
         machine.advice = machine.heartbeat.advice();

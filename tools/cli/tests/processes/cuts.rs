@@ -7,6 +7,7 @@ use std::time::Duration;
 use pawl_chaos::cluster::{Answer, Client, Cluster, End, Link, Members, Plan};
 use pawl_resp::{shard_of, slot};
 use pawl_trust::NodeFolder;
+use pawl_wire::Frame;
 
 use crate::direct::Direct;
 use crate::support::*;
@@ -221,7 +222,8 @@ fn a_peer_that_makes_itself_heard_is_dialled_without_waiting_for_the_next_survey
     let (mut link, mut dials) = (link_to(&peer, 0).unwrap(), 0);
     // Each dial fails. The node's own surveys would make only 20 in this time.
     within(HEALING, "40 dials", || {
-        survey(&mut link);
+        link.send(&Frame::StatusPoll(Box::default())).unwrap();
+        assert!(matches!(link.receive().unwrap(), Frame::Changes(_)));
         dials += usize::from(port.accept().is_ok());
         (dials == 40).then_some(())
     });

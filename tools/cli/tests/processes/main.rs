@@ -35,6 +35,7 @@ mod proxy;
 mod races;
 mod reach;
 mod reset;
+mod rest;
 mod restores;
 mod revocation;
 mod rollback;

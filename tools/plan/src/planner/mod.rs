@@ -28,7 +28,10 @@ pub(crate) use hosts::check_host;
 pub use racks::{Placed, check_racks};
 pub use summary::second_copies;
 
-const DEFAULT_SHARDS: usize = 20;
+/// Each of 100 nodes then holds 25 or 26 replicas, and every shard has as many slots. See journal/status-changes.md.
+const DEFAULT_SHARDS: usize = 512;
+/// A cluster on one machine is for trying things out.
+const LOOPBACK_SHARDS: usize = 20;
 /// Quorums go by rack only if the operator has named this many for a shard's replicas.
 const RACKS_FOR_QUORUMS: usize = 3;
 
@@ -47,7 +50,7 @@ pub struct PlanArgs {
     /// to hold no replicas
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
-    /// How many shards, up to 16384 [default: 20, or as many as --placement lists]
+    /// How many shards, up to 16384 [default: 512 with --hosts, otherwise 20, or as many as --placement lists]
     #[arg(long, value_name = "S")]
     pub shards: Option<usize>,
     /// A JSON array with, for each shard, its replicas as in [0,1,2,3,4], or
@@ -175,7 +178,8 @@ fn sites(args: &PlanArgs) -> Result<Vec<Site>, Error> {
 }
 
 fn place(args: &PlanArgs, sites: &[Site], nodes: &[Position]) -> Result<Vec<ShardEntry>, Error> {
-    let shards = args.shards.unwrap_or(DEFAULT_SHARDS);
+    let default = if args.hosts.is_some() { DEFAULT_SHARDS } else { LOOPBACK_SHARDS };
+    let shards = args.shards.unwrap_or(default);
     if !(1..=MAX_SHARDS).contains(&shards) {
         return Err(Error::Request(format!("--shards must be from 1 to {MAX_SHARDS}")));
     }

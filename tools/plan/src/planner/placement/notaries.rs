@@ -1,5 +1,7 @@
 //! The notaries of all the shards, once their replicas are placed.
 
+use std::collections::HashMap;
+
 use pawl_core::NodeId;
 
 use super::ring::Ring;
@@ -38,7 +40,12 @@ pub fn choose(ring: &Ring, replicas: &[Vec<NodeId>], count: usize) -> Vec<Vec<No
         let starts = if ring.spaces_notaries() { own.len() + EXTRA_REACH } else { 1 };
         (0..starts).map(take_from).min_by(|a, b| a.0.cmp(&b.0)).expect("there is a start").1
     };
-    let mut notaries: Vec<_> = replicas.iter().enumerate().map(choose).collect();
+    let mut chosen = HashMap::new();
+    let choose_once = |(shard, own)| {
+        let alike = chosen.entry((ring.place(shard, replicas.len()), own));
+        alike.or_insert_with(|| choose((shard, own))).clone()
+    };
+    let mut notaries: Vec<_> = replicas.iter().enumerate().map(choose_once).collect();
     even_out(ring, replicas, &mut notaries);
     notaries
 }

@@ -57,6 +57,11 @@ impl Ring<'_> {
             .chain(self.holders(shard, shards).take(reach))
     }
 
+    /// Shards that have the same are given the same nodes.
+    pub fn place(&self, shard: usize, shards: usize) -> [Option<NodeId>; 2] {
+        [&self.notaries_only, &self.holders].map(|ring| starting_at(ring, shard, shards).next())
+    }
+
     pub fn rack(&self, node: NodeId) -> RackId {
         self.nodes[usize::from(node)].rack
     }

@@ -117,8 +117,7 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
         (ShardState::Halted, "halted"),
     ];
     let layout = node.layout();
-    let shards: Vec<_> =
-        node.shards.held().iter().map(|&id| Shard::of(&layout, view, id)).collect();
+    let shards = Shard::of_each(&layout, view, node.shards.held());
     out.gauge("pawl_shards", "How many shards the cluster has, whoever holds them.")?
         .is(layout.manifest().memberships().len())?;
     out.gauge(
@@ -127,25 +126,25 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     )?
     .is(node.shards.active().len())?;
     out.gauge("pawl_shard_restarts_to_halt", "The fewest restarts that would halt the shard.")?
-        .by("shard", shards.iter().map(|shard| (shard.shard, shard.restarts_to_halt)))?;
+        .by("shard", shards.iter().map(|(id, shard)| (*id, shard.restarts_to_halt)))?;
     out.gauge("pawl_shard_one_restart_from_readmit", "1 if the shard is clone-safe, and one more restart could stop its writes until `pawl readmit`.")?
-.by("shard", shards.iter().filter(|it| it.is_one_restart_from_readmit).map(|it| (it.shard, 1)))?;
+.by("shard", shards.iter().filter(|(_, it)| it.is_one_restart_from_readmit).map(|(id, _)| (*id, 1)))?;
     let mut unadmitted = out.gauge(
         "pawl_shard_unadmitted",
         "1 while the shard's member on that node waits for `pawl readmit`.",
     )?;
     for (shard, node) in
-        shards.iter().flat_map(|it| it.unadmitted.iter().map(|node| (it.shard, node)))
+        shards.iter().flat_map(|(id, it)| it.unadmitted.iter().map(move |node| (id, node)))
     {
         unadmitted.sample([("shard", &*shard.to_string()), ("node", &node.to_string())], 1)?;
     }
     out.gauge("pawl_shard_lost_registers", "Registers whose value no serving replica has.")?
-        .by("shard", shards.iter().map(|shard| (shard.shard, shard.lost)))?;
+        .by("shard", shards.iter().map(|(id, shard)| (*id, shard.lost)))?;
     let mut absent = out.gauge("pawl_shard_absent_members", "Members not seen to be serving.")?;
-    for shard in &shards {
+    for (id, shard) in &shards {
         for (role, members) in [("replica", &shard.replicas), ("notary", &shard.notaries)] {
             let count = members.iter().filter(|member| !member.is_serving()).count();
-            absent.sample([("shard", &*shard.shard.to_string()), ("role", role)], count)?;
+            absent.sample([("shard", &*id.to_string()), ("role", role)], count)?;
         }
     }
     let progress =
@@ -153,9 +152,9 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     out.gauge("pawl_recovery_progress_ratio", "How far this node has recovered the shard.")?
         .by("shard", own_reports(node, view).iter().map(progress))?;
     let mut states = out.gauge("pawl_shard_state", "1 for the state that the shard is in.")?;
-    for shard in &shards {
+    for (id, shard) in &shards {
         for (state, name) in STATES {
-            let labels = [("shard", &*shard.shard.to_string()), ("state", name)];
+            let labels = [("shard", &*id.to_string()), ("state", name)];
             states.sample(labels, u32::from(shard.state == state))?;
         }
     }

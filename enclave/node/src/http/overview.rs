@@ -1,6 +1,7 @@
 //! The cluster as this node sees it, in the terms of the status page and the metrics.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use pawl_core::{
     NodeId, QuorumRule, Report, ShardId, ShardState, Standing, View, awaiting_readmission,
@@ -12,14 +13,16 @@ use serde::Serialize;
 use crate::layout::Layout;
 use crate::state::Node;
 
+/// With more shards than this, neighbours that look alike share a tile of the page.
+const TILES: usize = 256;
+
 #[derive(Serialize)]
 pub(super) struct Overview<'a> {
     node: NodeId,
     version: &'static str,
     shard_count: usize,
     nodes: Vec<Machine<'a>>,
-    /// In a large cluster, only those whose members this node watches.
-    shards: Vec<Shard>,
+    shards: Vec<Tile>,
     hot_shards: Vec<ShardId>,
     alarms: Vec<Notice>,
 }
@@ -35,8 +38,16 @@ struct Machine<'a> {
 }
 
 #[derive(Serialize)]
+struct Tile {
+    /// The first of those that it stands for.
+    shard: ShardId,
+    count: usize,
+    #[serde(flatten)]
+    each: Shard,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
 pub(super) struct Shard {
-    pub shard: ShardId,
     pub state: ShardState,
     /// The fewest serving members whose restart would leave too few to witness a recovery.
     pub restarts_to_halt: usize,
@@ -53,7 +64,7 @@ pub(super) struct Shard {
     pub notaries: Vec<Member>,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, PartialEq, Serialize)]
 pub(super) struct Member {
     node: NodeId,
     state: &'static str,
@@ -71,10 +82,7 @@ impl Overview<'_> {
         // A copy, because the status loop must not wait for a visitor.
         let (view, manifest) = (node.view.read().clone(), layout.manifest());
         let advice = node.reach.advice();
-        let is_shown = |&shard: &ShardId| {
-            let members = manifest.membership(shard).members();
-            members.contains(&node.id) || members.iter().all(|&peer| view.has_asked(peer))
-        };
+        let hot_shards = node.reach.hot_shards.lock().clone();
         let machine = |id: NodeId| Machine {
             node: id,
             rack: &manifest.nodes[usize::from(id)].rack,
@@ -85,14 +93,13 @@ impl Overview<'_> {
         };
         let statuses = manifest.node_ids().filter_map(|id| view.status(id));
         let alarms: BTreeSet<_> = statuses.flat_map(|status| &status.alarms).collect();
-        let shards = manifest.shard_ids().filter(is_shown);
         Overview {
             node: node.id,
             version: env!("CARGO_PKG_VERSION"),
             shard_count: manifest.memberships().len(),
             nodes: manifest.node_ids().filter(|&id| view.has_asked(id)).map(machine).collect(),
-            shards: shards.map(|shard| Shard::of(layout, &view, shard)).collect(),
-            hot_shards: node.reach.hot_shards.lock().clone(),
+            shards: tiles(Shard::of_each(layout, &view, manifest.shard_ids()), &hot_shards),
+            hot_shards,
             alarms: alarms.into_iter().map(Notice::of).collect(),
         }
     }
@@ -102,8 +109,44 @@ impl Overview<'_> {
     }
 }
 
+fn tiles(shards: Vec<(ShardId, Rc<Shard>)>, hot: &[ShardId]) -> Vec<Tile> {
+    let mut tiles = Vec::<Tile>::new();
+    for neighbours in shards.chunks(shards.len().div_ceil(TILES)) {
+        let first = tiles.len();
+        for (shard, each) in neighbours {
+            let is_alike = |it: &&mut Tile| {
+                it.each == **each && !hot.contains(shard) && !hot.contains(&it.shard)
+            };
+            match tiles[first..].iter_mut().find(is_alike) {
+                Some(tile) => tile.count += 1,
+                None => tiles.push(Tile { shard: *shard, count: 1, each: Shard::clone(each) }),
+            }
+        }
+    }
+    tiles
+}
+
 impl Shard {
-    pub fn of(layout: &Layout, view: &View, shard: ShardId) -> Shard {
+    /// A shard that stands as the one before it does is not worked out again.
+    pub fn of_each(
+        layout: &Layout,
+        view: &View,
+        shards: impl IntoIterator<Item = ShardId>,
+    ) -> Vec<(ShardId, Rc<Shard>)> {
+        let mut last = None;
+        let of = |shard| {
+            let membership = layout.settings.membership(shard);
+            let report = |&node| Some(Report { shard: 0, ..view.brief_report(node, shard)? });
+            let facts = (membership, Vec::from_iter(membership.members().iter().map(report)));
+            last.take_if(|(before, _)| *before != facts);
+            let (_, it) =
+                last.get_or_insert_with(|| (facts, Rc::new(Shard::of(layout, view, shard))));
+            (shard, Rc::clone(it))
+        };
+        shards.into_iter().map(of).collect()
+    }
+
+    fn of(layout: &Layout, view: &View, shard: ShardId) -> Shard {
         let membership = layout.settings.membership(shard);
         let reports = view.brief_reports(shard, &layout.settings);
         let (_, serving) = serving_peers(&reports);
@@ -112,7 +155,6 @@ impl Shard {
             |&node: &NodeId| Member::of(node, view.brief_report(node, shard).as_ref(), can_recover);
         let is_clone_safe = reports.iter().any(|(_, report)| report.roll != 0);
         Shard {
-            shard,
             is_clone_safe,
             is_one_restart_from_readmit: is_clone_safe
                 && membership.is_barely_a_write_quorum(|node| serving.contains(&node)),

@@ -13,7 +13,9 @@ const ALARMS = {
 
 const byId = (id) => document.getElementById(id);
 const count = (n, noun, plural = `${noun}s`) => `${n} ${n === 1 ? noun : plural}`;
-const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
+/** An entry of `shards` stands for `count` shards that look alike. */
+const total = (shards, ofEach) => shards.reduce((sum, shard) => sum + shard.count * ofEach(shard), 0);
+const nameOf = (shard) => shard.count > 1 ? `Shard ${shard.shard} and ${shard.count - 1} more like it` : `Shard ${shard.shard}`;
 const membersOf = (shard) => [...shard.replicas, ...shard.notaries];
 const isAtTheBound = (shard) => shard.restarts_to_halt === 1;
 const isWeakened = (shard) => shard.restarts_to_halt < shard.restarts_to_halt_when_whole;
@@ -34,12 +36,12 @@ function paint(target, state, percent = 0) {
 
 /** The worst that is true of the cluster: a state, a headline and what to do. */
 function verdict({ shards }) {
-  const shardsWhere = (test) => shards.filter(test).length;
+  const shardsWhere = (test) => total(shards, (shard) => Boolean(test(shard)));
   const [, readOnly, unavailable, halted] =
     SHARD_STATES.map((state) => shardsWhere((shard) => shard.state === state));
   const atTheBound = shardsWhere(isAtTheBound);
-  const lost = sum(shards, "lost");
-  const absent = (role) => shards.flatMap((shard) => shard[role]).filter(({ state }) => state !== "serving").length;
+  const lost = total(shards, (shard) => shard.lost);
+  const absent = (role) => total(shards, (shard) => shard[role].filter(({ state }) => state !== "serving").length);
   const missing = [[absent("replicas"), "replica"], [absent("notaries"), "notary", "notaries"]].filter(([n]) => n);
   if (halted) {
     return ["halted", `${count(halted, "shard")} halted`,
@@ -91,17 +93,17 @@ function showVerdict(state, headline, advice) {
 }
 
 function showTotals({ shards }) {
-  const tile = (state, label, total, isShown = true) => {
-    const made = element("div", total ? "" : "none", element("dt", "", label), element("dd", "", total.toLocaleString("en")));
+  const tile = (state, label, number, isShown = true) => {
+    const made = element("div", number ? "" : "none", element("dt", "", label), element("dd", "", number.toLocaleString("en")));
     made.dataset.state = state;
     return isShown ? [made] : [];
   };
   const hasNotaries = shards.some((shard) => shard.notaries.length);
   const isMarginLow = shards.some((shard) => isWeakened(shard) || isAtTheBound(shard));
   byId("totals").replaceChildren(
-    ...SHARD_STATES.flatMap((state) => tile(state, state, shards.filter((shard) => shard.state === state).length)),
+    ...SHARD_STATES.flatMap((state) => tile(state, state, total(shards, (shard) => shard.state === state))),
     ...tile(isMarginLow ? "weakened" : "serving", "restarts to halt", leastMargin(shards), shards.length > 0),
-    ...tile("lost", "lost registers", sum(shards, "lost"), hasNotaries));
+    ...tile("lost", "lost registers", total(shards, (shard) => shard.lost), hasNotaries));
 }
 
 /** Such as "Nodes 1 and 4 are". */
@@ -134,8 +136,8 @@ function layOut({ shards, nodes }) {
     made.dataset.node = node;
     return made;
   };
-  byId("shards").replaceChildren(...shards.map(({ shard, replicas, notaries }) => element("div", "shard",
-    element("p", "", element("span", "", shard),
+  byId("shards").replaceChildren(...shards.map(({ shard, count, replicas, notaries }) => element("div", "shard",
+    element("p", "", element("span", "", count > 1 ? `${shard}+${count - 1}` : shard),
       element("b", "hot", "▲"), element("b", "lost", "×"), element("b", "bound", "!")),
     element("div", "replicas", ...replicas.map(bar("replica"))),
     element("div", "notaries", ...notaries.map(bar("notary"))))));
@@ -175,15 +177,16 @@ function showShards({ shards, hot_shards }) {
     if (shard.restarts_to_halt) lines.push(`${count(shard.restarts_to_halt, "more restart")} would halt it`);
     if (shard.lost) lines.push(`${count(shard.lost, "register")} lost`);
     if (hot_shards.includes(shard.shard)) lines.push("it has most of the reads of a busy node");
-    tile.title = [`Shard ${shard.shard}: ${shard.state}, ${ruleOf(shard)}`, ...lines].join("\n");
+    tile.title = [`${nameOf(shard)}: ${shard.state}, ${ruleOf(shard)}`, ...lines].join("\n");
   });
 }
 
 function showNodes({ shards, nodes }) {
-  const held = Map.groupBy(shards.flatMap(membersOf), ({ node }) => node);
+  const seatsOf = (shard) => membersOf(shard).map((member) => ({ ...member, count: shard.count }));
+  const held = Map.groupBy(shards.flatMap(seatsOf), ({ node }) => node);
   for (const { node, is_reachable, busy_percent, shed_percent } of nodes) {
     const members = held.get(node) ?? [];
-    const percent = members.length ? Math.floor(sum(members, "percent") / members.length) : 100;
+    const percent = members.length ? Math.floor(total(members, ({ percent }) => percent) / total(members, () => 1)) : 100;
     const worst = ["stranded", "unadmitted", "recovering"].find((bad) => members.some(({ state }) => state === bad));
     const pressure = shed_percent ? "shedding" : busy_percent ? "busy" : "serving";
     const state = is_reachable ? worst ?? pressure : "unreachable";
@@ -200,7 +203,7 @@ let layout = "";
 
 function show(overview) {
   const { node, version, shard_count, nodes, shards, alarms } = overview;
-  const wanted = JSON.stringify([nodes.map(({ node }) => node), shards.map(({ shard }) => shard)]);
+  const wanted = JSON.stringify([nodes.map(({ node }) => node), shards.map(({ shard, count }) => [shard, count])]);
   if (layout !== wanted) layOut(overview);
   layout = wanted;
   const shown = shards.length < shard_count ? `${shards.length} of ` : "";

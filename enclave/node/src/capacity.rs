@@ -23,6 +23,8 @@ const FEWEST_PLACES: usize = 16;
 const CORES_TO_BORROW: usize = 4;
 /// For the program, its connections and the log's queue. A small container keeps half its memory for them.
 const RESERVED_BYTES: u64 = 256 << 20;
+/// They all feed the log's one writer.
+const MOST_WRITE_LOOPS: usize = 8;
 
 pub(crate) struct Cores {
     /// Nodes that were planned on one host divide its cores among themselves, unless this one has
@@ -47,7 +49,11 @@ impl Cores {
         self.allowed.min(workers + 1)
     }
 
-    /// The write loop and the log's writer need a core between them.
+    pub fn write_loops(&self) -> usize {
+        if self.share > 1 { self.workers().min(MOST_WRITE_LOOPS) } else { 1 }
+    }
+
+    /// The first write loop and the log's writer need a core between them.
     pub fn workers(&self) -> usize {
         (self.share.max(CORES_TO_BORROW).min(self.allowed) - 1).max(1)
     }
@@ -95,15 +101,17 @@ fn nodes_on_this_host(folder: &NodeFolder) -> usize {
 pub(crate) struct Files {
     limit: usize,
     loops: usize,
+    pub write_loops: usize,
     /// On the peer port.
     pub places: usize,
 }
 
 impl Files {
     /// Raises the open-file limit as far as is allowed.
-    pub fn claim(folder: &NodeFolder, workers: usize) -> anyhow::Result<Files> {
+    pub fn claim(folder: &NodeFolder, workers: usize, write_loops: usize) -> anyhow::Result<Files> {
         let limit = pawl_metrics::process::raise_file_limit();
-        Files::divide(limit, workers, folder.manifest.active_node_ids().count())
+        let nodes = folder.manifest.active_node_ids().count();
+        Ok(Files::divide(limit, workers, nodes)?.with_write_loops(write_loops, nodes))
     }
 
     /// How many clients there is room for in a cluster of so many nodes.
@@ -113,7 +121,8 @@ impl Files {
 
     /// The peer port gives way before the clients get less than half.
     fn divide(limit: usize, workers: usize, nodes: usize) -> anyhow::Result<Files> {
-        let mut files = Files { limit, loops: workers + (workers + 1) + 3, places: 0 };
+        let mut files =
+            Files { limit, loops: workers + (workers + 1) + 3, write_loops: 1, places: 0 };
         let least = files.needed(nodes) + FEWEST_PLACES * FILES_PER_PLACE + FEWEST_CLIENTS;
         ensure!(
             limit >= least,
@@ -126,10 +135,21 @@ impl Files {
         Ok(files)
     }
 
-    /// Each loop may have a link to each peer, and one from it.
-    fn needed(self, nodes: usize) -> usize {
-        OTHER_FILES + self.loops * (FILES_PER_LOOP + 2 * nodes.saturating_sub(1))
+    /// A node can do with one, so it has more only if the clients keep over half of the files.
+    fn with_write_loops(self, wanted: usize, nodes: usize) -> Files {
+        let spare = self.clients_among(nodes).saturating_sub(self.limit / 2);
+        let more = (wanted - 1).min(spare / files_per_loop(nodes));
+        Files { loops: self.loops + more, write_loops: 1 + more, ..self }
     }
+
+    fn needed(self, nodes: usize) -> usize {
+        OTHER_FILES + self.loops * files_per_loop(nodes)
+    }
+}
+
+/// Each loop may have a link to each peer, and one from it.
+fn files_per_loop(nodes: usize) -> usize {
+    FILES_PER_LOOP + 2 * nodes.saturating_sub(1)
 }
 
 #[cfg(test)]
@@ -148,8 +168,15 @@ mod tests {
     /// The tests of the clients' covers, in `pawl-plan`, count on these.
     #[test]
     fn a_node_of_four_cores_gives_clients_most_of_20_000_files() {
-        let room = |nodes| Files::divide(20_000, 3, nodes).unwrap().clients_among(nodes);
-        assert!(room(20) >= 18_400 && room(100) >= 17_000);
+        let files = |nodes| Files::divide(20_000, 3, nodes).unwrap().with_write_loops(3, nodes);
+        let room = |nodes| files(nodes).clients_among(nodes);
+        assert!(room(20) >= 18_300 && room(100) >= 16_400);
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_files_has_one_write_loop() {
+        let loops = |limit| Files::divide(limit, 2, 5).unwrap().with_write_loops(3, 5).write_loops;
+        assert_eq!([1_024, 20_000].map(loops), [1, 3]);
     }
 
     #[test]

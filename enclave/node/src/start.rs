@@ -121,21 +121,23 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let cores = Cores::of(&folder);
     let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
     let worker_count = WorkerCount::new(cores.share, args.dedicated_cores, workers);
-    let files = Files::claim(&folder, workers)?;
+    let files = Files::claim(&folder, workers, cores.write_loops())?;
     let most_asked = args.max_clients.unwrap_or(usize::MAX);
     let max_clients =
         most_asked.min(files.clients_among(folder.manifest.active_node_ids().count()));
 
     let polls = new_polls(workers)?;
     let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
-    let (write_poll, status_poll, lease_poll) = (Poll::new()?, Poll::new()?, Poll::new()?);
-    let write_loop = WorkQueue::new(&write_poll)?;
+    let write_polls = new_polls(files.write_loops)?;
+    let write_queues = write_polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
+    let write_loops = (write_queues, WorkerCount::new(cores.share, 0, files.write_loops));
+    let (status_poll, lease_poll) = (Poll::new()?, Poll::new()?);
     let mailboxes = [Mailbox::new(&status_poll)?, Mailbox::new(&lease_poll)?];
     let recovery_polls = new_polls(cores.recovery_loops(workers))?;
     let recovery_loops = recovery_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let (mut node, adopted) =
-        Node::new(folder, queues, worker_count, write_loop, mailboxes, recovery_loops, stop);
+        Node::new(folder, (queues, worker_count), write_loops, mailboxes, recovery_loops, stop);
     let asked_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
     node.quota_bytes = asked_bytes.or_else(|| default_quota_bytes(&node.folder));
     node.client_limit.set(max_clients);
@@ -144,15 +146,18 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let notaries = node.shards.held().len() - replicas;
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
 
-    let write_loop = Arc::new(WriteLoop::new(Arc::clone(&node), write_poll)?);
+    let new_loop = |(index, poll)| WriteLoop::new(Arc::clone(&node), index, poll).map(Arc::new);
+    let write_loops: Vec<_> = (0..).zip(write_polls).map(new_loop).collect::<io::Result<_>>()?;
     for (index, poll) in (0..).zip(polls) {
-        let write_loop = Arc::clone(&write_loop);
+        let write_loop = Arc::clone(&write_loops[0]);
         spawn(&node, "worker", move |node| Worker::new(node, index, poll, write_loop)?.run())?;
     }
     for (index, poll) in (0..).zip(recovery_polls) {
         spawn(&node, "recovery", move |node| RecoveryLoop::new(node, index, poll)?.run())?;
     }
-    spawn(&node, "writes", move |_| write_loop.run())?;
+    for write_loop in write_loops {
+        spawn(&node, "writes", move |_| write_loop.run())?;
+    }
     let quota_bytes = node.quota_bytes.unwrap_or(u64::MAX);
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
     spawn(&node, "lease", move |node| LeaseLoop::new(node, lease_poll)?.run())?;

@@ -1,10 +1,13 @@
-//! The event loop for writes: it coordinates this node's, and answers other nodes'.
+//! An event loop for writes: it coordinates this node's, and answers other nodes'.
 //!
 //! A write takes some 20 messages where a read takes 2, so even a few writes are most of a node's
 //! peer traffic. This loop has a thread of its own, so that a worker which falls behind can leave
 //! the writes to it. But a worker that is awake anyway takes this loop's turns between its own,
 //! which costs no more CPU and is quicker than waking a thread. A node with one core has no use for
 //! any of this, and its workers coordinate their own writes.
+//!
+//! The first loop has all the shards until it cannot keep up, since more writes then share each packet.
+//! After that the shards are divided among several, and each talks to the peers' loops of its own number.
 
 use std::io;
 use std::num::NonZero;
@@ -18,7 +21,7 @@ use pawl_core::{Failure, LONGEST_UNREAD, Micros, Outcome, Ticket};
 use pawl_wire::Lane;
 
 use crate::peers::Exchange;
-use crate::state::{Node, WorkerMail, Write};
+use crate::state::{Node, WorkerLoad, WorkerMail, Write};
 
 /// When busy, the thread takes a turn only if none has begun for this long, and is not woken in
 /// between. Its peers then pay nothing to wake it, and several messages share each packet.
@@ -36,18 +39,25 @@ pub(crate) struct WriteLoop(Mutex<Loop>);
 
 struct Loop {
     node: Arc<Node>,
+    index: usize,
     exchange: Exchange,
     outcomes: Vec<(Ticket, Outcome)>,
+    /// This turn's outcomes, for each worker.
+    mail: Vec<Vec<WorkerMail>>,
+    load: WorkerLoad,
     period_began: Micros,
     is_busy: bool,
     workers_rest_until: Micros,
 }
 
 impl WriteLoop {
-    pub fn new(node: Arc<Node>, poll: Poll) -> io::Result<WriteLoop> {
+    pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<WriteLoop> {
         Ok(WriteLoop(Mutex::new(Loop {
-            exchange: Exchange::new(&node, Lane::Writes, poll)?,
+            exchange: Exchange::new(&node, Lane::Writes(index), poll)?,
+            mail: node.workers.iter().map(|_| Vec::new()).collect(),
+            load: WorkerLoad::default(),
             node,
+            index: index.into(),
             outcomes: Vec::new(),
             period_began: 0,
             is_busy: false,
@@ -88,13 +98,16 @@ impl WriteLoop {
 impl Loop {
     fn take_turn(&mut self, longest: Option<Micros>) -> io::Result<()> {
         if self.exchange.begin_turn(longest, |_, _| {})? {
-            self.node.write_loop.collect().into_iter().for_each(|write| self.begin(write));
+            self.node.write_loops[self.index].collect().into_iter().for_each(|it| self.begin(it));
         }
         self.exchange.receive();
+        let (began, handled) = (self.exchange.links.now, self.node.now());
         // The settles leave first. If this node died between the two, a write could be acknowledged
         // and yet be unreadable at the replicas that are left.
         self.exchange.flush();
         self.return_outcomes();
+        let now = self.node.now();
+        self.load.record(now - began, handled - began, now, &self.node.write_loop_count);
         Ok(())
     }
 
@@ -127,8 +140,8 @@ impl Loop {
     fn return_outcomes(&mut self) {
         self.exchange.take_outcomes(&mut self.outcomes);
         for (ticket, outcome) in self.outcomes.drain(..) {
-            self.node.workers[(ticket >> 32) as usize]
-                .post([WorkerMail::Written(ticket as u32, outcome)]);
+            self.mail[(ticket >> 32) as usize].push(WorkerMail::Written(ticket as u32, outcome));
         }
+        self.node.workers.iter().zip(&mut self.mail).for_each(|(it, mail)| it.post_all(mail));
     }
 }

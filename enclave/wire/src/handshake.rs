@@ -37,8 +37,7 @@ pub struct Hello {
 pub enum Lane {
     /// Reads, and the writes of a node that has only one core.
     Worker(u16),
-
-    Writes,
+    Writes(u16),
     /// Status and the operator's orders.
     Status,
     /// Recovery and catch-up.

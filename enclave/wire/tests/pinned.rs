@@ -85,7 +85,7 @@ fn name(frame: &Frame) -> &'static str {
 // Neighbouring fields of one type have different values throughout, so that a swap shows.
 
 fn hellos() -> [Hello; 5] {
-    [Lane::Worker(3), Lane::Writes, Lane::Status, Lane::Recovery(4), Lane::Lease].map(|lane| {
+    [Lane::Worker(3), Lane::Writes(2), Lane::Status, Lane::Recovery(4), Lane::Lease].map(|lane| {
         let access = (lane == Lane::Status).then(access);
         Hello { manifest_serial: 1, incarnation: 2, lane, access }
     })

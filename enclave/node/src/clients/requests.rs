@@ -19,8 +19,8 @@ use crate::state::{Meter, Node, Write};
 pub(super) struct Requests {
     node: Arc<Node>,
     worker: u16,
-    /// This turn's, for the write loop.
-    writes: Vec<Write>,
+    /// This turn's, for each write loop.
+    writes: Vec<Vec<Write>>,
     pending: Slab<Pending>,
     /// Counts operations and peeks.
     pub taken_on: u64,
@@ -53,7 +53,7 @@ impl Requests {
         Requests {
             node: Arc::clone(node),
             worker,
-            writes: Vec::new(),
+            writes: node.write_loops.iter().map(|_| Vec::new()).collect(),
             pending: Slab::new(),
             taken_on: 0,
             shedder: Shedder::default(),
@@ -69,8 +69,8 @@ impl Requests {
     }
 
     pub fn send_writes(&mut self) {
-        if !self.writes.is_empty() {
-            self.node.write_loop.post(self.writes.drain(..));
+        for (queue, writes) in self.node.write_loops.iter().zip(&mut self.writes) {
+            queue.post_all(writes);
         }
     }
 
@@ -150,7 +150,8 @@ impl Serving<'_> {
         }
         let (worker, access_version) = (self.requests.worker, self.requests.access.version);
         if operation.is_write() && self.requests.node.worker_count.has_spare_core() {
-            self.requests.writes.push(Write {
+            let write_loop = self.requests.node.write_loop_count.place_of(shard);
+            self.requests.writes[write_loop].push(Write {
                 worker,
                 ticket,
                 name,

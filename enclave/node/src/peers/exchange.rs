@@ -288,7 +288,7 @@ impl Exchange {
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
                 (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
                 (Identity::Node(_), Frame::Delegate { number, shard, access_version, write })
-                    if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes) =>
+                    if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes(_)) =>
                 {
                     let ticket = self.errands.take_on(route, number, &self.node);
                     self.deputise(ticket, shard, *write, access_version);

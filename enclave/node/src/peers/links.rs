@@ -265,7 +265,7 @@ impl Links {
         }
         // Two loops of one kind share a link, so that a packet carries both requests and replies.
         let sharer = match (link.peer, link.lane) {
-            (Identity::Node(peer), Lane::Worker(_) | Lane::Writes) if link.lane == self.lane => {
+            (Identity::Node(peer), Lane::Worker(_) | Lane::Writes(_)) if link.lane == self.lane => {
                 Some(peer)
             }
             _ => None,
@@ -343,7 +343,7 @@ impl Links {
         let open = &mut self.open[slot];
         let pace = match open.link.peer {
             Identity::Node(peer)
-                if matches!(self.lane, Lane::Worker(_) | Lane::Writes)
+                if matches!(self.lane, Lane::Worker(_) | Lane::Writes(_))
                     && open.frames < ENOUGH_FRAMES =>
             {
                 self.advice.pace_between(self.node.id, peer)

@@ -36,7 +36,7 @@ pub(crate) enum Mail {
 pub(crate) enum WorkerMail {
     /// From the listener, or from another worker.
     Serve(Box<Client>),
-    /// From the write loop.
+    /// From a write loop.
     Written(u32, Outcome),
     /// Take no more requests, and drop this once those under way have been answered.
     Drain(Sender<()>),
@@ -73,6 +73,13 @@ impl<T> WorkQueue<T> {
         drop(work);
         if was_empty {
             self.mailbox.wake();
+        }
+    }
+
+    /// Empties `batch`. The loop is woken once at most.
+    pub fn post_all(&self, batch: &mut Vec<T>) {
+        if !batch.is_empty() {
+            self.post(batch.drain(..));
         }
     }
 

@@ -45,7 +45,8 @@ pub(crate) struct Node {
     pub shards: Arc<Shards>,
     pub workers: Vec<WorkQueue<WorkerMail>>,
     pub worker_count: WorkerCount,
-    pub write_loop: WorkQueue<Write>,
+    pub write_loops: Vec<WorkQueue<Write>>,
+    pub write_loop_count: WorkerCount,
     pub status_loop: Mailbox,
     pub recovery_loops: Vec<Mailbox>,
     pub lease_loop: Mailbox,
@@ -105,9 +106,8 @@ impl Node {
     /// Also gives a receiver, which hears of each manifest that is adopted.
     pub fn new(
         folder: NodeFolder,
-        workers: Vec<WorkQueue<WorkerMail>>,
-        worker_count: WorkerCount,
-        write_loop: WorkQueue<Write>,
+        (workers, worker_count): (Vec<WorkQueue<WorkerMail>>, WorkerCount),
+        (write_loops, write_loop_count): (Vec<WorkQueue<Write>>, WorkerCount),
         [status_loop, lease_loop]: [Mailbox; 2],
         recovery_loops: Vec<Mailbox>,
         stop: SyncSender<anyhow::Result<()>>,
@@ -132,7 +132,8 @@ impl Node {
             flushes: Durations::default(),
             worker_count,
             workers,
-            write_loop,
+            write_loops,
+            write_loop_count,
             status_loop,
             recovery_loops,
             view: RwLock::new(View::new(folder.node, &folder.eras)),
@@ -171,7 +172,9 @@ impl Node {
     pub fn mailbox(&self, lane: Lane) -> &Mailbox {
         match lane {
             Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()].mailbox,
-            Lane::Writes => &self.write_loop.mailbox,
+            Lane::Writes(index) => {
+                &self.write_loops[usize::from(index) % self.write_loops.len()].mailbox
+            }
             Lane::Status => &self.status_loop,
             Lane::Lease => &self.lease_loop,
             Lane::Recovery(index) => {
@@ -191,8 +194,8 @@ impl Node {
 
     /// Of the loops that carry the shards' messages.
     pub fn mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
-        [&self.write_loop.mailbox, &self.status_loop]
-            .into_iter()
+        (self.write_loops.iter().map(|queue| &queue.mailbox))
+            .chain([&self.status_loop])
             .chain(&self.recovery_loops)
             .chain(self.workers.iter().map(|queue| &queue.mailbox))
     }

@@ -1,4 +1,4 @@
-//! How many workers take clients: as few as can keep up.
+//! How many workers take clients: as few as can keep up. The write loops have a count of their own.
 //!
 //! Waking a thread and sending a packet cost far more than answering a read. One busy worker shares
 //! those costs among several requests, where four idle ones would each pay them in full.
@@ -9,7 +9,7 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use pawl_core::Micros;
+use pawl_core::{Micros, ShardId};
 
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 20_000;
@@ -63,6 +63,13 @@ impl WorkerCount {
         self.active.load(Relaxed)
     }
 
+    /// Which of the active threads has this shard. Clients choose a coordinator by the shard's number too,
+    /// so the number is scrambled first.
+    pub fn place_of(&self, shard: ShardId) -> usize {
+        const GOLDEN_RATIO: ShardId = 40_503;
+        (usize::from(shard.wrapping_mul(GOLDEN_RATIO)) * self.active()) >> ShardId::BITS
+    }
+
     pub fn is_dedicated(&self, worker: usize) -> bool {
         worker < self.dedicated
     }
@@ -98,7 +105,7 @@ impl WorkerCount {
     fn resize(&self, active: usize, now: Micros) {
         self.changed_at.store(now, Relaxed);
         self.active.store(active, Relaxed);
-        tracing::debug!(active, "changed the number of workers that take clients");
+        tracing::debug!(active, most = self.most, "changed the number of threads that take work");
     }
 }
 
@@ -133,6 +140,16 @@ mod tests {
                 .iter_mut()
                 .for_each(|load| load.record(busy, busy * 3 / 4, now, worker_count));
             worker_count.review(now);
+        }
+    }
+
+    #[test]
+    fn one_coordinators_shards_are_spread_over_the_active_threads() {
+        assert!((0..200).all(|shard| WorkerCount::new(9, 0, 5).place_of(shard) == 0));
+        for stride in [1, 2, 3, 5] {
+            let (count, mut shards) = (WorkerCount::new(9, 5, 5), [0; 5]);
+            (0..100).for_each(|shard| shards[count.place_of(shard * stride)] += 1);
+            assert!(shards.iter().all(|it| (15..=25).contains(it)), "{shards:?}");
         }
     }
 

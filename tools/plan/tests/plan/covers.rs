@@ -11,8 +11,8 @@ use super::*;
 const SECOND: Micros = 1_000_000;
 /// The clients that a node of four cores takes under a limit of 20,000 open files, in a cluster of 20 and of
 /// 100. A test in the node's `capacity.rs` holds it to these.
-const ROOM_AMONG_20: usize = 18_400;
-const ROOM_AMONG_100: usize = 17_000;
+const ROOM_AMONG_20: usize = 18_300;
+const ROOM_AMONG_100: usize = 16_400;
 
 fn three_zones(nodes: usize, shards: usize) -> ShardMap {
     let cluster = Cluster::planned_with(|args| {

@@ -90,7 +90,7 @@ impl Tag {
 }
 
 /// A register's name. One of the usual length needs no allocation.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(SmallVec<[u8; 40]>);
 
 impl Key {
@@ -102,9 +102,18 @@ impl Key {
     }
 }
 
+/// A derived clone would copy one byte at a time.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Key {
+        Key(SmallVec::from_slice(self))
+    }
+}
+
 impl Deref for Key {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }
@@ -362,13 +371,18 @@ impl<'a> Parts<'a> {
         let flags = content | lifts | if kind == Kind::Hash { HASH } else { 0 };
         let size = HEADER_BYTES + key.len() + body.len() + origins.len() * ORIGIN_BYTES;
         let mut bytes: Arc<[u8]> = repeat_n(0, size).collect();
-        let fill = |mut rest: &mut [u8]| {
-            (authorship, tag, flags, key.len() as u16).serialize(&mut rest)?;
-            rest.write_all(key)?;
-            rest.write_all(body)?;
-            origins.iter().try_for_each(|origin| origin.serialize(&mut rest))
+        let mut rest = Arc::get_mut(&mut bytes).expect("not shared yet");
+        let mut put = |part: &[u8]| {
+            rest.split_off_mut(..part.len()).expect("the size is exact").copy_from_slice(part)
         };
-        fill(Arc::get_mut(&mut bytes).expect("not shared yet")).expect("the size is exact");
+        let words = [authorship.password, authorship.time, tag.epoch, tag.version, tag.counter];
+        put(words.map(u64::to_le_bytes).as_flattened());
+        put(&tag.writer.to_le_bytes());
+        put(&[flags]);
+        put(&(key.len() as u16).to_le_bytes());
+        put(key);
+        put(body);
+        origins.iter().for_each(|origin| put(&origin.to_le_bytes()));
         Some(Record(bytes))
     }
 

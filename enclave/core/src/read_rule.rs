@@ -114,12 +114,12 @@ impl Readings {
     /// a member that confirmed it, so the most favourable one will do.
     pub(crate) fn floor(&self, membership: &Membership) -> Option<Tag> {
         let ceilings = self.heard.iter().map(|heard| (self.ceiling(heard.exposed), heard.node));
+        let (first, _) = ceilings.clone().next()?;
         if !membership.is_read_quorum(|node| self.includes(node)) {
             return None;
         }
         // Nearly always they agree, and then it makes no difference which quorum is taken.
-        let (first, _) = ceilings.clone().next()?;
-        if ceilings.clone().all(|(ceiling, _)| ceiling == first) {
+        if ceilings.clone().skip(1).all(|(ceiling, _)| ceiling == first) {
             return Some(first);
         }
         let mut ceilings: SmallVec<[_; 8]> = ceilings.collect();

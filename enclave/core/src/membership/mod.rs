@@ -193,17 +193,17 @@ impl Membership {
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        self.members.contains(&node)
+        is_among(&self.members, node)
     }
 
     /// On either side.
     pub fn is_replica(&self, node: NodeId) -> bool {
-        self.sides().any(|side| side.replicas().contains(&node))
+        self.sides().any(|side| is_among(side.replicas(), node))
     }
 
     /// On either side.
     pub fn is_notary(&self, node: NodeId) -> bool {
-        self.sides().any(|side| side.notaries().contains(&node))
+        self.sides().any(|side| is_among(side.notaries(), node))
     }
 
     pub fn share_a_rack(&self, one: NodeId, other: NodeId) -> bool {
@@ -247,7 +247,7 @@ impl Membership {
         candidates: &[NodeId],
     ) -> Option<SmallVec<[NodeId; 8]>> {
         let suffice =
-            |added: &[NodeId]| self.is_read_quorum(|node| has(node) || added.contains(&node));
+            |added: &[NodeId]| self.is_read_quorum(|node| is_among(added, node) || has(node));
         let length = (0..=candidates.len()).find(|&length| suffice(&candidates[..length]))?;
         let mut chosen = SmallVec::from_slice(&candidates[..length]);
         for index in (0..length.saturating_sub(1)).rev() {
@@ -271,6 +271,12 @@ impl Membership {
     fn next(&self, side: Side, moving: Option<(MoveStage, Side)>) -> Membership {
         Membership::of(self.step + 1, side, moving).expect("these sides went together before")
     }
+}
+
+#[inline]
+#[expect(clippy::manual_contains, reason = "that is made for long slices, and is slow for these")]
+fn is_among(nodes: &[NodeId], node: NodeId) -> bool {
+    nodes.iter().any(|&other| other == node)
 }
 
 impl BorshSerialize for Membership {

@@ -4,7 +4,7 @@
 //! a node is judged beside the others: it is late or silent only if they have done much better.
 
 use super::round_trip::RoundTrip;
-use super::{Advice, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, Micros, TARGET};
+use super::{Advice, BRIEF_WAIT, Condition, DEADLINE, GRANULE, INTERVAL, Micros, TARGET};
 use crate::NodeId;
 
 /// Names a request, so that its reply can be timed.
@@ -17,6 +17,8 @@ const PACED_HOPS: Micros = 10;
 pub(crate) struct Peers {
     /// Indexed by node. It ends after the last that has been asked.
     all: Vec<Peer>,
+    /// Stands for those after that.
+    stranger: Peer,
     /// Of the timed requests that have been answered, when the newest left and how long it took.
     newest: Option<(Micros, Micros)>,
     pub advice: Advice,
@@ -86,7 +88,7 @@ impl Peers {
         // A crowd's hedges must not begin before a node can see its own queue, or they will swell it.
         let unseen_queue = if self.is_quiet { 2 * TARGET } else { 0 };
         let paced = (PACED_HOPS * self.advice.of(node).pace()).min(2 * INTERVAL);
-        let Peer { round_trip, asked_at, .. } = self.of(node);
+        let Peer { round_trip, asked_at, .. } = *self.of(node);
         let remembered = round_trip.timeout().max(newest).min(BRIEF_WAIT);
         let is_news = self
             .newest
@@ -158,16 +160,20 @@ impl Peers {
 
     fn overdue(&self, node: NodeId, now: Micros) -> Option<Micros> {
         let (_, sent_at) = self.of(node).timed?;
-        Some(now.abs_diff(sent_at)).filter(|&waited| waited >= self.patience(node))
+        // No patience is shorter than a granule, and few requests take as long.
+        Some(now.abs_diff(sent_at)).filter(|&it| it >= GRANULE && it >= self.patience(node))
     }
 
-    fn of(&self, node: NodeId) -> Peer {
-        self.all.get(usize::from(node)).copied().unwrap_or_default()
+    #[inline]
+    fn of(&self, node: NodeId) -> &Peer {
+        self.all.get(usize::from(node)).unwrap_or(&self.stranger)
     }
 
     fn entry(&mut self, node: NodeId) -> &mut Peer {
         let index = usize::from(node);
-        self.all.resize(self.all.len().max(index + 1), Peer::default());
+        if index >= self.all.len() {
+            self.all.resize(index + 1, self.stranger);
+        }
         &mut self.all[index]
     }
 }

@@ -142,7 +142,7 @@ def idle(run):
     data_bytes = key_bytes + merchants * sum(
         len(r["name"]) + sum(r["bytes"]) / 2 for r in registers
     )
-    copies = 1 if run.system == "redis" else 5
+    copies = 1 if run.system in ("redis", "valkey") else 5
     budget = copies * (1.25 * data_bytes + 150 * merchants * len(registers))
     more_connections = crowded["connections"] - alone["connections"]
     figures = {
@@ -164,27 +164,27 @@ class Case:
     fresh: bool = False
 
 
-TWO = ("pawl", "redis")
-THREE = ("pawl", "redis", "etcd")
+CACHES = ("pawl", "redis", "valkey")
+ALL = (*CACHES, "etcd")
 ONE_CORE = Shape(cores_each=1)
 
 CASES = {
-    "customer": Case("126,000 requests a second over 40,000 connections", systems=TWO),
-    "whole-merchant": Case("every read is an MGET of three", workload("whole-merchant"), TWO),
+    "customer": Case("126,000 requests a second over 40,000 connections", systems=CACHES),
+    "whole-merchant": Case("every read is an MGET of three", workload("whole-merchant"), CACHES),
     "merchant-hash": Case("each merchant is one hash", workload("merchant-hash")),
     "plain": Case("clients ignore the slot map", with_flags("--routing", "plain")),
-    "triple": Case("three times the rate", at_rate(3), TWO),
+    "triple": Case("three times the rate", at_rate(3), CACHES),
     "hot-merchant": Case("a quarter of the reads on one busy merchant", workload("hot-merchant")),
     "mass-rotation": Case("40,000 writes a second", workload("mass-rotation")),
     "mass-rotation-large": Case(
         "36,000 writes a second, of 0.5 to 4 KB", workload("mass-rotation-large"), fresh=True
     ),
-    "light": Case("a tenth of the rate, which etcd can hold too", light, THREE),
-    "saturated": Case("2,000 connections that never rest", saturated(1), THREE),
-    "one-core": Case("the customer's load, with one core a node", systems=TWO, shape=ONE_CORE),
-    "one-core-saturated": Case("saturated, with one core a node", saturated(1), TWO, ONE_CORE),
-    "pipelined": Case("the same, 16 requests deep", saturated(16), TWO),
-    "storm": Case("40,000 more clients connect half-way through", storm, TWO),
+    "light": Case("a tenth of the rate, which etcd can hold too", light, ALL),
+    "saturated": Case("2,000 connections that never rest", saturated(1), ALL),
+    "one-core": Case("the customer's load, with one core a node", systems=CACHES, shape=ONE_CORE),
+    "one-core-saturated": Case("saturated, with one core a node", saturated(1), CACHES, ONE_CORE),
+    "pipelined": Case("the same, 16 requests deep", saturated(16), CACHES),
+    "storm": Case("40,000 more clients connect half-way through", storm, CACHES),
     "overload": Case("ten times what a node of one core holds", overload, shape=ONE_CORE),
     "overload-deep": Case(
         "ten times what it holds 16 requests deep", lambda run: overload(run, 16), shape=ONE_CORE
@@ -200,7 +200,7 @@ CASES = {
         "60 shards lose 3 replicas, which return rolled back", rack, shape=Shape(20, rack=True)
     ),
     "compaction": Case("the logs are being compacted", compaction, fresh=True),
-    "idle": Case("memory and CPU without requests", idle, TWO, fresh=True),
+    "idle": Case("memory and CPU without requests", idle, CACHES, fresh=True),
 }
 
 

@@ -133,16 +133,19 @@ class Pawl(Cluster, PawlNodes):
 class Redis(Cluster):
     """No replicas and no persistence: the price of a cache."""
 
+    def program(self, kind):
+        return tools.redis(f"redis-{kind}")
+
     def command(self, node):
         return [
-            *(tools.redis("redis-server"), "--bind", "127.0.0.1", "--port", self.port(node)),
+            *(self.program("server"), "--bind", "127.0.0.1", "--port", self.port(node)),
             *("--cluster-enabled", "yes", "--cluster-port", self.port(node, 1)),
             *("--dir", self.folder, "--cluster-config-file", f"{node}.conf"),
             *("--save", "", "--appendonly", "no", "--maxclients", 19_000, "--tcp-backlog", 4096),
         ]
 
     def form(self):
-        cli = tools.redis("redis-cli")
+        cli = self.program("cli")
 
         def all_say(word, *command):
             answers = (output_of(cli, "-p", self.port(node), *command) for node in self.nodes)
@@ -156,6 +159,16 @@ class Redis(Cluster):
 
     def bench_flags(self):
         return ["--nodes", joined(self.addresses()), "--plain-writes"]
+
+
+class Valkey(Redis):
+    """The same, with an I/O thread for each of a node's cores."""
+
+    def program(self, kind: str) -> Path:
+        return tools.valkey(f"valkey-{kind}")
+
+    def command(self, node: int) -> list[object]:
+        return [*super().command(node), "--io-threads", len(self.cores(node))]
 
 
 class Etcd(Cluster):

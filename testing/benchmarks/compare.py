@@ -152,6 +152,8 @@ def new_cluster(options, system, shape):
     site = clusters.Site(folder, base_port, *clusters.split_cores())
     if system == "redis":
         return clusters.Redis(site, shape)
+    if system == "valkey":
+        return clusters.Valkey(site, shape)
     if system == "etcd":
         return clusters.EtcdWithGateways(site, shape)
     if system == "baseline":
@@ -169,7 +171,7 @@ def parse_options():
     add = parser.add_argument
     add("cases", nargs="+", choices=[*CASES, "all"], metavar="CASE", help="see below, or `all`")
     add(
-        "--systems", type=lambda text: text.split(","), default="pawl,redis,etcd", help="only these"
+        "--systems", type=lambda text: text.split(","), default="pawl,redis,etcd", help="pawl,redis,etcd; add valkey, which needs micromamba"
     )
     add("--repeats", type=int, default=3, help="runs of each case on each system (3)")
     add("--seconds", type=int, default=10, help="measured in each run (10)")
@@ -180,7 +182,7 @@ def parse_options():
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     add("--baseline", type=Path, help="another Pawl binary, which takes turns too")
     add("--baseline-workers", type=int, help="for each of its nodes (its own choice)")
-    add("--base-port", type=int, default=11000, help="400 ports from here are used (11000)")
+    add("--base-port", type=int, default=11000, help="500 ports from here are used (11000)")
     add(
         "--results",
         type=Path,

@@ -7,7 +7,7 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-SYSTEMS = ["pawl", "baseline", "redis", "etcd"]
+SYSTEMS = ["pawl", "baseline", "redis", "etcd", "valkey"]
 
 COLUMNS = ["k/s", "failed", "p50", "p99", "p99.9"]
 COLUMNS += ["write p50", "write p99", "ping p99", "late p99", "CPU"]

@@ -30,6 +30,14 @@ def redis(program):
     return _from_debian(program, "redis-server")
 
 
+def valkey(program: str) -> Path:
+    folder = TOOLS / "valkey"
+    if not folder.exists():
+        where = ["--prefix", str(folder), "--channel", "conda-forge"]
+        _run("micromamba", "create", "--quiet", "--yes", *where, "valkey-server=9")
+    return folder / "bin" / program
+
+
 @functools.cache
 def etcd(program):
     """PyPI has etcd 3.5. Debian's 3.4 stands in where that cannot be installed."""

@@ -66,8 +66,12 @@ impl Gate {
     /// A process with a lease knows of every life that has opened. So it also turns away a sender that is
     /// not the latest on its roll, whatever that one's clock says.
     #[inline]
+    pub fn admits_all(self, is_from_latest: bool) -> bool {
+        self.is_leased && is_from_latest
+    }
+
     pub fn screen(self, message: Message, is_from_latest: bool) -> Screened {
-        if self.is_leased && is_from_latest {
+        if self.admits_all(is_from_latest) {
             return Screened::Handle(message);
         }
         match message {

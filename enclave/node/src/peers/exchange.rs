@@ -250,11 +250,13 @@ impl Exchange {
                     _ => None,
                 }));
             }
-            let Some((route, frame)) = self.links.inbox.pop_front() else { break };
+            let Some((route, mut frame)) = self.links.inbox.pop_front() else { break };
             self.follow_access();
             self.follow_manifest();
             self.handled += 1;
-            let Some(frame) = self.screen(&mut gate, route, frame) else { continue };
+            if !self.screen(&mut gate, route, &mut frame) {
+                continue;
+            }
             match (route.from, frame) {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
@@ -300,24 +302,33 @@ impl Exchange {
                 (_, frame) => self.others.push((route, frame)),
             }
         }
+        // This rewinds the ring, so that the next frames go where the processor's cache is warm.
+        self.links.inbox.clear();
     }
 
-    /// Gives the frame back if the lease allows it to be handled.
-    fn screen(&mut self, gate: &mut Option<Gate>, route: Route, frame: Frame) -> Option<Frame> {
-        let Identity::Node(from) = route.from else { return Some(frame) };
+    /// Whether the lease allows the frame to be handled. A frame is large, so it stays where it is.
+    fn screen(&mut self, gate: &mut Option<Gate>, route: Route, frame: &mut Frame) -> bool {
+        let Identity::Node(from) = route.from else { return true };
         let Frame::Message(message) = frame else {
             // It may be a manifest that closes the gate.
             *gate = None;
-            return Some(frame);
+            return true;
         };
         let leasing = &self.node.leasing;
         let gate = gate.get_or_insert_with(|| leasing.gate());
-        match gate.screen(message, leasing.is_latest(from, route.process)) {
-            Screened::Handle(message) => return Some(Frame::Message(message)),
+        let is_from_latest = leasing.is_latest(from, route.process);
+        if gate.admits_all(is_from_latest) {
+            return true;
+        }
+        match gate.screen(message.clone(), is_from_latest) {
+            Screened::Handle(screened) => {
+                *message = screened;
+                return true;
+            }
             Screened::Refuse(refusal) => self.links.reply(route, Frame::Message(refusal)),
             Screened::Drop => {}
         }
-        None
+        false
     }
 
     /// Comes before each frame, so that no reply overtakes a newer access list, and none lets a

@@ -171,12 +171,12 @@ impl Clients {
                 let was_quiet = activity.has_long_been_quiet(since);
                 activity.on_read(since);
                 backlog.on_read(session.unanswered(), since);
-                let server = &mut self.requests.serve(slot, backlog, exchange);
                 let read = loop {
                     let read = stream.read(&mut self.scratch, |input, has_hung_up| {
                         if has_hung_up && was_quiet {
                             session.on_held_up();
                         }
+                        let server = &mut self.requests.serve(slot, backlog, exchange);
                         session.receive(input, server, output)
                     });
                     // In turns, many long requests would all be half read at once, and pass the budget.

@@ -1,10 +1,11 @@
 //! The requests that one worker's clients have under way, and the node as their sessions see it.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, BRIEF_WAIT, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
+    Advice, BRIEF_WAIT, Failure, Gate, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
     Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
 };
 use pawl_resp::{Binding, Isolation, check_of_logins};
@@ -30,12 +31,15 @@ pub(super) struct Requests {
     access: Arc<VerifiedAccess>,
 }
 
-/// What one client's session is given, while it has the worker's attention.
+/// What one client's session is given, while it has the worker's attention. It must be made after
+/// the input that it is for has been read, and then one look at each clock does for all of that.
 pub(super) struct Serving<'a> {
     requests: &'a mut Requests,
     slot: usize,
     backlog: &'a mut Backlog,
     exchange: &'a mut Exchange,
+    gate: OnceCell<Gate>,
+    checked_at: OnceCell<Micros>,
 }
 
 /// An operation under way. Its place in the slab is the coordinator's ticket for it.
@@ -114,7 +118,8 @@ impl Requests {
         backlog: &'a mut Backlog,
         exchange: &'a mut Exchange,
     ) -> Serving<'a> {
-        Serving { requests: self, slot, backlog, exchange }
+        let (gate, checked_at) = Default::default();
+        Serving { requests: self, slot, backlog, exchange, gate, checked_at }
     }
 }
 
@@ -198,7 +203,7 @@ impl pawl_resp::Replicas for Serving<'_> {
         // The login was checked before the peek. Since then another thread may have learnt of its
         // revocation, and stored a later write.
         node.shards
-            .peek(shard, key, wants_value)
+            .peek(*self.gate.get_or_init(|| node.leasing.gate()), shard, key, wants_value)
             .filter(|_| node.access_version() == access.version)
     }
 
@@ -226,7 +231,8 @@ impl pawl_resp::Replicas for Serving<'_> {
     fn has_checked(&self, login: u64) -> bool {
         let node = &self.requests.node;
         // Not by the time of this turn, since the process may have been paused after it began.
-        node.logins.is_checked(login) && (!self.has_users() || node.logins.is_leased(node.now()))
+        let now = || *self.checked_at.get_or_init(|| node.now());
+        node.logins.is_checked(login) && (!self.has_users() || node.logins.is_leased(now()))
     }
 
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {

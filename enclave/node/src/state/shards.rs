@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, DiskStamp, Entry, Log, Membership, Message, NodeId, PREFETCH_KEYS, Peeked, Position,
-    Processes, Record, Refusal, Replica, Report, Request, Response, ScanPosition, Settings,
-    ShardId, Tag, Usage, hot_shard,
+    Cache, DiskStamp, Entry, Gate, Log, Membership, Message, NodeId, PREFETCH_KEYS, Peeked,
+    Position, Processes, Record, Refusal, Replica, Report, Request, Response, ScanPosition,
+    Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -282,8 +282,14 @@ impl Shards {
         Replica::prefetch(keys.filter_map(|(shard, key)| Some((replica(shard)?, key))));
     }
 
-    pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
-        let slot = self.serving(shard).filter(|_| self.leasing.gate().is_open())?;
+    pub fn peek(
+        &self,
+        gate: Gate,
+        shard: ShardId,
+        key: &[u8],
+        wants_value: bool,
+    ) -> Option<Peeked> {
+        let slot = self.serving(shard).filter(|_| gate.is_open())?;
         self.count_read(shard, slot);
         self.show(slot.replica.lock().as_ref()?, |replica| replica.peek(key, wants_value))
     }

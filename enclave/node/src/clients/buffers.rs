@@ -4,17 +4,22 @@
 //! in the processor's cache, and the one that was used last is.
 
 const MOST_BUFFERS: usize = 256;
-/// Room for a merchant's registers. A buffer that has grown past this is freed.
-const LARGEST_BYTES: usize = 16 << 10;
+/// Room for a turn's replies to a deep pipeline. A buffer that has grown past this is freed.
+const LARGEST_BYTES: usize = 256 << 10;
+const TOTAL_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
-pub(super) struct Buffers(Vec<Vec<u8>>);
+pub(super) struct Buffers {
+    spare: Vec<Vec<u8>>,
+    spare_bytes: usize,
+}
 
 impl Buffers {
     /// Does nothing if the client has one already.
     pub fn lend(&mut self, output: &mut Vec<u8>) {
         if output.capacity() == 0 {
-            *output = self.0.pop().unwrap_or_default();
+            *output = self.spare.pop().unwrap_or_default();
+            self.spare_bytes -= output.capacity();
         }
     }
 
@@ -22,8 +27,10 @@ impl Buffers {
     pub fn take_back(&mut self, output: &mut Vec<u8>) {
         let buffer = std::mem::take(output);
         assert!(buffer.is_empty());
-        if (1..=LARGEST_BYTES).contains(&buffer.capacity()) && self.0.len() < MOST_BUFFERS {
-            self.0.push(buffer);
+        let room = LARGEST_BYTES.min(TOTAL_BYTES - self.spare_bytes);
+        if (1..=room).contains(&buffer.capacity()) && self.spare.len() < MOST_BUFFERS {
+            self.spare_bytes += buffer.capacity();
+            self.spare.push(buffer);
         }
     }
 }

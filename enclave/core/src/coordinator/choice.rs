@@ -114,10 +114,14 @@ impl Choice {
             ranked.iter().filter(is_rival).map(|&node| self.peers.expected(node, now)).min();
         let good = 2 * fastest.unwrap_or(0) + GRANULE / 4;
         ranked.extend_from_slice(membership.notaries());
-        ranked.sort_by_cached_key(|&node| {
+        let mut scored = SmallVec::<[_; 8]>::new();
+        for (seat, &node) in ranked.iter().enumerate() {
             let time = if node == me { 0 } else { good.max(self.peers.expected(node, now)) };
-            (self.is_absent(shard, node, now), membership.is_notary(node), time)
-        });
+            let is_notary = seat >= membership.replicas().len();
+            scored.push(((self.is_absent(shard, node, now), is_notary, time), node));
+        }
+        scored.sort_by_key(|&(score, _)| score);
+        ranked.iter_mut().zip(scored).for_each(|(place, (_, node))| *place = node);
         ranked
     }
 

@@ -6,6 +6,8 @@
 //!
 //! The query began after that very write did, so it is as good as a slow one that the write had made itself.
 
+use std::mem::replace;
+
 use super::work::Work;
 use super::write::Writing;
 use super::{Coordinator, Ticket};
@@ -65,14 +67,18 @@ impl Coordinator {
             self.forget(slot);
             return self.submit(ticket, shard, write, now, out);
         }
-        let mut begun = query.clone();
+        let key = write.key().cloned();
         (task.ticket, task.started) = (Some(ticket), now);
+        let Work::Prepared(_, mut begun) = replace(&mut task.work, Work::Held(write, Vec::new()))
+        else {
+            unreachable!("it is listed as one")
+        };
         let context =
             &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
         let outcome = begun.go_on(context);
         task.work = Work::Write(begun);
         self.prepared.remove(&name);
-        self.on_begun(usize::from(true), write.key().cloned(), slot);
+        self.on_begun(usize::from(true), key, slot);
         self.after_step(slot, outcome, now, out);
     }
 

@@ -290,23 +290,26 @@ impl Serving {
     ) -> Newest {
         let register = self.table.get(key);
         let mut is_settled = register.is_none_or(|it| it.is_settled());
-        let mut newest = register.map(|it| it.newest());
-        let grows = newest.as_ref().is_none_or(|it| size_bytes > it.size_bytes());
+        let grows = register.is_none_or(|it| size_bytes > it.size_bytes());
+        let is_needed = |tag: Tag| tag.version >= version.max(prepare.is_none().into());
+        let mut newest = register.map(|it| (it.newest_tag(), it.content()));
+        let mut record = register.filter(|it| is_needed(it.newest_tag())).map(|it| it.newest());
         // The contest for a version goes on beneath a higher one, so that each contender learns who won.
         if let Some(&since) = prepare.and_then(|prepare| prepare.attempts.first())
-            && Tag::of(newest.as_ref()).version > version
+            && Tag::of(record.as_ref()).version > version
             && let Some(accepted) = self.promises.accepted(key, version, since)
         {
-            (newest, is_settled) = (accepted.cloned(), false);
+            (record, is_settled) = (accepted.cloned(), false);
+            newest = accepted.map(|it| (it.tag(), it.content()));
         }
-        let tag = Tag::of(newest.as_ref());
+        let tag = newest.map_or(Tag::NONE, |(tag, _)| tag);
         let promise = prepare.map(|prepare| self.promises.prepare(key, version, prepare, tag));
         Newest {
             tag,
             is_settled,
-            has_value: newest.as_ref().is_some_and(|it| it.content() != Content::Tombstone),
+            has_value: newest.is_some_and(|(_, content)| content != Content::Tombstone),
             no_room: self.quota.is_reached() && grows,
-            record: newest.filter(|_| tag.version >= version.max(prepare.is_none().into())),
+            record,
             era: self.era,
             promise: promise.unwrap_or_default(),
             promised: self.promises.promised(key, version),

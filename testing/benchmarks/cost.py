@@ -45,7 +45,7 @@ class System:
     def measure(self, workload: str, seconds: int) -> list[float]:
         """Gives a figure for each of COLUMNS."""
         flags: list[object] = ["--closed-loop", "--warmup", 1, "--duration", seconds]
-        flags += ["--pids", clusters.joined(self.cluster.pids())]
+        flags += ["--pids", ",".join(map(str, self.cluster.pids()))]
         with tempfile.TemporaryFile() as output, self.bench(output, workload, *flags) as load:
             any(line.startswith("measuring") for line in load.stderr or [])
             used, stolen = cpu_seconds(load.pid), stolen_seconds()
@@ -65,12 +65,14 @@ class System:
         way = ["--connections", 20 * len(cores), "--pipeline", DEPTH // 20]
         if isinstance(self.cluster, clusters.Pawl):
             way = ["--instances", len(cores), "--pipeline", DEPTH]
-        command = [
+        words = [
+            *("taskset", "-c", ",".join(map(str, cores))),
             *(self.binary, "bench", "--json", "--yes", *self.cluster.bench_flags(), *way, *flags),
             *("--workload", tools.ROOT / "testing/workloads" / f"{workload}.toml"),
             *("--merchants", MERCHANTS, "--threads", len(cores)),
         ]
-        return clusters.spawn(command, cores, stdout=report, stderr=subprocess.PIPE, text=True)
+        command = list(map(str, words))
+        return subprocess.Popen(command, stdout=report, stderr=subprocess.PIPE, text=True)
 
 
 def main() -> None:
@@ -86,7 +88,8 @@ def main() -> None:
             for system in systems * options.repeats:
                 runs[system.name].append(system.measure(workload, options.seconds))
             for name, rows in runs.items():
-                print(f"{workload:14}", *(f"{span(it):13}" for it in zip(*rows)), name, flush=True)
+                spans = [f"{span(column):13}" for column in zip(*rows, strict=True)]
+                print(f"{workload:14}", *spans, name, flush=True)
 
 
 def start(options: argparse.Namespace, index: int, stack: contextlib.ExitStack) -> System:

@@ -3,6 +3,16 @@ use pawl_core::lost_registers;
 use super::*;
 
 #[test]
+fn an_older_write_does_not_mend_a_bare_tag() {
+    for epoch in [EPOCH - 1, EPOCH] {
+        // Lifted into the bare tag's epoch, the first would outrank it.
+        let older = Tag { epoch, ..tag(if epoch < EPOCH { 9 } else { 1 }) };
+        let rig = recovered(&[Record::new(KEY, older, Some(b"older"))], &[bare(KEY, 5)]);
+        assert_eq!(rig.report().lost, 1);
+    }
+}
+
+#[test]
 fn a_higher_bare_tag_on_the_disk_does_not_stand_in_for_the_witnesses() {
     let rig = recovered(&[bare(KEY, 9)], &[bare(KEY, 5)]);
     assert_eq!(rig.replica.peek(KEY, true).unwrap().reading.exposed.highest(), tag(5));

@@ -2,9 +2,12 @@
 
 use std::num::NonZero;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::ensure;
+use mimalloc::sys::mi_option_purge_delay;
+use pawl_metrics::process::resident_bytes;
 use pawl_trust::NodeFolder;
 
 use crate::peers::FILES_PER_PLACE;
@@ -64,6 +67,20 @@ impl Cores {
 pub(crate) fn default_quota_bytes(folder: &NodeFolder) -> Option<u64> {
     let limit = memory_limit_bytes(Path::new("/"), nodes_on_this_host(folder).max(1) as u64)?;
     Some((limit - RESERVED_BYTES.min(limit / 2)) / 4 * 3)
+}
+
+/// The allocator gives free pages back to the kernel only seconds later, and only while the node stays busy.
+/// This has a thread to itself, since it takes long after a shard has left.
+///
+/// Near the quota, pages go back as soon as they are free. That costs CPU: see journal/packed-table.md.
+pub(crate) fn return_free_memory(quota_bytes: u64) -> ! {
+    let usual_delay = mimalloc::option_get(mi_option_purge_delay);
+    loop {
+        let is_near = resident_bytes().is_some_and(|bytes| bytes + RESERVED_BYTES > quota_bytes);
+        mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { usual_delay });
+        thread::sleep(Duration::from_millis(500));
+        mimalloc::collect(true);
+    }
 }
 
 /// The lowest limit of this process's control group and those above it. If none is below the machine's memory,

@@ -21,7 +21,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
-use crate::capacity::{Cores, Files, default_quota_bytes};
+use crate::capacity::{Cores, Files, default_quota_bytes, return_free_memory};
 use crate::layout::check_format;
 use crate::peers::{LeaseLoop, Replaced};
 use crate::recovery_loop::RecoveryLoop;
@@ -175,6 +175,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     })?;
     spawn(&node, "access-saver", move |node| adoption::save_access_lists(&node))?;
     spawn(&node, "era-saver", move |node| adoption::save_eras(&node))?;
+    spawn(&node, "memory", move |_| return_free_memory(quota_bytes))?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn(&node, "signals", move |_| {
         signals.forever().next();

@@ -174,6 +174,9 @@ fn no_register_is_lost_with_all_five_disks() -> Result<()> {
         await_metric(&cluster, notary, "pawl_notary_registers", 3)?;
         // Three records, each a key, a value and a header of 59 bytes.
         await_metric(&cluster, notary, "pawl_notary_bytes", 19 + 9 + 3 * 59)?;
+        await_metric(&cluster, notary, "pawl_memory_used_bytes", 205 + 205 / 16 - 3 * 20)?;
+        let quota = metric(&cluster, notary, "pawl_memory_quota_bytes")?;
+        assert!((1e6..quota).contains(&metric(&cluster, notary, "process_resident_memory_bytes")?));
     }
     cluster.kill(&[0, 1, 2, 3, 4]);
     (0..5).try_for_each(|node| cluster.restart(node, &Disk::Empty))?;

@@ -33,6 +33,8 @@ pub struct Options {
     pub timeout: Duration,
     /// Never sleep. This is more punctual, if every thread has a core to itself.
     pub spin: bool,
+    /// The time over which the instances of the library start.
+    pub ramp: Duration,
 }
 
 /// How the workload reaches the target. Preloading and reading back always go the stock way.
@@ -41,7 +43,7 @@ pub struct Options {
 pub enum Way {
     /// As a Redis client would, by [`Target::routing`].
     Stock,
-    /// Through this many clients, each with its own connection to every node.
+    /// Through this many clients, each with its own connections.
     Library { instances: usize },
     /// Over plain connections, spread evenly over these `pawl proxy` processes.
     Proxy(Vec<SocketAddr>),
@@ -68,6 +70,7 @@ impl Options {
             pings_per_s: 0.0,
             timeout: Duration::from_secs(5),
             spin: false,
+            ramp: Duration::ZERO,
         }
     }
 

@@ -46,6 +46,10 @@ pub struct Args {
     #[arg(long, value_name = "COUNT", help_heading = "Through the library or the proxy")]
     #[arg(conflicts_with_all = ["routing", "connections", "pings", "hit_nodes", "tls_ca"])]
     pub instances: Option<usize>,
+    /// Seconds over which to start the instances
+    #[arg(long, default_value = "0", requires = "instances", value_parser = seconds)]
+    #[arg(help_heading = "Through the library or the proxy")]
+    pub ramp: Duration,
     /// Go through these `pawl proxy` processes, with the connections spread over them
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
     #[arg(help_heading = "Through the library or the proxy")]
@@ -162,6 +166,7 @@ impl Args {
             pings_per_s: self.pings.into(),
             timeout: self.timeout,
             spin: self.spin,
+            ramp: self.ramp,
             ..defaults
         })
     }

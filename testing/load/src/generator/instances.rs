@@ -31,6 +31,8 @@ const TURN: usize = 1_024;
 /// How many clients' turns may pass before the runtime looks at the sockets and the alarm again.
 const TURNS_PER_POLL: u32 = 16;
 const CHORES_INTERVAL_NS: u64 = 10_000_000;
+/// Chores look at every client.
+const CHORES_NS_PER_CLIENT: u64 = 200_000;
 const CONNECTING_AT_ONCE: usize = 4;
 
 /// A write's answer has no registers.
@@ -86,7 +88,11 @@ pub fn run(job: &Job, lane: usize, all: usize, control: &Control) -> anyhow::Res
 }
 
 async fn connect(options: &Options, count: usize) -> anyhow::Result<Vec<Client>> {
-    let one = async |_| anyhow::Ok(Client::connect(options.target.client_config()?).await?);
+    let began = tokio::time::Instant::now();
+    let one = async |index| {
+        tokio::time::sleep_until(began + options.ramp * index as u32 / count as u32).await;
+        anyhow::Ok(Client::connect(options.target.client_config()?).await?)
+    };
     let connecting = stream::iter(0..count).map(one).buffer_unordered(CONNECTING_AT_ONCE);
     let clients: Vec<Client> = connecting.try_collect().await?;
     let missing = || clients.iter().map(Client::stats).map(|it| it.nodes - it.connected).sum();
@@ -216,7 +222,8 @@ impl<'a> Instances<'a> {
     }
 
     fn do_chores(&mut self) {
-        self.next_chores_ns = now_ns() + CHORES_INTERVAL_NS;
+        self.next_chores_ns =
+            now_ns() + CHORES_INTERVAL_NS.max(CHORES_NS_PER_CLIENT * self.clients.len() as u64);
         let mut total = LibraryCounts::default();
         self.clients.iter().for_each(|client| total += LibraryCounts::of(client));
         let library = total - std::mem::replace(&mut self.counts_passed_on, total);

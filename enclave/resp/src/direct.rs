@@ -258,7 +258,10 @@ impl Direct {
                 }
                 return Ok(Some(length));
             }
-            Ask::Epochs => CallReply::Epochs(replicas(server).epochs()),
+            Ask::Epochs => {
+                let all = (0..=ShardId::MAX).zip(replicas(server).epochs());
+                CallReply::Epochs(all.filter(|&(_, epoch)| epoch != Period::FIRST).collect())
+            }
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
             // It would be ranked only now, above whatever was written while it waited.
             Ask::Run(Operation::Write(Write { stamp: None, .. })) if is_held_up => {

@@ -11,9 +11,10 @@ use pawl_core::{
     MAX_VERSION, Operation, Outcome, Period, Record, ShardId, Tag, Value, Write,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Driver, Request};
+use crate::epochs::Epochs;
 use crate::{Config, ConnectError, Error};
 
 const MAX_QUEUED: usize = 1 << 16;
@@ -29,7 +30,7 @@ pub struct Client {
     requests: mpsc::Sender<Request>,
     shards: usize,
     stats: Arc<Mutex<Stats>>,
-    epochs: Arc<[Mutex<Period>]>,
+    epochs: watch::Receiver<Epochs>,
     asks_for_epochs: mpsc::Sender<()>,
 }
 
@@ -57,7 +58,7 @@ impl Client {
         let stats = Arc::default();
         let (asks_for_epochs, epochs_wanted) = mpsc::channel(1);
         let driver = Driver::connect(config, inbox, epochs_wanted, Arc::clone(&stats)).await?;
-        let (shards, epochs) = (driver.shard_count(), Arc::clone(&driver.epochs));
+        let (shards, epochs) = (driver.shard_count(), driver.epochs.subscribe());
         tokio::spawn(driver.run());
         Ok(Client { requests, shards, stats, epochs, asks_for_epochs })
     }
@@ -180,7 +181,15 @@ impl Client {
     /// # Panics
     /// Unless `shard` is below [`Client::shard_count`].
     pub fn epoch(&self, shard: ShardId) -> Period {
-        *self.epochs[usize::from(shard)].lock()
+        assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
+        self.epochs.borrow().of(shard)
+    }
+
+    /// Waits until [`Client::epoch`] has changed for some shard, since this clone last waited.
+    pub async fn epoch_changed(&mut self) {
+        if self.epochs.changed().await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// Asks a node for every shard's epoch, which [`Client::epoch`] gives once the answer has come. A node

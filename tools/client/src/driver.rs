@@ -14,16 +14,17 @@ use parking_lot::Mutex;
 use pawl_core::{
     Advice, Ask, BRIEF_WAIT, Call, CallId, CallReply, Calls, DEAD_CONNECTION, DEADLINE,
     DirectClient, Failure, LinkChange, Membership, MembershipNumber, Micros, NodeId, Operation,
-    Outcome, Period, ShardId, Ticket,
+    Outcome, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
 use slab::Slab;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::dial::{self, Dialled, Opened, Stream};
+use crate::epochs::Epochs;
 use crate::link::Links;
 use crate::refresh::Refresh;
 use crate::{Config, ConnectError, Stats};
@@ -71,8 +72,7 @@ pub(crate) struct Driver {
     began: Instant,
     reviewed_at: Micros,
     stats: Arc<Mutex<Stats>>,
-    /// By shard: the latest that it has been seen in, or else the first.
-    pub epochs: Arc<[Mutex<Period>]>,
+    pub epochs: watch::Sender<Epochs>,
     requests: Vec<Request>,
     replies: Vec<(NodeId, CallId, CallReply)>,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -106,7 +106,7 @@ impl Driver {
             began: Instant::now(),
             reviewed_at: 0,
             stats,
-            epochs: (0..welcome.memberships.len()).map(|_| Mutex::new(Period::FIRST)).collect(),
+            epochs: watch::Sender::default(),
             requests: Vec::new(),
             replies: Vec::new(),
             outcomes: Vec::new(),
@@ -160,8 +160,8 @@ impl Driver {
                 CallReply::Revoked => revoked = self.links.password(node),
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
                 CallReply::Epochs(given) => {
-                    for (known, &epoch) in self.epochs.iter().zip(given) {
-                        known.lock().advance_to(epoch);
+                    for &(shard, epoch) in given {
+                        self.epochs.send_if_modified(|known| known.advance(shard, epoch));
                     }
                 }
                 _ => {}
@@ -197,7 +197,7 @@ impl Driver {
         self.return_outcomes(now);
         let window = || Duration::from_micros(self.core.dial_window(now));
         self.refresh.begin(&self.config, window, &self.advertised, || self.core.holders(), context);
-        self.set_timer(context);
+        self.set_timer(now, context);
         if is_open || !self.waiting.is_empty() { Poll::Pending } else { Poll::Ready(()) }
     }
 
@@ -261,10 +261,10 @@ impl Driver {
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         for (shard, epoch) in self.core.take_fallen_epochs() {
-            *self.epochs[usize::from(shard)].lock() = epoch;
+            self.epochs.send_if_modified(|known| known.set(shard, epoch));
         }
         for (shard, epoch) in self.core.take_new_epochs() {
-            self.epochs[usize::from(shard)].lock().advance_to(epoch);
+            self.epochs.send_if_modified(|known| known.advance(shard, epoch));
         }
         self.core.take_outcomes(&mut self.outcomes);
         let is_recent = |at| now < at + DEADLINE;
@@ -280,12 +280,13 @@ impl Driver {
         }
     }
 
-    fn set_timer(&mut self, context: &mut Context) {
-        let wake_at =
-            self.core.wake_at().into_iter().chain(self.core.next_change_at(self.now())).min();
+    fn set_timer(&mut self, now: Micros, context: &mut Context) {
+        let wake_at = self.core.wake_at().into_iter().chain(self.core.next_change_at(now)).min();
         let after = |at| self.began + Duration::from_micros(at);
         let deadline = wake_at.map_or_else(|| Instant::now() + IDLE, after);
-        self.timer.as_mut().reset(deadline);
+        if deadline != self.timer.deadline() {
+            self.timer.as_mut().reset(deadline);
+        }
         if self.timer.as_mut().poll(context).is_ready() {
             context.waker().wake_by_ref();
         }

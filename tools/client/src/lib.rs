@@ -24,6 +24,7 @@ mod conditions;
 mod config;
 mod dial;
 mod driver;
+mod epochs;
 mod error;
 pub mod folder;
 mod hashes;

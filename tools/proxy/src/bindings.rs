@@ -4,26 +4,17 @@
 //! that, each epoch that it came upon later would end another connection.
 
 use pawl_client::Client;
-use pawl_core::{BRIEF_WAIT, Micros, ShardId};
+use pawl_core::{Micros, ShardId};
 use pawl_resp::{Binding, Epochs};
 
 #[derive(Default)]
 pub(crate) struct Bindings {
     epochs: Epochs,
-    ask_at: Option<Micros>,
 }
 
 impl Bindings {
-    /// The wait lets the nodes hear of a reset that has just ended, and many connections share one question.
-    pub fn on_connection(&mut self, now: Micros) {
-        self.ask_at.get_or_insert(now + BRIEF_WAIT);
-    }
-
-    /// To be called often, so that a new epoch is not taken for newer than it is.
+    /// To be called at each change, so that a new epoch is not taken for newer than it is.
     pub fn follow(&mut self, client: &Client, now: Micros) {
-        if self.ask_at.take_if(|at| *at <= now).is_some() {
-            client.ask_for_epochs();
-        }
         for shard in (0..client.shard_count()).map(|shard| shard as ShardId) {
             self.epochs.on_current(shard, client.epoch(shard), now);
         }

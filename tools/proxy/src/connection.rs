@@ -93,7 +93,7 @@ impl Connection {
         self.session.on_connected(connected_at);
         self.unread_since = Some(connected_at);
         self.activity.on_read(connected_at);
-        worker.bindings.lock().on_connection(now());
+        worker.new_connection.notify_one();
         worker.await_first_attempt().await;
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
@@ -111,7 +111,7 @@ impl Connection {
                 // No event says that a reply has left.
                 let look_at = (is_stopping && connection.activity.is_busy()).then(|| now() + BEAT);
                 if let Some(due) = connection.withheld_until.or(look_at).or(review_at) {
-                    timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
+                    timer.as_mut().reset(instant(due));
                     if timer.as_mut().poll(context).is_ready() {
                         context.waker().wake_by_ref();
                     }
@@ -352,6 +352,10 @@ impl Server for Operations {
 
 fn dropped() -> io::Error {
     io::Error::other("it did not finish a request or read")
+}
+
+pub(crate) fn instant(at: Micros) -> tokio::time::Instant {
+    (*STARTED + Duration::from_micros(at)).into()
 }
 
 pub(crate) fn now() -> Micros {

@@ -7,15 +7,23 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use pawl_core::{INTERVAL, LONGEST_UNREAD, Micros};
-use tokio::time::sleep;
+use pawl_core::{LONGEST_UNREAD, Micros};
+use tokio::time::sleep_until;
 
-use crate::connection::now;
+use crate::connection::{instant, now};
 
 /// One look at the sockets must find all that are ready, or the timer would overtake the rest.
 pub(crate) const EVENTS_AT_ONCE: usize = 1 << 17;
+
+/// Each beat wakes an idle proxy, which costs a third as much as a request does. A longer one would have writes
+/// refused after shorter stalls. Tokio wakes twice for a timer unless it is due at a multiple of 64 ms.
+const PERIOD: Micros = (LONGEST_UNREAD / 4).next_multiple_of(64_000);
+
+/// All that recurs in an idle proxy waits for this, so that it shares one waking.
+pub(crate) fn next_beat() -> Micros {
+    (now() + 1).next_multiple_of(PERIOD)
+}
 
 #[derive(Default)]
 pub(crate) struct Pulse {
@@ -27,8 +35,8 @@ pub(crate) struct Pulse {
 impl Pulse {
     /// To be awaited again and again, on the thread that it is for.
     pub async fn beat(&self) {
-        let due = now() + INTERVAL;
-        sleep(Duration::from_micros(INTERVAL)).await;
+        let due = next_beat();
+        sleep_until(instant(due)).await;
         self.last_behind(now());
         self.caught_up_at.store(due, Relaxed);
     }
@@ -45,6 +53,7 @@ impl Pulse {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::time::Duration;
 
     use super::*;
 
@@ -75,7 +84,7 @@ mod tests {
             if !is_behind() {
                 return;
             }
-            sleep(Duration::from_micros(INTERVAL)).await;
+            sleep_until(instant(next_beat())).await;
         }
         panic!("it never caught up");
     }

@@ -10,17 +10,17 @@ use std::{future, io, thread};
 
 use anyhow::Context;
 use pawl_client::Config;
-use pawl_core::{BRIEF_WAIT, INTERVAL};
+use pawl_core::BRIEF_WAIT;
 use pawl_metrics::ClientLimit;
 use pawl_trust::Address;
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::connection::{self, Connection};
 use crate::http;
 use crate::listener::Listener;
-use crate::pulse::EVENTS_AT_ONCE;
+use crate::pulse::{EVENTS_AT_ONCE, next_beat};
 use crate::worker::{Proxy, Worker};
 
 /// Longer than the client library lets any operation take.
@@ -61,13 +61,13 @@ pub struct Args {
 /// Returns after SIGTERM or SIGINT.
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let config = Config::from_folder(&args.dir, &args.user)?;
+    // This starts the clock, together with that of Tokio's timers. No connection is older than it.
+    connection::now();
     new_runtime()?.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         // A hang-up is caught and never read, so that a closed terminal or a log rotation ends nothing.
         let _hang_ups = signal(SignalKind::hangup())?;
-        // This starts the clock, so that no connection is older than it.
-        connection::now();
         let listener = Listener::bind(&args.listen, args.allow_remote)?;
         let threads = start_threads(args.threads.get())?;
         let workers = threads.iter().map(|_| Arc::default()).collect();
@@ -76,6 +76,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
             thread.spawn(Arc::clone(worker).keep_pulse());
+            thread.spawn(Arc::clone(worker).follow_epochs());
+            thread.spawn(Arc::clone(worker).ask_for_epochs());
             if args.metrics.is_some() {
                 thread.spawn(Arc::clone(worker).watch_readiness());
             }
@@ -141,7 +143,8 @@ async fn accept(
         if listener.is_empty() {
             empty_at = now;
         }
-        let Ok(accepted) = timeout(Duration::from_micros(INTERVAL), listener.accept()).await else {
+        let Ok(accepted) = timeout_at(connection::instant(next_beat()), listener.accept()).await
+        else {
             continue;
         };
         id += 1;

@@ -1,15 +1,15 @@
 //! One thread's way to the cluster, and what its local connections share.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_client::{Client, Config, ConnectError, Stats};
-use pawl_core::DirectCounts;
+use pawl_core::{BRIEF_WAIT, DirectCounts};
 use pawl_metrics::ClientLimit;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 
 use crate::bindings::Bindings;
@@ -31,7 +31,7 @@ pub(crate) struct Proxy {
 
 #[derive(Default)]
 pub(crate) struct Worker {
-    client: OnceLock<Client>,
+    client: SetOnce<Client>,
     /// Why the last attempt to make the client failed.
     failure: Mutex<Option<String>>,
     has_tried: SetOnce<()>,
@@ -42,6 +42,7 @@ pub(crate) struct Worker {
     pub busy: AtomicUsize,
     pub laggards: Mutex<Laggards<Box<Connection>>>,
     pub bindings: Mutex<Bindings>,
+    pub new_connection: Notify,
     /// Once this is set, it reads no more from its clients. A little later it is out of time to start what it has read.
     pub stop: SetOnce<()>,
     pub is_out_of_time: AtomicBool,
@@ -74,7 +75,8 @@ impl Worker {
                 Ok(client) => {
                     // A node lets a new client in only after a read by a quorum.
                     self.readiness.on_served();
-                    let stats = self.client.get_or_init(|| client).stats();
+                    let stats = client.stats();
+                    self.client.set(client).ok();
                     tracing::info!(stats.nodes, stats.connected, "joined the cluster");
                 }
                 Err(error) => {
@@ -102,21 +104,29 @@ impl Worker {
 
     /// For as long as the proxy runs.
     pub async fn watch_readiness(self: Arc<Self>) {
-        loop {
-            match self.client() {
-                Some(client) => self.readiness.watch(client).await,
-                None => sleep(RETRY_INTERVAL).await,
-            }
-        }
+        self.readiness.watch(self.client.wait().await).await
     }
 
-    /// Also keeps its bindings up to date.
     pub async fn keep_pulse(self: Arc<Self>) {
         loop {
             self.pulse.beat().await;
-            if let Some(client) = self.client() {
-                self.bindings.lock().follow(client, connection::now());
-            }
+        }
+    }
+
+    pub async fn follow_epochs(self: Arc<Self>) {
+        let mut client = self.client.wait().await.clone();
+        loop {
+            client.epoch_changed().await;
+            self.bindings.lock().follow(&client, connection::now());
+        }
+    }
+
+    /// The wait lets the nodes hear of a reset that has just ended, and many connections share one question.
+    pub async fn ask_for_epochs(self: Arc<Self>) {
+        loop {
+            self.new_connection.notified().await;
+            sleep(Duration::from_micros(BRIEF_WAIT)).await;
+            self.client.wait().await.ask_for_epochs();
         }
     }
 

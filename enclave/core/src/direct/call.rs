@@ -63,8 +63,8 @@ pub enum CallReply {
     /// Ahead of a reply, if the node's advice is not what it last gave on this connection. Until
     /// the first, all is well.
     Advice(Advice),
-    /// By shard: one that has opened, or else the first. It may be out of date, so it ranks no write.
-    Epochs(Vec<Period>),
+    /// An epoch that has opened, for each shard that has left its first. It may be out of date, so it ranks no write.
+    Epochs(Vec<(ShardId, Period)>),
     /// The password of this connection has been revoked, and the node is about to hang up.
     Revoked,
 }

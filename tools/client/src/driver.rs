@@ -21,7 +21,7 @@ use pawl_trust::{Address, PasswordHash};
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::dial::{self, Dialled, Opened, Stream};
 use crate::epochs::Epochs;
@@ -285,7 +285,8 @@ impl Driver {
         let after = |at| self.began + Duration::from_micros(at);
         let deadline = wake_at.map_or_else(|| Instant::now() + IDLE, after);
         if deadline != self.timer.deadline() {
-            self.timer.as_mut().reset(deadline);
+            // A timer that is reset to a later time still wakes its thread at the earlier one.
+            self.timer.set(sleep_until(deadline));
         }
         if self.timer.as_mut().poll(context).is_ready() {
             context.waker().wake_by_ref();

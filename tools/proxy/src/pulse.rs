@@ -16,7 +16,7 @@ use crate::connection::{instant, now};
 /// One look at the sockets must find all that are ready, or the timer would overtake the rest.
 pub(crate) const EVENTS_AT_ONCE: usize = 1 << 17;
 
-/// Each beat wakes an idle proxy, which costs a third as much as a request does. A longer one would have writes
+/// Each beat wakes an idle proxy, with cold caches. A longer one would have writes
 /// refused after shorter stalls. Tokio wakes twice for a timer unless it is due at a multiple of 64 ms.
 const PERIOD: Micros = (LONGEST_UNREAD / 4).next_multiple_of(64_000);
 

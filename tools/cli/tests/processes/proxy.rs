@@ -59,6 +59,28 @@ impl Proxy {
     }
 }
 
+/// A quiet proxy's caches are cold, so its CPU goes by how often it wakes.
+#[test]
+fn it_wakes_for_a_read_and_its_two_replies_and_seldom_besides() {
+    let cluster = Cluster::launch(&plan(&[])).unwrap();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let client = &mut proxy.connect();
+    let info: redis::InfoDict = redis::cmd("INFO").query(client).unwrap();
+    let path = format!("/proc/{}/status", info.get::<u32>("process_id").unwrap());
+    let sleeps = || -> u128 {
+        let status = std::fs::read_to_string(&path).unwrap();
+        let count = status.lines().find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse().unwrap()
+    };
+    let (before, began) = (sleeps(), std::time::Instant::now());
+    for _ in 0..10 {
+        assert_eq!(redis::cmd("GET").arg("key").query(client), Ok(None::<String>));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+    }
+    let (wakings, idle) = (sleeps() - before, began.elapsed().as_millis() / 100);
+    assert!(wakings <= 3 * 10 + idle, "{wakings}");
+}
+
 #[test]
 fn it_starts_before_the_cluster_and_says_why_it_cannot_serve() {
     let cluster = Cluster::plan(&plan(&[])).unwrap();

@@ -2,7 +2,9 @@
 //! A, B and C share a rack.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Entry, Failure, Key, NodeId, Obstacle, Operation, Outcome, Record, Step};
+use pawl_core::{
+    Entry, Failure, Key, NodeId, Obstacle, Operation, Outcome, Procedure, Record, Step,
+};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -126,8 +128,13 @@ fn a_salvage_lifts_a_bare_tag() {
     salvage_from(&mut shard, &history.lost);
     let mut disks = shard.disks();
     disks[usize::from(A)] = lower_version;
-    salvage_from(&mut shard, &disks);
-    assert_eq!(read(&mut shard, &EVERYONE), LOST);
+    shard.roll_back(&EVERYONE, &disks);
+    // Only one that is redone takes everything from the outdated disk.
+    for mut salvage in [shard.procedure(Salvage), Procedure::redo_salvage(shard.membership(), 0)] {
+        let mut shard = shard.clone();
+        assert_eq!(shard.carry_on(&mut salvage, &EVERYONE), Step::Done);
+        assert_eq!(read(&mut shard, &EVERYONE), LOST);
+    }
 }
 
 #[test]

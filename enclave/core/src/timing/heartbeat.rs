@@ -6,7 +6,8 @@
 //! peers, once. So each node judges for itself, and one bad link takes nobody out of other maps.
 //!
 //! A node that is not well probes every peer once in each interval. That tells them all of its condition.
-//! And the quickest of those round trips has met no queue but its own.
+//! And the quickest of those round trips has met no queue but its own. With more than [`FANOUT`] peers these
+//! rounds take longer, and roll calls are rarer. Otherwise the probes themselves would keep a large cluster busy.
 //!
 //! A crowd's flood comes to every node at once, and the peers' word of it waits in their queues. So a node that
 //! is flooded takes each peer to be as it is itself, until that one has answered a probe that left since.
@@ -18,6 +19,7 @@
 //! as one beat against its peers.
 
 use std::collections::BTreeSet;
+use std::iter::repeat_n;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -40,12 +42,16 @@ const GONE: Beats = (DEADLINE - 3 * INTERVAL) / BEAT;
 const A_WHILE: Beats = MEMORY / BEAT;
 /// A delay that has lasted this long, whatever the remedies, is the network's own.
 const PATH_MEMORY: Beats = 10 * A_WHILE;
+/// How many peers a node that is not well probes in an interval, or in a beat at which it has grown busier.
+const FANOUT: usize = 24;
 
 pub struct Heartbeat {
     me: NodeId,
     /// In the order of the ring, from this node on.
     peers: Vec<Peer>,
     beats: Beats,
+    /// The place among the peers of the next to be told that this node has grown busier.
+    next_told: usize,
     next_roll_call: Beats,
     is_roll_call_wanted: bool,
     /// Everyone outside has fallen silent at once, so they are lost without the usual wait.
@@ -151,6 +157,7 @@ impl Heartbeat {
             me,
             peers: after.iter().chain(before).map(peer).collect(),
             beats: 0,
+            next_told: 0,
             next_roll_call: 0,
             is_roll_call_wanted: false,
             is_silenced: false,
@@ -243,13 +250,12 @@ impl Heartbeat {
         hears: impl Fn(NodeId, NodeId) -> bool,
     ) -> Vec<bool> {
         let (lost, absent) = (BTreeSet::from_iter(self.lost()), BTreeSet::from_iter(self.absent()));
-        let watched = BTreeSet::from_iter(self.peers.iter().map(|it| it.id).chain([self.me]));
-        let is_known = |it: &&Membership| it.members().iter().all(|node| watched.contains(node));
-        let known = Vec::from_iter(memberships.iter().filter(is_known));
-        let count =
-            |is_so: &dyn Fn(&Membership) -> bool| known.iter().filter(|it| is_so(it)).count();
+        let runs = Vec::from_iter(memberships.chunk_by(PartialEq::eq));
+        let count = |is_so: &dyn Fn(&Membership) -> bool| -> usize {
+            runs.iter().filter(|run| is_so(&run[0])).map(|run| run.len()).sum()
+        };
         let is_present = |node| !absent.contains(&node);
-        self.is_outnumbered = 2 * count(&|it| !it.can_read(is_present)) >= known.len().max(1)
+        self.is_outnumbered = 2 * count(&|it| !it.can_read(is_present)) >= memberships.len().max(1)
             && count(&|it| it.is_write_quorum(is_present)) == 0;
         let is_heard = |node| !lost.contains(&node);
         let is_outdone = |shard: &Membership| {
@@ -265,17 +271,14 @@ impl Heartbeat {
         let is_worse = 2 * count(&is_outdone) >= served.max(1);
         // A peer's word may be from before a fault, and it may be the first to hear that one has ended.
         self.worse_since = self.worse_since.or(Some(self.beats)).filter(|_| is_worse);
-        let reads_none = !known.is_empty() && count(&|it| it.can_read(is_heard)) == 0;
+        let reads_none = count(&|it| it.can_read(is_heard)) == 0;
         self.is_stranded =
             reads_none || self.worse_since.is_some_and(|since| self.beats - since >= GONE);
         let unmet = self.peers.iter().filter(|it| !it.has_ever_answered).map(|it| it.id);
         let unmet = BTreeSet::from_iter(unmet);
         let has_answered = |node| is_heard(node) && !unmet.contains(&node);
-        self.is_in_touch = known.is_empty() || count(&|it| it.is_write_quorum(has_answered)) > 0;
-        // In a large cluster, those that it does not watch are taken to be like those that it does.
-        let is_hopeless = self.is_silenced || reads_none;
-        let is_reached = |node| is_heard(node) && (watched.contains(&node) || !is_hopeless);
-        memberships.iter().map(|it| !it.can_read(is_reached)).collect()
+        self.is_in_touch = count(&|it| it.is_write_quorum(has_answered)) > 0;
+        runs.iter().flat_map(|run| repeat_n(!run[0].can_read(is_heard), run.len())).collect()
     }
 
     /// Whether it can read no shard, or a peer does better in half or more of those that are served.
@@ -304,7 +307,7 @@ impl Heartbeat {
     /// A peer has answered a survey. After a cut, the wait says nothing of the way to it.
     pub fn on_status(&mut self, from: NodeId) {
         self.on_answer(from);
-        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) {
+        if let Some(peer) = self.place_of(from).map(|place| &mut self.peers[place]) {
             let waited = peer.surveyed_at.take().map(|at| self.beats - at);
             peer.last_wait = waited.filter(|&waited| waited < GONE).unwrap_or(0);
         }
@@ -334,7 +337,7 @@ impl Heartbeat {
     }
 
     pub fn on_answer(&mut self, from: NodeId) {
-        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) {
+        if let Some(peer) = self.place_of(from).map(|place| &mut self.peers[place]) {
             (peer.state, peer.has_ever_answered) = (State::Answered, true);
             peer.unheard_since = None;
             self.is_silenced &= !peer.is_outside;
@@ -351,7 +354,7 @@ impl Heartbeat {
     /// For each peer that is being dialled, before each beat. Otherwise a node would never notice a
     /// cut that came while its peers were down.
     pub fn on_dialling(&mut self, to: NodeId) {
-        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
+        let Some(peer) = self.place_of(to).map(|place| &mut self.peers[place]) else { return };
         peer.state = match peer.state {
             State::Down(A_WHILE) => State::Asked(self.beats - SILENT),
             State::Down(waited) => State::Down(waited + 1),
@@ -384,8 +387,8 @@ impl Heartbeat {
         (self.is_unready, self.is_silenced) = (load.is_unready, self.judge_silenced());
         let Condition { pressure, is_away, .. } = self.condition();
         // A queue grows for as long as its news is on the way.
-        let has_news = pressure > before.pressure || is_away != self.was_away;
-        self.was_away = is_away;
+        let has_grown_busier = pressure > before.pressure;
+        let has_left_or_returned = std::mem::replace(&mut self.was_away, is_away) != is_away;
         if now.is_multiple_of(PATH_MEMORY) {
             self.peers.iter_mut().for_each(|it| it.quickest = [Micros::MAX, it.quickest[0]]);
             self.most_clients = [0, self.most_clients[0]];
@@ -398,15 +401,22 @@ impl Heartbeat {
         // The pause bounds what roll calls cost under an overload.
         let is_roll_call = now >= self.next_roll_call && (is_next_late || self.is_roll_call_wanted);
         if is_roll_call {
-            (self.next_roll_call, self.is_roll_call_wanted) = (now + 2 * LATE, false);
+            (self.next_roll_call, self.is_roll_call_wanted) =
+                (now + self.round().max(2 * LATE), false);
         }
         let calls_roll = is_roll_call && is_next_late;
         let mut beat = Beat { probe: self.probe(time, calls_roll), ..Beat::default() };
         let is_unwell = self.is_unready || self.is_stranded || self.pressure.is_suspected();
+        let (round, count, first_told) = (self.round(), self.peers.len().max(1), self.next_told);
+        if has_grown_busier {
+            self.next_told = (first_told + FANOUT) % count;
+        }
         for (index, peer) in self.peers.iter_mut().enumerate() {
+            let is_told = (index + count - first_told % count) % count < FANOUT;
+            let has_news = has_left_or_returned || (has_grown_busier && is_told);
             beat.newly_gone.extend((peer.owed(now) == GONE).then_some(peer.id));
             let has_turn =
-                Some(index) == next || (is_unwell && (now + index as Beats).is_multiple_of(LATE));
+                Some(index) == next || (is_unwell && (now + index as Beats).is_multiple_of(round));
             // Probes do not wait for one another, so that a long queue is not taken for a silence.
             let has_link = !matches!(peer.state, State::Down(_)) && peer.owed(now) < GONE;
             if has_link && (has_turn || is_roll_call || has_news) {
@@ -415,6 +425,16 @@ impl Heartbeat {
             }
         }
         beat
+    }
+
+    /// How long a node that is not well takes to probe all its peers.
+    fn round(&self) -> Beats {
+        (LATE * self.peers.len() as Beats).div_ceil(FANOUT as Beats).max(LATE)
+    }
+
+    fn place_of(&self, id: NodeId) -> Option<usize> {
+        let along_ring = |id: NodeId| id.wrapping_sub(self.me);
+        self.peers.binary_search_by_key(&along_ring(id), |peer| along_ring(peer.id)).ok()
     }
 
     /// The least delay that the probes can show which nobody has answered yet. One has left at every beat.
@@ -456,10 +476,11 @@ impl Heartbeat {
     }
 
     fn note(&mut self, from: NodeId, said: Probe) -> Option<&mut Peer> {
-        let peer = self.peers.iter_mut().find(|peer| peer.id == from)?;
+        let until = self.beats + (self.round() + SILENT).max(BRIEF_WAIT / BEAT);
+        let peer = self.place_of(from).map(|place| &mut self.peers[place])?;
         peer.has_grown_busier |=
             said.condition.pressure > peer.last_word(self.beats).condition.pressure;
-        (peer.said, peer.said_until) = (said, self.beats + BRIEF_WAIT / BEAT);
+        (peer.said, peer.said_until) = (said, until);
         Some(peer)
     }
 
@@ -546,6 +567,31 @@ mod tests {
     #[test]
     fn a_healthy_node_sends_forty_probes_a_second() {
         assert_eq!(run(&mut cluster(100), 2 * HALF_A_SECOND, |_, _| true), 100 * 40);
+    }
+
+    #[test]
+    fn among_300_nodes_one_that_is_unwell_sends_few_probes_and_all_go_on_knowing() {
+        let (nodes, mut sent) = (&mut cluster(300), Vec::new());
+        for _ in 0..200 {
+            let beat = nodes[0].beat(Load { is_unready: true, ..Load::default() }, 0);
+            sent.push(beat.probed.len());
+            for to in beat.probed {
+                let echo = nodes[usize::from(to)].on_probe(0, beat.probe);
+                nodes[0].on_echo(to, echo, 0);
+            }
+            for node in nodes.iter_mut().skip(1).step_by(23) {
+                node.beat(Load::default(), 0).probed.into_iter().for_each(|it| node.on_answer(it));
+                assert!(node.advice().of(0).is_away);
+            }
+        }
+        assert!(sent[1..].iter().all(|&probes| probes <= 7), "{sent:?}");
+    }
+
+    #[test]
+    fn among_300_nodes_all_know_of_a_silent_one_in_half_a_second() {
+        let nodes = &mut cluster(300);
+        run(nodes, HALF_A_SECOND, |from, to| from != 299 && to != 299);
+        assert!(nodes[..299].iter().all(|node| node.absent().eq([299])));
     }
 
     #[test]
@@ -659,8 +705,6 @@ mod tests {
         assert_eq!(verdict(nodes, &[down, up, up]), (vec![true, false, false], false));
         assert_eq!(verdict(nodes, &[down, down, up]), (vec![true, true, false], false));
         assert!(!nodes[0].advice().of(0).is_away && nodes[0].advice().of(15).is_away);
-        let unwatched = [30, 31, 32, 33, 34];
-        assert_eq!(verdict(nodes, &[down, up, unwatched]), (vec![true, false, false], false));
         let shards = [(down, 3), (up, 4)].map(|(it, size)| Membership::counted(&it, size).unwrap());
         assert_eq!(nodes[0].judge_shards(&shards, |_, it| it < 15), [true, false]);
         assert!(!nodes[0].is_stranded());
@@ -696,14 +740,6 @@ mod tests {
         judge(nodes, 100, true);
         assert!(nodes[10].advice().of(0).is_away);
         assert!(!judge(nodes, 1, false));
-    }
-
-    #[test]
-    fn shards_of_nodes_that_are_not_watched_go_with_those_that_are() {
-        let (nodes, shards) = (&mut cluster(20), [[0, 5, 10, 15, 16], [30, 31, 32, 33, 34]]);
-        assert_eq!(verdict(nodes, &shards), (vec![false, false], false));
-        run(nodes, 100, |from, to| from < 10 && to < 10);
-        assert_eq!(verdict(nodes, &shards), (vec![true, true], true));
     }
 
     /// Node 0 probes only its neighbour in the rack, and so hears the others only after a survey.

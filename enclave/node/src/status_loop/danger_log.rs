@@ -13,6 +13,8 @@ use crate::state::Node;
 /// A halt is told once it has lasted this long. Peers' reports are a tick old, and an operator's
 /// command passes through states that look halted, so a shorter one is no news.
 const HALT_GRACE: Micros = 1_000_000;
+/// A line names only the first so many of its shards.
+const MOST_NAMED: usize = 256;
 
 #[derive(Default)]
 pub(super) struct DangerLog {
@@ -67,15 +69,17 @@ impl DangerLog {
             self.due.extend((history.seen != history.told).then_some(shard));
         }
         for (condition, shards) in changes {
+            let (count, shards) = (shards.len(), &shards[..shards.len().min(MOST_NAMED)]);
             match condition {
                 Condition::HasSpareWitness => {
-                    tracing::info!(?shards, "these shards have a witness to spare")
+                    tracing::info!(?shards, count, "these shards have a witness to spare")
                 }
                 Condition::AtTheBound => {
-                    tracing::warn!(?shards, "one more restart halts these shards")
+                    tracing::warn!(?shards, count, "one more restart halts these shards")
                 }
                 Condition::AwaitsReadmission => tracing::error!(
                     ?shards,
+                    count,
                     "too few of the members that this node can reach have stayed up to admit those \
                      that restarted; mend any cut link, or else run `pawl readmit`, since these \
                      shards may take no writes until then"
@@ -83,16 +87,19 @@ impl DangerLog {
                 Condition::Reopening => {}
                 Condition::Halted(Cause::Fenced) => tracing::warn!(
                     ?shards,
+                    count,
                     "these shards wait for the operator's command to finish; if it has failed, \
                      run it again"
                 ),
                 Condition::Halted(Cause::Empty) => log_halt(
-                    &shards,
+                    shards,
+                    count,
                     "too few nodes remember them, and none holds a register; run `pawl init` \
                      if the cluster is new, or else see `pawl status`",
                 ),
                 Condition::Halted(Cause::Restarted) => log_halt(
-                    &shards,
+                    shards,
+                    count,
                     "too many nodes restarted together to witness a recovery; run \
                      `pawl resume` after a planned stop, or else `pawl salvage`",
                 ),
@@ -101,8 +108,8 @@ impl DangerLog {
     }
 }
 
-fn log_halt(shards: &[ShardId], reason: &str) {
-    tracing::error!(?shards, reason, "these shards are halted")
+fn log_halt(shards: &[ShardId], count: usize, reason: &str) {
+    tracing::error!(?shards, count, reason, "these shards are halted")
 }
 
 impl History {

@@ -33,6 +33,7 @@ pub(crate) const CALM_TICK: Micros = 500_000;
 /// The same, while one of this node's replicas or notaries is not serving, or is copying.
 const URGENT_TICK: Micros = 100_000;
 /// After a review, the loop leaves this many times as long to its other work, unless a calm tick falls due.
+/// Nor does it wake the recovery loops meanwhile, which would visit the same shards.
 const PAUSE_PER_REVIEW: Micros = 8;
 /// A write is abandoned once it has stayed unsettled from one sweep to the next.
 const SWEEP_INTERVAL: Micros = 1_000_000;
@@ -113,6 +114,7 @@ impl StatusLoop {
         loop {
             let until_due = self.tick_at().min(self.beat_at).saturating_sub(self.node.now());
             self.exchange.begin_turn(Some(until_due), |_, _| {})?;
+            let may_review_at = self.may_review_at;
             let frames = self.exchange.receive_noting(|peer| {
                 self.heartbeat.on_link_failed(peer);
                 self.polls.on_ended(peer);
@@ -137,7 +139,8 @@ impl StatusLoop {
                 self.review();
             }
             // This turn may have brought a witness or an order.
-            if self.is_urgent() {
+            let has_reviewed = self.may_review_at != may_review_at;
+            if self.is_urgent() && (has_reviewed || self.exchange.links.now >= may_review_at) {
                 self.node.recovery_loops.iter().for_each(Mailbox::wake);
             }
             self.exchange.flush();

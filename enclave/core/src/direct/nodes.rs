@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use hashbrown::HashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -17,6 +18,8 @@ const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
 const MOST_RELAY_SHARES: usize = 3;
 /// A client goes by the median room of this many nodes. One alone may have just started, or have a low limit.
 const ROOM_SAMPLE: usize = 3;
+
+type Few = SmallVec<[NodeId; 8]>;
 
 #[derive(Clone)]
 pub(super) struct Nodes {
@@ -33,6 +36,8 @@ pub(super) struct Nodes {
     pub dial_window: Micros,
     /// When a reply last came, or a node was last sounded for one.
     in_touch_at: Micros,
+    /// For each list of replicas, the quorum of the reads that have yet to leave.
+    quorums: HashMap<Few, Few>,
     peeks: u64,
     random: u64,
     draws: u64,
@@ -88,6 +93,7 @@ impl Nodes {
             adviser: (0, 0),
             dial_window: 0,
             in_touch_at: 0,
+            quorums: HashMap::new(),
             peeks: 0,
             random: entropy,
             draws: 0,
@@ -158,6 +164,7 @@ impl Nodes {
     pub fn on_disconnected(&mut self, node: NodeId) {
         self.all.get_mut(usize::from(node)).map(std::mem::take);
         self.peers.forget(node);
+        self.quorums.clear();
     }
 
     pub fn on_peek(&mut self, node: NodeId, id: CallId, now: Micros) {
@@ -280,7 +287,8 @@ impl Nodes {
     /// Whether the shard seems to have a read quorum up, but only with replicas that are not connected.
     pub fn is_quorum_out_of_reach(&self, membership: &Membership, now: Micros) -> bool {
         let is_up = |node| membership.is_replica(node) && !self.peers.is_away(node, now);
-        !membership.is_read_quorum(|node| self.is_connected(node) && is_up(node))
+        !membership.replicas().iter().all(|&node| self.is_connected(node))
+            && !membership.is_read_quorum(|node| self.is_connected(node) && is_up(node))
             && membership.is_read_quorum(is_up)
     }
 
@@ -371,13 +379,11 @@ impl Nodes {
     ) -> SmallVec<[NodeId; 8]> {
         let (peers, mut scored) = (&self.peers, SmallVec::<[_; 8]>::new());
         for node in candidates.filter(|&node| self.is_connected(node)) {
-            let is_forgotten =
-                self.peeks - self.all[usize::from(node)].last_peek > PEEKS_BEFORE_RETRIAL;
             // A busy node sets its own share, and must get it to learn whether it can take more. When
             // every node is busy, their queues still tell them apart.
             let time = match peers.advice.of(node) {
                 condition if condition.pressure > 0 => condition.queue().max(peers.newest_took()),
-                _ if is_forgotten => 0,
+                _ if self.is_forgotten(node) => 0,
                 _ => peers.expected(node, now),
             };
             // Its times are known only a queue late, and until then a busy client would give it everything.
@@ -393,9 +399,31 @@ impl Nodes {
         scored.into_iter().map(|(.., node)| node).collect()
     }
 
+    /// Whom a read asks first. That takes longer to choose than all the rest of the read, so a busy
+    /// client chooses once for those that leave together.
+    pub fn first_quorum(&mut self, membership: &Membership, now: Micros) -> Few {
+        let replicas = membership.replicas();
+        if let Some(quorum) = self.quorums.get(replicas) {
+            return Few::from_slice(quorum);
+        }
+        let ranked = self.rank(replicas.iter().copied(), |_| false, now);
+        let quorum = membership.complete_read_quorum(|_| false, &ranked).unwrap_or_default();
+        // One read is enough to try a node again.
+        let is_a_retrial = quorum.iter().any(|&node| self.is_forgotten(node));
+        if !(self.peers.is_quiet || is_a_retrial || quorum.is_empty()) {
+            self.quorums.insert(Few::from_slice(replicas), quorum.clone());
+        }
+        quorum
+    }
+
+    fn is_forgotten(&self, node: NodeId) -> bool {
+        self.peeks - self.all[usize::from(node)].last_peek > PEEKS_BEFORE_RETRIAL
+    }
+
     /// Until this is called every request has the same luck. So reads that leave together go the same
     /// way, and share their packets.
     pub fn draw_again(&mut self) {
+        self.quorums.clear();
         self.random = xxh3_64(&self.random.to_le_bytes());
         self.all.iter_mut().for_each(|it| it.backlog = it.unanswered.len() as u64);
     }

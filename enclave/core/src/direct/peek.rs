@@ -37,7 +37,9 @@ pub(super) struct Peek {
 impl Peek {
     pub fn for_a_read(key: Key, context: &mut Context) -> Peek {
         let mut peek = Peek { needs_value: true, ..Peek::new(key, context.now) };
-        peek.advance(context);
+        for node in context.nodes.first_quorum(context.membership, context.now) {
+            peek.ask(node, context);
+        }
         peek
     }
 

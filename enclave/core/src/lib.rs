@@ -22,6 +22,8 @@
 mod clearing;
 mod command;
 mod coordinator;
+#[cfg(test)]
+mod cost;
 mod direct;
 mod epochs;
 mod era;

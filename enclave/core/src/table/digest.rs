@@ -63,6 +63,8 @@ impl Secrets {
     }
 
     pub fn position(&self, key: &[u8]) -> u64 {
+        #[cfg(test)]
+        crate::cost::LOOKUPS.with(|it| it.update(|count| count + 1));
         position(&self.position, key)
     }
 
@@ -86,6 +88,8 @@ impl Secrets {
 
     /// Of a register that is settled at this tag.
     pub fn digests(&self, key: &[u8], tag: Tag) -> Digests {
+        #[cfg(test)]
+        crate::cost::DIGESTS.with(|it| it.update(|count| count + 1));
         let mut hash = [[0; 16]; 3];
         let mut hasher = blake3::Hasher::new_keyed(&self.digest);
         hasher.update(&digest_input(key, tag)).finalize_xof().fill(hash.as_flattened_mut());

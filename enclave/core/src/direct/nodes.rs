@@ -36,8 +36,8 @@ pub(super) struct Nodes {
     pub dial_window: Micros,
     /// When a reply last came, or a node was last sounded for one.
     in_touch_at: Micros,
-    /// For each list of replicas, the quorum of the reads that have yet to leave.
-    quorums: HashMap<Few, Few>,
+    /// For each list of replicas, the quorum of the reads that have yet to leave, and when it was chosen.
+    quorums: HashMap<Few, (Few, Micros)>,
     peeks: u64,
     random: u64,
     draws: u64,
@@ -403,7 +403,7 @@ impl Nodes {
     /// client chooses once for those that leave together.
     pub fn first_quorum(&mut self, membership: &Membership, now: Micros) -> Few {
         let replicas = membership.replicas();
-        if let Some(quorum) = self.quorums.get(replicas) {
+        if let Some((quorum, _)) = self.quorums.get(replicas).filter(|(_, at)| *at == now) {
             return Few::from_slice(quorum);
         }
         let ranked = self.rank(replicas.iter().copied(), |_| false, now);
@@ -411,7 +411,7 @@ impl Nodes {
         // One read is enough to try a node again.
         let is_a_retrial = quorum.iter().any(|&node| self.is_forgotten(node));
         if !(self.peers.is_quiet || is_a_retrial || quorum.is_empty()) {
-            self.quorums.insert(Few::from_slice(replicas), quorum.clone());
+            self.quorums.insert(Few::from_slice(replicas), (quorum.clone(), now));
         }
         quorum
     }

@@ -82,12 +82,14 @@ fn plain(key: u64) -> Operation {
     Operation::write(format!("merchant:{key:011}:tag").as_bytes(), 0, Some(&VALUE))
 }
 
+type Messages = Vec<(NodeId, Message)>;
+
 /// One shard, and one client.
 struct Cluster {
     client: DirectClient,
-    nodes: Vec<(Coordinator, Replica, Vec<(NodeId, Message)>)>,
+    nodes: Vec<(Coordinator, Replica, Messages)>,
     calls: Vec<(NodeId, Call)>,
-    sending: Vec<(NodeId, Message)>,
+    sending: Messages,
     wire: Wire,
     now: Micros,
 }

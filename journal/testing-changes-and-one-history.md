@@ -10,9 +10,9 @@ All four came from reading the code and aiming a script. No random run found any
 | Script in `testing/bugs` | What happens | State |
 |---|---|---|
 | `mended/restore_by_a_shared_wrong_clock` | A restore by a clock that is two days behind is not refused if one node shares that clock. The lost manifest wins, shards halt, an acknowledged key reads as nil, and lost users log in | Mended. Most of the nodes now judge the clock, and not all |
-| The same, with `--error=-60` | The same halts and false nil, if the restore's clock is behind the lost history's last command and too nearly right to be refused | Open |
+| The same, with `--error=-60` | The same halts and false nil, if the restore's clock is behind the lost history's last command and too nearly right to be refused | [Mended](dates-of-restores.md) |
 | `mended/unsent_step_outranks_abandon` | A command whose clock is a minute fast saves a move's next step, and dies. A colleague abandons the move. The first folder's next `pawl status` puts the step in force, and the shard halts | Mended |
-| `unsent_step_beside_a_halt` | The same with right clocks, if the colleague acts while another shard is halted. That manifest has no date, so it loses | Open |
+| `mended/unsent_step_beside_a_halt` | The same with right clocks, if the colleague acts while another shard is halted. That manifest has no date, so it loses | [Mended](dates-of-restores.md#a-step-that-was-never-sent) |
 
 The step to joint and the step to handover both halted the shard, and the first and last steps did not. A salvage ended both halts, and the key that we read had its last value.
 

@@ -89,7 +89,7 @@ pub use message::{
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{
     Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order, Procedure,
-    Step, issued_at,
+    Step, date_of,
 };
 pub use proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal};
 pub use read_rule::{Reading, Readings, Verdict};
@@ -114,6 +114,6 @@ pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Breadth, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat,
     INTERVAL, LONGEST_UNREAD, Load, MEMORY, Micros, Probe, Room, SLOW_ROUND, TARGET, hot_shard,
 };
-pub use turn::{Claim, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
+pub use turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};
 pub use view::{Changes, News, Outline, Polls, Prospect, Revision, StatusPoll, View};

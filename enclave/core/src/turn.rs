@@ -26,15 +26,25 @@ pub struct Claim {
     pub folder: u64,
 }
 
+/// Unix times that each holder of a turn leaves with the nodes, for the next. Each is 0 if there is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dates {
+    pub poll: Micros,
+    /// The nodes hear this before anything is signed under it.
+    pub signature: Micros,
+}
+
 pub struct Turns<L> {
     /// Each with its connection and its time.
     granted: Vec<(Claim, L, Micros)>,
-    latest_date: Micros,
+    latest_poll: Micros,
+    /// By subject.
+    latest_signatures: [Micros; 2],
 }
 
 impl<L> Default for Turns<L> {
     fn default() -> Self {
-        Turns { granted: Vec::new(), latest_date: 0 }
+        Turns { granted: Vec::new(), latest_poll: 0, latest_signatures: [0; 2] }
     }
 }
 
@@ -55,12 +65,14 @@ impl<L: PartialEq> Turns<L> {
         is_granted
     }
 
-    /// Notes the date under which a holder may sign, and returns the latest before it. The next holder
-    /// signs above that, and so outranks what this one has saved and not sent, whatever their clocks say.
-    pub fn swap_date(&mut self, date: Micros, unix_time: Micros) -> Micros {
-        let before = self.latest_date;
-        if date <= unix_time + MOST_CLOCK_ERROR {
-            self.latest_date = before.max(date);
+    /// Notes a holder's dates, and returns the latest before them. The next holder signs above those,
+    /// and so outranks what this one has saved and not sent, whatever their clocks say.
+    pub fn swap_dates(&mut self, subject: Subject, dates: Dates, unix_time: Micros) -> Dates {
+        let signature = &mut self.latest_signatures[subject as usize];
+        let before = Dates { poll: self.latest_poll, signature: *signature };
+        *signature = before.signature.max(dates.signature);
+        if dates.poll <= unix_time + MOST_CLOCK_ERROR {
+            self.latest_poll = before.poll.max(dates.poll);
         }
         before
     }
@@ -87,7 +99,17 @@ mod tests {
     fn a_holder_is_told_the_latest_date_that_was_not_far_ahead() {
         let mut turns = Turns::<()>::default();
         let dates = [70, 10, 11 + MOST_CLOCK_ERROR, 80, 0];
-        assert_eq!(dates.map(|date| turns.swap_date(date, 10)), [0, 70, 70, 70, 80]);
+        let swap = |poll| turns.swap_dates(ONE.subject, Dates { poll, signature: 0 }, 10).poll;
+        assert_eq!(dates.map(swap), [0, 70, 70, 70, 80]);
+    }
+
+    #[test]
+    fn a_holder_is_told_the_date_of_the_latest_signature_on_its_subject() {
+        use Subject::{Cluster, Users};
+        let mut turns = Turns::<()>::default();
+        let claims = [(Cluster, 70), (Users, 90), (Cluster, 0), (Cluster, 0)];
+        let swap = |(it, signature)| turns.swap_dates(it, Dates { poll: 99, signature }, 10);
+        assert_eq!(claims.map(swap).map(|it| it.signature), [0, 0, 70, 70]);
     }
 
     #[test]

@@ -61,14 +61,13 @@ pub enum Frame {
     /// The operator asks for `Turn`. The node's list of users comes ahead of that, if it is newer.
     Claim {
         claim: pawl_core::Claim,
-        /// The Unix time under which it may sign, until its next claim.
-        date: pawl_core::Micros,
+        dates: pawl_core::Dates,
         access_version: u64,
     },
     Turn {
         is_granted: bool,
-        /// Of the claims that were granted before this one, or 0.
-        latest_date: pawl_core::Micros,
+        /// Of the claims that were granted before this one.
+        latest: pawl_core::Dates,
         unix_time: pawl_core::Micros,
     },
     /// Asks for `Delegated`. The sender cannot reach a write quorum, so the receiver is to coordinate this

@@ -138,10 +138,14 @@ fn frames() -> Vec<Frame> {
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
         Frame::Claim {
             claim: pawl_core::Claim { subject: pawl_core::Subject::Users, folder: 1 },
-            date: 3,
+            dates: pawl_core::Dates { poll: 3, signature: 4 },
             access_version: 2,
         },
-        Frame::Turn { is_granted: true, latest_date: 2, unix_time: 1 },
+        Frame::Turn {
+            is_granted: true,
+            latest: pawl_core::Dates { poll: 2, signature: 3 },
+            unix_time: 1,
+        },
         Frame::Delegate { number: 1, shard: 2, access_version: 3, write: Box::new(write) },
         Frame::Delegated { number: 1, outcome: Box::new(Outcome::Stale { version: 2 }) },
     ]

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pawl_core::{Claim, Finding, Incarnation, Inquiry, Key, Micros, NodeId, ShardId};
+use pawl_core::{Claim, Dates, Finding, Incarnation, Inquiry, Key, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Manifest, Roster, Signed, SignedAccess};
 use pawl_wire::{
@@ -42,7 +42,7 @@ pub(crate) struct Caller {
     /// Made with every survey.
     pub claim: Option<Claim>,
     /// Goes with the claim.
-    pub date: Micros,
+    pub dates: Dates,
     pub news: News,
     /// Set once the node has shown that it runs, which is well before its first answer.
     pub has_spoken: Arc<AtomicBool>,
@@ -64,7 +64,7 @@ impl Caller {
         Caller {
             credential,
             claim: None,
-            date: 0,
+            dates: Dates::default(),
             news: News::default(),
             has_spoken: Arc::default(),
             node,
@@ -152,7 +152,7 @@ impl Caller {
         if let (Some(claim), Some(folder)) = (self.claim, &self.credential.folder) {
             channel.send(&Frame::Claim {
                 claim,
-                date: self.date,
+                dates: self.dates,
                 access_version: folder.access.version,
             })?;
         }
@@ -167,9 +167,9 @@ impl Caller {
             match channel.receive()? {
                 Frame::Manifest(manifest) => self.news.manifest = Some(*manifest),
                 Frame::Access(access) => self.news.access = Some(*access),
-                Frame::Turn { is_granted, latest_date, unix_time: theirs } => {
+                Frame::Turn { is_granted, latest, unix_time: theirs } => {
                     let clock_lead = i128::from(unix_time()) - i128::from(theirs);
-                    self.news.vote = Some(Vote { is_granted, latest_date, clock_lead });
+                    self.news.vote = Some(Vote { is_granted, latest, clock_lead });
                 }
                 frame => return Ok(frame),
             }

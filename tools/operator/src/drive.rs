@@ -68,7 +68,7 @@ pub(crate) fn drive_procedures(
         let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
             procedure.set_time(now);
-            procedure.set_issuer(crate::turn::issuer());
+            procedure.set_issuer(fleet.issuer());
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);

@@ -6,13 +6,12 @@
 use std::time::Duration;
 
 use pawl_core::{Ledger, ShardId};
-use pawl_plan::OperatorFolder;
 
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
 use crate::survey::Survey;
-use crate::{turn, words};
+use crate::words;
 
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,17 +38,19 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
 /// For a command that is about to open shards from their disks. If none serves, it signs the list of users
 /// and the manifest again, so that a node which returns from a lost history can spread neither of its own.
 pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
-    let (survey, last) = (&fleet.survey, fleet.folder().manifest.history);
-    ledgers.saved().refuse_if_old(survey)?;
-    if !survey.roster.manifest.shard_ids().any(|shard| survey.has_witnesses(shard)) {
-        ledgers.save_in(turn::issuer().after(last), ledgers.shards().to_vec())?;
-    }
-    let history = ledgers.saved().history;
-    if history == last {
+    let last = fleet.folder().manifest.history;
+    ledgers.saved().refuse_if_old(&fleet.survey)?;
+    let is_down = !fleet.folder().manifest.shard_ids().any(|it| fleet.survey.has_witnesses(it));
+    if !is_down && ledgers.saved().history == last {
         return Ok(());
     }
+    fleet.outrank_lost_histories();
+    if is_down {
+        ledgers.save_in(fleet.issuer().after(last), ledgers.shards().to_vec())?;
+    }
+    let history = ledgers.saved().history;
     // Those may have moved, and be serving elsewhere under a manifest that this one would replace.
-    let unseen = survey.shards_out_of_sight();
+    let unseen = fleet.survey.shards_out_of_sight();
     if !unseen.is_empty() {
         println!(
             "Too few members of {} answer. If you are restoring from backups, start no node that has \
@@ -58,7 +59,7 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
         );
         return Ok(());
     }
-    let mut folder = OperatorFolder::open(&fleet.folder().dir)?.dated(fleet.renew_turn()?);
+    let mut folder = fleet.dated_folder(true)?;
     folder.sign_access_again()?;
     let folder = folder.change_manifest(|manifest| {
         manifest.history = history;

@@ -1,7 +1,7 @@
 //! The operator's part in leases: it admits processes when no majority can, and changes the voters.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use pawl_core::{Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, Ledger, NodeId, Voter};
@@ -119,8 +119,8 @@ pub(crate) fn establish_for_salvage(
 }
 
 fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    let now = Duration::from_micros(fleet.date());
     admit(fleet, ledgers, |electorate, reports| {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Some(electorate.with_new_generation(&reports, now.as_secs() as Epoch))
     })
 }

@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use anyhow::ensure;
-use pawl_core::{Claim, Issuer, MOST_CLOCK_ERROR, Micros, NodeId, Subject};
+use pawl_core::{Claim, Dates, MOST_CLOCK_ERROR, Micros, NodeId, Subject};
 use pawl_plan::OperatorFolder;
 
 const MINUTE: Micros = 60_000_000;
@@ -21,7 +21,7 @@ pub(crate) const TAKEN: &str =
 #[derive(Clone, Copy)]
 pub(crate) struct Vote {
     pub is_granted: bool,
-    pub latest_date: Micros,
+    pub latest: Dates,
     /// How far this machine's clock is ahead of the node's, in microseconds.
     pub clock_lead: i128,
 }
@@ -41,10 +41,6 @@ pub(crate) fn unix_time() -> Micros {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }
 
-pub(crate) fn issuer() -> Issuer {
-    Issuer::new(unix_time(), rand::random())
-}
-
 impl Votes {
     pub fn record(&mut self, node: NodeId, vote: Option<Vote>) {
         self.0.remove(&node);
@@ -62,11 +58,33 @@ impl Votes {
             || 2 * self.0.values().filter(|vote| vote.is_granted).count() > self.0.len()
     }
 
-    /// What is signed under this date outranks all that the earlier holders can have signed.
+    /// A date after those of the earlier holders.
     pub fn earliest_date(&self) -> Micros {
-        let dates = self.0.values().map(|vote| vote.latest_date);
+        let dates = self.0.values().map(|vote| vote.latest.poll);
         let credible = unix_time() + 2 * MOST_CLOCK_ERROR;
-        dates.filter(|&date| date <= credible).max().unwrap_or(0) + DATE_MARGIN
+        let latest = dates.filter(|&date| date <= credible).max().unwrap_or(0);
+        self.last_allowed_date().min(latest + DATE_MARGIN)
+    }
+
+    /// What is signed under this date outranks all that other holders have told these nodes they would
+    /// sign. `own` is the date of this command's last signature.
+    pub fn signature_date(&self, own: Micros) -> Micros {
+        let latest = self.0.values().map(|vote| vote.latest.signature).max().unwrap_or(0);
+        if latest > own { latest + DATE_MARGIN } else { own }
+    }
+
+    /// No command so far has had a later date, since [`Self::check_clock`] would have refused it.
+    pub fn last_allowed_date(&self) -> Micros {
+        unix_time() + self.allowed_lead()
+    }
+
+    /// By the median of the nodes' clocks. That is believed only as far as it may differ from this one.
+    fn allowed_lead(&self) -> Micros {
+        let mut leads = Vec::from_iter(self.0.values().map(|vote| vote.clock_lead));
+        leads.sort_unstable();
+        let median = leads.get(leads.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let most = i128::from(MOST_CLOCK_ERROR);
+        (most - median.clamp(-most, most)) as Micros
     }
 
     /// A restore outranks the history before it only if neither had a clock that was far out. The hosts
@@ -91,16 +109,25 @@ impl Votes {
 mod tests {
     use super::*;
 
+    fn votes(leads: &[i128]) -> Votes {
+        let vote = |minutes| Vote {
+            is_granted: true,
+            latest: Dates::default(),
+            clock_lead: minutes * i128::from(MINUTE),
+        };
+        Votes((0..).zip(leads.iter().map(vote)).collect())
+    }
+
+    #[test]
+    fn the_last_allowed_date_follows_most_nodes_within_bounds() {
+        let lead = |leads: &[i128]| votes(leads).allowed_lead() / MINUTE;
+        assert_eq!([lead(&[-1, -1, -1, 0, 900]), lead(&[-900, 0, 29, 29, 29])], [31, 1]);
+        assert_eq!([lead(&[900]), lead(&[]), lead(&[-900])], [0, 30, 60]);
+    }
+
     #[test]
     fn a_clock_is_wrong_if_and_only_if_most_nodes_say_so() {
-        let is_refused = |leads: &[i128]| {
-            let vote = |minutes| Vote {
-                is_granted: true,
-                latest_date: 0,
-                clock_lead: minutes * i128::from(MINUTE),
-            };
-            Votes((0..).zip(leads.iter().map(vote)).collect()).check_clock(5).is_err()
-        };
+        let is_refused = |leads: &[i128]| votes(leads).check_clock(5).is_err();
         assert!(is_refused(&[59, 60, 61]) && is_refused(&[-59, -60, -61]));
         assert!(is_refused(&[0, -60, -60, -60]));
         assert!(!is_refused(&[60, 60]) && !is_refused(&[60, 60, 1]) && !is_refused(&[60, 60, -60]));

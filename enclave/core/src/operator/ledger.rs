@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Goal, Issuer, Reports};
 use crate::{
     Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, Micros,
-    NodeId, Record, Report, Roll, ShardId, Standing, StoredRecord, Tag, issued_at,
+    NodeId, Record, Report, Roll, ShardId, Standing, StoredRecord, Tag,
 };
 
 /// A salvage's order carries every reset that is kept, and must fit in a frame. Past this, the oldest go.
@@ -61,9 +61,12 @@ pub struct Ledger {
     /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lost_at_stop: Option<u64>,
-    /// The ballot of that stop, which tells when it was made. 0 if that is not known.
+    /// The ballot of that stop. 0 if that is not known.
     #[serde(default)]
     pub(super) stop_ballot: Epoch,
+    /// Its Unix time, or 0. The ballot may be dated ahead of that.
+    #[serde(default)]
+    pub(super) stop_time: Micros,
     /// Of that state, since a host can forge a match for the digest. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) fingerprint_at_stop: Option<Fingerprint>,
@@ -326,7 +329,7 @@ impl Ledger {
 
     /// The Unix time of the planned stop that is on record, if that is known.
     pub fn stopped_at(&self) -> Option<Micros> {
-        self.stopped.and(issued_at(self.stop_ballot))
+        self.stopped.and((self.stop_time > 0).then_some(self.stop_time))
     }
 
     /// Whether a replica holds all that a planned stop recorded.

@@ -21,7 +21,7 @@ mod mover;
 mod readmission;
 mod wait;
 
-pub use self::issuer::{Issuer, issued_at};
+pub use self::issuer::{Issuer, date_of};
 use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
 pub use self::mover::{MoveStep, Mover};
@@ -467,7 +467,7 @@ impl Procedure {
         if self.goal == Goal::Stop {
             let replicas = members.iter().filter(|(node, _)| self.membership.is_replica(*node));
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
-            ledger.stop_ballot = attempt.ballot;
+            (ledger.stop_ballot, ledger.stop_time) = (attempt.ballot, self.issuer.unix_time);
             ledger.stopped = Some(digest);
             ledger.fingerprint_at_stop = Some(fingerprint);
             return Ok(Step::Done);

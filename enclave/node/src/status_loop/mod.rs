@@ -13,8 +13,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Changes, Claim, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Log, Micros, NodeId,
-    Polls, ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Turns,
+    BEAT, Changes, Claim, Clearing, Dates, Heartbeat, INTERVAL, LeaseReport, Load, Log, Micros,
+    NodeId, Polls, ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll,
+    Turns,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -195,8 +196,8 @@ impl StatusLoop {
                     .with(shard, |it| it.inquire(*inquiry, |id| revoked.contains(&id)));
                 self.exchange.links.reply(route, Frame::Finding(found.map(Box::new)));
             }
-            (Identity::Operator, Frame::Claim { claim, date, access_version }) => {
-                self.answer_claim(route, claim, date, access_version)
+            (Identity::Operator, Frame::Claim { claim, dates, access_version }) => {
+                self.answer_claim(route, claim, dates, access_version)
             }
             (Identity::Operator, Frame::Clear { begins }) => {
                 let (begun, ended) = self.clearing.answer(&*self.node, begins);
@@ -257,7 +258,7 @@ impl StatusLoop {
         }
     }
 
-    fn answer_claim(&mut self, route: Route, claim: Claim, date: Micros, access_version: u64) {
+    fn answer_claim(&mut self, route: Route, claim: Claim, dates: Dates, access_version: u64) {
         let links = &mut self.exchange.links;
         if self.node.access_version() > access_version {
             links.reply(route, Frame::Access(Box::new(self.node.access().signed().clone())));
@@ -265,8 +266,11 @@ impl StatusLoop {
         let is_granted = self.turns.claim(claim, route, links.now, |&it| links.is_open(it));
         // The node's own time would stay wrong after its host's clock had been set.
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros;
-        let latest_date = if is_granted { self.turns.swap_date(date, unix_time) } else { 0 };
-        links.reply(route, Frame::Turn { is_granted, latest_date, unix_time });
+        let latest = is_granted.then(|| self.turns.swap_dates(claim.subject, dates, unix_time));
+        links.reply(
+            route,
+            Frame::Turn { is_granted, latest: latest.unwrap_or_default(), unix_time },
+        );
     }
 
     fn obey(&mut self, orders: Signed<Orders>) {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
-use pawl_core::{Claim, Subject};
+use pawl_core::{Claim, Dates, Subject};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Frame;
 use tempfile::TempDir;
@@ -41,7 +41,8 @@ fn a_command_waits_for_another_copys_turn_but_a_revocation_does_not() {
     let mut other = link_to(&OperatorFolder::open(&cluster.dir()).unwrap(), 0).unwrap();
     let mut claim = || {
         let claim = Claim { subject: Subject::Cluster, folder: 1 };
-        other.send(&Frame::Claim { claim, date: 0, access_version: u64::MAX }).unwrap();
+        let dates = Dates::default();
+        other.send(&Frame::Claim { claim, dates, access_version: u64::MAX }).unwrap();
         matches!(other.receive().unwrap(), Frame::Turn { is_granted: true, .. })
     };
     eventually("a turn", &mut claim);
@@ -58,17 +59,43 @@ fn a_command_waits_for_another_copys_turn_but_a_revocation_does_not() {
 #[test]
 fn a_command_outranks_what_a_copy_with_a_fast_clock_may_have_signed_and_not_sent() {
     let cluster = launch();
-    let open = || OperatorFolder::open(&cluster.dir()).unwrap();
-    let mut other = link_to(&open(), 0).unwrap();
-    let date = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 600_000_000;
-    eventually("a turn", || {
-        let claim = Claim { subject: Subject::Cluster, folder: 1 };
-        other.send(&Frame::Claim { claim, date, access_version: u64::MAX }).unwrap();
-        matches!(other.receive().unwrap(), Frame::Turn { is_granted: true, .. })
-    });
-    drop(other);
+    let date = minutes_from_now(10);
+    take_turn(&cluster, Dates { poll: date, signature: 0 });
     succeeds(&cluster, "add");
-    assert!(pawl_core::issued_at(open().manifest.serial) > Some(date));
+    assert!(manifest_date(&cluster) > date);
+}
+
+#[test]
+fn a_command_outranks_what_another_copy_has_signed_and_not_sent_though_shards_are_halted() {
+    let cluster = launch();
+    halt_on(&cluster, &snapshots(&cluster));
+    let date = minutes_from_now(0);
+    take_turn(&cluster, Dates { poll: date, signature: date });
+    succeeds(&cluster, "add");
+    assert!(manifest_date(&cluster) > date);
+    assert!(take_turn(&cluster, Dates::default()).signature >= manifest_date(&cluster));
+}
+
+#[test]
+fn a_restore_outranks_what_a_lost_copy_with_a_fast_clock_signed() {
+    let cluster = launch();
+    let (copy, old) = (copy_of(&cluster), snapshots(&cluster));
+    let mut lost = OperatorFolder::open(copy.path()).unwrap().dated(minutes_from_now(29));
+    lost.sign_access_again().unwrap();
+    let lost = lost.change_manifest(|_| Ok(())).unwrap();
+    halt_on(&cluster, &old);
+    succeeds(&cluster, "salvage --yes");
+    let restored = OperatorFolder::open(&cluster.dir()).unwrap();
+    assert!(restored.manifest.serial > lost.manifest.serial);
+    assert!(restored.access.serial > lost.access.serial);
+
+    // The next stop's ballot is as far ahead, but its time is true.
+    let before = minutes_from_now(0);
+    succeeds(&cluster, "stop");
+    let ledgers = fs::read(cluster.dir().join("operator/ledgers.json")).unwrap();
+    let ledger = &serde_json::from_slice::<serde_json::Value>(&ledgers).unwrap()["shards"][0];
+    assert!(ledger["ballot"].as_u64().unwrap() > lost.manifest.serial);
+    assert!((before..minutes_from_now(0)).contains(&ledger["stop_time"].as_u64().unwrap()));
 }
 
 #[test]
@@ -141,6 +168,28 @@ fn a_ledger_of_a_later_format_is_refused() {
     let cluster = launch();
     fs::write(cluster.dir().join("operator/ledgers.json"), r#"{"format": 3}"#).unwrap();
     assert_says(&fails(&cluster, "stop"), "format 3");
+}
+
+/// As another copy of the folder, at one node. Returns the dates of the earlier holders.
+fn take_turn(cluster: &Cluster, dates: Dates) -> Dates {
+    let mut other = link_to(&OperatorFolder::open(&cluster.dir()).unwrap(), 0).unwrap();
+    let mut earlier = Dates::default();
+    eventually("a turn", || {
+        let claim = Claim { subject: Subject::Cluster, folder: 1 };
+        other.send(&Frame::Claim { claim, dates, access_version: u64::MAX }).unwrap();
+        let Frame::Turn { is_granted, latest, .. } = other.receive().unwrap() else { return false };
+        earlier = latest;
+        is_granted
+    });
+    earlier
+}
+
+fn manifest_date(cluster: &Cluster) -> u64 {
+    pawl_core::date_of(OperatorFolder::open(&cluster.dir()).unwrap().manifest.serial)
+}
+
+fn minutes_from_now(minutes: u64) -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + minutes * 60_000_000
 }
 
 fn halt_on(cluster: &Cluster, disks: &[Disk; 5]) {

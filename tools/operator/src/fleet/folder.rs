@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use anyhow::ensure;
-use pawl_core::{Micros, Subject, TURN_LEASE};
+use pawl_core::{Subject, TURN_LEASE, date_of};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 
@@ -127,14 +127,23 @@ impl Fleet {
         Ok(self.follow(folder)?)
     }
 
-    /// Returns a recent Unix time at which the turn was this command's. What it signs under that date
-    /// ranks below what any later holder signs, however long it is held up in between.
-    pub fn renew_turn(&mut self) -> anyhow::Result<Micros> {
-        if self.date().abs_diff(self.polled_at) > TURN_LEASE / 2 {
+    /// What the folder signs outranks what earlier holders of the turn have saved and not sent. It ranks
+    /// below what any later holder signs, however long this one is held up in between.
+    /// Only if it is signed `by_clock` does it also outrank what no node in sight has heard of.
+    pub fn dated_folder(&mut self, by_clock: bool) -> anyhow::Result<OperatorFolder> {
+        self.renew_turn();
+        let folder = self.current_folder()?;
+        let last = if self.gives_orders() { folder.manifest.serial } else { folder.access.serial };
+        let known = self.votes.signature_date(self.dates.signature).max(date_of(last));
+        self.dates.signature = if by_clock { known.max(self.dates.poll) } else { known };
+        self.poll();
+        Ok(self.current_folder()?.dated(self.dates.signature))
+    }
+
+    fn renew_turn(&mut self) {
+        if self.date().abs_diff(self.dates.poll) > TURN_LEASE / 2 {
             self.poll_afresh();
         }
-        self.current_folder()?;
-        Ok(self.polled_at)
     }
 
     fn connect_for(dir: &Path, subject: Option<Subject>) -> anyhow::Result<Fleet> {
@@ -152,11 +161,7 @@ impl Fleet {
             let mut fleet = Fleet::open(Credential::operator(folder), false, claim)?;
             if fleet.votes.may_begin() {
                 fleet.learn_from_nodes()?;
-                let earliest = fleet.votes.earliest_date();
-                if fleet.polled_at < earliest {
-                    fleet.date_lead = earliest.saturating_sub(turn::unix_time());
-                    fleet.poll();
-                }
+                fleet.advance_date_to(fleet.votes.earliest_date());
                 return Ok(fleet);
             }
             drop(fleet);
@@ -172,9 +177,8 @@ impl Fleet {
     /// Nodes that do not serve may have been rolled back. On their word alone, an old copy of the
     /// folder must not outrank what it has missed.
     fn folder_to_sign(&mut self) -> anyhow::Result<OperatorFolder> {
-        let date = self.renew_turn()?;
-        let is_sure = self.survey.has_all_witnesses() && self.check_clock().is_ok();
-        Ok(OperatorFolder::open(&self.folder().dir)?.dated(if is_sure { date } else { 0 }))
+        self.renew_turn();
+        self.dated_folder(self.survey.has_all_witnesses() && self.check_clock().is_ok())
     }
 
     /// A manifest is saved before it is sent, so a node is ahead only if another copy has had a turn.

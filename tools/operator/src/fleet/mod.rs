@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use pawl_core::{Claim, Micros, NodeId, ShardId, Standing};
+use pawl_core::{Claim, Dates, Issuer, Micros, NodeId, ShardId, Standing};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Address, Manifest, Roster, Signed, SignedAccess, files};
 use pawl_wire::Orders;
@@ -35,9 +35,9 @@ pub(crate) struct Fleet {
     is_looking: bool,
     claim: Option<Claim>,
     votes: Votes,
-    /// The date at which the last poll began.
-    polled_at: Micros,
-    /// How far its dates are ahead of this machine's clock, so as to follow those of earlier holders of the turn.
+    /// Of the last poll's beginning, and of the last signature.
+    dates: Dates,
+    /// How far its dates are ahead of this machine's clock, so as to follow those of earlier commands.
     date_lead: Micros,
     /// What each node has offered since the folder last learnt from them. Unverified.
     manifests: BTreeMap<NodeId, Signed<Manifest>>,
@@ -51,7 +51,7 @@ pub(crate) struct Fleet {
 struct Line {
     /// It is replaced if its node moves, and what the old address answers is then of no account.
     address: Address,
-    errands: mpsc::SyncSender<(Credential, Micros, Option<Errand>)>,
+    errands: mpsc::SyncSender<(Credential, Dates, Option<Errand>)>,
     is_busy: bool,
     has_spoken: Arc<AtomicBool>,
 }
@@ -91,7 +91,7 @@ impl Fleet {
             is_looking,
             claim,
             votes: Votes::default(),
-            polled_at: 0,
+            dates: Dates::default(),
             date_lead: 0,
             manifests: BTreeMap::new(),
             access_lists: BTreeMap::new(),
@@ -155,8 +155,8 @@ impl Fleet {
             let has_spoken = Arc::clone(&caller.has_spoken);
             let line = Line { address: address.clone(), errands, is_busy: false, has_spoken };
             thread::Builder::new().spawn(move || {
-                inbox.iter().try_for_each(|(credential, date, orders)| {
-                    (caller.credential, caller.date) = (credential, date);
+                inbox.iter().try_for_each(|(credential, dates, orders)| {
+                    (caller.credential, caller.dates) = (credential, dates);
                     let contact = caller.survey(orders);
                     answer
                         .send((node, address.clone(), contact, std::mem::take(&mut caller.news)))
@@ -172,8 +172,24 @@ impl Fleet {
         Ok(())
     }
 
-    fn date(&self) -> Micros {
+    /// The Unix time from which this command's numbers are issued.
+    pub fn date(&self) -> Micros {
         turn::unix_time() + self.date_lead
+    }
+
+    pub fn issuer(&self) -> Issuer {
+        Issuer::new(turn::unix_time(), rand::random()).ahead_by(self.date_lead)
+    }
+
+    /// From now on, this command's numbers outrank even those of which no node in sight has heard.
+    pub fn outrank_lost_histories(&mut self) {
+        self.advance_date_to(self.votes.last_allowed_date());
+    }
+
+    fn advance_date_to(&mut self, date: Micros) {
+        let step = date.saturating_sub(self.date());
+        self.date_lead += step;
+        self.dates.poll += step;
     }
 
     pub fn poll(&mut self) {
@@ -205,14 +221,14 @@ impl Fleet {
     /// Delivers the orders and surveys every node that is not retired. A node that has yet to answer an earlier poll
     /// is skipped, so callers repeat an order until they see its effect.
     pub fn deliver(&mut self, mut orders: BTreeMap<NodeId, Errand>) {
-        self.polled_at = self.date();
+        self.dates.poll = self.date();
         while self.take_answer(Duration::ZERO).is_some() {}
         let (mut awaited, roster) = (Vec::new(), Arc::clone(&self.credential.roster));
         for (node, line) in (0..).zip(&mut self.lines) {
             // One that has just been retired is told so, if it is still there.
             let is_gone = roster.manifest.is_retired(node) && self.survey.status(node).is_err();
             if !is_gone && !std::mem::replace(&mut line.is_busy, true) {
-                let errand = (self.credential.clone(), self.polled_at, orders.remove(&node));
+                let errand = (self.credential.clone(), self.dates, orders.remove(&node));
                 line.errands.send(errand).expect("a line outlives its sender");
                 awaited.extend((!self.survey.has_failed(node)).then_some(node));
             }

@@ -134,7 +134,7 @@ impl<'a> Moves<'a> {
             let mut reports = survey.reports(shard);
             reports.retain(|&(node, _)| survey.is_linked(node, shard));
             let ledger = &mut changed[usize::from(shard)];
-            mover.set_issuer(crate::turn::issuer());
+            mover.set_issuer(fleet.issuer());
             mover.set_failing_disks(survey.failing_disks());
             match mover.step(ledger, survey.membership(shard), &reports) {
                 MoveStep::Send(sends) => {

@@ -1,6 +1,6 @@
 """One operator's command saves a move's next step and dies. A colleague calls the move off while another shard is halted.
 
-That manifest is not dated, so the first folder's next `pawl status` puts its step in force, and the moving shard halts too.
+That manifest was not dated, so the first folder's next `pawl status` put its step in force, and the moving shard halted too.
 In the control the colleague salvages the halted shard first.
 """
 

@@ -1,0 +1,38 @@
+# The dates of a restore and of a signature
+
+[Independent testing](testing-changes-and-one-history.md) left two bugs open. In each, a manifest that should have lost had the higher serial.
+
+## A restore by a clock that is nearly right
+
+A restore was dated by the operator's clock, which may be 30 minutes out. One minute was enough to lose to the history before it.
+
+| Option | Outcome |
+|---|---|
+| Refuse a smaller error | Some window remains, and drift would block a resume after a power cut |
+| The operator's clock plus an hour | Outranks every ordinary command, and trusts no node. But it loses to a recent resume by a faster clock, and a history that follows a backup often begins with a resume |
+| Date everything by the nodes' clocks | Every command would then rest on clocks that the hosts set |
+| Date a restore by the nodes' median plus 30 minutes | Chosen. It outranks ordinary commands if either the operators' clocks or the nodes' are right, and other restores if the nodes' are |
+
+Only the last was built. `restore_by_a_nearly_right_clock` restores twice within seconds, by clocks that are 20 minutes fast and then slow. It read acknowledged keys as nil before, and holds now.
+
+The choice has a price. Two restores within an hour used to be ordered by the operators' clocks, and are now ordered by the nodes'. No date can do both: one that ignores an error in either clock depends on neither.
+
+Ballots and the generation of leases had used the bare clock, and now take the command's date. So a stop's ballot no longer tells its time, and the ledger records that.
+
+**Why nil, and no refusal.** The paused nodes had never stopped serving, and were a quorum of some shards in the lost manifest. Once that won, reads went to them, and they had not seen the key.
+We found no rule that closes this by itself. To a node, it looks like a sound restore with the two histories exchanged: a higher manifest, whose members serve. A rule that halted here would halt every restore to which a node returns.
+
+## A step that was never sent
+
+While a shard is halted, a command may not sign by the clock, since it may be an old copy. So an abandonment lost to a dead colleague's dated step.
+
+| Option | Outcome |
+|---|---|
+| Refuse to abandon during a halt | A halted shard whose newcomers are dead can be salvaged only after that |
+| `pawl status` sends no manifest | The colleague's next command would |
+| Sign above the last poll that the nodes know of | An old copy's own polls would lift it over what it has missed |
+| Sign above the last signature that they know of | Chosen. It costs one more poll for each signature |
+
+An old copy gains 10 ms with each command that signs, where it gained up to one before.
+
+Nodes keep the date in memory. If all those in sight restart between the two commands, the step still wins, by our reading of the code. A salvage ended such halts in the earlier testing.

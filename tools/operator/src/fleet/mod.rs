@@ -187,9 +187,8 @@ impl Fleet {
     }
 
     fn advance_date_to(&mut self, date: Micros) {
-        let step = date.saturating_sub(self.date());
-        self.date_lead += step;
-        self.dates.poll += step;
+        self.date_lead += date.saturating_sub(self.date());
+        self.dates.poll = self.dates.poll.max(date);
     }
 
     pub fn poll(&mut self) {

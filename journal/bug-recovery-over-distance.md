@@ -23,8 +23,7 @@ Each figure is of one run.
 
 **The tests** are in `enclave/core/tests/replica/distance.rs`.
 
-## What is still open
+## What that left
 
-A shard is still copied at about 400 KB for each round trip. With 10,000 values of 4 KB and a round trip of 100 ms, the first write came after 12.4 s. More shards heal sooner, since each has a page in flight.
-Several pages of one shard in flight would mend that. We have not tried it: the pacer, and the rule for leaving a slow witness, both count on there being one.
-[`recovery_over_distance`](../testing/bugs/recovery_over_distance.py) is expected to show it. In its control the values are small.
+A shard was still copied at about 400 KB for each round trip. With 10,000 values of 4 KB and a round trip of 100 ms, the first write came after 12.4 s. More shards heal sooner, since each has a page in flight.
+[`recovery_over_distance`](../testing/bugs/mended/recovery_over_distance.py) showed it, and holds now that [a transfer has many pages in flight](transfer.md). In its control the values are small.

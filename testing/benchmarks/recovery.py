@@ -207,9 +207,14 @@ def under_load(cluster: Large, act: Callable[[], tuple[float, float]]) -> tuple[
 
 def report_of(load: Any) -> Any:
     output, errors = load.communicate()
-    if load.returncode != 0 or json.loads(output).get("read_back_error"):
-        raise RuntimeError(f"the load failed, or got a wrong answer: {output[-900:]} {errors}")
-    return json.loads(output)
+    if not output:
+        raise RuntimeError(f"the load failed: {errors.decode()}")
+    report = json.loads(output)
+    if load.returncode != 0:
+        raise RuntimeError(f"WRONG ANSWER: {report['corrupt_replies']} corrupt; {report['check']}")
+    if report.get("read_back_error"):
+        raise RuntimeError(f"cannot read back what was written: {report['read_back_error']}")
+    return report
 
 
 def reads(report: Any, began: float, ended: float) -> str:
@@ -242,7 +247,7 @@ def parse_options() -> argparse.Namespace:
     add("--zipf", type=float, default=0.99, help="the load's skew; 0 is even (0.99)")
     add("--seconds", type=int, default=15, help="of load after each fault (15)")
     add("--cold", action="store_true", help="take a disk out of the page cache before a restart")
-    add("--keep", type=Path, help="stop the cluster and leave it here, for the next run to resume")
+    add("--keep", type=Path, help="leave the cluster here, for a run with the same size and ports")
     add("--under", type=Path, help="where to keep the state otherwise (the temporary folder)")
     add("--base-port", type=int, default=23000, help="3 ports a node from here are used (23000)")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")

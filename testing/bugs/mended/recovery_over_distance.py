@@ -1,4 +1,4 @@
-"""A recovery has one page of about 400 KB in flight for a shard, so between distant nodes a large shard takes over 10 s, on idle machines.
+"""A recovery had one page of about 400 KB in flight for a shard, so between distant nodes a large shard took over 10 s, on idle machines.
 
 Relays add 100 ms to the round trip between the nodes, and limit nothing else. One shard has 15,000 registers of 4 KB, and three
 replicas restart with empty disks. In the control the values have 20 bytes, which once took as long.

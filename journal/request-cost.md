@@ -51,11 +51,21 @@ They cover the library's core, the coordinator, the members and the codecs, and 
 Four changes to the node were not measured alone. It reads the lease's clocks once for the peeks that came together, keeps the buffer that a deep pipeline has grown,
 screens a frame without moving it, and posts a turn's outcomes to a worker together.
 
+With all of them, `cost.py` gave these ranges over three runs of 2 s. Five nodes with 100,000 keys shared four cores of a very busy machine, with under 0.2 cores stolen.
+A read is cheaper than in the release. A write is not shown to be, and this build has not been timed on a quiet machine.
+
+| µs of CPU | `3fe51b93` | Now |
+|---|---|---|
+| A read: the servers | 5.0 to 6.7 | 4.4 to 4.7 |
+| The library and the load generator | 4.8 to 7.7 | 5.2 to 6.3 |
+| A versioned write: the servers | 133 to 163 | 137 to 210 |
+
 ## What failed
 
 - **Hashing a stamp's input in one call** added 431 instructions to a write. The copy cost more than the streaming hasher.
 - **Fat LTO** gained 11% on a read and 8% on a write, where one codegen unit with thin LTO gained 10% and 7%. It was not worth a link on one core.
 - **Keeping the client's quorum until its calls left** let it ask a node that had since fallen silent, which a test caught. It is now kept only while the time is the same.
+- **Giving Valkey an I/O thread for each core that it may use** made a read cost it 13 to 62 µs where nodes shared cores. It now gets one for each core of its own.
 - **We expected a few hot spots, and there are none.** In a write's instructions, copying is a seventh, BLAKE3 about an eighth, and nothing else over 4%.
 
 ## What is left

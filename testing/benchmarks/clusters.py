@@ -168,7 +168,9 @@ class Valkey(Redis):
         return tools.valkey(f"valkey-{kind}")
 
     def command(self, node: int) -> list[object]:
-        return [*super().command(node), "--io-threads", len(self.cores(node))]
+        # They spin, so nodes that share their cores get none to spare.
+        share = max(1, len(self.site.server_cores) // len(self.nodes))
+        return [*super().command(node), "--io-threads", min(share, len(self.cores(node)))]
 
 
 class Etcd(Cluster):

@@ -1,6 +1,6 @@
 # Covers: fewer connections for a quiet client
 
-The library dialled every node. Under a limit of 20,000 open files, a node of four cores takes about 18,400 clients in a cluster of 20, and 17,000 in one of 100. The targets were 40,000 and 100,000.
+The library dialled every node. Under a limit of 20,000 open files, a node of four cores takes about 18,300 clients in a cluster of 20, and 16,400 in one of 100. The targets were 40,000 and 100,000.
 
 ## Which nodes
 
@@ -25,7 +25,7 @@ A client that is idle hears nothing, so its review asks three nodes. Nodes could
 
 The first version also widened by the median of three nodes. Together with the uneven covers, 2,500 clients then made 100,000 dials in 30 s and never came to rest. Now all of a client's nodes must have room.
 
-With real cores and counting nodes, 40,000 idle clients that joined over two minutes made 399,110 dials, of which none was refused, and all ended with quorums.
+With the library's real logic, and nodes that only count to limits of 18,400 and 17,000, 40,000 idle clients that joined over two minutes made 399,110 dials, of which none was refused, and all ended with quorums.
 100,000 made 3.6 million, of which 0.8% were refused. Two minutes later 8% had quorums, 3% had only three nodes, and the fullest node had 16,392. They were still making 2.4 dials a second at each node.
 
 ## A lost node

@@ -64,7 +64,7 @@ pub use command::{Applied, Command, Contents, Test, Value};
 pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
 pub use direct::{
     Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, LinkChange, MAX_LISTINGS,
-    Peeked, ShardMap,
+    Peeked,
 };
 pub use epochs::{Binding, Epochs};
 pub use era::{Era, FIRST_ERA, Period};
@@ -79,8 +79,8 @@ pub use listing::{Listing, NO_BUCKET, Presence, Size};
 pub use log::{DiskStamp, Entry, Log, Position};
 pub use logins::{LOGIN_LEASE, Logins};
 pub use membership::{
-    Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,
-    UnsoundMembership,
+    Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId,
+    ShardMap, Side, UnsoundMembership,
 };
 pub use message::{
     Answer, Checksum, Content, Difference, Message, Newest, Outbox, Page, Pull, Question,

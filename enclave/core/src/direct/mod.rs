@@ -7,7 +7,6 @@
 mod call;
 mod cover;
 mod dials;
-mod map;
 mod nodes;
 mod peek;
 mod relay;
@@ -21,7 +20,6 @@ use slab::Slab;
 
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
 use self::dials::Dials;
-pub use self::map::ShardMap;
 use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
 use crate::rank::Ranks;
@@ -30,7 +28,7 @@ use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{
     Advice, Breadth, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period, ShardId,
-    Tag, Ticket, Write,
+    ShardMap, Tag, Ticket, Write,
 };
 
 const MAX_TASKS: usize = 1 << 16;

@@ -153,7 +153,8 @@ impl Transfer {
         let table = target.compared();
         let (shared, others): (Vec<_>, Vec<_>) = table.range(range).partition(|register| {
             let checksum = table.checksum(register);
-            held.contains(&checksum) && !lacked.contains(&checksum)
+            // A bare tag may have the checksum that was sent for another register.
+            held.contains(&checksum) && !lacked.contains(&checksum) && !register.has_bare_tag()
         });
         // Checksums may have collided, or the table may have changed since it was asked.
         if table.part_fingerprint(range, &shared, &others) != rest {

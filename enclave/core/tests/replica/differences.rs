@@ -61,6 +61,17 @@ fn a_checksum_that_collides_hides_no_change() {
     assert!(messages.iter().any(asks_again), "no checksums collided");
 }
 
+/// Some of the bare tags have the checksum of a whole register in their range.
+#[test]
+fn a_checksum_that_collides_hides_no_value_of_a_bare_tag() {
+    let (whole, mut damaged) = (shard(1, 5), shard(1, 5));
+    damaged.iter_mut().step_by(2).for_each(|it| *it = bare(it.key(), 5));
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &whole)));
+    for rig in [Rig::recovering(ME, &damaged), Rig::serving(ME, &damaged)] {
+        transfer(rig, &mut peers);
+    }
+}
+
 #[test]
 fn what_only_the_disk_has_is_not_recovered() {
     let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &shard(1, 5)[100..])));

@@ -35,6 +35,15 @@ In the simulated crowd a frozen zone fails no read under any cover. The read p99
 
 A first version avoided, as a coordinator, the rack of any late node, replica or not. On a slow network that left one write of 6,000 uncertain, probably because clients no longer agreed on a key's coordinator. Only late replicas and awaited nodes count now.
 
+## Real instances
+
+We tried 20 real nodes and the instances together on three cores of a busy machine. No run of the full size was completed, so none of their answers was checked.
+
+- Started all at once, 40,000 instances stalled at 700 to 5,200 connections a node, and their handshakes timed out. The dial window assumes that a node can take 500 logins a second.
+- Started over six minutes, they twice reached 13,700 to 14,500 connections at each node, evenly and with none refused, in 13 GB. Then dials timed out, and the loads failed.
+  We first blamed the kernel's search for a local port, but a range twice as wide ended at the same point. The cores had probably run out.
+- 20,000 did not start in time, while other work shared the cores.
+
 ## Cost for each shard
 
 The map holds one entry for each run of shards with the same membership. The queues, counts and epochs are kept only for shards that need them.

@@ -20,16 +20,13 @@ def gid(node):
     return 61_000 + node
 
 
-def isolate() -> None:
-    """Moves this process, and all that it starts from now on, into a new network namespace."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-        raise OSError(f"cannot make a network namespace: {os.strerror(ctypes.get_errno())}")
-    run("ip", "link", "set", "lo", "up")
-
-
 class Network:
+    """Moves this process, and all that it starts from now on, into a new network namespace."""
+
     def __init__(self):
-        isolate()
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+            raise OSError(f"cannot make a network namespace: {os.strerror(ctypes.get_errno())}")
+        run("ip", "link", "set", "lo", "up")
         sizes = f"stab mpu {PACKET_BYTES} mtu 70000 tsize 512 linklayer ethernet"
         # A device has one lock for all its queues, so each node needs a device of its own.
         for device in map(_device, NODES):

@@ -8,6 +8,7 @@ from typing import Callable
 import deploys
 import logins
 import outages
+import shortages
 import size
 import targets
 from trial import under_load
@@ -45,6 +46,12 @@ def hot(share, *merchants):
 def overload(factor, target):
     description = f"{factor} times the usual load, with a sudden start and end"
     return Case(f"load-{factor}", description, target, phases=[{"rate_factor": factor}], tail_s=12)
+
+
+def shortage(name: str, *groups: str) -> Case:
+    description = f"The {' and the '.join(groups)} have half the cores that they need"
+    event = partial(shortages.half_the_cores, groups=groups)
+    return Case(name, description, targets.shortage, event=event, tail_s=12)
 
 
 def writes_only(name, rate, target):
@@ -105,6 +112,10 @@ _ALL = [
     overload(1.4, targets.calm),
     overload(2, targets.overload),
     overload(4, targets.overload),
+    overload(10, targets.overload),
+    shortage("cores-nodes", "nodes"),
+    shortage("cores-proxies", "proxies"),
+    shortage("cores-both", "nodes", "proxies"),
     Case(
         "packets-read",
         "Only the usual reads, with no limit",

@@ -14,6 +14,9 @@ from network import gid
 # So that nothing outlives a harness that is killed. The signal comes when the *thread* that
 # started the process ends, so only the main thread may start one.
 TIED = ["setpriv", "--pdeathsig", "KILL"]
+# The load stands for a thousand programs. With one process's share of busy cores it would fall behind,
+# and a flood would wait in it and never reach the proxies. So the servers yield to it.
+YIELDING = ["nice", "-n", "19"]
 PATIENCE_S = 90
 
 
@@ -73,7 +76,7 @@ class Proxies(Servers):
     def held(self, proxies):
         """Making many processes takes time, so this does it first, and yields what starts them."""
         waiting = {}
-        wait = [*TIED, "sh", "-c", 'read _; exec "$@"', "sh"]
+        wait = [*TIED, *YIELDING, "sh", "-c", 'read _; exec "$@"', "sh"]
         reading, writing = os.pipe()
 
         def release():

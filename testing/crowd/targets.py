@@ -1,6 +1,7 @@
 """Each target takes a result, and yields the lines of its verdict."""
 
 import json
+from collections.abc import Iterator
 from pathlib import Path
 from statistics import median
 
@@ -45,7 +46,16 @@ def overload(result):
     writes = summary["write"]
     share = writes["uncertain"] / (writes["served"] + writes["failed"])
     yield _line("Fewer than 1% of writes are uncertain", share < 0.01, f"{share:.2%}")
-    yield _p99_under(50, "read", _span(result, result["main_s"] + 3), "from 3 s after the end")
+    yield _p99_under(10, "read", _span(result, result["main_s"] + 3), "from 3 s after the end")
+    yield _no_lease_lapses(result)
+
+
+def shortage(result: dict) -> Iterator[dict]:
+    for kind in KINDS:
+        served = result["summary"][kind]["completed_per_s"]
+        share = served / result["load"]["workload"][f"{kind}s_per_s"]
+        yield _line(f"At least 40% of the {kind}s are served", share >= 0.4, f"{share:.0%}")
+    yield _no_lease_lapses(result)
 
 
 def cheap_writes(result):
@@ -119,6 +129,12 @@ def _as_many_as_at_the_brink(result, kind):
         return _line(target, None, f"{served:,.0f} a second; run load-1.4 first, to the same --out")
     share = served / median(run["summary"][kind]["completed_per_s"] for run in runs)
     return _line(target, share >= 0.95, f"{share:.0%}, which is {served:,.0f} a second")
+
+
+def _no_lease_lapses(result: dict) -> dict:
+    logs = Path(result["folder"]).glob("node-*.log")
+    lapses = sum(log.read_text().count("lease has lapsed") for log in logs)
+    return _line("No node's lease lapses", lapses == 0, f"{lapses} did")
 
 
 def _none_failed(target, requests):

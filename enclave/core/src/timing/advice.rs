@@ -122,10 +122,11 @@ impl Condition {
     /// A surge is shed once its queue is unbearable. So a longer one that sheds nothing may be only a network
     /// that has slowed, and waiting as long again at each hop would use up a write's time.
     pub(super) fn pace(self) -> Micros {
-        let part = |time, percent| time * Micros::from(percent) / Micros::from(Condition::FULL);
-        let least = TARGET + part(2 * TARGET, self.shed_percent());
-        let queue = if self.shed_percent() > 0 { self.queue() } else { self.queue().min(BEARABLE) };
-        part(least.max(queue), self.busy_percent())
+        if self.shed_percent() > 0 {
+            return self.queue().max(3 * TARGET);
+        }
+        let full = self.queue().clamp(TARGET, BEARABLE);
+        full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
     }
 
     pub(crate) fn welcome(self, Draw(draw): Draw) -> Welcome {
@@ -159,5 +160,11 @@ mod tests {
         let slowed = Condition { pressure: Condition::FULL, is_away: false, queue_ms: 100 };
         assert!(5 * 240_000 + 6 * slowed.pace() < DEADLINE);
         assert_eq!(Condition { pressure: Condition::FULL + 1, ..slowed }.pace(), slowed.queue());
+    }
+
+    #[test]
+    fn links_save_all_the_packets_they_can_once_any_request_is_shed() {
+        let pace = |pressure| Condition { pressure, ..Condition::default() }.pace();
+        assert_eq!(pace(Condition::FULL + 1), pace(2 * Condition::FULL));
     }
 }

@@ -89,6 +89,17 @@ fn nor_does_one_of_eight_times_the_load() {
     assert!(failed == 0, "{failed} requests failed 3 s after the flood");
 }
 
+/// Requests that find no connection free wait for one, as in the real crowd.
+#[test]
+fn ten_times_the_load_leaves_no_backlog_behind_pools_of_connections() {
+    let run = play(Trial { load: 10.0, connections: 8, ..Trial::of(Case::Steady, 2) });
+    let settled = run.over(seconds(1..2));
+    assert!(settled.reads.p99() < 250 * MILLISECOND);
+    assert!(settled.reads.refusal_p99() < 50 * MILLISECOND);
+    assert_eq!(run.over(seconds(0..7)).writes.uncertain, 0);
+    assert_eq!(run.over(seconds(5..7)).failed(), 0);
+}
+
 /// An open bug: see `journal/bug-flood-outlasts-its-load.md`.
 #[test]
 #[should_panic(expected = "requests failed 3 s after the flood")]
@@ -122,7 +133,7 @@ fn nor_are_machines_that_keep_losing_their_cores() {
 
 #[test]
 fn a_zone_comes_back_without_being_noticed() {
-    for case in [Case::ZoneFrozen, Case::ZoneReturns] {
+    for case in [Case::ZoneFrozen, Case::ZoneReturns, Case::ZoneRestarts] {
         let run = play(Trial { packets: 8_000, ..Trial::of(case, 4) });
         assert_eq!(run.over(seconds(0..9)).reads.failed(), 0);
         assert_eq!(run.over(seconds(1..9)).failed(), 0);

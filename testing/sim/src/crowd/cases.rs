@@ -34,6 +34,8 @@ pub enum Case {
     ZoneFrozen,
     /// The same, but their clients have lost their connections, as if the nodes had restarted
     ZoneReturns,
+    /// The same, and they have forgotten what load they can carry
+    ZoneRestarts,
     /// A fifth of the clients restart at once, and half-way through all of them
     Deploy,
     /// From idle, on machines that lose 5% to 35% of their time. Half-way through, a zone stands still
@@ -53,6 +55,9 @@ pub struct Trial {
     pub seconds: u64,
     #[arg(long, default_value_t = 1_000)]
     pub clients: usize,
+    /// How many requests a client is given at once, or 0 for no limit. The rest wait their turn
+    #[arg(long, default_value_t = 0)]
+    pub connections: usize,
     /// How many packets a node may send in a second, or 0 for no limit
     #[arg(long, default_value_t = 6_000)]
     pub packets: u64,
@@ -65,13 +70,25 @@ pub struct Trial {
 
 impl Trial {
     pub fn of(case: Case, seconds: u64) -> Trial {
-        Trial { case, load: 1.0, seconds, clients: 1_000, packets: 6_000, full_percent: 0, seed: 1 }
+        Trial {
+            case,
+            load: 1.0,
+            seconds,
+            clients: 1_000,
+            connections: 0,
+            packets: 6_000,
+            full_percent: 0,
+            seed: 1,
+        }
     }
 
     pub fn play(&self) -> Seconds {
         let packets = Some(self.packets).filter(|&packets| packets > 0);
         let mut crowd =
             Crowd::with_room(Room::of(self.full_percent, 100), self.clients, packets, self.seed);
+        if self.connections > 0 {
+            crowd.limit_connections(self.connections);
+        }
         let before = if matches!(self.case, Case::HotFromIdle | Case::Noisy) { 0.05 } else { 1.0 };
         crowd.run(LEAD_IN as u64, Traffic::usual(before));
         for second in 0..self.seconds {
@@ -102,10 +119,11 @@ impl Trial {
                 (0..NODES).for_each(|node| crowd.link(node).stalled_until = now + SECOND / 2)
             }
             Case::Delay => (0..NODES).for_each(|node| crowd.link(node).delay = 50 * MILLISECOND),
-            Case::ZoneFrozen | Case::ZoneReturns if second == 0 => {
+            Case::ZoneFrozen | Case::ZoneReturns | Case::ZoneRestarts if second == 0 => {
                 zone.for_each(|node| crowd.freeze(node, self.seconds * SECOND))
             }
             Case::ZoneReturns if second == 2 => zone.for_each(|node| crowd.hang_up(node)),
+            Case::ZoneRestarts if second == 2 => zone.for_each(|node| crowd.restart_node(node)),
             Case::Deploy if second == 0 => {
                 (0..self.clients / 5).for_each(|it| crowd.restart_client(it))
             }
@@ -123,6 +141,7 @@ impl Trial {
             | Case::Stall
             | Case::ZoneFrozen
             | Case::ZoneReturns
+            | Case::ZoneRestarts
             | Case::Deploy
             | Case::Noisy => {}
         }

@@ -10,6 +10,8 @@ use super::{Crowd, Event, SHARDS};
 /// A request under way. Each of its operations has its place in the history as its ticket.
 pub struct Open {
     began: Micros,
+    /// The place of the client whose connection it holds, if those are limited.
+    connection: Option<usize>,
     operations: u32,
     /// The worst so far.
     failure: Option<Failure>,
@@ -18,14 +20,32 @@ pub struct Open {
 type Out = Vec<(NodeId, Call)>;
 
 impl Crowd {
-    pub(super) fn make_request(&mut self) {
-        let (now, client) = (self.now(), self.dice.pick(&self.places));
+    /// From now on each client is given at most so many requests at once, as by a pool of connections.
+    pub fn limit_connections(&mut self, each: usize) {
+        self.free_connections = Some(Vec::from_iter(0..self.places.len()).repeat(each));
+    }
+
+    /// Begins the requests that are due, for as long as a connection is free.
+    pub(super) fn make_requests(&mut self) {
+        while self.free_connections.as_ref().is_none_or(|free| !free.is_empty())
+            && let Some(due_at) = self.backlog.pop_front()
+        {
+            let free = self.free_connections.as_mut();
+            let connection = free.map(|free| free.swap_remove(self.dice.below(free.len())));
+            self.make_request(due_at, connection);
+        }
+    }
+
+    fn make_request(&mut self, due_at: Micros, connection: Option<usize>) {
+        let client = connection.map_or_else(|| self.dice.pick(&self.places), |it| self.places[it]);
+        let now = self.now();
         let (registers, is_write) = match self.traffic.draw(&mut self.dice) {
             Wish::Read(registers) => (registers, false),
             Wish::Write(register) => (register..register + 1, true),
         };
         let request = self.open.insert(Open {
-            began: now,
+            began: due_at,
+            connection,
             operations: registers.len() as u32,
             failure: None,
         });
@@ -119,8 +139,9 @@ impl Crowd {
         if open.operations > 0 {
             return;
         }
-        let (is_write, Open { began, failure, .. }) =
+        let (is_write, Open { began, connection, failure, .. }) =
             (op.kind == Kind::Write, self.open.remove(*request));
+        self.free_connections.iter_mut().for_each(|free| free.extend(connection));
         let tally = self.tally(began);
         let requests = if is_write { &mut tally.writes } else { &mut tally.reads };
         match failure {

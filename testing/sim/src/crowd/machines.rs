@@ -12,7 +12,7 @@ use pawl_core::{
 use slab::Slab;
 
 use super::network::{End, Lane, Payload, Way};
-use super::{Crowd, Event, MILLISECOND, NODES, ZONES};
+use super::{Crowd, Event, MILLISECOND, NODES, SECOND, ZONES};
 use crate::Image;
 use crate::node::{Node, Sent};
 
@@ -35,6 +35,7 @@ pub struct Machine {
     tick_at: Option<Micros>,
     is_flushing: bool,
     pub frozen_until: Micros,
+    ready_at: Micros,
     /// The share of its time that a hypervisor takes, in slices of up to two beats.
     pub stolen: f64,
 }
@@ -76,10 +77,6 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
             }
         }
     }
-    let heartbeat = |id| {
-        let peers = Vec::from_iter((0..count).filter(|&peer| peer != id));
-        Heartbeat::new(id, &peers, |peer| peer % ZONES != id % ZONES)
-    };
     let machine = |(id, node)| Machine {
         node,
         heartbeat: heartbeat(id),
@@ -92,12 +89,25 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
         tick_at: None,
         is_flushing: false,
         frozen_until: 0,
+        ready_at: 0,
         stolen: 0.0,
     };
     (0..).zip(nodes).map(machine).collect()
 }
 
+fn heartbeat(id: NodeId) -> Heartbeat {
+    let peers = Vec::from_iter((0..NODES).filter(|&peer| peer != id));
+    Heartbeat::new(id, &peers, |peer| peer % ZONES != id % ZONES)
+}
+
 impl Crowd {
+    /// A frozen node loses its clients and all that it knew of the load. It is ready 2 s after it wakes.
+    pub fn restart_node(&mut self, id: NodeId) {
+        let machine = self.machine(id);
+        (machine.heartbeat, machine.ready_at) = (heartbeat(id), machine.frozen_until + 2 * SECOND);
+        self.hang_up(id);
+    }
+
     pub(super) fn node_receives(&mut self, id: NodeId, way: Way, payloads: Vec<Payload>) {
         let (now, mut out) = (self.now(), Out::default());
         self.machine(id).arrivals += u64::from(matches!(payloads[..], [Payload::Call(_), ..]));
@@ -130,7 +140,14 @@ impl Crowd {
         let (now, machine) = (self.now(), &mut self.machines[usize::from(id)]);
         let hot_shard = hot_shard(std::mem::take(&mut machine.reads).into_iter());
         let (arrivals, clients) = (std::mem::take(&mut machine.arrivals), self.places.len() as u64);
-        let load = Load { hot_shard, arrivals, clients, room: self.room, ..Load::default() };
+        let load = Load {
+            is_unready: now < machine.ready_at,
+            hot_shard,
+            arrivals,
+            clients,
+            room: self.room,
+            ..Load::default()
+        };
         let mut beat = machine.heartbeat.beat(load, now);
         if count.is_multiple_of(BEATS_PER_SURVEY) {
             machine.heartbeat.on_survey(|_| true);

@@ -11,7 +11,7 @@ mod network;
 mod tally;
 mod traffic;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -54,6 +54,10 @@ pub struct Crowd {
     traffic: Traffic,
     /// No request begins after this.
     ends_at: Micros,
+    /// When each request was due that has found no free connection yet.
+    backlog: VecDeque<Micros>,
+    /// By their clients' places. `None` if there is no limit.
+    free_connections: Option<Vec<usize>>,
     open: Slab<Open>,
     /// Each operation with its request's place in `open`.
     history: Vec<(Op, usize)>,
@@ -119,6 +123,8 @@ impl Crowd {
             room,
             traffic: Traffic::usual(1.0),
             ends_at: 0,
+            backlog: VecDeque::new(),
+            free_connections: None,
             open: Slab::new(),
             history: Vec::new(),
             tallies: Vec::new(),
@@ -187,7 +193,7 @@ impl Crowd {
             }
             Event::Request => {
                 self.agenda.add(self.traffic.gap(&mut self.dice), Event::Request);
-                self.make_request();
+                self.backlog.push_back(self.now());
             }
             Event::Packet(way, payloads) => {
                 match (way.from, way.to) {
@@ -208,6 +214,7 @@ impl Crowd {
             Event::DiskFlushed(id, entries) => self.flush_disk(id, entries),
             Event::ClientTick(client) => self.tick_client(client),
         }
+        self.make_requests();
         self.end_turn();
     }
 

@@ -9,9 +9,11 @@ from meter import Meter, sleep_until
 from rig import Rig
 from trial import MainPhase
 
+Found = dict[str, dict[str, float]]
+
 
 @contextlib.contextmanager
-def half_the_cores(rig: Rig, groups: tuple[str, ...]) -> Iterator[Callable[[MainPhase], dict]]:
+def half_the_cores(rig: Rig, groups: tuple[str, ...]) -> Iterator[Callable[[MainPhase], Found]]:
     """`groups` has "nodes", "proxies" or both. Each gets whole cores of its own, and at least one."""
     everyone = {"nodes": rig.nodes, "proxies": rig.proxies}
     all_cores = sorted(os.sched_getaffinity(0))
@@ -22,7 +24,7 @@ def half_the_cores(rig: Rig, groups: tuple[str, ...]) -> Iterator[Callable[[Main
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(int(thread), cores)
 
-    def act(main: MainPhase) -> dict:
+    def act(main: MainPhase) -> Found:
         meter, began = Meter(rig), time.monotonic()
         sleep_until(main.start)
         spent, seconds = meter.take(), time.monotonic() - began

@@ -43,6 +43,10 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Hardening](hardening.md): overload, floods, clients that hold on, and fuzzing.
 - [A program that is only the node](node-binary.md): what left the enclave, what stayed, and the random numbers that we could not reach.
 - [Commands on large or starved nodes](commands-on-large-nodes.md): tables that are shared and not copied, and waits counted in time.
+- [Checkpoints](checkpoints.md): one for each shard, what loading and flushing cost, and how a small disk wedged.
+- [The packed table](packed-table.md): records in pages, their size against the allocator, and what loading lost.
+- [Covers](covers.md): fewer connections for a quiet client.
+- [What a quiet proxy spends](proxy-wakings.md).
 
 ## Using and running it
 
@@ -63,6 +67,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Hosts files](hosts-files.md): which slips can be refused, and which cannot.
 - [Whole exports](whole-exports.md): where the proof goes, and how a restore outranks a delete.
 - [Hang-ups, IPv6 and core dumps](hosts-signals-and-names.md).
+- [Packages and the Helm chart](packages.md): a static resolver, and a StatefulSet for each node.
 
 ## Looking for bugs
 
@@ -81,6 +86,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Stored fixtures](stored-fixtures.md): why the tests keep whole folders that earlier releases wrote.
 - [The audit's 11 failures](audit-failures.md): a relay that queued connections for seconds.
 - [Testing leases and checkpoints](testing-leases-and-checkpoints.md): no wrong answer, and four outages.
+- [Testing changes and one history](testing-changes-and-one-history.md): no second winner, and four faults of wrong clocks and dead commands.
 
 ## Bugs
 

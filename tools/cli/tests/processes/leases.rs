@@ -74,7 +74,10 @@ fn a_node_that_is_cut_off_loses_its_lease_and_keeps_its_memory() {
     await_lease(&cluster, 3, "lapsed");
     cluster.network().heal();
     await_lease(&cluster, 3, "held");
-    heals(&mut connect(&cluster, 3), "SET key value", "OK");
+    // It closes new connections until its heartbeat, too, has heard the peers again.
+    within(HEALING, "a write", || {
+        (ask(&mut connect(&cluster, 3), "SET key value") == "OK").then_some(())
+    });
     assert!(!cluster.log(3).contains("start afresh"));
 }
 

@@ -44,7 +44,7 @@ impl Demand {
     pub fn judge(&self, load: &Recording, shard_count: usize) -> Finding {
         let Self { wanted, shards, during_ns, when, .. } = self;
         let stats = |also: &dyn Fn(&Sample) -> bool| self.stats(load, shard_count, also);
-        let count = shards.len();
+        let (count, ops) = (shards.len(), &load.history.ops);
         match wanted {
             Wanted::Silence(promise) => {
                 // A latency is rounded down to the microsecond.
@@ -56,8 +56,8 @@ impl Demand {
             }
             Wanted::Service { except_at } => {
                 let counts = |sample: &Sample| !except_at.contains(&sample.node.into());
-                let mut all = stats(&|sample| counts(sample) && !self.lost_its_node(sample));
-                let cut = stats(&|sample| counts(sample) && self.lost_its_node(sample)).failed;
+                let mut all = stats(&|sample| counts(sample) && !self.lost_its_node(sample, ops));
+                let cut = stats(&|sample| counts(sample) && self.lost_its_node(sample, ops)).failed;
                 all.endings.remove(&Ending::Stale);
                 let (served, refused) = (all.served, all.failed);
                 let mut text =
@@ -75,9 +75,7 @@ impl Demand {
                 Finding::new(None, cut.is_clean(), format!("{when}, {cut}"))
             }
             Wanted::SafeRequests { faults_ns } => {
-                let is_excused = |sample: &Sample| {
-                    was_overtaken_in_a_fault(sample, &load.history.ops, faults_ns)
-                };
+                let is_excused = |sample: &Sample| was_overtaken_in_a_fault(sample, ops, faults_ns);
                 let [reads, versioned, plain] =
                     [Class::Read, Class::VersionedWrite, Class::PlainWrite]
                         .map(|class| stats(&|sample| sample.class == class && !is_excused(sample)));
@@ -135,7 +133,7 @@ impl Demand {
     fn cut(&self, load: &Recording, shard_count: usize) -> Option<Cut> {
         let Wanted::Unbroken { lost, back_ns } = &self.wanted else { return None };
         let was_under_way = |sample: &Sample| {
-            self.lost_its_node(sample)
+            self.lost_its_node(sample, &load.history.ops)
                 && (lost.contains(&sample.node.into()) || sample.node == Sample::NOWHERE)
                 && sample.ended_ns() < *back_ns
         };
@@ -157,14 +155,17 @@ impl Demand {
         move |sample| self.during_ns.contains(&sample.due_ns) && chosen[sample.shard(shard_count)]
     }
 
-    /// Whether it ended as a request does whose node goes down under it. The library tries again
-    /// with all but a plain write. It does not say which node it chose, so the time must tell.
-    fn lost_its_node(&self, sample: &Sample) -> bool {
+    /// Whether it ended as a request does whose node goes down under it. The library tries again, but may
+    /// stay in doubt of a plain write, or of a versioned one that was overtaken. It does not say which node
+    /// it chose, so the time must tell.
+    fn lost_its_node(&self, sample: &Sample, ops: &[Op]) -> bool {
         if sample.node != Sample::NOWHERE {
             return sample.ending == Ending::Disconnected;
         }
         (sample.class, sample.ending) == (Class::PlainWrite, Ending::Uncertain)
             && self.deaths_ns.iter().any(|death| was_under_way(sample, death))
+            || (self.deaths_ns.iter().map(|death| death.start..death.end + NOTICE_NS))
+                .any(|death| was_overtaken_in_a_fault(sample, ops, &[death]))
     }
 }
 
@@ -244,16 +245,19 @@ mod tests {
             when: String::new(),
         };
         let is_excused = |class, due_ms: u64| {
-            demand.lost_its_node(&Sample {
-                due_ns: due_ms * MS,
-                latency_us: 10_000,
-                lateness_us: 0,
-                key: 0,
-                slot: 0,
-                node: Sample::NOWHERE,
-                class,
-                ending: Ending::Uncertain,
-            })
+            demand.lost_its_node(
+                &Sample {
+                    due_ns: due_ms * MS,
+                    latency_us: 10_000,
+                    lateness_us: 0,
+                    key: 0,
+                    slot: 0,
+                    node: Sample::NOWHERE,
+                    class,
+                    ending: Ending::Uncertain,
+                },
+                &[],
+            )
         };
         let plain = [980, 995, 1_100, 1_130, 5_000].map(|ms| is_excused(Class::PlainWrite, ms));
         assert_eq!(plain, [false, true, true, false, true]);

@@ -44,6 +44,10 @@ We tried 20 real nodes and the instances together on three cores of a busy machi
   We first blamed the kernel's search for a local port, but a range twice as wide ended at the same point. The cores had probably run out.
 - 20,000 did not start in time, while other work shared the cores.
 
+One run of 6,600 instances, at 1,000 requests a second, was completed, and its 56,682 operations were linearizable. While all was well, the read p99 was 1.6 to 5.3 ms.
+A zone then froze for 7 s. No read failed, and the p99 was 125 to 150 ms for five seconds, since an instance that is this quiet has no fresh advice. It then rose to 1.8 s.
+**In the 7 s after the zone returned, 701 reads failed,** and the p99 reached 4.8 s. We suspect that the handshakes for stand-ins and for the returning nodes used up the cores, but did not profile it.
+
 ## Cost for each shard
 
 The map holds one entry for each run of shards with the same membership. The queues, counts and epochs are kept only for shards that need them.

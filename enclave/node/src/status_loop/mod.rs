@@ -470,7 +470,11 @@ impl StatusLoop {
                 Standing::Serving { .. } => {}
                 _ => {
                     self.rebuilding.push(shard);
-                    working.extend((!report.is_waiting(&peers)).then_some(shard));
+                    // A member that undoes a lift reports just as one that waits does.
+                    let has_work =
+                        node.shards.with(shard, |it| it.wants_another_turn(&node.shards.log));
+                    let is_working = has_work == Some(true) || !report.is_waiting(&peers);
+                    working.extend(is_working.then_some(shard));
                 }
             }
             self.copying.extend(node.shards.is_copying(shard).then_some(shard));

@@ -9,13 +9,16 @@ The runs shared three cores of a very busy machine. None gave a wrong answer, lo
 Both sides then counted the bare tag as shared, and their fingerprints agreed, since those cover only tags. A recovery from two witnesses missed 13 of 30,000 values.
 A bare tag now never counts as shared, so the fingerprints differ and the whole range is fetched. Only disks of release 0.2 have bare tags.
 
-**A salvage with disks of an earlier epoch was slower than in the last release.** Five nodes held 150,000 versioned registers in two shards. The builds ran side by side, twice. The cause was not found.
+**A salvage after an earlier one was slower than in the last release.** Five nodes held 150,000 versioned registers in two shards. The builds ran side by side, twice.
 
 | Salvage | `3fe51b93` | `1d57c7a1` |
 |---|---|---|
 | True disks | 0.3 s | 0.2 and 0.3 s |
 | Three disks from before that salvage | 1.0 s, under 1 MB moved | 8.2 and 9.0 s, 2 MB |
 | The same three disks again | 4.1 s, 275 MB | 9.9 and 10.1 s, 413 and 423 MB |
+
+The first guesses, old disks and the lift, were wrong: true disks were as slow, and the nodes were idle. A member that looks for lifts to undo reports as one that lacks witnesses,
+so its node polled it only twice a second. It now gets its turns. In one run of debug builds side by side, that took the last two rows from 9.2 and 9.9 s to 1.1 and 4.0 s. The last still moves more bytes than the release.
 
 ## Transfers
 

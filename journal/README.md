@@ -19,6 +19,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [One winner for each version](changes.md): promises, their limit, and what an outbid change does.
 - [Sending a plain write again](plain-write-copies.md): why its copies are one record.
 - [Inert bare tags](inert-bare-tags.md): why the record stays and the search for its value went.
+- [The dates of restores](dates-of-restores.md): outranking a lost history when an operator's clock is wrong.
 
 ## The server
 
@@ -47,6 +48,10 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The packed table](packed-table.md): records in pages, their size against the allocator, and what loading lost.
 - [Covers](covers.md): fewer connections for a quiet client.
 - [What a quiet proxy spends](proxy-wakings.md).
+- [The transfer](transfer.md): a tree of fingerprints, the bytes that it moves, and what is not measured.
+- [Sending only changes of status](status-changes.md): what an idle cluster costs.
+- [What a request costs](request-cost.md): the rooflines, several write loops, and each change's gain.
+- [Where a flood waits](where-a-flood-waits.md): a longer pace, and a client's window that was not kept.
 
 ## Using and running it
 
@@ -87,6 +92,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The audit's 11 failures](audit-failures.md): a relay that queued connections for seconds.
 - [Testing leases and checkpoints](testing-leases-and-checkpoints.md): no wrong answer, and four outages.
 - [Testing changes and one history](testing-changes-and-one-history.md): no second winner, and four faults of wrong clocks and dead commands.
+- [Testing transfers and covers](testing-transfers-and-covers.md): a checksum that hid a value, and a slow second salvage.
 
 ## Bugs
 

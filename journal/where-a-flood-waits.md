@@ -105,3 +105,5 @@ The proxies spent the shared cores on refusals, and the nodes' CPU fell from 1.4
 - The targets of 250 ms for reads and 50 ms for refusals were missed at four and ten times the load.
 - When proxies lack CPU, requests wait in their sockets. Nothing measures that wait, so nothing is refused.
 - Probes between busy nodes take a sixth or more of the quarter rig's packets.
+
+The code that was not kept is in two patches: [the window](patches/flood-window.patch), made near `1d57c7a1`, and [the adjustable rules](patches/flood-experiment.patch), made on `349d7151`.

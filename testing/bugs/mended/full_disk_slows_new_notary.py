@@ -5,6 +5,8 @@ nothing to the disk. In the control the disk has room.
 """
 
 import json
+import os
+import time
 
 from rig import CONTROL, ip, main, until
 
@@ -12,6 +14,14 @@ SHARDS = [
     {"replicas": [0, 1, 2, 3, 4], "notaries": [5, 6, 7]},
     {"replicas": [1, 2, 3, 4, 8], "notaries": [5, 6, 7]},
 ]
+
+
+def falls_behind(rig, room_mb):
+    """A recovery begins with small pages, so it needs some room to have much under way as the disk fills."""
+    filler = f"{rig.state(0)}/filler"
+    os.truncate(filler, os.path.getsize(filler) - (room_mb << 20))
+    time.sleep(3)
+    return rig.metrics(0).get("pawl_disk_backlog_bytes", 0) > 512 << 10 and not rig.ready(0)
 
 
 def scenario(rig):
@@ -30,8 +40,7 @@ def scenario(rig):
         rig.fill_disk(0)
     rig.load(16000, 4000)
     rig.start(0)
-    is_behind = lambda: rig.metrics(0).get("pawl_disk_backlog_bytes", 0) > 512 << 10
-    assert until(lambda: rig.ready(0) if CONTROL else is_behind(), 60)
+    assert until(lambda: rig.ready(0), 60) if CONTROL else any(falls_behind(rig, mb) for mb in [5, 2, 2, 2, 2, 2])
     # Node 0 becomes a notary of shard 1. At one page in half a second, that takes a minute.
     return rig.tell("retire", "--node", 7, "--yes", "--wait", 30) != 0
 

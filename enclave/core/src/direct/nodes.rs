@@ -287,8 +287,12 @@ impl Nodes {
     /// Whether the shard seems to have a read quorum up, but only with replicas that are not connected.
     pub fn is_quorum_out_of_reach(&self, membership: &Membership, now: Micros) -> bool {
         let is_up = |node| membership.is_replica(node) && !self.peers.is_away(node, now);
+        // One that is cut off from its peers is away too, but still answers peeks.
+        let answers = |node| {
+            membership.is_replica(node) && self.is_connected(node) && !self.seems_dead(node, now)
+        };
         !membership.replicas().iter().all(|&node| self.is_connected(node))
-            && !membership.is_read_quorum(|node| self.is_connected(node) && is_up(node))
+            && !membership.is_read_quorum(answers)
             && membership.is_read_quorum(is_up)
     }
 

@@ -45,6 +45,26 @@ Across 100 ms, through relays in Python, on four cores of a busy machine, from t
 
 The two sizes take as long, so the time is round trips and not bytes. About a second goes on starting, handshakes and the first reports, and seven round trips on opening the window.
 
+### With 32 million registers a node
+
+Independent testing ran `testing/benchmarks/recovery.py --registers 32000000 --seconds 25 --keep FOLDER` on `4e700f5f` four times, with the cases `true empty`, `old catch-up`, `true empty` and `old`.
+Five nodes had six cores each of a 32-core AMD EPYC machine that ran nothing else, and shared one disk and a warm page cache. The load was 10,000 reads and 6,000 writes a second.
+
+| Three nodes restart with | Writes back | All ready | Read p99, median second | Worst second | Failed reads |
+|---|---|---|---|---|---|
+| True disks, straight after the fill | 14.4 s | 14.3 s | 560 ms | 1,196 ms | 5,402 |
+| True disks | 7.7 s | 7.6 s | 661 ms | 1,086 ms | 1,940 |
+| Old disks | 8.0 s | 8.3 s | 665 ms | 1,085 ms | 1,837 |
+| Old disks | 8.5 s | 9.0 s | 645 ms | 1,113 ms | 2,075 |
+| Empty disks | 18.1 s | 25.0 s | 344 ms | 1,144 ms | 11,367 |
+| Empty disks | 19.1 s | 26.5 s | 428 ms | 1,090 ms | 11,111 |
+
+- The checker found no violation in 3.27 million operations, on about 205,000 registers a case. No reply was corrupt, every read-back finished, and the nodes ended each case with 160 million copies.
+- **Empty disks miss the goal of 10 s,** and so did one run with true disks. The run that held the fill and the first and fifth rows lost 290 CPU-seconds to the host in 249 s. The others lost 16 or fewer.
+- **Reads suffer during a recovery.** Their p99 was about 1 ms before each restart. The cause is not known.
+- One node that lacked 1% of the writes caught up with 115 MB on loopback, which is 2.4 times the change.
+- A restarted node's memory peaked at 133 to 140 bytes a register. A stop took 0.8 s, and a resume 7.8 to 10.0 s. The cluster took up to 27 GB of disk.
+
 ## Rooflines
 
 - **Catch-up.** With one change in *n* keys, a tree of four parts costs about 73 bytes for each of log4(*n*/50) levels, and the leaf 140. For *n* = 1,000 that is 3.1 times the record, against 3.2 measured.
@@ -55,8 +75,8 @@ The two sizes take as long, so the time is round trips and not bytes. About a se
 ## What failed, and what is not known
 
 - The first version sent a busy witness one pull at a time. But a transfer that fills a path makes the queue by which nodes call themselves busy. It ran for half a second, crawled for three, and so on. Now only a witness that sheds requests gets one at a time.
-- **There is no figure yet for 32 million registers.** The one attempt with `testing/benchmarks/recovery.py` filled and stopped that cluster, and resumed it. Then, in one of the restart cases, writes were still failing at the end and the load reported a failure.
+- **The first run with 32 million registers failed.** That attempt with `testing/benchmarks/recovery.py` filled and stopped that cluster, and resumed it. Then, in one of the restart cases, writes were still failing at the end and the load reported a failure.
   The output was cut, so it does not show whether that was a failed read-back or a wrong answer. Three clusters had left 29 GB of the disk free, so it may have filled. The other runs were lost to a wrong port in the command.
 - At a pace of 8 ms, a move of shards of 10,000 ran at 20,000 registers a second, which is half a second for each shard that moved. A large shard's move has not been timed.
-- Reads during a recovery have been timed only with all nodes on four shared cores, where their p99 was 2 to 350 times the healthy one.
+- With all nodes on four shared cores, the p99 of reads during a recovery was 2 to 350 times the healthy one.
 - A shard is copied from one witness at a time, though different shards use different ones. Near by, the limit should be the member's inserts under the shard's lock, so a second source was not built.

@@ -61,7 +61,7 @@ Five nodes had six cores each of a 32-core AMD EPYC machine that ran nothing els
 
 - The checker found no violation in 3.27 million operations, on about 205,000 registers a case. No reply was corrupt, every read-back finished, and the nodes ended each case with 160 million copies.
 - **Empty disks miss the goal of 10 s,** and so did one run with true disks. The run that held the fill and the first and fifth rows lost 290 CPU-seconds to the host in 249 s. The others lost 16 or fewer.
-- **Reads suffer during a recovery.** Their p99 was about 1 ms before each restart. The cause is not known.
+- **Reads suffer during a recovery.** Their p99 was about 1 ms before each restart. In a further run with empty disks, all 6,017 failures were `TRYAGAIN`. The cause is not known.
 - One node that lacked 1% of the writes caught up with 115 MB on loopback, which is 2.4 times the change.
 - A restarted node's memory peaked at 133 to 140 bytes a register. A stop took 0.8 s, and a resume 7.8 to 10.0 s. The cluster took up to 27 GB of disk.
 
@@ -76,7 +76,9 @@ Five nodes had six cores each of a 32-core AMD EPYC machine that ran nothing els
 
 - The first version sent a busy witness one pull at a time. But a transfer that fills a path makes the queue by which nodes call themselves busy. It ran for half a second, crawled for three, and so on. Now only a witness that sheds requests gets one at a time.
 - **The first run with 32 million registers failed.** That attempt with `testing/benchmarks/recovery.py` filled and stopped that cluster, and resumed it. Then, in one of the restart cases, writes were still failing at the end and the load reported a failure.
-  The output was cut, so it does not show whether that was a failed read-back or a wrong answer. Three clusters had left 29 GB of the disk free, so it may have filled. The other runs were lost to a wrong port in the command.
+  The output was cut, so it does not show whether that was a failed read-back or a wrong answer. We guessed at a full disk. The other runs were lost to a wrong port in the command.
+  Independent testing got the same symptom with `--seconds 12 --cases empty` and 59 GB free: in both runs the last write failed 17.7 s into a load of 16 s.
+  This time it was a failed read-back, with no violation in 249,847 operations. The recovery outlasted the load, one register got `TRYAGAIN`, and the read-back gives up after a pass that gains nothing. At this size, use `--seconds 25` or more.
 - At a pace of 8 ms, a move of shards of 10,000 ran at 20,000 registers a second, which is half a second for each shard that moved. A large shard's move has not been timed.
 - With all nodes on four shared cores, the p99 of reads during a recovery was 2 to 350 times the healthy one.
 - A shard is copied from one witness at a time, though different shards use different ones. Near by, the limit should be the member's inserts under the shard's lock, so a second source was not built.

@@ -49,3 +49,16 @@ Twenty nodes that shared one core, under a closed loop of 8,000 requests, took u
 ## What is still open
 
 Without leases, a second copy can still [land a revoked password's write](bug-removed-users-write-lands.md#what-is-still-open). That includes a clone-safe cluster, and so the default for fewer than seven nodes.
+
+## At full size
+
+One run each of `pawl chaos NAME --size full` at `d5b9548e`, with default settings, on 32 cores. Every history was linearizable, and no write was lost.
+
+| Scenario | Healed after | Verdict |
+|---|---|---|
+| `undeclared-rack` | 2.5 s | **Failed:** 2 of 312,278 reads got `TRYAGAIN` during the recovery. The cause is not known |
+| `declared-rack` | 0.8 s | Passed, with a read p99 of 53 ms through the outage and the recovery |
+| `zone-outage` | 2.0 s | Passed, with 262 ms |
+| `stale-majority` | 0.7 s | Passed |
+
+`restart-loop` and the full narrowed crowd were not run.

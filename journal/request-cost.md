@@ -77,3 +77,16 @@ In a profile of real nodes on the busy machine, the kernel had 29% of a write an
 - **Encoding a peek's reply straight from the page,** which would save its only allocation and a copy.
 - **Sending a small value from one replica only.** That saves a quarter of a read's bytes, but costs a round trip whenever that replica is behind.
 - **One digest for a write in place of two.** A member hashes the old record again to take it out of the digest, since keeping that would take 48 bytes a register.
+
+## The customer's load, beside the last release
+
+Nine nodes with 90 shards and default settings took `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000 --duration 15`, on 32 cores, with the two builds in turn.
+The host held the cores back for much of the time, so the latencies settle nothing. The first pair of runs could not send all their load. Every history was linearizable.
+
+| Runs 1 to 4 | `3fe51b93` | `d5b9548e` |
+|---|---|---|
+| Read p99, in ms | 5,140; 39; 3.1; 1.7 | 4,772; 140; 69; 43 |
+| The nodes' CPU for a request, in µs | 141; 107; 110; 102 | 112; 122; 131; 132 |
+| CPU-seconds lost to the host | 628; 122; 26; 3 | 332; 115; 47; 23 |
+
+At a like loss to the host, the new build had the higher p99 and used about a fifth more CPU. That is probably a regression, and it has not been profiled.

@@ -171,6 +171,13 @@ groups:
           summary: Clients keep trying to log in with wrong passwords.
           runbook: docs/runbook.md#wrong-passwords
 
+      - alert: PawlAuditLogIncomplete
+        expr: increase(pawl_audit_dropped_lines_total[10m]) > 0 or pawl_audit_delay_seconds > 10
+        labels: {severity: warning}
+        annotations:
+          summary: The audit log of {{ $labels.instance }} has dropped lines, or cannot be written.
+          runbook: docs/runbook.md#the-audit-log-is-incomplete
+
       - alert: PawlSlowFlushes
         expr: histogram_quantile(0.99, rate(pawl_flush_duration_seconds_bucket[1m])) > 0.25
         for: 5m

@@ -155,6 +155,21 @@ tests:
         exp_samples: [{labels: '{alertname="PawlWrongPasswords"}', value: 1}]
       - {expr: *firing, eval_time: 12m}
 
+  - name: the audit log fires for one dropped line, and for a file that hangs but not for one that is slow
+    interval: 1m
+    input_series:
+      - {series: *up, values: 1x20}
+      - {series: 'pawl_audit_dropped_lines_total{instance="a"}', values: 0 0 0 0 0 1x15}
+      - {series: 'pawl_audit_delay_seconds{instance="a"}', values: 0 2 60 0x17}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m}
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: &audit [{labels: '{alertname="PawlAuditLogIncomplete"}', value: 1}]
+      - {expr: *firing, eval_time: 4m}
+      - {expr: *firing, eval_time: 6m, exp_samples: *audit}
+      - {expr: *firing, eval_time: 20m}
+
   - name: shedding fires if it lasts, even with pauses, and one burst does not
     interval: 10s
     input_series:

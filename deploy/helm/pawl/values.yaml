@@ -25,6 +25,10 @@ node:
   # 2.5 times the node's data, and 128 MiB more. This and the class are fixed once a node has been installed.
   storage: 10Gi
   storageClass: ""
+  # A volume for the audit log, such as {hostPath: {path: /var/log/pawl}}. User 65532 must be able to write there.
+  # Each node then appends to audit-RELEASE-NUMBER.jsonl, which you rotate. It is off because it shows keys to the
+  # machine. Turn it on where you must know who changed what. See docs/audit.md and journal/audit-trail.md.
+  auditVolume: {}
   extraArgs: []
   podAnnotations: {}
   priorityClassName: ""

@@ -13,6 +13,7 @@
 //!
 //! Each group of modules below uses only the groups before it.
 
+mod audit;
 mod layout;
 
 mod connection;

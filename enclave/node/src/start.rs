@@ -21,6 +21,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
+use crate::audit::{AuditLog, Closer};
 use crate::capacity::{Cores, Files, default_quota_bytes, return_free_memory};
 use crate::layout::check_format;
 use crate::peers::{LeaseLoop, Replaced};
@@ -65,6 +66,12 @@ pub struct Args {
     /// Refuse connections beyond this many [default: as many as the open-file limit allows]
     #[arg(long)]
     pub max_clients: Option<usize>,
+    /// Append a JSON line to this file for each write and each refusal of access. It names keys and
+    /// users, and holds no values. The file may be rotated at any time
+    // It tells who changed a register before its last write. It is off because it shows keys to the host.
+    // Turn it on where that record is required. See journal/audit-trail.md.
+    #[arg(long, value_name = "FILE")]
+    pub audit_log: Option<PathBuf>,
     #[command(flatten)]
     logging: logging::Args,
     /// Exit when standard input closes, so as not to outlive `pawl dev` however it ends
@@ -141,7 +148,16 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let asked_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
     node.quota_bytes = asked_bytes.or_else(|| default_quota_bytes(&node.folder));
     node.client_limit.set(max_clients);
+    let open = |path: &PathBuf| AuditLog::open(path, node.id).map(Arc::new);
+    node.audit_log = args.audit_log.as_ref().map(open).transpose()?;
     let node = Arc::new(node);
+    if let Some(log) = node.audit_log.clone() {
+        spawn(&node, "audit", move |node| {
+            log.write_out(|password| node.access().user_of(password).map(String::from));
+            Ok(())
+        })?;
+    }
+    let _closer = node.audit_log.as_deref().map(Closer);
     let (id, clients, replicas) = (node.id, node.folder.listen.client, node.shards.on_disk().len());
     let notaries = node.shards.held().len() - replicas;
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");

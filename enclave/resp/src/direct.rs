@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::answer::author;
+use crate::denial::report_denied;
 use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
@@ -215,6 +216,7 @@ impl Direct {
             return Err(io::ErrorKind::InvalidData.into());
         }
         if login.require().is_err() {
+            report_denied(&call.ask, login, server);
             // The connection is about to close, which alone would leave a write in doubt.
             if let Ask::Run(_) = call.ask {
                 encode_frame(out, &(call.id, CallReply::Ran(Outcome::Failed(Failure::Withdrawn))));
@@ -240,7 +242,10 @@ impl Direct {
         let has_room = self.has_room() && !(is_listing && self.listings >= MAX_LISTINGS);
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {
-            Ask::Peek { key, .. } if !login.covers(&key) => CallReply::Peeked(None),
+            Ask::Peek { ref key, .. } if !login.covers(key) => {
+                report_denied(&ask, login, server);
+                CallReply::Peeked(None)
+            }
             Ask::Peek { key, wants_value } if self.is_checked(server) => {
                 self.peek(id, shard, key, wants_value, login, server)
             }
@@ -262,7 +267,10 @@ impl Direct {
                 let all = (0..=ShardId::MAX).zip(replicas(server).epochs());
                 CallReply::Epochs(all.filter(|&(_, epoch)| epoch != Period::FIRST).collect())
             }
-            Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
+            Ask::Run(ref operation) if !is_permitted(operation, login) => {
+                report_denied(&ask, login, server);
+                refusal(Failure::Forbidden)
+            }
             // It would be ranked only now, above whatever was written while it waited.
             Ask::Run(Operation::Write(Write { stamp: None, .. })) if is_held_up => {
                 refusal(Failure::NoQuorum)

@@ -9,6 +9,7 @@ pub mod client;
 mod cluster;
 mod command;
 mod connection;
+mod denial;
 mod direct;
 mod glob;
 mod hang_up;
@@ -29,6 +30,7 @@ mod slow_clients;
 mod wire;
 mod writes;
 
+pub use denial::{Denial, DenialReason};
 pub use direct::{DIRECT_FORMAT, Replicas, Welcome, check_of_logins, decode_frame, encode_frame};
 pub use hang_up::Activity;
 pub use pawl_core::{Binding, Epochs};

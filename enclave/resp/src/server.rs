@@ -64,6 +64,9 @@ pub trait Server {
     /// Counts a login that was refused.
     fn on_wrong_password(&mut self) {}
 
+    /// Hears of each refusal of access, once.
+    fn on_denied(&mut self, _denial: crate::Denial) {}
+
     /// Counts a command that has been taken, whatever becomes of it.
     fn on_command(&mut self) {}
 

@@ -19,7 +19,7 @@ use crate::direct::{Direct, check_of_logins};
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{Binding, DIRECT_FORMAT, Isolation, Server, keyed, scan};
+use crate::{Binding, DIRECT_FORMAT, Isolation, Server, denial, keyed, scan};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -115,6 +115,10 @@ impl Session {
         self
     }
 
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.connection.labels.address
+    }
+
     /// The earliest that the connection can have been made, on the clock of [`Server::binding`].
     pub fn on_connected(&mut self, at: Micros) {
         self.connected_at = at;
@@ -192,7 +196,10 @@ impl Session {
                 Running::PutOff(refusal) => Err(refusal),
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
-            result.unwrap_or_else(|refusal| replies.error(refusal));
+            result.unwrap_or_else(|refusal| {
+                denial::report(&refusal, &[], login, server);
+                replies.error(refusal)
+            });
             is_keyed && is_open
         });
         if let Some(scan) = unfinished {
@@ -398,20 +405,30 @@ impl Session {
         // A command that is taken up again after its reads has been judged already.
         let is_judged = self.rights.is_some() && length == input.len();
         self.connection.is_in_a_pipeline |= !(is_alone || is_judged);
-        let (result, remainder) = match request {
-            Request::Array(words) => (self.start(&words, is_alone, server, out), None),
+        let inline: Vec<&[u8]>;
+        let words: &[&[u8]] = match &request {
+            Request::Array(words) => words,
             Request::Inline(words) => {
-                let words: Vec<&[u8]> = words.iter().map(Vec::as_slice).collect();
-                (self.start(&words, is_alone, server, out), None)
+                inline = words.iter().map(Vec::as_slice).collect();
+                &inline
+            }
+            Request::Oversized(..) => &[],
+        };
+        let (result, remainder) = match &request {
+            Request::Array(_) | Request::Inline(_) => {
+                (self.start(words, is_alone, server, out), None)
             }
             Request::Oversized(Refusal::RequestTooLarge(limit), rest) if self.is_anonymous() => {
-                (Err(Refusal::TooLargeBeforeLogin(limit).into()), Some(rest))
+                (Err(Refusal::TooLargeBeforeLogin(*limit).into()), Some(*rest))
             }
-            Request::Oversized(refusal, remainder) => (Err(refusal.into()), Some(remainder)),
+            Request::Oversized(refusal, remainder) => {
+                (Err(refusal.clone().into()), Some(*remainder))
+            }
         };
         match result {
             Ok(()) => {}
             Err(NotRun::Refused(refusal)) if self.pipeline.is_empty() => {
+                denial::report(&refusal, words, &self.connection.login, server);
                 self.connection.replies(out).error(refusal);
                 self.discarding = remainder.unwrap_or_default();
             }

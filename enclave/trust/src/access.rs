@@ -62,6 +62,11 @@ impl Access {
         user.map(|user| user.name.as_str()).or_else(|| self.revoked.user_of(password))
     }
 
+    /// Whether a user has this name, or had it until it was removed.
+    pub fn has_had_user(&self, name: &str) -> bool {
+        self.users.iter().any(|user| user.name == name) || self.revoked.names(name)
+    }
+
     /// How long the list is on the wire once every user has two passwords.
     pub fn longest_bytes(&self) -> usize {
         let to_rotate = self.users.iter().filter(|user| !user.is_rotating()).count();

@@ -42,6 +42,10 @@ impl Revocations {
         other.iter().all(|(user, password)| self.contains(user, password))
     }
 
+    pub(crate) fn names(&self, user: &str) -> bool {
+        self.0.contains_key(user)
+    }
+
     pub(crate) fn user_of(&self, password: PasswordId) -> Option<&str> {
         self.0.iter().find(|(_, it)| it.contains(&password)).map(|(user, _)| user.as_str())
     }

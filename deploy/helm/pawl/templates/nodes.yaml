@@ -61,6 +61,9 @@ spec:
             - --dir=/var/lib/pawl
             - --max-memory={{ div $all.memoryMiB 2 }}
             - --log-json
+            {{- if $all.auditVolume }}
+            - --audit-log=/var/log/pawl/audit-{{ $name }}.jsonl
+            {{- end }}
             {{- range $all.extraArgs }}
             - {{ quote . }}
             {{- end }}
@@ -81,7 +84,13 @@ spec:
             {{- if not $node.notary }}
             - {name: state, mountPath: /var/lib/pawl/state}
             {{- end }}
+            {{- if $all.auditVolume }}
+            - {name: audit, mountPath: /var/log/pawl}
+            {{- end }}
       volumes:
+        {{- with $all.auditVolume }}
+        - {{ merge (dict "name" "audit") . | toJson }}
+        {{- end }}
         - name: folder
           secret: {secretName: {{ $name }}, defaultMode: 0440}
   {{- if not $node.notary }}

@@ -361,6 +361,9 @@ impl Clients {
 
     /// Follows each call of a session. `unsent` is the length that its output had before.
     fn on_replies(&mut self, slot: usize, unsent: usize, now: Micros) {
+        if let Some(audit) = &mut self.requests.audit {
+            audit.on_served(self.all[slot].session.address());
+        }
         self.unflushed_bytes += self.all[slot].output.len() - unsent;
         self.touch(slot);
         if self.unflushed_bytes > UNFLUSHED_BYTES {

@@ -13,6 +13,7 @@ use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
 use super::follow_ups::{Caller, FollowUps};
+use crate::audit::Trail;
 use crate::connection::{Backlog, Shedder};
 use crate::peers::Exchange;
 use crate::state::{Meter, Node, Write};
@@ -27,6 +28,7 @@ pub(super) struct Requests {
     pub taken_on: u64,
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
+    pub audit: Option<Trail>,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<VerifiedAccess>,
 }
@@ -62,6 +64,7 @@ impl Requests {
             taken_on: 0,
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
+            audit: node.audit_log.clone().map(Trail::new),
             access: node.access(),
         }
     }
@@ -101,6 +104,9 @@ impl Requests {
     /// Counts an outcome, and says whose it is.
     pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Option<Caller> {
         let Pending { caller, began, login, .. } = self.pending.remove(ticket as usize);
+        if let Some(audit) = &mut self.audit {
+            audit.on_outcome(ticket as u32, outcome);
+        }
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);
         }
@@ -152,6 +158,9 @@ impl Serving<'_> {
     ) {
         if let Operation::Write(write) = &mut operation {
             write.authorship.time = self.exchange.links.now;
+            if let (Some(audit), Some(ticket)) = (&mut self.requests.audit, ticket) {
+                audit.on_write(ticket, write);
+            }
         }
         let (worker, access_version) = (self.requests.worker, self.requests.access.version);
         if operation.is_write() && self.requests.node.worker_count.has_spare_core() {
@@ -286,6 +295,12 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn on_wrong_password(&mut self) {
         self.requests.meter().wrong_passwords.add(1);
+    }
+
+    fn on_denied(&mut self, denial: pawl_resp::Denial) {
+        if let Some(audit) = &mut self.requests.audit {
+            audit.on_denied(denial, self.exchange.links.now);
+        }
     }
 
     fn on_command(&mut self) {

@@ -15,6 +15,7 @@ pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
     let view = node.view.read().clone();
     process(node, out)?;
     requests(&node.meters, out)?;
+    audit(node, out)?;
     pressure(node, out)?;
     lease(node, out)?;
     shards(node, &view, out)?;
@@ -74,6 +75,14 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
         ("stale", sum(|meter| &meter.stale)),
     ];
     out.counter("pawl_refusals_total", "Operations that ended in an error.")?.by("reason", reasons)
+}
+
+fn audit(node: &Node, out: &mut Exposition) -> fmt::Result {
+    let log = node.audit_log.as_ref();
+    out.counter("pawl_audit_dropped_lines_total", "Lines that the audit log will never have.")?
+        .is(log.map_or(0, |log| log.dropped()))?;
+    out.gauge("pawl_audit_delay_seconds", "How long the audit log's file has kept lines waiting.")?
+        .is(log.map_or(0.0, |log| log.delay().as_secs_f64()))
 }
 
 fn pressure(node: &Node, out: &mut Exposition) -> fmt::Result {

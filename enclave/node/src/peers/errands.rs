@@ -2,26 +2,29 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use pawl_core::{Outcome, Ticket};
+use pawl_core::{Outcome, Ticket, Write};
+use pawl_trust::Identity;
 use pawl_wire::Frame;
 use slab::Slab;
 
 use super::{Links, Route};
+use crate::audit::{Attempt, Source};
 use crate::state::Node;
 
 /// Marks the coordinator's tickets for these writes. No client's ticket has this bit.
 const ERRAND: Ticket = 1 << 62;
 
-/// Each with its number at the peer.
+/// Each with its number at the peer, and what the audit log is to say of it.
 #[derive(Default)]
-pub(super) struct Errands(Slab<(Route, u64)>);
+pub(super) struct Errands(Slab<(Route, u64, Option<Attempt>)>);
 
 impl Errands {
     /// Gives the coordinator's ticket for a peer's write.
-    pub fn take_on(&mut self, route: Route, number: u64, node: &Node) -> Ticket {
+    pub fn take_on(&mut self, route: Route, number: u64, write: &Write, node: &Node) -> Ticket {
         node.errands.fetch_add(1, SeqCst);
         node.has_deputised.store(true, SeqCst);
-        ERRAND | self.0.insert((route, number)) as Ticket
+        let attempt = node.audit_log.as_ref().map(|_| Attempt::of(write));
+        ERRAND | self.0.insert((route, number, attempt)) as Ticket
     }
 
     /// Takes the peers' outcomes out of `outcomes`, and sends them.
@@ -32,7 +35,12 @@ impl Errands {
         links: &mut Links,
     ) {
         for (ticket, outcome) in outcomes.extract_if(.., |(it, _)| *it & ERRAND != 0) {
-            let (route, number) = self.0.remove((ticket ^ ERRAND) as usize);
+            let (route, number, attempt) = self.0.remove((ticket ^ ERRAND) as usize);
+            if let (Some(log), Some(attempt), Identity::Node(peer)) =
+                (&node.audit_log, attempt, route.from)
+            {
+                log.add(attempt.end(&outcome, Some(Source::Peer(peer))));
+            }
             links.reply(route, Frame::Delegated { number, outcome: Box::new(outcome) });
             node.errands.fetch_sub(1, SeqCst);
         }

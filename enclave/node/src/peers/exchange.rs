@@ -292,7 +292,7 @@ impl Exchange {
                 (Identity::Node(_), Frame::Delegate { number, shard, access_version, write })
                     if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes(_)) =>
                 {
-                    let ticket = self.errands.take_on(route, number, &self.node);
+                    let ticket = self.errands.take_on(route, number, &write, &self.node);
                     self.deputise(ticket, shard, *write, access_version);
                 }
                 (Identity::Node(from), Frame::Delegated { number, outcome }) => {

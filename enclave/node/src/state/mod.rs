@@ -34,6 +34,7 @@ use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
+use crate::audit::AuditLog;
 use crate::connection::Client;
 use crate::layout::Layout;
 
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     pub client_limit: ClientLimit,
     /// What `--max-memory` allows its registers.
     pub quota_bytes: Option<u64>,
+    pub audit_log: Option<Arc<AuditLog>>,
     pub logins: Logins,
     /// How many clearings the operator has asked this process to begin.
     clearings: AtomicU64,
@@ -144,6 +146,7 @@ impl Node {
             clients: AtomicUsize::new(0),
             client_limit: ClientLimit::default(),
             quota_bytes: None,
+            audit_log: None,
             logins: Logins::default(),
             clearings: AtomicU64::new(0),
             has_met_operator: AtomicBool::new(false),

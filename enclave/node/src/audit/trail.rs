@@ -1,0 +1,48 @@
+//! One worker's part in the audit log.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pawl_core::{Micros, Outcome, Write};
+use pawl_resp::Denial;
+
+use super::{Attempt, AuditLog, Entry, Source};
+
+pub(crate) struct Trail {
+    log: Arc<AuditLog>,
+    /// By ticket.
+    attempts: HashMap<u32, Attempt>,
+    /// Those of the client that has the worker's attention.
+    entries: Vec<Entry>,
+}
+
+impl Trail {
+    pub fn new(log: Arc<AuditLog>) -> Trail {
+        Trail { log, attempts: HashMap::new(), entries: Vec::new() }
+    }
+
+    pub fn on_write(&mut self, ticket: u32, write: &Write) {
+        self.attempts.insert(ticket, Attempt::of(write));
+    }
+
+    pub fn on_outcome(&mut self, ticket: u32, outcome: &Outcome) {
+        if !matches!(outcome, Outcome::Read(_))
+            && let Some(attempt) = self.attempts.remove(&ticket)
+        {
+            self.entries.extend(attempt.end(outcome, None));
+        }
+    }
+
+    pub fn on_denied(&mut self, denial: Denial, now: Micros) {
+        self.entries.push(Entry::of_denial(denial, now));
+    }
+
+    /// Follows each call of a session, and logs what came of it.
+    pub fn on_served(&mut self, client: Option<SocketAddr>) {
+        if !self.entries.is_empty() {
+            let source = client.map(Source::Client);
+            self.log.add(self.entries.drain(..).map(|entry| Entry { source, ..entry }));
+        }
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pawl_chaos::cluster::{Answer, Client, Cluster, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
-use pawl_core::LONGEST_UNREAD;
+use pawl_core::{LONGEST_UNREAD, SLOW_ROUND};
 use pawl_resp::{shard_of, slot};
 use redis::Connection;
 
@@ -88,8 +88,8 @@ fn a_write_is_refused_if_it_comes_after_a_silence_from_a_client_that_has_hung_up
     assert_says(&reply, "TRYAGAIN");
 }
 
-/// With two members paused each write takes long, and a `PING` makes the next wait for it. This client only half
-/// closes, so that it can wait for the end.
+/// With two members paused each write takes at least a slow round, and a `PING` makes the next wait for it. So the
+/// last is still far off at the hang-up. This client only half closes, so that it can wait for the end.
 #[test]
 fn the_rest_of_a_pipeline_writes_nothing_once_its_client_has_given_up() {
     let cluster = launch_one_shard();
@@ -98,7 +98,8 @@ fn the_rest_of_a_pipeline_writes_nothing_once_its_client_has_given_up() {
         let mut socket = TcpStream::connect(address).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         [3, 4].into_iter().for_each(|node| cluster.pause(node));
-        let slow = String::from_iter((0..50).map(|key| format!("SET {key} slow\r\nPING\r\n")));
+        let count = 10 * LONG.as_micros() as u64 / SLOW_ROUND;
+        let slow = String::from_iter((0..count).map(|key| format!("SET {key} slow\r\nPING\r\n")));
         socket.write_all(format!("{slow}SET key held\r\n").as_bytes()).unwrap();
         // The first reply shows that the server has begun.
         let mut replies = BufReader::new(socket.try_clone().unwrap());
@@ -106,7 +107,8 @@ fn the_rest_of_a_pipeline_writes_nothing_once_its_client_has_given_up() {
         sleep(LONG);
         socket.shutdown(Shutdown::Write).unwrap();
         [3, 4].into_iter().for_each(|node| cluster.unpause(node));
-        replies.read_to_end(&mut Vec::new()).unwrap();
+        let last = replies.lines().last().unwrap().unwrap();
+        assert_says(&last, "may have waited too long");
         heals(&mut connect(&cluster, 1), "GET key", "first");
     }
 }

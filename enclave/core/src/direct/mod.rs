@@ -52,7 +52,8 @@ pub struct DirectClient {
     ranks: Ranks,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
-    admission: Admission<CallId>,
+    /// For reads, and for writes. A shard that cannot write may still read, so neither waits behind the other.
+    admissions: [Admission<CallId>; 2],
     /// The present interval, and how many requests began in it and in the one before.
     rate: (u64, [u32; 2]),
     counts: DirectCounts,
@@ -146,7 +147,7 @@ impl DirectClient {
         let (memberships, mut nodes) = (memberships.into(), Nodes::new(entropy));
         nodes.follow(&memberships);
         DirectClient {
-            admission: Admission::new(2 * BRIEF_WAIT),
+            admissions: std::array::from_fn(|_| Admission::new(2 * BRIEF_WAIT)),
             tasks_per_shard: HashMap::new(),
             memberships,
             dials: Dials::new(nodes.draw_below(u64::MAX)),
@@ -455,6 +456,7 @@ impl DirectClient {
         event: impl FnOnce(&mut Task, &mut Context),
     ) {
         let Task { shard, stage, .. } = self.tasks[slot].0;
+        let kind = self.tasks[slot].0.kind();
         if matches!(stage, Stage::Held(until) if now >= until) {
             self.begin_or_queue(slot, now, out);
         } else {
@@ -463,20 +465,25 @@ impl DirectClient {
                 None
             });
         }
-        while let Some(slot) = self.admission.expire(shard, now).and_then(|id| self.slot_of(id)) {
+        while let Some(slot) =
+            self.admissions[kind].expire(shard, now).and_then(|id| self.slot_of(id))
+        {
             self.apply(slot, now, out, |_, _| Some(Outcome::Failed(Failure::Overloaded)));
         }
-        while let Some(slot) = self.admission.admit(shard, now).and_then(|it| self.slot_of(it.0)) {
+        while let Some(slot) =
+            self.admissions[kind].admit(shard, now).and_then(|it| self.slot_of(it.0))
+        {
             self.apply(slot, now, out, Task::begin);
         }
     }
 
     fn begin_or_queue(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
         let task = &mut self.tasks[slot].0;
-        if self.admission.admit_at_once(task.shard, now) {
+        let admission = &mut self.admissions[task.kind()];
+        if admission.admit_at_once(task.shard, now) {
             return self.apply(slot, now, out, Task::begin);
         }
-        task.stage = Stage::Queued(self.admission.push(task.shard, task.id, now));
+        task.stage = Stage::Queued(admission.push(task.shard, task.id, now));
         task.read_key().into_iter().for_each(|key| self.rounds.on_held(key, task.id));
         self.apply(slot, now, out, |_, _| None);
     }
@@ -518,7 +525,7 @@ impl DirectClient {
         self.tasks_per_shard.entry(shard).and_replace_entry_with(|_, it| (it > 1).then(|| it - 1));
         let had_begun = task.stage == Stage::Begun;
         if had_begun {
-            self.admission.on_ended(shard);
+            self.admissions[task.kind()].on_ended(shard);
         }
         task.relayed_read().map(|key| relayed.remove(key));
         let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));

@@ -83,6 +83,11 @@ impl Task {
         }
     }
 
+    /// Which of the client's admissions it goes through.
+    pub fn kind(&self) -> usize {
+        self.operation.is_write().into()
+    }
+
     pub fn age(&self, now: Micros) -> Micros {
         now.abs_diff(self.started)
     }

@@ -75,3 +75,14 @@ fn a_node_that_dies_soon_after_a_freeze_fails_no_read() {
     let failed = rig.outcomes().into_iter().filter(|it| *it != found(1)).count();
     assert_eq!(failed, 0);
 }
+
+/// As when three of five replicas are recovering.
+#[test]
+fn a_read_does_not_wait_behind_writes_that_cannot_end() {
+    let mut rig = Rig::new();
+    let put = |key: u32| Operation::write(&key.to_le_bytes(), 0, None);
+    (0..1_000).for_each(|key| rig.submit(put(key)));
+    rig.submit(read());
+    rig.show_all(&settled(1));
+    assert_eq!(rig.outcomes(), [found(1)]);
+}

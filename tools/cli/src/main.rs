@@ -3,15 +3,16 @@
 mod dev;
 mod plan;
 mod proxy;
+mod recorded;
 mod registers;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
 use pawl_operator::output::{self, eprintln};
 use pawl_operator::{
-    NoConsent, add, certificate, init, lost, observer, readmit, rebalance, require_format, reset,
-    resume, retire, salvage, status, stop, user,
+    NoConsent, add, certificate, command_log, init, lost, observer, readmit, rebalance,
+    require_format, reset, resume, retire, salvage, status, stop, user,
 };
 
 #[global_allocator]
@@ -32,6 +33,7 @@ enum Command {
     Init(init::Args),
     Status(status::Args),
     Lost(lost::Args),
+    History(command_log::list::Args),
     Stop(stop::Args),
     Resume(resume::Args),
     Salvage(salvage::Args),
@@ -58,7 +60,14 @@ enum Command {
 fn main() -> ExitCode {
     pawl_node::forbid_core_dumps();
     pawl_trust::use_built_in_resolver();
-    run(Command::parse()).unwrap_or_else(|error| {
+    let mut syntax = Command::command();
+    let matches = syntax.get_matches_mut();
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let outcome = match recorded::invocation(&syntax, &matches) {
+        Some((dir, invocation)) => command_log::record(&dir, invocation, || run(command)),
+        None => run(command),
+    };
+    outcome.unwrap_or_else(|error| {
         if error.is::<NoConsent>() {
             eprintln!("{error}");
             return ExitCode::from(2);
@@ -83,6 +92,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(args) => init::run(&args)?,
         Command::Status(args) => return status::run(&args),
         Command::Lost(args) => lost::run(&args)?,
+        Command::History(args) => command_log::list::run(&args)?,
         Command::Stop(args) => stop::run(&args)?,
         Command::Resume(args) => resume::run(&args)?,
         Command::Salvage(args) => salvage::run(&args)?,

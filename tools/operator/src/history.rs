@@ -27,6 +27,7 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
             ledger.learn_skipped(&manifest.skipped_epochs);
         }
         fleet.folder().set_clone_safe(shards.iter().any(Ledger::is_clone_safe))?;
+        crate::command_log::note_folder_was_behind();
         ledgers.save_in(manifest.history, shards)?;
         eprintln!(
             "This folder's ledger was behind, and has been brought up to date from the nodes."

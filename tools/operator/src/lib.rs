@@ -9,6 +9,7 @@ pub mod add;
 mod caller;
 pub mod certificate;
 mod clearing;
+pub mod command_log;
 mod consent;
 mod distrust;
 mod drive;

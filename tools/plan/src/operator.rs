@@ -156,7 +156,12 @@ impl OperatorFolder {
 
     /// The folder that holds the keys, and is the place for the operator's own records.
     pub fn private_dir(&self) -> PathBuf {
-        self.dir.join(OPERATOR)
+        OperatorFolder::private_dir_in(&self.dir)
+    }
+
+    /// The same, for a folder that has not been opened.
+    pub fn private_dir_in(dir: &Path) -> PathBuf {
+        dir.join(OPERATOR)
     }
 
     /// One of the operator's own records, or `None` if it has never been written.

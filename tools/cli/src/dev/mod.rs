@@ -11,6 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use pawl_operator::command_log::{Invocation, record};
 use pawl_operator::output::println;
 use pawl_operator::{Start, command_line, init, resume, status};
 use pawl_plan::{OperatorFolder, PlanArgs};
@@ -44,14 +45,17 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let start = Start { dir: args.dir.clone(), wait: START_TIMEOUT_S };
     let mut has_opened = true;
     if !pawl_operator::is_initialised(&folder)? {
-        init::run(&init::Args { start }).with_context(|| nodes.where_to_look())?;
-    } else if let Err(refusal) = resume::run(&resume::Args {
-        unread: Default::default(),
-        start,
-        clone_safe: false,
-        no_clone_safe: false,
-        trust_single_copies: false,
-        accept_old_folder: false,
+        record(&args.dir, Invocation::of("init"), || init::run(&init::Args { start }))
+            .with_context(|| nodes.where_to_look())?;
+    } else if let Err(refusal) = record(&args.dir, Invocation::of("resume"), || {
+        resume::run(&resume::Args {
+            unread: Default::default(),
+            start,
+            clone_safe: false,
+            no_clone_safe: false,
+            trust_single_copies: false,
+            accept_old_folder: false,
+        })
     }) {
         ensure!(nodes.reap()? == folder.manifest.active_node_ids().count(), nodes.where_to_look());
         explain_the_choice(&args.dir, &refusal);
@@ -84,7 +88,8 @@ fn prepare(args: &Args) -> anyhow::Result<OperatorFolder> {
         check_free(args.base_port..args.base_port.saturating_add(3 * NODES))
             .context("cannot use these ports; choose others with --base-port")?;
         let plan = PlanArgs::loopback(&args.dir, NODES.into(), SHARDS, args.base_port);
-        pawl_plan::plan(&PlanArgs { insecure_clients: true, ..plan })?;
+        let plan = PlanArgs { insecure_clients: true, ..plan };
+        record(&args.dir, Invocation::of("plan"), || Ok(pawl_plan::plan(&plan)?))?;
     }
     let folder = OperatorFolder::open(&args.dir)?;
     let addresses = folder.addresses.iter().flat_map(|node| [&node.client, &node.peer, &node.http]);

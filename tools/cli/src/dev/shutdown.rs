@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use pawl_operator::command_log::{Invocation, record};
 use pawl_operator::output::println;
 use pawl_operator::{Busy, command_line, status, stop};
 
@@ -17,7 +18,7 @@ const SECOND_CTRL_C: &str =
 
 /// Makes a planned stop. If that fails, the nodes are killed, and the error says what that means.
 pub fn run(mut nodes: Nodes, dir: &Path) -> anyhow::Result<()> {
-    if let Err(failure) = stop_in_turn(&mut nodes, dir) {
+    if let Err(failure) = record(dir, Invocation::of("stop"), || stop_in_turn(&mut nodes, dir)) {
         // The later lines advise on a cluster that keeps running, which this one does not.
         let failure = failure.to_string();
         let cause = failure.lines().next().unwrap_or_default().trim_end_matches('.');

@@ -1,6 +1,7 @@
 //! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
 
 mod advice;
+mod audit_log;
 mod backups;
 mod bench;
 mod clearings;
@@ -15,6 +16,7 @@ mod exhaustion;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod hashes;
+mod history;
 mod intruders;
 mod late_orders;
 mod late_writes;

@@ -105,8 +105,9 @@ fn changes_from_two_copies_at_once_all_last() {
     std::thread::scope(|scope| {
         for (name, copy) in ["ann", "bob"].into_iter().zip(&copies) {
             scope.spawn(move || {
-                (0..3)
-                    .for_each(|it| run(copy.path(), &format!("user add {name}{it} --role reader")))
+                (0..3).for_each(|it| {
+                    _ = run(copy.path(), &format!("user add {name}{it} --role reader"))
+                })
             });
         }
     });
@@ -197,7 +198,7 @@ fn halt_on(cluster: &Cluster, disks: &[Disk; 5]) {
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
 }
 
-fn copy_of(cluster: &Cluster) -> TempDir {
+pub fn copy_of(cluster: &Cluster) -> TempDir {
     let copy = TempDir::new().unwrap();
     let parts = ["operator", "clients", "manifest.json", "access.json", "addresses.toml"];
     let copied = Command::new("cp")
@@ -210,8 +211,10 @@ fn copy_of(cluster: &Cluster) -> TempDir {
     copy
 }
 
-fn run(dir: &Path, command: &str) {
+/// Gives what it printed on standard output.
+pub fn run(dir: &Path, command: &str) -> String {
     let mut pawl = Command::new(env!("CARGO_BIN_EXE_pawl"));
     let output = pawl.args(command.split(' ')).arg("--dir").arg(dir).output().unwrap();
     assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
 }

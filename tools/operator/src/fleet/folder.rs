@@ -13,7 +13,7 @@ use super::{Fleet, PACE, QUIET};
 use crate::caller::{Credential, Errand};
 use crate::ledgers::{Ledgers, Stored, is_initialised};
 use crate::output::eprintln;
-use crate::{history, moves, turn, words};
+use crate::{command_log, history, moves, turn, words};
 
 /// Outlasts the claim of a command that has been cut off.
 const TURN_TIMEOUT: Duration = Duration::from_micros(3 * TURN_LEASE / 2);
@@ -71,6 +71,9 @@ impl Fleet {
         change: impl FnOnce(&mut Manifest) -> Result<(), pawl_trust::Error>,
     ) -> anyhow::Result<()> {
         let changed = self.folder_to_sign()?.change_manifest(change)?;
+        let (old, new) = (self.folder().manifest.memberships(), changed.manifest.memberships());
+        let moved = (0..).zip(old.iter().zip(new.iter())).filter(|(_, (old, new))| old != new);
+        command_log::note_shards(moved.map(|(shard, _)| shard));
         Ok(self.follow(changed)?)
     }
 
@@ -112,6 +115,7 @@ impl Fleet {
             eprintln!(
                 "This folder's manifest was behind, and has been brought up to date from the nodes."
             );
+            command_log::note_folder_was_behind();
             moves::forget_intent(&newer)?;
             let has_same_nodes = newer.manifest.nodes == self.folder().manifest.nodes;
             if !has_same_nodes {
@@ -196,8 +200,10 @@ impl Fleet {
 
     fn open_with_latest_users(&mut self) -> anyhow::Result<OperatorFolder> {
         let mut folder = OperatorFolder::open(&self.folder().dir)?;
-        if !self.access_lists.is_empty() {
-            folder.take_up_access(mem::take(&mut self.access_lists).into_values())?;
+        if !self.access_lists.is_empty()
+            && folder.take_up_access(mem::take(&mut self.access_lists).into_values())?
+        {
+            command_log::note_folder_was_behind();
         }
         Ok(folder)
     }

@@ -214,6 +214,9 @@ impl Fleet {
     }
 
     pub fn send(&mut self, orders: BTreeMap<NodeId, Orders>) {
+        crate::command_log::note_shards(
+            orders.values().flat_map(|it| &it.replicas).map(|it| it.shard),
+        );
         self.deliver(orders.into_iter().map(|(node, it)| (node, Errand::Orders(it))).collect());
     }
 

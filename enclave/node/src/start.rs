@@ -143,8 +143,15 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let recovery_polls = new_polls(cores.recovery_loops(workers))?;
     let recovery_loops = recovery_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
-    let (mut node, adopted) =
-        Node::new(folder, (queues, worker_count), write_loops, mailboxes, recovery_loops, stop);
+    let (mut node, adopted) = Node::new(
+        folder,
+        (queues, worker_count),
+        write_loops,
+        mailboxes,
+        recovery_loops,
+        peers::new_runtime()?,
+        stop,
+    );
     let asked_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
     node.quota_bytes = asked_bytes.or_else(|| default_quota_bytes(&node.folder));
     node.client_limit.set(max_clients);
@@ -177,6 +184,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let quota_bytes = node.quota_bytes.unwrap_or(u64::MAX);
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
     spawn(&node, "lease", move |node| LeaseLoop::new(node, lease_poll)?.run())?;
+    spawn(&node, "handshakes", |node| node.handshakes.block_on(std::future::pending()))?;
     spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener, files.places))?;
     spawn(&node, "client-listener", move |node| {
         clients::Listener::new(node, client_listener, most_asked, files)?.run()

@@ -8,7 +8,8 @@ use pawl_core::{
     Outcome, Probe, Report, ShardId, Status, StatusPoll,
 };
 use pawl_trust::{
-    Amendment, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest, Signable, Signed, SignedAccess,
+    Amendment, Identity, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest, Signable, Signed,
+    SignedAccess,
 };
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
@@ -160,6 +161,10 @@ pub fn decode<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<Option<T>> {
     };
     *input = rest;
     borsh::from_slice(body).map(Some)
+}
+
+pub(crate) fn longest_frame_from(peer: Identity) -> usize {
+    if peer == Identity::Observer { SHORT_FRAME_BYTES } else { MAX_FRAME_BYTES }
 }
 
 pub(crate) fn body_length(prefix: [u8; 4], most: usize) -> io::Result<usize> {

@@ -1,23 +1,21 @@
-//! Opening a connection. These calls block, so a node makes them off its event loops.
+//! What two ends tell each other as a connection opens, and a connection whose calls block.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Incarnation, NodeId};
 use pawl_trust::{Identity, Roster, SignedAccess};
 use rustls::Connection;
 
-use crate::frame::{MAX_FRAME_BYTES, SHORT_FRAME_BYTES, body_length, encode};
+use crate::frame::{body_length, encode, longest_frame_from};
 use crate::time_limited::{IO_TIMEOUT, TimeLimited};
-use crate::{FORMAT_VERSION, Formats};
+use crate::{FORMAT_VERSION, Opening};
 
 /// Short, because the kernel resends a lost SYN ever more slowly, and a healed network must be
 /// noticed within seconds.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// For a peer to prove its key and give its formats, and for all of the observer's handshake.
-const HANDSHAKE_TIMEOUT: Duration = IO_TIMEOUT.saturating_mul(2);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
@@ -88,8 +86,6 @@ pub struct Channel {
     pub peer: Identity,
     /// The peer format that both ends speak.
     pub format: u32,
-    /// Set while the handshake lasts.
-    deadline: Option<Instant>,
 }
 
 impl Channel {
@@ -104,93 +100,57 @@ impl Channel {
         node: NodeId,
         hello: impl FnOnce() -> Hello,
     ) -> Result<(Channel, Hello), Error> {
-        let tls = roster.peer_tls.dial(node)?;
-        Channel::open(roster, connect(roster, node)?, tls.into(), hello)
+        let socket = connect(roster, node)?;
+        Channel::open(socket, Opening::dial(roster, node, hello)?)
     }
 
-    /// A hello can be long, so it is made only for a caller that has proved its key.
     pub fn accept(
         roster: &Roster,
         socket: TcpStream,
         hello: impl FnOnce() -> Hello,
     ) -> Result<(Channel, Hello), Error> {
-        Channel::open(roster, socket, roster.peer_tls.accept()?.into(), hello)
+        Channel::open(socket, Opening::accept(roster, hello)?)
     }
 
     pub fn send(&mut self, frame: &impl BorshSerialize) -> io::Result<()> {
         let mut bytes = Vec::new();
         encode(frame, &mut bytes);
         self.tls.writer().write_all(&bytes)?;
-        let socket = &mut TimeLimited { socket: &self.socket, deadline: self.deadline };
         while self.tls.wants_write() {
-            self.tls.write_tls(socket)?;
+            self.tls.write_tls(&mut self.socket)?;
         }
         Ok(())
     }
 
     pub fn receive<T: BorshDeserialize>(&mut self) -> io::Result<T> {
-        let most =
-            if self.peer == Identity::Observer { SHORT_FRAME_BYTES } else { MAX_FRAME_BYTES };
         let mut prefix = [0; 4];
         self.read_exact(&mut prefix)?;
-        let mut body = vec![0; body_length(prefix, most)?];
+        let mut body = vec![0; body_length(prefix, longest_frame_from(self.peer))?];
         self.read_exact(&mut body)?;
         borsh::from_slice(&body)
     }
 
     fn open(
-        roster: &Roster,
         socket: TcpStream,
-        mut tls: Connection,
-        hello: impl FnOnce() -> Hello,
+        mut opening: Opening<impl FnOnce() -> Hello>,
     ) -> Result<(Channel, Hello), Error> {
         socket.set_nodelay(true)?;
-        let deadline = Some(Instant::now() + HANDSHAKE_TIMEOUT);
-        tls.set_buffer_limit(None);
-        tls.complete_io(&mut TimeLimited { socket: &socket, deadline })?;
-        let peer = roster
-            .peer_tls
-            .identify(&tls)
-            .ok_or_else(|| io::Error::from(io::ErrorKind::TimedOut))?;
-
-        let mut channel = Channel { socket, tls, peer, format: 0, deadline };
-        channel.format = channel.agree_on_format(Formats::under(&roster.manifest))?;
-        let mut hello = hello();
-        if peer == Identity::Observer {
-            hello.access = None;
-        } else {
-            // A long list of users on a narrow link may take as long as it needs, while it moves.
-            channel.lift_deadline()?;
+        while !opening.is_open() {
+            let deadline = opening.step_deadline();
+            match opening.step(&mut TimeLimited { socket: &socket, deadline }) {
+                Err(Error::Io(error)) if error.kind() == io::ErrorKind::Interrupted => {}
+                stepped => stepped?,
+            }
         }
-        channel.send(&hello)?;
-        let theirs = channel.receive()?;
-        channel.lift_deadline()?;
-        Ok((channel, theirs))
-    }
-
-    fn lift_deadline(&mut self) -> io::Result<()> {
-        self.deadline = None;
-        self.socket.set_read_timeout(Some(IO_TIMEOUT))?;
-        self.socket.set_write_timeout(Some(IO_TIMEOUT))
-    }
-
-    /// This exchange is the same in every format, so that any two builds can say why they do not agree.
-    fn agree_on_format(&mut self, ours: Formats) -> Result<u32, Error> {
-        self.send(&ours.newest)?;
-        self.send(&ours.oldest)?;
-        let newest = self.receive()?;
-        if newest < ours.oldest {
-            return Err(Error::TooOld { theirs: newest, oldest: ours.oldest });
-        }
-        let oldest = self.receive()?;
-        ours.agree(Formats { oldest, newest }).ok_or(Error::TooNew(oldest))
+        socket.set_read_timeout(Some(IO_TIMEOUT))?;
+        socket.set_write_timeout(Some(IO_TIMEOUT))?;
+        Ok(opening.finish(socket))
     }
 
     fn read_exact(&mut self, bytes: &mut [u8]) -> io::Result<()> {
-        let socket = &mut TimeLimited { socket: &self.socket, deadline: self.deadline };
         match &mut self.tls {
-            Connection::Client(tls) => rustls::Stream::new(tls, socket).read_exact(bytes),
-            Connection::Server(tls) => rustls::Stream::new(tls, socket).read_exact(bytes),
+            Connection::Client(tls) => rustls::Stream::new(tls, &mut self.socket).read_exact(bytes),
+            Connection::Server(tls) => rustls::Stream::new(tls, &mut self.socket).read_exact(bytes),
         }
     }
 }

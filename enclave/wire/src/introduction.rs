@@ -20,7 +20,7 @@ use crate::handshake::connect;
 use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 
 /// No TLS connection begins with this byte. The cluster's knock, the manifest's serial and the manifest follow it.
-const OPENING: u8 = b'K';
+pub const OPENING: u8 = b'K';
 
 /// Only one is read and checked at a time, so that callers can tie up the memory of only one
 /// manifest, and one core at the most.
@@ -37,18 +37,10 @@ pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
     socket.write_all(&bytes)
 }
 
-/// Waits for the caller's first byte, and leaves it to be read.
-pub fn is_coming(socket: &TcpStream) -> io::Result<bool> {
-    let mut first = [0];
-    socket.set_read_timeout(Some(IO_TIMEOUT))?;
-    socket.peek(&mut first)?;
-    Ok(first == [OPENING])
-}
-
 /// Gives the manifest if it is newer than the roster's and has the operator's signature. Gives `None`
 /// too if another is being read, for the caller tries again for as long as it is refused.
 pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<Manifest>>> {
-    let mut caller = TimeLimited { socket, deadline: Some(Instant::now() + IO_TIMEOUT) };
+    let mut caller = TimeLimited { socket, deadline: Instant::now() + IO_TIMEOUT };
     let (mut opening, mut serial, mut length) = ([0], [0; 8], [0; 4]);
     caller.read_exact(&mut opening)?;
     let mut knock = Knock(Default::default());

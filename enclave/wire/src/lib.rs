@@ -7,6 +7,7 @@ mod formats;
 mod frame;
 mod handshake;
 pub mod introduction;
+mod opening;
 mod time_limited;
 
 pub use formats::{FORMAT_VERSION, Formats, OLDEST_FORMAT};
@@ -14,5 +15,6 @@ pub use frame::{
     Dismissal, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES, decode,
     encode,
 };
-pub use handshake::{Channel, Error, Hello, Lane};
+pub use handshake::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane};
+pub use opening::Opening;
 pub use pawl_core::{Alarm, Status};

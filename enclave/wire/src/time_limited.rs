@@ -9,16 +9,14 @@ pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct TimeLimited<'a> {
     pub socket: &'a TcpStream,
-    /// With none, the socket's own timeouts hold.
-    pub deadline: Option<Instant>,
+    pub deadline: Instant,
 }
 
 impl TimeLimited<'_> {
     fn limit(&self, set: fn(&TcpStream, Option<Duration>) -> io::Result<()>) -> io::Result<()> {
-        let Some(deadline) = self.deadline else { return Ok(()) };
-        match deadline.saturating_duration_since(Instant::now()) {
+        match self.deadline.saturating_duration_since(Instant::now()) {
             Duration::ZERO => Err(ErrorKind::TimedOut.into()),
-            left => set(self.socket, Some(left.min(IO_TIMEOUT))),
+            left => set(self.socket, Some(left)),
         }
     }
 }

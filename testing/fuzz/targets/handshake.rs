@@ -37,7 +37,8 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     thread::scope(|scope| {
         let caller = scope.spawn(|| call(caller, has_key, input).ok());
         let (socket, _) = LISTENER.accept().unwrap();
-        if introduction::is_coming(&socket).is_ok_and(|it| it) {
+        let mut first = [0];
+        if socket.peek(&mut first).is_ok() && first == [introduction::OPENING] {
             let offered = introduction::receive(&socket, &NODE).ok().flatten();
             assert!(offered.is_none_or(|it| it == PLAN.sign(samples::next_manifest())));
             drop(socket);

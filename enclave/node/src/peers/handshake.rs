@@ -1,26 +1,38 @@
-//! Opens links, each on a short-lived thread, so that no event loop waits for a name lookup, a
-//! dead machine or a handshake.
+//! Opens links. All handshakes share one thread, so that no event loop waits for a name lookup, a
+//! dead machine or a handshake, and a node's threads do not grow with its peers.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::discriminant;
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::thread;
 
 use parking_lot::Mutex;
 use pawl_core::{Clearable, NodeId, ProcessId};
-use pawl_trust::Identity;
-use pawl_wire::{Channel, Error, Hello, Lane, introduction};
+use pawl_trust::{Address, Identity};
+use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+use tokio::runtime::{self, Runtime};
+use tokio::task::spawn_blocking;
+use tokio::time::{timeout, timeout_at};
 
 use super::pending_handshakes::PendingHandshakes;
 use super::porch::{Caller, Porch};
 use crate::connection::Link;
 use crate::state::{Mail, Node};
 
+/// Name lookups and introductions block, so each has a thread while it lasts.
+const MOST_BLOCKING_THREADS: usize = 64;
 const WAITING_PER_PLACE: usize = 2;
 /// The most files that callers can hold, for each of the places that [`accept`] is given.
 pub(crate) const FILES_PER_PLACE: usize =
     WAITING_PER_PLACE + 2 * PendingHandshakes::FILES_PER_PLACE;
+
+/// For [`Node::handshakes`].
+pub(crate) fn new_runtime() -> io::Result<Runtime> {
+    let mut builder = runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(MOST_BLOCKING_THREADS).thread_name("lookup").build()
+}
 
 /// Accepts peers, the operator and the observer, for ever. They have this many places for handshakes.
 pub(crate) fn accept(node: &Arc<Node>, listener: TcpListener, places: usize) -> anyhow::Result<()> {
@@ -37,59 +49,127 @@ pub(crate) fn accept(node: &Arc<Node>, listener: TcpListener, places: usize) -> 
 }
 
 fn begin_answer(node: &Arc<Node>, caller: Caller, pending: &Arc<Mutex<PendingHandshakes>>) {
-    let Caller { socket, from, .. } = caller;
-    let Some(number) = pending.lock().enter(&socket, from, node.now()) else { return };
-    let (node, inside) = (Arc::clone(node), Arc::clone(pending));
-    let has_begun = spawn(move || {
-        match answer(&node, socket) {
+    let Some(number) = pending.lock().enter(&caller.socket, caller.from, node.now()) else {
+        return;
+    };
+    let (runtime, node, pending) = (&node.handshakes, Arc::clone(node), Arc::clone(pending));
+    runtime.spawn(async move {
+        let from = caller.from;
+        match answer(&node, caller).await {
             Ok(Some(link)) => node.mailbox(link.lane).post(Mail::Accepted(link)),
             Ok(None) => {}
             Err(error) => log_failure(&node, None, &from, &error),
         }
-        inside.lock().leave(number);
-    });
-    if !has_begun {
         pending.lock().leave(number);
-    }
+    });
 }
 
 /// Gives no link if the caller came only to hand over a manifest.
-fn answer(node: &Node, socket: TcpStream) -> Result<Option<Box<Link>>, Error> {
-    let (is_introduction, layout) = (introduction::is_coming(&socket)?, node.layout());
-    if is_introduction {
-        if let Some(manifest) = introduction::receive(&socket, &layout.roster)? {
-            node.offer_manifest(manifest);
-        }
-        return Ok(None);
+async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, Error> {
+    let (layout, clearings) = (node.layout(), node.clearings());
+    if caller.is_introduction {
+        let node = Arc::clone(node);
+        let receive = move || {
+            caller.socket.set_nonblocking(false)?;
+            let manifest = introduction::receive(&caller.socket, &layout.roster)?;
+            manifest.into_iter().for_each(|manifest| node.offer_manifest(manifest));
+            Ok(None)
+        };
+        return spawn_blocking(receive).await.map_err(io::Error::from)?;
     }
-    let clearings = node.clearings();
-    let (channel, hello) =
-        Channel::accept(&layout.roster, socket, || node.hello(Lane::Status, &layout))?;
+    let opening = Opening::accept(&layout.roster, || node.hello(Lane::Status, &layout))?;
+    let (channel, hello) = open(TcpStream::from_std(caller.socket)?, opening).await?;
     admit(node, channel, hello, clearings).map(Some)
 }
 
-/// The result comes to `lane`'s mailbox. False if the dial could not even begin.
-pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
-    let node = Arc::clone(node);
-    spawn(move || {
-        let (layout, clearings) = (node.layout(), node.clearings());
-        let Some(address) = layout.roster.addresses.get(usize::from(peer)).map(|it| &it.peer)
-        else {
-            return node.mailbox(lane).post(Mail::Dialled(peer, None));
-        };
-        let opened = Channel::dial(&layout.roster, peer, &node.hello(lane, &layout));
-        // The status loop dials every peer that matters, and goes on until it is let in. A plan's
-        // manifest is news to nobody.
-        if opened.as_ref().is_err_and(Error::may_be_unknown_key)
-            && lane == Lane::Status
-            && layout.serial() > 0
-        {
-            introduction::send(&layout.roster, peer).ok();
+/// The result comes to `lane`'s mailbox.
+pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) {
+    let (runtime, node) = (&node.handshakes, Arc::clone(node));
+    runtime.spawn(async move {
+        let link = call(&node, peer, lane).await;
+        node.mailbox(lane).post(Mail::Dialled(peer, link));
+    });
+}
+
+async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
+    let (layout, clearings) = (node.layout(), node.clearings());
+    let address = &layout.roster.addresses.get(usize::from(peer))?.peer;
+    let opened = async {
+        let socket = connect(address).await?;
+        open(socket, Opening::dial(&layout.roster, peer, || node.hello(lane, &layout))?).await
+    };
+    let opened = opened.await;
+    // The status loop dials every peer that matters, and goes on until it is let in. A plan's
+    // manifest is news to nobody.
+    if opened.as_ref().is_err_and(Error::may_be_unknown_key)
+        && lane == Lane::Status
+        && layout.serial() > 0
+    {
+        let roster = Arc::clone(&layout.roster);
+        spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
+    }
+    let link = opened.and_then(|(channel, hello)| admit(node, channel, hello, clearings));
+    link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
+}
+
+/// Tries each of the peer's addresses until its machine answers. A refusal is an answer: the node is off.
+async fn connect(address: &Address) -> io::Result<TcpStream> {
+    let found = match address.host.parse() {
+        Ok(ip) => vec![SocketAddr::new(ip, address.port)],
+        Err(_) => {
+            let address = address.clone();
+            spawn_blocking(move || address.resolve()).await??
         }
-        let link = opened.and_then(|(channel, hello)| admit(&node, channel, hello, clearings));
-        let link = link.inspect_err(|error| log_failure(&node, Some(peer), address, error));
-        node.mailbox(lane).post(Mail::Dialled(peer, link.ok()));
-    })
+    };
+    let mut outcome = Err(ErrorKind::AddrNotAvailable.into());
+    for next in found {
+        outcome = timeout(CONNECT_TIMEOUT, TcpStream::connect(next))
+            .await
+            .unwrap_or_else(|elapsed| Err(elapsed.into()));
+        if outcome.as_ref().err().is_none_or(|it| it.kind() == ErrorKind::ConnectionRefused) {
+            break;
+        }
+    }
+    outcome
+}
+
+async fn open(
+    socket: TcpStream,
+    mut opening: Opening<'_, impl FnOnce() -> Hello>,
+) -> Result<(Channel, Hello), Error> {
+    socket.set_nodelay(true)?;
+    while !opening.is_open() {
+        let interest = if opening.wants_write() { Interest::WRITABLE } else { Interest::READABLE };
+        let ready = timeout_at(opening.step_deadline().into(), socket.ready(interest));
+        ready.await.map_err(io::Error::from)??;
+        match opening.step(&mut Unwaiting(&socket)) {
+            Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => {}
+            stepped => stepped?,
+        }
+    }
+    Ok(opening.finish(socket.into_std()?))
+}
+
+struct Unwaiting<'a>(&'a TcpStream);
+
+impl Read for Unwaiting<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.0.try_read(bytes)
+    }
+}
+
+impl Write for Unwaiting<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.try_write(bytes)
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.0.try_write_vectored(pieces)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn admit(node: &Node, channel: Channel, hello: Hello, clearings: u64) -> Result<Box<Link>, Error> {
@@ -108,10 +188,6 @@ fn admit(node: &Node, channel: Channel, hello: Hello, clearings: u64) -> Result<
         hello.manifest_serial,
         clearings,
     )?))
-}
-
-fn spawn(body: impl FnOnce() + Send + 'static) -> bool {
-    thread::Builder::new().name("handshake".into()).spawn(body).is_ok()
 }
 
 /// A peer that is down is reported once, by the status loop. One that answers wrongly needs a

@@ -201,8 +201,8 @@ impl Links {
         let is_due = |at| self.now >= at || self.node.reach.called_at(to) + INTERVAL > at;
         if matches!(*outgoing, Outgoing::Closed { redial_at } if is_due(redial_at))
             && !self.layout.manifest().is_retired(to)
-            && handshake::dial(&self.node, to, self.lane)
         {
+            handshake::dial(&self.node, to, self.lane);
             *outgoing = Outgoing::Dialling { output: Vec::new() };
         }
     }

@@ -9,6 +9,6 @@ mod pending_handshakes;
 mod porch;
 
 pub(crate) use exchange::Exchange;
-pub(crate) use handshake::{FILES_PER_PLACE, accept};
+pub(crate) use handshake::{FILES_PER_PLACE, accept, new_runtime};
 pub(crate) use lease_loop::{LeaseLoop, Replaced};
 pub(crate) use links::{Hearing, Links, Route};

@@ -16,7 +16,7 @@ pub(super) struct PendingHandshakes {
     /// In order of arrival.
     handshakes: BTreeMap<u64, Pending>,
     arrivals: u64,
-    /// How many have been evicted, and still have a thread.
+    /// How many have been evicted, and have yet to end.
     leaving: usize,
 }
 
@@ -40,7 +40,7 @@ impl PendingHandshakes {
             let whom = self.whom_to_evict(from, now).filter(|_| self.leaving < self.places)?;
             let evicted = self.handshakes.remove(&whom)?;
             self.leaving += 1;
-            // Its thread wakes with an error, and ends.
+            // Its task wakes with an error, and ends.
             evicted.socket.shutdown(Shutdown::Both).ok();
         }
         self.arrivals += 1;
@@ -49,7 +49,7 @@ impl PendingHandshakes {
         Some(self.arrivals)
     }
 
-    /// To be called as its thread ends.
+    /// To be called as its task ends.
     pub fn leave(&mut self, number: u64) {
         self.leaving -= usize::from(self.handshakes.remove(&number).is_none());
     }
@@ -94,7 +94,7 @@ mod tests {
     }
 
     #[test]
-    fn the_evicted_count_until_their_threads_have_ended() {
+    fn the_evicted_count_until_they_have_ended() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (mut pending, flood) = (PendingHandshakes::new(MOST_HANDSHAKES), [10, 0, 0, 1].into());

@@ -1,4 +1,4 @@
-//! Where a caller on the peer port waits, without a thread, for its first bytes. Those show whether it
+//! Where a caller on the peer port waits for its first bytes. Those show whether it
 //! knows the cluster's knock.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use pawl_trust::Knock;
+use pawl_wire::introduction;
 
 /// Each turn accepts a batch of this share of the room. A flood that came faster than it was accepted would
 /// queue in the kernel, ahead of the members.
@@ -34,9 +35,11 @@ pub(super) struct Porch {
 }
 
 pub(super) struct Caller {
+    /// It does not block.
     pub socket: std::net::TcpStream,
     pub from: IpAddr,
     pub has_knocked: bool,
+    pub is_introduction: bool,
 }
 
 impl Porch {
@@ -57,9 +60,10 @@ impl Porch {
                 timeout = if leaving.is_empty() { REVIEW_INTERVAL } else { Duration::ZERO };
                 break;
             };
-            match self.hear(&socket) {
-                Some(has_knocked) => leaving.extend(Caller::new(socket, from.ip(), has_knocked)),
-                None => self.take_in(socket, from.ip()),
+            if socket.peek(&mut [0]).is_ok() {
+                leaving.push(self.hear(socket, from.ip()));
+            } else {
+                self.take_in(socket, from.ip());
             }
         }
         match self.poll.poll(&mut self.events, Some(timeout)) {
@@ -75,17 +79,18 @@ impl Porch {
         }
         for (mut socket, from, _) in due {
             if self.poll.registry().deregister(&mut socket).is_ok() {
-                let has_knocked = self.hear(&socket) == Some(true);
-                leaving.extend(Caller::new(socket, from, has_knocked));
+                leaving.push(self.hear(socket, from));
             }
         }
         Ok(leaving)
     }
 
-    /// Whether the caller has knocked, or `None` if it has said nothing.
-    fn hear(&self, socket: &TcpStream) -> Option<bool> {
+    fn hear(&self, socket: TcpStream, from: IpAddr) -> Caller {
         let mut first = [0; FIRST_BYTES];
-        socket.peek(&mut first).ok().map(|length| self.knock.is_in(&first[..length]))
+        let length = socket.peek(&mut first).unwrap_or(0);
+        let has_knocked = self.knock.is_in(&first[..length]);
+        let is_introduction = has_knocked && first[0] == introduction::OPENING;
+        Caller { socket: socket.into(), from, has_knocked, is_introduction }
     }
 
     fn take_in(&mut self, mut socket: TcpStream, from: IpAddr) {
@@ -94,13 +99,5 @@ impl Porch {
         if self.poll.registry().register(&mut socket, token, Interest::READABLE).is_ok() {
             self.waiting.insert(token, (socket, from, Instant::now()));
         }
-    }
-}
-
-impl Caller {
-    fn new(socket: TcpStream, from: IpAddr, has_knocked: bool) -> Option<Caller> {
-        let socket = std::net::TcpStream::from(socket);
-        socket.set_nonblocking(false).ok()?;
-        Some(Caller { socket, from, has_knocked })
     }
 }

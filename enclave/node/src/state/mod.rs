@@ -51,6 +51,8 @@ pub(crate) struct Node {
     pub status_loop: Mailbox,
     pub recovery_loops: Vec<Mailbox>,
     pub lease_loop: Mailbox,
+    /// Runs the handshakes of all the loops' links.
+    pub handshakes: tokio::runtime::Runtime,
     pub leasing: Arc<Leasing>,
     pub view: RwLock<View>,
     pub reach: Reach,
@@ -112,6 +114,7 @@ impl Node {
         (write_loops, write_loop_count): (Vec<WorkQueue<Write>>, WorkerCount),
         [status_loop, lease_loop]: [Mailbox; 2],
         recovery_loops: Vec<Mailbox>,
+        handshakes: tokio::runtime::Runtime,
         stop: SyncSender<anyhow::Result<()>>,
     ) -> (Node, Receiver<Box<dyn Send>>) {
         let layout = Layout::new(Arc::clone(&folder.roster), folder.enclave.digest_key());
@@ -126,6 +129,7 @@ impl Node {
             shards: Arc::new(shards),
             leasing,
             lease_loop,
+            handshakes,
             reach: Reach::new(layout.settings.memberships.len()),
             manifest_serial: AtomicU64::new(layout.serial()),
             layout: RwLock::new(Arc::new(layout)),

@@ -4,6 +4,7 @@
 //! Filling an empty node is mostly decrypting and touching new memory, which one core cannot do
 //! within the ten seconds promised. So a recovery loop for each core takes a share of the shards.
 
+mod agenda;
 mod awaited;
 mod pacer;
 
@@ -15,6 +16,7 @@ use pawl_core::{Message, Micros, ShardId};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
+use self::agenda::Agenda;
 use self::pacer::Pacer;
 use crate::peers::Exchange;
 use crate::state::Node;
@@ -34,6 +36,7 @@ pub(crate) struct RecoveryLoop {
     node: Arc<Node>,
     exchange: Exchange,
     pacer: Pacer,
+    agenda: Agenda,
     index: usize,
     rounds_at: Micros,
     /// When the next pages of a move are due, if this recovery loop has any moves.
@@ -47,6 +50,7 @@ impl RecoveryLoop {
         Ok(RecoveryLoop {
             exchange: Exchange::new(&node, Lane::Recovery(index), poll)?,
             pacer: Pacer::default(),
+            agenda: Agenda::default(),
             index: index.into(),
             rounds_at: 0,
             move_at: None,
@@ -58,7 +62,8 @@ impl RecoveryLoop {
     pub fn run(mut self) -> anyhow::Result<()> {
         self.dial_first_witnesses();
         loop {
-            let due_at = self.move_at.map_or(self.rounds_at, |at| at.min(self.rounds_at));
+            let timers = self.move_at.into_iter().chain(self.agenda.owed_pass_at());
+            let due_at = timers.fold(self.rounds_at, Micros::min);
             let due_at = if std::mem::take(&mut self.pacer.unfinished) > 0 { 0 } else { due_at };
             self.exchange.begin_turn(Some(due_at.saturating_sub(self.node.now())), |_, _| {})?;
             for (route, frame) in self.exchange.receive() {
@@ -70,7 +75,7 @@ impl RecoveryLoop {
             self.pacer.poll_deferred(&self.node, &mut self.exchange.links);
             if self.exchange.links.now >= self.rounds_at {
                 self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;
-                for shard in self.share_of(&self.node.shards.active()) {
+                for shard in share_of(&self.node, self.index, &self.node.shards.active()) {
                     self.pacer.poll(&self.node, shard, &mut self.exchange.links);
                 }
             }
@@ -80,7 +85,7 @@ impl RecoveryLoop {
 
     /// While the disk is read, and before any peer has said whether it serves.
     fn dial_first_witnesses(&mut self) {
-        if let Some(&shard) = self.share_of(&self.node.shards.held()).first() {
+        if let Some(&shard) = share_of(&self.node, self.index, &self.node.shards.held()).first() {
             let layout = self.node.layout();
             let members = layout.settings.membership(shard).members().iter();
             members.filter(|&&it| it != self.node.id).for_each(|&it| self.exchange.links.dial(it));
@@ -93,6 +98,7 @@ impl RecoveryLoop {
         {
             self.node.shards.receive(from, shard, page);
             self.pacer.on_page(&self.node, from, shard, round);
+            self.agenda.put_back(shard);
             let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);
             if self.node.shards.is_serving(shard) && !is_paced() {
                 self.pacer.poll(&self.node, shard, &mut self.exchange.links);
@@ -100,17 +106,12 @@ impl RecoveryLoop {
         }
     }
 
-    /// A page returns to the recovery loop that asked, so a shard may change hands at any time.
-    fn share_of(&self, shards: &[ShardId]) -> Vec<ShardId> {
-        shards.iter().skip(self.index).step_by(self.node.recovery_loops.len()).copied().collect()
-    }
-
     fn carry_moves(&mut self) {
         let (node, now) = (&self.node, self.exchange.links.now);
         if self.move_at.is_some_and(|at| now < at) {
             return;
         }
-        let shards = self.share_of(&node.recovery_plan.read().moves);
+        let shards = share_of(&self.node, self.index, &node.recovery_plan.read().moves);
         self.move_at = (!shards.is_empty()).then_some(now + MOVE_INTERVAL);
         // A replica then asks for no page, but must still ask for the rolls that let it cross to the new side.
         let is_behind =
@@ -126,22 +127,36 @@ impl RecoveryLoop {
         }
     }
 
-    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
+    /// Keeps recovery's pages flowing.
     fn rebuild(&mut self) {
-        let node = &self.node;
-        let mut shards = self.share_of(&node.recovery_plan.read().recoveries);
-        shards.retain(|&shard| !node.shards.is_serving(shard));
-        for shard in shards {
-            // The next flush may be the one that makes room, or that ends this recovery.
+        let (node, began) = (&self.node, self.node.now());
+        let share = || share_of(node, self.index, &node.recovery_plan.read().recoveries);
+        let is_a_pass = self.agenda.try_pass(share, began);
+        if !self.agenda.is_empty() {
+            // The next flush may be the one that makes room, or that ends a recovery.
             self.exchange.await_next_flush();
+        }
+        while let Some(shard) = self.agenda.take_next() {
+            if node.shards.is_serving(shard) {
+                continue;
+            }
             self.pacer.poll(node, shard, &mut self.exchange.links);
             if node.shards.is_serving(shard) {
                 node.status_loop.wake();
             }
             // Peers wait for this loop's pages while a member works on its tables.
             if self.pacer.is_full(&self.exchange.links) || self.pacer.unfinished > 0 {
+                self.agenda.put_back(shard);
                 break;
             }
         }
+        if is_a_pass {
+            self.agenda.on_passed(began, node.now());
+        }
     }
+}
+
+/// A page returns to the recovery loop that asked, so a shard may change hands at any time.
+fn share_of(node: &Node, index: usize, shards: &[ShardId]) -> Vec<ShardId> {
+    shards.iter().skip(index).step_by(node.recovery_loops.len()).copied().collect()
 }

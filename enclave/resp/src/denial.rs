@@ -11,7 +11,7 @@ use crate::refusal::Refusal;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Denial<'a> {
     pub reason: DenialReason,
-    /// Who is logged in, or whose name a failed login gave.
+    /// Who is or was logged in, or whose name a failed login gave.
     pub user: Option<&'a str>,
     pub command: Option<&'static str>,
     pub key: Option<&'a [u8]>,
@@ -42,12 +42,13 @@ pub(crate) fn report(refusal: &Refusal, words: &[&[u8]], login: &Login, server: 
             let is_user = |name: &&str| server.access().is_some_and(|it| it.has_had_user(name));
             (claimed_name(words).filter(is_user), None)
         }
-        (DenialReason::NotLoggedIn, _) => (None, None),
+        // The number of its arguments has not been checked.
+        (DenialReason::NotLoggedIn, _) => (login.last_user(), None),
         (_, Some(Verb::Keyed(verb))) => {
             let keys = verb.keys(&words[1..]);
-            (Some(login.user()), keys.iter().find(|key| !login.covers(key)).or(keys.first()))
+            (login.last_user(), keys.iter().find(|key| !login.covers(key)).or(keys.first()))
         }
-        _ => (Some(login.user()), None),
+        _ => (login.last_user(), None),
     };
     let key = key.copied().filter(|key| key.len() <= MAX_KEY_BYTES);
     server.on_denied(Denial { reason, user, command: command.map(|it| it.name), key });
@@ -62,12 +63,12 @@ pub(crate) fn report_denied(ask: &Ask, login: &Login, server: &mut impl Server) 
         _ => return,
     };
     let key = key.map(|key| &**key);
-    let (reason, user) = match key {
-        _ if login.require().is_err() => (DenialReason::NotLoggedIn, None),
-        Some(key) if !login.covers(key) => (DenialReason::OutsidePrefixes, Some(login.user())),
-        _ => (DenialReason::ReadOnly, Some(login.user())),
+    let reason = match key {
+        _ if login.require().is_err() => DenialReason::NotLoggedIn,
+        Some(key) if !login.covers(key) => DenialReason::OutsidePrefixes,
+        _ => DenialReason::ReadOnly,
     };
-    server.on_denied(Denial { reason, user, command: Some(command), key });
+    server.on_denied(Denial { reason, user: login.last_user(), command: Some(command), key });
 }
 
 /// In `AUTH name password`, or in `HELLO` with those words.

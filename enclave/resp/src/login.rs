@@ -9,6 +9,8 @@ use crate::refusal::Refusal;
 pub enum Login {
     #[default]
     Anonymous,
+    /// As `Anonymous`. The name of the user that it was is kept for the audit log.
+    Revoked(Box<str>),
     /// The cluster has no access list.
     Unrestricted,
     /// `version` names the list under which the grant was last found good.
@@ -35,20 +37,32 @@ impl Login {
             (_, None) => *self = Login::Unrestricted,
             (Login::User { version, .. }, Some(access)) if *version == access.version => {}
             (Login::User { grant, .. }, Some(access)) => {
-                let grant = access.revalidate(grant);
-                *self = grant.map_or(Login::Anonymous, |grant| Login::under(access, grant));
+                *self = match access.revalidate(grant) {
+                    Some(grant) => Login::under(access, grant),
+                    None => Login::Revoked(grant.user().into()),
+                };
             }
+            (Login::Revoked(_), Some(_)) => {}
             (Login::Anonymous | Login::Unrestricted, Some(_)) => *self = Login::Anonymous,
         }
     }
 
     pub fn require(&self) -> Result<(), Refusal> {
-        if let Login::Anonymous = self { Err(Refusal::NotAuthenticated) } else { Ok(()) }
+        if self.allows(|_| true) { Ok(()) } else { Err(Refusal::NotAuthenticated) }
     }
 
     /// Redis has this name for a connection that needs no login.
     pub fn user(&self) -> &str {
         if let Login::User { grant, .. } = self { grant.user() } else { "default" }
+    }
+
+    /// The user who logged in last, even if that login has been revoked.
+    pub fn last_user(&self) -> Option<&str> {
+        match self {
+            Login::User { grant, .. } => Some(grant.user()),
+            Login::Revoked(user) => Some(user),
+            Login::Anonymous | Login::Unrestricted => None,
+        }
     }
 
     pub fn may_write(&self) -> bool {
@@ -65,7 +79,7 @@ impl Login {
         if let Operation::Write(write) = operation {
             write.authorship.password = match self {
                 Login::User { grant, .. } => grant.password_id(),
-                Login::Anonymous | Login::Unrestricted => 0,
+                Login::Anonymous | Login::Revoked(_) | Login::Unrestricted => 0,
             };
         }
     }
@@ -76,7 +90,7 @@ impl Login {
 
     fn allows(&self, test: impl FnOnce(&Grant) -> bool) -> bool {
         match self {
-            Login::Anonymous => false,
+            Login::Anonymous | Login::Revoked(_) => false,
             Login::Unrestricted => true,
             Login::User { grant, .. } => test(grant),
         }

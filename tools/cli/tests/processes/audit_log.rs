@@ -106,11 +106,17 @@ fn writes_and_refusals_are_logged_by_every_way_in_with_no_value_and_no_password(
     ask(stranger, "HELLO 2 AUTH reader s3cret");
     ask(stranger, &format!("AUTH {secret} writer"));
     assert_eq!(ask(&mut log_in(cluster, 1, "reader"), "SET key s3cret"), "NOPERM");
-    assert_eq!(ask(&mut log_in(cluster, 1, "narrow"), "MGET mine yours"), "NOPERM");
+    let narrow = &mut log_in(cluster, 1, "narrow");
+    assert_eq!(ask(narrow, "MGET mine yours"), "NOPERM");
     eventually("a refusal", || library.wait(library.get("theirs")) == Err(Error::Forbidden));
     let proxy = Proxy::ready(cluster, &["--user=reader"]);
     heals(&mut proxy.connect(), "SET unproxied s3cret", "NOPERM");
+    eventually("the removal", || {
+        cluster.operate(&["user", "remove", "narrow"]).unwrap().status.success()
+    });
+    assert_eq!(ask(narrow, "HLEN mine"), "NOAUTH");
     let once = [
+        json!({"reason": "not-logged-in", "user": "narrow", "command": "hlen"}),
         json!({"reason": "not-logged-in", "user": null, "command": "set"}),
         json!({"reason": "wrong-password", "user": "reader", "command": "hello"}),
         json!({"reason": "wrong-password", "user": null, "command": "auth"}),

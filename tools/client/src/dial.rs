@@ -13,13 +13,14 @@ use rand::seq::SliceRandom;
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use crate::config::Credentials;
+use crate::read_ahead::ReadAhead;
 use crate::{Config, ConnectError};
 
 /// Short, because the kernel resends a lost SYN ever more slowly.
@@ -30,8 +31,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const HEAD_START: Duration = Duration::from_millis(50);
 /// Finds out about a machine that lost power while the connection was idle.
 const KEEPALIVE: Duration = Duration::from_secs(60);
-/// rustls would otherwise read from the socket 4 KB at a time.
-const TLS_READ_BYTES: usize = 32 << 10;
 const MAX_WELCOME_BYTES: usize = 16 << 20;
 
 pub(crate) trait Io: AsyncRead + AsyncWrite + Send {}
@@ -134,7 +133,7 @@ async fn open(
             let queue =
                 |tls: &mut ClientConnection| tls.writer().write_all(&login).expect("it is short");
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
-            let socket = BufReader::with_capacity(TLS_READ_BYTES, socket);
+            let socket = ReadAhead::new(socket);
             Box::pin(TlsConnector::from(credentials.tls).connect_with(name, socket, queue).await?)
         }
     };

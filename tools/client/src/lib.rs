@@ -30,6 +30,7 @@ pub mod folder;
 mod hashes;
 mod info;
 mod link;
+mod read_ahead;
 mod refresh;
 mod retired;
 

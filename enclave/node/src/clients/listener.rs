@@ -1,6 +1,10 @@
 //! Accepts clients and does their TLS handshakes, away from the workers, so that a storm of new
 //! connections does not stall those that are open.
+//!
+//! Nor does a storm defeat itself. Answering a hello is most of a handshake's cost, so handshakes that have had
+//! that come first, a client that has hung up gets none, and under a long queue the newest hello goes first.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,9 +12,10 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
-use pawl_core::Micros;
+use pawl_core::{BRIEF_WAIT, Micros};
 use pawl_resp::{Lag, SlowClients, TOO_MANY_CLIENTS};
 use pawl_trust::connection_age;
+use rustix::process::{getpriority_process, setpriority_process};
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
 use socket2::SockRef;
@@ -23,12 +28,18 @@ const LISTENER: Token = Token(usize::MAX - 1);
 /// For all handshakes together. It has room for some 7,000 honest ones.
 const BUDGET_BYTES: usize = 64 << 20;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// How many hellos are answered before the sockets are looked at again.
+const HELLOS_PER_TURN: usize = 16;
+/// On a core that it must share with a worker, this thread then gets a quarter of the time.
+const NICENESS: i32 = 5;
 
 pub(crate) struct Listener {
     node: Arc<Node>,
     listener: TcpListener,
     poll: Poll,
     handshakes: Slab<Handshake>,
+    /// The handshakes whose clients have spoken and have had no answer, by when each was accepted.
+    hellos: BTreeSet<(Micros, usize)>,
     slow_clients: SlowClients,
     max_clients: usize,
     files: Files,
@@ -72,6 +83,7 @@ impl Listener {
             listener,
             poll,
             handshakes,
+            hellos: BTreeSet::new(),
             slow_clients,
             max_clients,
             files,
@@ -81,19 +93,27 @@ impl Listener {
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut events = Events::with_capacity(256);
+        // On Linux a priority is one thread's.
+        getpriority_process(None).and_then(|it| setpriority_process(None, it + NICENESS)).ok();
+        let mut events = Events::with_capacity(1_024);
         loop {
-            match self.poll.poll(&mut events, Some(REVIEW_INTERVAL)) {
+            let wait = if self.hellos.is_empty() { REVIEW_INTERVAL } else { Duration::ZERO };
+            match self.poll.poll(&mut events, Some(wait)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
             }
             for event in events.iter().filter(|event| event.token() != LISTENER) {
                 let slot = event.token().0;
-                let has_begun = self.handshakes.get(slot).is_some_and(|it| it.tls.is_some());
-                if has_begun || event.is_readable() || event.is_error() {
+                let Some(handshake) = self.handshakes.get(slot) else { continue };
+                if handshake.tls.is_some() {
                     self.shake(slot);
+                } else if event.is_read_closed() || event.is_error() {
+                    self.remove(slot);
+                } else if event.is_readable() {
+                    self.hellos.insert((handshake.accepted_at, slot));
                 }
             }
+            self.answer_hellos();
             self.drop_overdue();
             // Also after a timeout: an accept that failed for lack of files gives no second event.
             while let Ok((socket, _)) = self.listener.accept() {
@@ -101,6 +121,16 @@ impl Listener {
                     tracing::debug!(%error, "dropped a new client");
                 }
             }
+        }
+    }
+
+    fn answer_hellos(&mut self) {
+        let now = self.node.now();
+        for _ in 0..HELLOS_PER_TURN {
+            let is_late = self.hellos.first().is_some_and(|&(since, _)| now > since + BRIEF_WAIT);
+            let next = if is_late { self.hellos.pop_last() } else { self.hellos.pop_first() };
+            let Some((_, slot)) = next else { break };
+            self.shake(slot);
         }
     }
 
@@ -180,10 +210,12 @@ impl Listener {
         }
     }
 
-    /// In a storm of honest clients, the oldest is only waiting for this thread. So it is heard once more.
+    /// In a storm of honest clients, the oldest may be only waiting for this thread to end its handshake.
     fn drop_overdue(&mut self) {
         while let Some(slot) = self.slow_clients.overdue(self.node.now()) {
-            self.shake(slot);
+            if self.handshakes[slot].tls.is_some() {
+                self.shake(slot);
+            }
             if self.remove(slot).is_some() {
                 tracing::debug!("dropped a client that did not finish its handshake");
             }
@@ -192,6 +224,7 @@ impl Listener {
 
     fn remove(&mut self, slot: usize) -> Option<Handshake> {
         let mut handshake = self.handshakes.try_remove(slot)?;
+        self.hellos.remove(&(handshake.accepted_at, slot));
         self.refusing -= usize::from(!handshake.has_room);
         self.slow_clients.update(slot, &mut handshake.lag, None);
         Some(handshake)

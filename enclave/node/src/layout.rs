@@ -1,10 +1,11 @@
 //! What one manifest means to this node. Each event loop keeps a copy of its own, so that serving a
 //! request takes no lock for it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::ensure;
 use pawl_core::{Membership, MoveStage, NodeId, Settings};
+use pawl_resp::ClientMap;
 use pawl_trust::{Amendment, Manifest, Roster};
 use pawl_wire::{FORMAT_VERSION, Formats, Frame};
 
@@ -16,6 +17,8 @@ pub(crate) struct Layout {
     pub settings: Arc<Settings>,
     /// The frame that carries the manifest, encoded once for all links.
     pub announcement: Vec<u8>,
+    /// Made for the first client that logs in.
+    pub client_map: OnceLock<Arc<ClientMap>>,
     /// The frames of the amendments that lead up to it, with no gap, each with the serial that it amends.
     amendments: Vec<(u64, Arc<[u8]>)>,
 }
@@ -25,7 +28,13 @@ impl Layout {
         let (manifest, mut announcement) = (&roster.manifest, Vec::new());
         pawl_wire::encode(&Frame::Manifest(Box::new(manifest.signed().clone())), &mut announcement);
         let settings = Arc::new(Settings::new(manifest.memberships().to_vec(), digest_key));
-        Layout { roster, settings, announcement, amendments: Vec::new() }
+        Layout {
+            roster,
+            settings,
+            announcement,
+            client_map: OnceLock::new(),
+            amendments: Vec::new(),
+        }
     }
 
     pub fn followed_by(&self, roster: Roster) -> Layout {

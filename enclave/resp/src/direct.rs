@@ -42,10 +42,20 @@ pub struct Welcome {
     pub addresses: Vec<(String, u16)>,
 }
 
+/// The map, as a node gives it. Making one takes time for each shard, so a node keeps it.
+pub struct ClientMap {
+    /// As in a [`Welcome`].
+    encoded: Vec<u8>,
+    digest: String,
+}
+
 /// What a session needs of a node, beyond [`Server`], to serve a direct client.
 pub trait Replicas {
     /// A shard that this node expects to be able to read.
     fn readable_shard(&self) -> ShardId;
+
+    /// It must agree with the node's [`Topology`].
+    fn map(&self) -> Arc<ClientMap>;
 
     /// A hint that peeks of these keys will follow.
     fn prefetch(&self, _keys: &[(ShardId, Key)]) {}
@@ -132,13 +142,20 @@ pub fn decode_frame<T: BorshDeserialize>(
 impl Welcome {
     /// Of the map.
     pub fn digest(&self) -> String {
-        digest_of(&self.memberships, &self.addresses)
+        ClientMap::new(&self.memberships, &self.addresses).digest
     }
 }
 
-fn digest_of(memberships: &ShardMap, addresses: &[(String, u16)]) -> String {
-    let map = borsh::to_vec(&(memberships, addresses)).expect("it is plain data");
-    format!("{:x}", xxh3_128(&map))
+impl ClientMap {
+    pub fn of(node: &dyn Topology) -> ClientMap {
+        let shards = (0..=ShardId::MAX).take(node.shard_count());
+        ClientMap::new(&shards.map(|shard| node.membership(shard)).collect(), &addresses(node))
+    }
+
+    fn new(memberships: &ShardMap, addresses: &[(String, u16)]) -> ClientMap {
+        let encoded = borsh::to_vec(&(memberships, addresses)).expect("it is plain data");
+        ClientMap { digest: format!("{:x}", xxh3_128(&encoded)), encoded }
+    }
 }
 
 impl Direct {
@@ -148,19 +165,16 @@ impl Direct {
         digest: Option<&[u8]>,
         server: &mut impl Server,
     ) -> (Direct, Vec<u8>) {
-        let advice = Arc::clone(replicas(server).advice());
+        let (advice, map) = (Arc::clone(replicas(server).advice()), replicas(server).map());
         let crate::Identity::Node(node) = server.identity() else {
             unreachable!("it has replicas")
         };
-        let (addresses, addresses_given) = (addresses(node), node.node_count());
-        let memberships =
-            (0..server.shard_count() as ShardId).map(|shard| node.membership(shard)).collect();
-        let mut welcome =
-            Welcome { node: node.this_node(), memberships: ShardMap::default(), addresses: vec![] };
-        if digest.is_none_or(|it| it != digest_of(&memberships, &addresses).as_bytes()) {
-            (welcome.memberships, welcome.addresses) = (memberships, addresses);
-        }
-        let bytes = borsh::to_vec(&(welcome, &*advice)).expect("it is plain data");
+        let (addresses_given, empty) =
+            (node.node_count(), ClientMap::new(&ShardMap::default(), &[]));
+        let map = if digest == Some(map.digest.as_bytes()) { &empty } else { &*map };
+        let mut bytes = borsh::to_vec(&node.this_node()).expect("it is plain data");
+        bytes.extend(&map.encoded);
+        advice.serialize(&mut bytes).expect("it is plain data");
         let advice = Some(advice);
         let (number, login) = (replicas(server).count_login(), unchecked.unwrap_or(0));
         (

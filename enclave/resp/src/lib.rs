@@ -31,7 +31,9 @@ mod wire;
 mod writes;
 
 pub use denial::{Denial, DenialReason};
-pub use direct::{DIRECT_FORMAT, Replicas, Welcome, check_of_logins, decode_frame, encode_frame};
+pub use direct::{
+    ClientMap, DIRECT_FORMAT, Replicas, Welcome, check_of_logins, decode_frame, encode_frame,
+};
 pub use hang_up::Activity;
 pub use pawl_core::{Binding, Epochs};
 pub use refusal::{Refusal, TOO_MANY_CLIENTS};

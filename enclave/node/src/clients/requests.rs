@@ -8,7 +8,7 @@ use pawl_core::{
     Advice, BRIEF_WAIT, Failure, Gate, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
     Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
 };
-use pawl_resp::{Binding, Isolation, check_of_logins};
+use pawl_resp::{Binding, ClientMap, Isolation, check_of_logins};
 use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
@@ -185,9 +185,13 @@ impl pawl_resp::Replicas for Serving<'_> {
         let (node, view) = (&self.requests.node, self.requests.node.view.read());
         let settings = &self.exchange.layout.settings;
         let is_readable = |&shard: &ShardId| self.is_readable(shard, &view);
-        let (held, all) =
-            (node.shards.held().into_iter(), 0..settings.memberships.len() as ShardId);
-        held.clone().chain(all).find(is_readable).or(held.min()).unwrap_or(0)
+        let all = (0..=ShardId::MAX).take(settings.memberships.len());
+        let mut held = all.clone().filter(|&shard| node.shards.is_held(shard));
+        held.clone().chain(all).find(is_readable).or_else(|| held.next()).unwrap_or(0)
+    }
+
+    fn map(&self) -> Arc<ClientMap> {
+        Arc::clone(self.exchange.layout.client_map.get_or_init(|| ClientMap::of(self).into()))
     }
 
     fn prefetch(&self, keys: &[(ShardId, Key)]) {

@@ -195,9 +195,10 @@ impl Shards {
 
     /// Something outside these shards has changed that bears on them.
     pub fn activate(&self, shards: impl IntoIterator<Item = ShardId>) {
-        let is_held =
-            |&shard: &ShardId| self.slot(shard).is_some_and(|it| it.is_held.load(Relaxed));
-        shards.into_iter().filter(is_held).for_each(|shard| self.active.set(shard, true));
+        shards
+            .into_iter()
+            .filter(|&it| self.is_held(it))
+            .for_each(|shard| self.active.set(shard, true));
     }
 
     /// Tells a member whether its node is at its quota, and gives its report. If it is at rest by the other
@@ -222,6 +223,10 @@ impl Shards {
     /// Those of which it is a replica, in order.
     pub fn on_disk(&self) -> Vec<ShardId> {
         self.select(|slot| &slot.is_on_disk)
+    }
+
+    pub fn is_held(&self, shard: ShardId) -> bool {
+        self.slot(shard).is_some_and(|slot| slot.is_held.load(Relaxed))
     }
 
     pub fn is_on_disk(&self, shard: ShardId) -> bool {

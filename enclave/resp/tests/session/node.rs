@@ -170,6 +170,10 @@ impl Node {
 }
 
 impl Replicas for Node {
+    fn map(&self) -> Arc<pawl_resp::ClientMap> {
+        pawl_resp::ClientMap::of(self).into()
+    }
+
     fn readable_shard(&self) -> ShardId {
         0
     }

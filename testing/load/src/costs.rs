@@ -83,6 +83,11 @@ impl ServerCost {
     }
 }
 
+pub(crate) fn limit_on_clients(dialer: &Dialer, node: SocketAddr) -> Option<usize> {
+    let info = info_at(&mut dialer.open(node, PATIENCE).ok()?, 0)?;
+    info.get("maxclients").map(|&most| most as usize)
+}
+
 fn info_at(session: &mut Session, time_ns: u64) -> Option<Info> {
     clock::sleep_until(time_ns);
     let fields = session.call(&[b"INFO"], |reply| match reply {

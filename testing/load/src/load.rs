@@ -76,7 +76,9 @@ impl Options {
 
     fn connections(&self) -> usize {
         match self.way {
-            Way::Library { instances } => instances * self.target.nodes.len(),
+            Way::Library { instances } => {
+                instances.min(self.target.most_clients()) * self.target.nodes.len()
+            }
             _ => self.workload.connections,
         }
     }

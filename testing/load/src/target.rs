@@ -75,6 +75,13 @@ impl Target {
         Ok(Config::insecure(self.nodes.iter().map(address).collect()))
     }
 
+    /// The limit on clients of the first node that answers, or no limit if none says.
+    pub(crate) fn most_clients(&self) -> usize {
+        let dialer = Dialer::new(self).ok();
+        let ask = |&node| crate::costs::limit_on_clients(dialer.as_ref()?, node);
+        self.nodes.iter().find_map(ask).unwrap_or(usize::MAX)
+    }
+
     /// Plain connections to each of these proxies.
     pub(crate) fn proxies(addresses: &[SocketAddr]) -> Self {
         Self { routing: Routing::Plain, ..Self::new(addresses.into()) }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 pub const MIN_BYTES: usize = 16;
 
 /// How many writers can work at once without sharing an id.
-pub const WRITERS: usize = 4096;
+pub const WRITERS: usize = 8192;
 
 /// Hands out one writer's ids. They follow the clock, so they also serve as versions that rise
 /// across threads, machines and runs.
@@ -26,7 +26,7 @@ impl Ids {
     }
 
     pub fn next(&mut self, now_ns: u64) -> u64 {
-        /// Counting from 2024 keeps an id a valid version, below 2^63, for seventy years.
+        /// Counting from 2024 keeps an id a valid version, below 2^63, for thirty-five years.
         const ORIGIN_US: u64 = 1_704_067_200_000_000;
         self.last_us = (now_ns / 1000).saturating_sub(ORIGIN_US).max(self.last_us + 1);
         self.last_us * WRITERS as u64 + self.writer

@@ -29,7 +29,7 @@ ROOT = Path(__file__).resolve().parents[2]
 
 
 def local(options):
-    if not unittest.main(None, argv=["audit", "test_checker", "test_conditions"], exit=False).result.wasSuccessful():
+    if not unittest.main(None, argv=["audit", "test_checker", "test_conditions", "test_watching"], exit=False).result.wasSuccessful():
         return False
     if not options.pawl:
         subprocess.run(["cargo", "build", "--release", "--locked", "--bin", "pawl"], cwd=ROOT, check=True)

@@ -110,7 +110,9 @@ impl Forwarder {
                 self.ranks.on_written(sent.shard, &sent.write);
                 written
             }
-            (Outcome::Read(_) | Outcome::Listed(_), _) => Outcome::Failed(Failure::Uncertain),
+            (Outcome::Read(_) | Outcome::Listed(_) | Outcome::Followed(_), _) => {
+                Outcome::Failed(Failure::Uncertain)
+            }
             (outcome, _) => outcome,
         };
         let pending = self.pending.remove(&number)?;

@@ -12,6 +12,7 @@
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`View`] is what a node last heard from the others.
 //! - A [`Clearing`] waits out the writes that a revoked password began, and [`Logins`] ends its peeks.
+//! - [`Watches`] tell a node's or a library's clients when registers change.
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.
 //!
@@ -58,6 +59,7 @@ mod turn;
 mod unique;
 mod view;
 mod voters;
+mod watch;
 
 pub use clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use command::{Applied, Command, Contents, Test, Value};
@@ -117,3 +119,7 @@ pub use timing::{
 pub use turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};
 pub use view::{Changes, News, Outline, Polls, Prospect, Revision, StatusPoll, View};
+pub use watch::{
+    Bookmark, Change, Cursor, Excerpt, FeedPosition, Follow, Followed, Hints, Interest, Listeners,
+    MAX_WATCH_BYTES, WatchAnswer, WatcherId, Watches,
+};

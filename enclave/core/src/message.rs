@@ -59,6 +59,8 @@ pub enum Message {
     Pull { round: RoundId, shard: ShardId, source: Source, pull: Pull },
     /// The reply to a `Pull`; `None` if the replica is not the source that was asked for.
     Page { round: RoundId, shard: ShardId, page: Option<Page> },
+    /// These registers have just settled. It goes to a coordinator that has asked for hints.
+    Hint { shard: ShardId, keys: Vec<Key> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -106,6 +108,12 @@ pub enum Request {
         epoch: Epoch,
         limits: Limits,
     },
+    /// Asks which registers of interest have settled since then, or are unsettled.
+    Follow {
+        since: Option<crate::FeedPosition>,
+        interest: crate::Interest,
+        wants_hints: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -130,6 +138,7 @@ pub enum Answer {
     WithRoll(Roll, Box<Answer>),
     /// In place of `Stored`, for a record below a promise.
     Outbid(Promised),
+    Excerpt(Box<crate::Excerpt>),
 }
 
 /// The answer to a query.
@@ -243,7 +252,7 @@ impl Message {
     /// The shard whose replica or notary is to receive it. `None` if it is for a coordinator.
     pub fn shard(&self) -> Option<ShardId> {
         match *self {
-            Message::Reply { .. } => None,
+            Message::Reply { .. } | Message::Hint { .. } => None,
             Message::Request { shard, .. }
             | Message::Settle { shard, .. }
             | Message::Retract { shard, .. }

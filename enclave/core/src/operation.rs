@@ -18,6 +18,8 @@ pub enum Operation {
     Inspect {
         key: Key,
     },
+    /// Names the registers of a shard that may have changed since the last one, and asks for hints.
+    Follow(Box<crate::Follow>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -78,6 +80,7 @@ pub enum Outcome {
         record: Option<Record>,
         user: Option<String>,
     },
+    Followed(Box<crate::Followed>),
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
@@ -116,7 +119,7 @@ impl Operation {
             Operation::Read { key }
             | Operation::Inspect { key }
             | Operation::Write(Write { key, .. }) => Some(key),
-            Operation::List { .. } => None,
+            Operation::List { .. } | Operation::Follow(_) => None,
         }
     }
 

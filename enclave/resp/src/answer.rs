@@ -106,7 +106,7 @@ fn put_info(record: Option<&Record>, user: Option<&str>, replies: &mut Replies) 
     }
 }
 
-fn put_all(fields: &Fields, replies: &mut Replies) {
+pub fn put_all(fields: &Fields, replies: &mut Replies) {
     replies.map(fields.len());
     fields.iter().for_each(|(name, value)| _ = replies.bulk(name).bulk(value));
 }

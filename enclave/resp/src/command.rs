@@ -16,6 +16,8 @@ pub enum Verb {
     /// Needs a quorum.
     Keyed(Keyed),
     Scan(Listed),
+    /// Waits for a change, and nothing else runs on its connection meanwhile.
+    Watch,
     /// Leaves RESP for the protocol of Pawl's own client.
     Direct,
     /// Answered by this node alone.
@@ -89,8 +91,10 @@ impl Command {
     pub fn check_arity(&self, arguments: &[&[u8]]) -> Result<(), Refusal> {
         let words = 1 + arguments.len() as isize;
         let fits = if self.arity < 0 { words >= -self.arity } else { words == self.arity };
-        let takes_pairs =
-            matches!(self.verb, Verb::Keyed(Keyed::Hset | Keyed::Hmset | Keyed::VersionedHset));
+        let takes_pairs = matches!(
+            self.verb,
+            Verb::Keyed(Keyed::Hset | Keyed::Hmset | Keyed::VersionedHset) | Verb::Watch
+        );
         let fits = fits && !(takes_pairs && (words + self.arity) % 2 == 1);
         if fits { Ok(()) } else { Err(Refusal::Arity(self.name)) }
     }
@@ -182,13 +186,18 @@ pub fn describe(arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusa
             return Err(Refusal::Invalid("Invalid command specified"));
         }
         b"GETKEYS" => {
-            let ([_, arguments @ ..], Some(command @ Command { verb: Verb::Keyed(keyed), .. })) =
-                (names, commands[0])
+            let (
+                [_, arguments @ ..],
+                Some(command @ Command { verb: Verb::Keyed(_) | Verb::Watch, .. }),
+            ) = (names, commands[0])
             else {
                 return Err(Refusal::Invalid("The command has no key arguments"));
             };
             command.check_arity(arguments)?;
-            let keys = keyed.keys(arguments);
+            let keys = match command.verb {
+                Verb::Keyed(keyed) => keyed.keys(arguments).to_vec(),
+                _ => arguments[1..].iter().copied().step_by(2).collect(),
+            };
             keys.iter().fold(replies.array(keys.len()), Replies::bulk);
         }
         _ => return Err(Refusal::unknown_subcommand(subcommand)),
@@ -202,6 +211,7 @@ fn put_entry(command: &Command, replies: &mut Replies) {
             let flag = if keyed.writes() { "write" } else { "readonly" };
             (flag, 1, if keyed.takes_many_keys() { -1 } else { 1 })
         }
+        Verb::Watch => ("readonly", 2, -1),
         Verb::Scan(_) | Verb::Direct => ("readonly", 0, 0),
         Verb::Local(_) => ("fast", 0, 0),
     };
@@ -211,7 +221,7 @@ fn put_entry(command: &Command, replies: &mut Replies) {
     let category = if flag == "readonly" { "read" } else { flag };
     replies.array(1).status(&format!("@{category}"));
     // It has no tips, since any node answers any command for the whole cluster.
-    replies.array(0).array(first_key);
+    replies.array(0).array(first_key.min(1));
     if first_key > 0 {
         replies.map(3).bulk("flags").array(1).status(if command.writes() { "RW" } else { "RO" });
         replies.bulk("begin_search").map(2).bulk("type").bulk("index");
@@ -241,6 +251,7 @@ static COMMANDS: &[Command] = &{
         keyed("set", Set, -3, "key value [NX | XX | IFEQ old] [GET], or key value VERSION n: writes a register. With a version, only ever forward."),
         keyed("pawl.get", VersionedGet, 2, "key: reads the version and the value."),
         keyed("pawl.del", VersionedDel, 3, "key version: deletes, only ever forward."),
+        Command { name: "pawl.watch", verb: Verb::Watch, arity: -4, summary: "timeout-ms key cursor [key cursor ...]: waits until a register differs from its cursor." },
         keyed("hgetall", Hgetall, 2, "Reads all the fields of a hash, as a snapshot."),
         keyed("pawl.hgetall", VersionedHgetall, 2, "key: reads the version and the fields."),
         keyed("hget", Hget, 3, "Reads one field."),

@@ -84,6 +84,9 @@ pub trait Replicas {
 
     /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag);
+
+    /// Asks for calls of [`crate::Session::give_hint`] in the next few seconds.
+    fn listen(&mut self, _shard: ShardId, _interest: &pawl_core::Interest) {}
 }
 
 /// One direct client's calls that are still to be answered, by ticket.
@@ -299,6 +302,10 @@ impl Direct {
                     }
                     Operation::Read { .. } => Pending::Read,
                     Operation::List { .. } => Pending::Listing,
+                    Operation::Follow(follow) => {
+                        replicas(server).listen(shard, &follow.interest);
+                        Pending::Read
+                    }
                     _ => Pending::Write,
                 };
                 self.listings += usize::from(is_listing);
@@ -368,6 +375,10 @@ impl Direct {
             Some(CallReply::Ran(Outcome::Listed(mut listing))) => {
                 listing.keys.retain(|(key, _)| login.covers(key));
                 CallReply::Ran(Outcome::Listed(listing))
+            }
+            Some(CallReply::Ran(Outcome::Followed(mut followed))) => {
+                followed.keys.iter_mut().for_each(|keys| keys.retain(|key| login.covers(key)));
+                CallReply::Ran(Outcome::Followed(followed))
             }
             Some(reply) => reply,
         };
@@ -449,6 +460,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
         Ask::Run(Operation::List { bucket }) => {
             *bucket < BUCKETS || *bucket == pawl_core::NO_BUCKET
         }
+        Ask::Run(Operation::Follow(follow)) => follow.is_well_formed(),
         Ask::Announce(_) => false,
         Ask::Epochs => true,
     }

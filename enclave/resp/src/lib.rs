@@ -27,6 +27,7 @@ mod server;
 mod session;
 mod slot;
 mod slow_clients;
+mod watch;
 mod wire;
 mod writes;
 
@@ -41,6 +42,7 @@ pub use server::{Identity, Isolation, Server, Topology};
 pub use session::{Session, Unread};
 pub use slot::{SLOTS, shard_of, shards_of_prefix, slot};
 pub use slow_clients::{Lag, SlowClients, Transport};
+pub use watch::WatchRequest;
 pub use writes::check_names;
 
 /// The most keys that one command may name.

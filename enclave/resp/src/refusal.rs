@@ -3,9 +3,10 @@
 
 use pawl_core::{
     FIELD_OVERHEAD_BYTES, Failure, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
-    Outcome, ShardId,
+    MAX_WATCH_BYTES, Outcome, ShardId,
 };
 
+use crate::watch::MAX_WATCH_TIMEOUT_MS;
 use crate::{DIRECT_FORMAT, MAX_KEYS};
 
 /// All that a connection beyond a server's limit is sent.
@@ -116,6 +117,14 @@ pub enum Refusal {
     TooManyKeys,
     #[error("ERR the version must be a whole number from 1 to {MAX_VERSION}")]
     BadVersion,
+    #[error(
+        "ERR the timeout must be a whole number of milliseconds from 0 to {MAX_WATCH_TIMEOUT_MS}"
+    )]
+    BadTimeout,
+    #[error("ERR a cursor must be 0, or one that PAWL.WATCH has given")]
+    BadCursor,
+    #[error("OOM too many watches: those of one server thread may take {} MiB", MAX_WATCH_BYTES >> 20)]
+    TooManyWatches,
     #[error("ERR wrong number of arguments for '{0}' command")]
     Arity(&'static str),
     #[error("ERR syntax error: {0}")]
@@ -164,6 +173,7 @@ impl Refusal {
             | Outcome::Changed { .. }
             | Outcome::Inspected { .. }
             | Outcome::Listed(_)
+            | Outcome::Followed(_)
             | Outcome::Floor(..) => None,
         }
     }
@@ -186,7 +196,7 @@ impl Refusal {
         }
     }
 
-    fn of_failure(failure: Failure, shard: ShardId) -> Refusal {
+    pub(crate) fn of_failure(failure: Failure, shard: ShardId) -> Refusal {
         match failure {
             Failure::NoQuorum => Refusal::NoQuorum(shard),
             Failure::Overloaded => Refusal::Overloaded,

@@ -3,7 +3,7 @@
 use pawl_core::{FIELD_OVERHEAD_BYTES, MAX_HASH_BYTES, MAX_VALUE_BYTES};
 use smallvec::SmallVec;
 
-use crate::command::Command;
+use crate::command::{Command, is};
 use crate::refusal::Refusal;
 use crate::{MAX_KEYS, inline, wire};
 
@@ -111,6 +111,8 @@ fn parse_inline(input: &[u8], limit: usize) -> Result<Option<(Request<'_>, usize
 fn excess(name: Option<&[u8]>, words: usize, length: usize) -> Option<Refusal> {
     if words <= 1 + MAX_KEYS && length <= MAX_VALUE_BYTES {
         None
+    } else if length <= MAX_VALUE_BYTES && name.is_some_and(|name| is(name, "pawl.watch")) {
+        (words > 2 + 2 * MAX_KEYS).then_some(Refusal::TooManyKeys)
     } else if name.and_then(Command::named).is_some_and(Command::is_for_hashes) {
         (words > MAX_HASH_WORDS || length > MAX_HASH_BYTES).then_some(Refusal::HashTooLarge)
     } else if length > MAX_VALUE_BYTES {

@@ -3,7 +3,7 @@
 use pawl_core::{Membership, Micros, NodeId, Operation, ShardId};
 use pawl_trust::Access;
 
-use crate::{Binding, Replicas};
+use crate::{Binding, Refusal, Replicas, WatchRequest};
 
 /// From how many shards a node is cut off, when its clients would do better at any node that is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +18,11 @@ pub enum Isolation {
 pub trait Server {
     /// Starts an operation. Its one outcome comes later, through [`crate::Session::complete`].
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation);
+
+    /// Starts a watch. Its one answer comes later, through [`crate::Session::end_watch`].
+    fn begin_watch(&mut self, _request: WatchRequest) -> Result<(), Refusal> {
+        Err(Refusal::TooManyWatches)
+    }
 
     /// Whether the next command on registers is refused, since there is too much to do.
     fn shed(&mut self) -> bool {

@@ -9,7 +9,10 @@
 use std::net::SocketAddr;
 use std::{iter, mem};
 
-use pawl_core::{CallReply, Failure, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked, Write};
+use pawl_core::{
+    CallId, CallReply, Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked, ShardId,
+    WatchAnswer, Write,
+};
 
 use crate::answer::answer;
 use crate::bars::Arrival;
@@ -19,7 +22,7 @@ use crate::direct::{Direct, check_of_logins};
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{Binding, DIRECT_FORMAT, Isolation, Server, denial, keyed, scan};
+use crate::{Binding, DIRECT_FORMAT, Isolation, Server, denial, encode_frame, keyed, scan, watch};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -40,6 +43,13 @@ pub struct Session {
     place: u64,
     /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
     rights: Option<Result<(), Box<Refusal>>>,
+    watch: Option<Watching>,
+}
+
+/// A `PAWL.WATCH` that has no reply yet. The pipeline is empty meanwhile.
+struct Watching {
+    /// Since when other input has waited behind it.
+    blocks_since: Option<Micros>,
 }
 
 /// The input that has reached this machine, and that a session has not been given.
@@ -106,6 +116,7 @@ impl Session {
             stride: scan::Stride::default(),
             place: 0,
             rights: None,
+            watch: None,
         }
     }
 
@@ -226,6 +237,45 @@ impl Session {
         direct.complete(ticket, peeked.map(CallReply::FollowUp), &self.connection.login, out);
     }
 
+    /// Takes the answer to the watch that this session began.
+    pub fn end_watch(
+        &mut self,
+        answer: Result<WatchAnswer, Refusal>,
+        server: &mut impl Server,
+        out: &mut Vec<u8>,
+    ) {
+        let Watching { blocks_since } = self.watch.take().expect("a watch is answered once");
+        self.connection.login.refresh(server.access());
+        let answer = self.connection.login.require().and(answer);
+        let replies = &mut self.connection.replies(out);
+        answer.and_then(|it| watch::answer(it, replies)).unwrap_or_else(|it| replies.error(it));
+        if blocks_since.is_some_and(|since| server.now() > since + LONGEST_UNREAD) {
+            self.on_held_up();
+        }
+        self.resume(server, out);
+    }
+
+    /// Whether its login is still in force. If not, its watch is to be ended.
+    pub fn may_go_on_watching(&mut self, server: &impl Server) -> bool {
+        self.connection.login.refresh(server.access());
+        !self.is_anonymous()
+    }
+
+    /// Only a direct client is told, of its own user's keys, and only while it keeps up with its replies.
+    pub fn give_hint(
+        &mut self,
+        shard: ShardId,
+        mut keys: Vec<Key>,
+        server: &impl Server,
+        out: &mut Vec<u8>,
+    ) {
+        self.connection.login.refresh(server.access());
+        keys.retain(|key| self.connection.login.covers(key));
+        if self.direct.is_some() && !keys.is_empty() && out.len() < MAX_UNSENT_BYTES {
+            encode_frame(out, &(CallId::default(), CallReply::Hint(shard, keys)));
+        }
+    }
+
     /// Tells a direct client of any nodes that have been added. One that asks nothing would otherwise
     /// know of no node to dial once the present ones have been retired.
     pub fn give_new_addresses(&mut self, node: &dyn crate::Topology, out: &mut Vec<u8>) {
@@ -296,7 +346,10 @@ impl Session {
 
     /// Whether every whole request so far has its reply in `out`.
     pub fn is_idle(&self) -> bool {
-        self.awaiting == Awaiting::Input && self.pipeline.is_empty() && self.unanswered() == 0
+        self.awaiting == Awaiting::Input
+            && self.pipeline.is_empty()
+            && self.unanswered() == 0
+            && self.watch.is_none()
     }
 
     /// How many operations have been submitted for commands that have no reply yet.
@@ -386,6 +439,10 @@ impl Session {
             }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
+        if let Some(watch) = &mut self.watch {
+            watch.blocks_since.get_or_insert(server.now());
+            return Ok(Err(Awaiting::Pipeline));
+        }
         if matches!(
             self.pipeline.last(),
             Some(Running::Welcome | Running::Rights { .. } | Running::Scan(_))
@@ -462,10 +519,12 @@ impl Session {
         command.check_arity(arguments)?;
         let shards = server.shard_count();
         match command.verb {
-            Verb::Scan(_) if let Some(cause) = server.refuse_as_unconnected() => {
+            Verb::Scan(_) | Verb::Watch if let Some(cause) = server.refuse_as_unconnected() => {
                 return Err(Refusal::of_unconnected(cause).into());
             }
-            Verb::Scan(_) if server.is_out_of_time() => return Err(Refusal::Stopping.into()),
+            Verb::Scan(_) | Verb::Watch if server.is_out_of_time() => {
+                return Err(Refusal::Stopping.into());
+            }
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
             Verb::Scan(verb) => {
@@ -476,6 +535,11 @@ impl Session {
                 {
                     self.start_batch(scan, server);
                 }
+            }
+            Verb::Watch => {
+                self.await_empty_pipeline()?;
+                server.begin_watch(watch::parse(arguments, &self.connection.login, shards)?)?;
+                self.watch = Some(Watching { blocks_since: None });
             }
             Verb::Direct => {
                 self.await_empty_pipeline()?;
@@ -603,7 +667,7 @@ impl Session {
                 Refusal::CutOffAtGreeting
             }
             Verb::Local(_) => return Ok(()),
-            Verb::Keyed(_) | Verb::Scan(_) | Verb::Direct => Refusal::CutOff,
+            Verb::Keyed(_) | Verb::Scan(_) | Verb::Watch | Verb::Direct => Refusal::CutOff,
         };
         self.await_empty_pipeline()?;
         self.turned_away.get_or_insert(TurnedAway::CutOff);

@@ -28,6 +28,7 @@ const PROBE: Probe = Probe {
     hot_shard: Some(3),
     calls_roll: true,
 };
+const POSITION: pawl_core::FeedPosition = pawl_core::FeedPosition { feed: 5, count: 6 };
 const PINNED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pinned.txt");
 
 #[test]
@@ -168,6 +169,7 @@ fn messages() -> impl Iterator<Item = Message> {
     let notices = [
         Message::Settle { shard, epoch: 5, key: key(), tag: TAG, limits: Limits::default() },
         Message::Retract { shard, key: key(), attempt: 5 },
+        Message::Hint { shard, keys: vec![key()] },
     ];
     (requests().map(request).into_iter())
         .chain(replies.map(move |reply| Message::Reply { round, reply }))
@@ -176,7 +178,7 @@ fn messages() -> impl Iterator<Item = Message> {
         .chain(pages().map(|page| Message::Page { round, shard, page: Some(page) }))
 }
 
-fn requests() -> [Request; 7] {
+fn requests() -> [Request; 8] {
     let prepare =
         Prepare { proposal: PROPOSAL, limits: (5, Limits::default()), attempts: vec![PROPOSAL] };
     let confirmation = Confirmation { tag: TAG, attempt: 7, decider: Some(8) };
@@ -191,12 +193,17 @@ fn requests() -> [Request; 7] {
         },
         Request::Confirm { epoch: 5, key: key(), incarnation: Some(6), confirmation },
         Request::List { bucket: 5, after: Some(key()) },
+        Request::Follow {
+            since: Some(POSITION),
+            interest: pawl_core::Interest::of([&*key()].into_iter()),
+            wants_hints: true,
+        },
         Request::Compare { key: key(), have: TAG, digest: 5 },
         Request::RaiseLimits { epoch: 5, limits: Limits::default() },
     ]
 }
 
-fn answers() -> [Answer; 7] {
+fn answers() -> [Answer; 8] {
     let exposed = Exposure { firm: TAG, conditional: Some((Tag::MAX, 5)) };
     let reading = Reading { exposed, settled: Some(record()), unsettled: None, lacks_value: true };
     let blocker = Some(record());
@@ -214,6 +221,7 @@ fn answers() -> [Answer; 7] {
         }),
         Answer::Stored { incarnation: 5, at_quota: true },
         Answer::Confirmed,
+        Answer::Excerpt(Box::new(pawl_core::Excerpt { end: POSITION, keys: Some(vec![key()]) })),
         Answer::Keys { page: [key()].into_iter().collect(), more: true },
         Answer::AtRest(reading, 6),
         Answer::Outbid(Promised { counter: 5, minimum: 6 }),

@@ -63,7 +63,13 @@ pub fn hello() -> Hello {
     Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access }
 }
 
-pub fn replies() -> [CallReply; 8] {
+pub fn follow() -> pawl_core::Follow {
+    let position = pawl_core::FeedPosition { feed: 1, count: 2 };
+    let bookmarks = vec![pawl_core::Bookmark { node: 0, position, is_proven: true }];
+    pawl_core::Follow { bookmarks, interest: pawl_core::Interest::of([&b"a"[..]].into_iter()) }
+}
+
+pub fn replies() -> [CallReply; 10] {
     let peeked = |is_settling| Peeked { reading: reading(), ..peeked(is_settling) };
     [
         CallReply::Peeked(Some(peeked(false))),
@@ -72,6 +78,8 @@ pub fn replies() -> [CallReply; 8] {
         CallReply::Ran(Outcome::Read(Some(record()))),
         CallReply::Ran(Outcome::Written { existed: true }),
         CallReply::Ran(Outcome::Listed([Key::new(b"a")].into_iter().collect())),
+        CallReply::Ran(Outcome::Followed(Box::new(pawl_core::Followed { bookmarks: follow().bookmarks, keys: None }))),
+        CallReply::Hint(0, vec![Key::new(b"a")]),
         CallReply::Moved(0, Box::new(moving())),
         CallReply::Addresses(vec![(String::new(), 0); 12]),
     ]
@@ -84,6 +92,8 @@ pub fn frames() -> Vec<Frame> {
     let store = Request::Store { epoch: 1, record: record(), parent: Parent::None, limits: Limits::default() };
     let messages = [
         Message::Request { round, shard, membership: 0, request: store },
+        Message::Request { round, shard, membership: 0, request: Request::Follow { since: None, interest: follow().interest, wants_hints: true } },
+        Message::Hint { shard, keys: vec![key()] },
         Message::Reply { round, reply: Ok((1, Answer::Read(reading()))) },
         page(Page::Ranges(vec![RangeAnswer::Parts(vec![1, 2]), RangeAnswer::Records(difference)])),
     ];

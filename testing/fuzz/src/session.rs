@@ -42,7 +42,7 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
     let membership = Membership::counted(&[0, 1, 2], 2).unwrap();
     let advice = Arc::new(Advice::from_iter([(1, Condition::AWAY)]));
     let mut node =
-        Node { kind, access, membership, advice, tickets: Vec::new(), watches: Vec::new() };
+        Node { kind, access, membership, advice, tickets: Vec::new(), watches: Vec::new(), watch: None };
     let (mut session, mut out) = (Session::new(1), Vec::new());
 
     for piece in [login].into_iter().chain(pieces) {
@@ -52,6 +52,8 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
             out.clear();
             if let Some((ticket, outcome)) = node.tickets.pop() {
                 session.complete(ticket, outcome, &mut node, &mut out);
+            } else if let Some(answer) = node.watch.take() {
+                session.end_watch(Ok(answer), &mut node, &mut out);
             } else if let Some(ticket) = node.watches.pop() {
                 session.follow_up(
                     ticket,
@@ -86,6 +88,7 @@ struct Node {
     advice: Arc<Advice>,
     tickets: Vec<(u32, Outcome)>,
     watches: Vec<u32>,
+    watch: Option<pawl_core::WatchAnswer>,
 }
 
 impl Node {
@@ -176,9 +179,22 @@ impl Server for Node {
             Operation::Write(write) if matches!(write.command, pawl_core::Command::Put(_)) => Outcome::Written { existed: true },
             Operation::Write(_) => Outcome::Changed { count: 1, old: None },
             Operation::Inspect { .. } => Outcome::Inspected { record: None, user: None },
+            Operation::Follow(follow) => Outcome::Followed(Box::new(pawl_core::Followed { bookmarks: follow.bookmarks, keys: Some(KEYS.map(Key::new).into()) })),
             Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into_iter().collect()),
         };
         self.tickets.push((ticket, outcome));
+    }
+
+    fn begin_watch(&mut self, request: pawl_resp::WatchRequest) -> Result<(), pawl_resp::Refusal> {
+        assert!((1..=pawl_resp::MAX_KEYS).contains(&request.keys.len()));
+        let change = |(shard, key, _): (ShardId, Key, _)| {
+            self.assert_exists(shard);
+            self.assert_may_read(&key);
+            let change = pawl_core::Change { key, cursor: pawl_core::Cursor::of(None), record: None };
+            if shard == 2 { Err((shard, Failure::NoQuorum)) } else { Ok(change) }
+        };
+        self.watch = Some(request.keys.into_iter().map(change).collect());
+        Ok(())
     }
 
     fn shed(&mut self) -> bool {

@@ -20,6 +20,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         Ask::Run(Write { stamp, last_epoch, ..Write::new(&key, 0, None) }.into()),
         Ask::Run(Write { stamp, last_epoch, ..Write::new(&key, 1, Some(&[1])) }.into()),
         Ask::Run(Operation::List { bucket: 0 }),
+        Ask::Run(Operation::Follow(Box::new(pawl_fuzz::samples::follow()))),
     ];
     let shard = pawl_resp::shard_of(pawl_resp::slot(b"a"), 3);
     asks.into_iter().map(move |ask| bytes(&(0u8, Call { id: 1, shard, membership: 0, ask })))

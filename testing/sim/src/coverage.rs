@@ -121,6 +121,14 @@ ResumedByReadmission,
 MovedWhileCloneSafe,
 HealedAlone,
     HealedByOperator,
+    Hinted,
+    /// A follow named the registers that had changed.
+    Followed,
+    /// It could not, so all were read again.
+    FollowedAnew,
+    WatchWoken,
+    WatchTimedOut,
+    WatchFailed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

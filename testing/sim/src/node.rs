@@ -166,7 +166,7 @@ impl Node {
         if let Message::Reply { round, reply } = message {
             return self.coordinator.on_reply(from, round, reply, now, out);
         }
-        let shard = message.shard().expect("only a reply has no shard");
+        let Some(shard) = message.shard() else { return };
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
         let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
         let Some(response) = replica.receive(from, message, &self.disk) else { return };

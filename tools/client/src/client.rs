@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Driver, Request};
 use crate::epochs::Epochs;
+use crate::watching::Order;
 use crate::{Config, ConnectError, Error};
 
 const MAX_QUEUED: usize = 1 << 16;
@@ -32,6 +33,7 @@ pub struct Client {
     stats: Arc<Mutex<Stats>>,
     epochs: watch::Receiver<Epochs>,
     asks_for_epochs: mpsc::Sender<()>,
+    pub(crate) watch_orders: mpsc::UnboundedSender<(u64, Order)>,
 }
 
 /// What a register held at some moment while it was being read.
@@ -59,8 +61,9 @@ impl Client {
         let (asks_for_epochs, epochs_wanted) = mpsc::channel(1);
         let driver = Driver::connect(config, inbox, epochs_wanted, Arc::clone(&stats)).await?;
         let (shards, epochs) = (driver.shard_count(), driver.epochs.subscribe());
+        let watch_orders = driver.watching.sender.clone();
         tokio::spawn(driver.run());
-        Ok(Client { requests, shards, stats, epochs, asks_for_epochs })
+        Ok(Client { requests, shards, stats, epochs, asks_for_epochs, watch_orders })
     }
 
     /// Reads one register. For a hash it gives [`Error::WrongType`].

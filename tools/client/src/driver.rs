@@ -27,6 +27,7 @@ use crate::dial::{self, Dialled, Opened, Stream};
 use crate::epochs::Epochs;
 use crate::link::Links;
 use crate::refresh::Refresh;
+use crate::watching::{FIRST_WATCH_TICKET, Watching};
 use crate::{Config, ConnectError, Stats};
 
 /// How long `connect` waits for the nodes that it may dial at once, after one has answered.
@@ -73,6 +74,7 @@ pub(crate) struct Driver {
     reviewed_at: Micros,
     stats: Arc<Mutex<Stats>>,
     pub epochs: watch::Sender<Epochs>,
+    pub watching: Watching,
     requests: Vec<Request>,
     replies: Vec<(NodeId, CallId, CallReply)>,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -107,6 +109,7 @@ impl Driver {
             reviewed_at: 0,
             stats,
             epochs: watch::Sender::default(),
+            watching: Watching::new(),
             requests: Vec::new(),
             replies: Vec::new(),
             outcomes: Vec::new(),
@@ -157,6 +160,7 @@ impl Driver {
         for (node, id, reply) in self.replies.drain(..) {
             match &reply {
                 CallReply::Moved(..) => has_moved = true,
+                CallReply::Hint(shard, keys) => self.watching.watches.on_hint(*shard, keys),
                 CallReply::Revoked => revoked = self.links.password(node),
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
                 CallReply::Epochs(given) => {
@@ -179,6 +183,7 @@ impl Driver {
         self.find_silent(now, welcome.is_some(), &mut failed);
         let is_open = self.take_requests(now, context);
         self.ask_for_epochs(now, context);
+        self.watch(now, context);
         loop {
             failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
             // Only a poll of the dials arranges for the end of a new one to wake this task.
@@ -232,6 +237,30 @@ impl Driver {
         true
     }
 
+    fn watch(&mut self, now: Micros, context: &mut Context) {
+        self.watching.take_orders(now, context);
+        if self.watching.watches.wake_at().is_none() {
+            return;
+        }
+        // The outcomes in hand may call for reads, which can leave in this turn.
+        self.return_outcomes(now);
+        let (mut operations, is_refused) = (Vec::new(), self.is_refused_everywhere());
+        self.watching.watches.poll(now, &mut operations);
+        for (ticket, shard, operation) in operations {
+            if is_refused {
+                self.watching.watches.on_outcome(ticket, Outcome::Failed(Failure::Forbidden), now);
+            } else {
+                self.core.submit(
+                    FIRST_WATCH_TICKET + ticket,
+                    shard,
+                    operation,
+                    now,
+                    &mut self.links,
+                );
+            }
+        }
+    }
+
     /// The wish is left in its channel until there is a node to ask.
     fn ask_for_epochs(&mut self, now: Micros, context: &mut Context) {
         while self.links.connected().next().is_some()
@@ -270,18 +299,27 @@ impl Driver {
         let is_recent = |at| now < at + DEADLINE;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
         let is_refused = self.is_refused_everywhere();
+        let explain = |failure| match failure {
+            Failure::NoQuorum if is_refused => Failure::Forbidden,
+            Failure::NoQuorum if is_halted => Failure::Halted,
+            failure => failure,
+        };
         for (ticket, mut outcome) in self.outcomes.drain(..) {
-            match &mut outcome {
-                Outcome::Failed(it @ Failure::NoQuorum) if is_refused => *it = Failure::Forbidden,
-                Outcome::Failed(it @ Failure::NoQuorum) if is_halted => *it = Failure::Halted,
-                _ => {}
+            if let Outcome::Failed(failure) = &mut outcome {
+                *failure = explain(*failure);
             }
-            self.waiting.remove(ticket as usize).send(outcome).ok();
+            match ticket.checked_sub(FIRST_WATCH_TICKET) {
+                Some(ticket) => self.watching.watches.on_outcome(ticket, outcome, now),
+                None => _ = self.waiting.remove(ticket as usize).send(outcome),
+            }
         }
+        self.watching.return_answers(explain);
     }
 
     fn set_timer(&mut self, now: Micros, context: &mut Context) {
-        let wake_at = self.core.wake_at().into_iter().chain(self.core.next_change_at(now)).min();
+        let wake_at =
+            [self.core.wake_at(), self.core.next_change_at(now), self.watching.watches.wake_at()];
+        let wake_at = wake_at.into_iter().flatten().min();
         let after = |at| self.began + Duration::from_micros(at);
         let deadline = wake_at.map_or_else(|| Instant::now() + IDLE, after);
         if deadline != self.timer.deadline() {

@@ -36,6 +36,10 @@ pub enum Error {
     HashTooLarge,
     #[error("no field was given")]
     NoFields,
+    #[error("no key was given")]
+    NoKeys,
+    #[error("too many watches: those of one client may take {} MiB", pawl_core::MAX_WATCH_BYTES >> 20)]
+    TooManyWatches,
 }
 
 #[derive(Debug, thiserror::Error)]

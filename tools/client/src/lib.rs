@@ -33,6 +33,8 @@ mod link;
 mod read_ahead;
 mod refresh;
 mod retired;
+mod watch;
+mod watching;
 
 pub use blocking::Blocking;
 pub use client::{Client, Pending, Register, Stats};
@@ -41,3 +43,4 @@ pub use config::Config;
 pub use error::{ConnectError, Error};
 pub use hashes::Hash;
 pub use info::Info;
+pub use watch::{Change, Watch, Watcher};

@@ -10,9 +10,11 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use pawl_client::{Client, Pending};
+use pawl_client::{Client, Pending, Watcher};
 use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
-use pawl_resp::{Activity, Binding, Identity, Lag, Server, Session, Transport, Unread};
+use pawl_resp::{
+    Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
+};
 use pawl_trust::{Address, is_delivering};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
@@ -58,6 +60,7 @@ struct Operations {
     /// Oldest first, each with the session's ticket and when it began. All are waited for, since a
     /// value that has been read is counted only once the session has it.
     running: VecDeque<(u32, Instant, Pending)>,
+    watcher: Option<Watcher>,
 }
 
 impl Connection {
@@ -73,7 +76,13 @@ impl Connection {
         Connection {
             id: id as usize,
             session: Session::new(id).at(socket.peer_address()),
-            operations: Operations { worker, proxy, address, running: VecDeque::new() },
+            operations: Operations {
+                worker,
+                proxy,
+                address,
+                running: VecDeque::new(),
+                watcher: None,
+            },
             output: Vec::new(),
             withheld_until: None,
             lag: None,
@@ -110,6 +119,10 @@ impl Connection {
                 });
                 // No event says that a reply has left.
                 let look_at = (is_stopping && connection.activity.is_busy()).then(|| now() + BEAT);
+                // Nor that a client has hung up, if its next command waits behind a watch.
+                let is_blocked =
+                    connection.operations.watcher.is_some() && !connection.session.wants_input();
+                let look_at = look_at.or(is_blocked.then(|| now() + LONGEST_UNREAD));
                 if let Some(due) = connection.withheld_until.or(look_at).or(review_at) {
                     timer.as_mut().reset(instant(due));
                     if timer.as_mut().poll(context).is_ready() {
@@ -145,6 +158,9 @@ impl Connection {
             while let Some((ticket, outcome)) = self.operations.next_outcome(&mut passed, context) {
                 self.session.complete(ticket, outcome, &mut self.operations, &mut self.output);
             }
+            if self.end_watch(context) {
+                continue;
+            }
             if !self.receive(stream, context)? {
                 break;
             }
@@ -166,6 +182,25 @@ impl Connection {
         self.operations.running.shrink_to(IDLE_OPERATIONS);
         let is_over = self.is_finished || self.session.should_close();
         if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// True if the session's watch has been answered.
+    fn end_watch(&mut self, context: &mut Context) -> bool {
+        let Some(watcher) = &mut self.operations.watcher else { return false };
+        let answer = match watcher.poll_answer(context) {
+            Poll::Ready(answer) => answer.ok_or(Refusal::TooManyWatches),
+            Poll::Pending if self.operations.worker.is_stopping() => Err(Refusal::Stopping),
+            Poll::Pending => {
+                // It may still be reading.
+                if self.is_finished || self.has_hung_up {
+                    watcher.hurry();
+                }
+                return false;
+            }
+        };
+        self.operations.watcher = None;
+        self.session.end_watch(answer, &mut self.operations, &mut self.output);
+        true
     }
 
     fn look_for_stall(&mut self) {
@@ -301,6 +336,12 @@ impl Server for Operations {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
         self.worker.meter.count_operation(&operation);
         self.running.push_back((ticket, Instant::now(), client.begin(shard, operation)));
+    }
+
+    fn begin_watch(&mut self, WatchRequest { keys, timeout }: WatchRequest) -> Result<(), Refusal> {
+        let client = self.worker.client().expect("a session watches nothing until it is connected");
+        self.watcher.insert(client.watcher(keys)).wait(Some(timeout));
+        Ok(())
     }
 
     fn refuse_as_unconnected(&mut self) -> Option<String> {

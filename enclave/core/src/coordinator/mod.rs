@@ -4,6 +4,7 @@
 mod batch;
 mod choice;
 mod finish;
+mod follow;
 mod list;
 mod listings;
 mod preparing;

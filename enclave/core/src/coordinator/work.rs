@@ -1,6 +1,7 @@
 //! The kinds of work that a coordinator's task can be.
 
 use super::finish::Finish;
+use super::follow::Following;
 use super::list::List;
 use super::preparing::WriteName;
 use super::read::Read;
@@ -14,6 +15,7 @@ pub(super) enum Work {
     Read(Read),
     Write(Box<Writing>),
     List(Box<List>),
+    Follow(Box<Following>),
     Abandoned(Box<Writing>),
     /// A read or a write of a key that has enough rounds under way, and the writes that have joined it. It
     /// has asked nobody anything.
@@ -29,6 +31,7 @@ impl Work {
                 Work::Read(Read::begin(key, context))
             }
             Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
+            Operation::Follow(follow) => Work::Follow(Box::new(Following::begin(*follow, context))),
             Operation::Write(write) => {
                 Work::Write(Box::new(Writing::begin(write, riders, context)))
             }
@@ -42,6 +45,7 @@ impl Work {
                 write.awaits(round)
             }
             Work::List(list) => list.awaits(round),
+            Work::Follow(follow) => follow.awaits(round),
             Work::Held(..) => false,
         }
     }
@@ -51,6 +55,7 @@ impl Work {
             Work::Read(read) => read.on_reply(reply, context),
             Work::Write(write) | Work::Abandoned(write) => write.on_reply(reply, context),
             Work::List(list) => list.on_reply(reply, context),
+            Work::Follow(follow) => follow.on_reply(reply, context),
             Work::Prepared(_, write) => {
                 write.hear(reply, context);
                 None
@@ -64,6 +69,7 @@ impl Work {
             Work::Read(read) => read.retry(context),
             Work::Write(write) | Work::Abandoned(write) => write.retry(context),
             Work::List(list) => list.retry(context),
+            Work::Follow(follow) => follow.retry(context),
             Work::Held(..) | Work::Prepared(..) => {}
         }
     }
@@ -75,6 +81,7 @@ impl Work {
                 write.begin_again(context)
             }
             Work::List(list) => list.begin_again(context),
+            Work::Follow(follow) => follow.begin_again(context),
             Work::Held(..) => {}
         }
     }
@@ -83,7 +90,7 @@ impl Work {
         match self {
             Work::Read(read) => read.into_finish(),
             Work::Write(write) | Work::Abandoned(write) => write.into_finish(),
-            Work::List(_) | Work::Held(..) | Work::Prepared(..) => None,
+            Work::List(_) | Work::Follow(_) | Work::Held(..) | Work::Prepared(..) => None,
         }
     }
 
@@ -92,7 +99,7 @@ impl Work {
         let may_answer = |node| context.may_answer(node);
         match self {
             Work::Read(read) if !read.is_finishing() => context.membership.can_read(may_answer),
-            Work::List(_) => context.membership.is_read_quorum(may_answer),
+            Work::List(_) | Work::Follow(_) => context.membership.is_read_quorum(may_answer),
             // A refusal is clean only if it reaches the client in time. Once the write has stored
             // something, it is better to wait for the disks.
             Work::Write(write) if self.is_querying() && !write.may_take_effect() => {
@@ -125,7 +132,7 @@ impl Work {
             Work::Read(read) => Some(read.key().clone()),
             Work::Write(write) => Some(write.key().clone()),
             Work::Held(operation, _) => operation.key().cloned(),
-            Work::List(_) | Work::Abandoned(_) | Work::Prepared(..) => None,
+            Work::List(_) | Work::Follow(_) | Work::Abandoned(_) | Work::Prepared(..) => None,
         }
     }
 

@@ -67,6 +67,8 @@ pub enum CallReply {
     Epochs(Vec<(ShardId, Period)>),
     /// The password of this connection has been revoked, and the node is about to hang up.
     Revoked,
+    /// These registers have just settled. It comes unasked, for a few seconds after a follow of the shard.
+    Hint(ShardId, Vec<Key>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

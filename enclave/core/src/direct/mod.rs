@@ -222,7 +222,10 @@ impl DirectClient {
         }
         *self.tasks_per_shard.entry(shard).or_default() += 1;
         self.begun += 1;
-        self.count_request(now);
+        // Watches follow their shards however quiet their program is.
+        if !matches!(operation, Operation::Follow(_)) {
+            self.count_request(now);
+        }
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
         let mut task = Task::new(id, ticket, shard, operation, &mut self.ranks, now);
         if let (Place::Hold, Some(key)) = (place, task.read_key()) {
@@ -264,7 +267,10 @@ impl DirectClient {
             CallReply::FollowUp(_) => self.counts.follow_ups += 1,
             CallReply::Moved(shard, membership) => return self.adopt(shard, &membership, now, out),
             CallReply::Advice(advice) => return self.nodes.on_advice(from, advice),
-            CallReply::Addresses(_) | CallReply::Epochs(_) | CallReply::Revoked => return,
+            CallReply::Addresses(_)
+            | CallReply::Epochs(_)
+            | CallReply::Revoked
+            | CallReply::Hint(..) => return,
         }
         self.nodes.on_reply(from, id, peeked_at, now);
         if let Some(slot) = self.slot_of(id) {

@@ -197,7 +197,9 @@ impl Relay {
                     == matches!(outcome, Outcome::Written { .. })
             }
             (write, Outcome::Stale { .. }) => write.is_write(),
-            (Operation::List { .. }, Outcome::Listed(_)) | (_, Outcome::Failed(_)) => true,
+            (Operation::List { .. }, Outcome::Listed(_))
+            | (Operation::Follow(_), Outcome::Followed(_))
+            | (_, Outcome::Failed(_)) => true,
             _ => false,
         }
     }

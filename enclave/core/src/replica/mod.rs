@@ -17,6 +17,7 @@ mod cache;
 mod checkpoint;
 mod crossing;
 mod fenced;
+mod followed;
 mod lives;
 mod logged;
 mod promises;
@@ -238,7 +239,9 @@ impl Replica {
             Message::Request { round, membership, request, .. } => {
                 let result = match &mut self.state {
                     _ if membership != self.membership.number() => Err(Refusal::Outdated),
-                    State::Serving(serving) => serving.answer(request, from, self.me, log),
+                    State::Serving(serving) => {
+                        serving.answer(request, from, self.me, &mut self.unique, log)
+                    }
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
                     }
@@ -315,7 +318,7 @@ impl Replica {
                 }
                 None
             }
-            Message::Reply { .. } => None,
+            Message::Reply { .. } | Message::Hint { .. } => None,
         }
     }
 

@@ -14,6 +14,8 @@ use super::{Context, Me};
 use crate::register::{Pending, Register};
 use crate::table::Table;
 use crate::timing::is_due;
+use crate::unique::Unique;
+use crate::watch::feed::Feed;
 use crate::{
     Answer, Content, Digest, Entry, Epoch, Era, Exposure, Limits, Log, MembershipNumber, Micros,
     Newest, NodeId, Peeked, Period, Position, Prepare, Reading, Record, Refusal, Report, Request,
@@ -50,6 +52,8 @@ pub(super) struct Serving {
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
     pub lives: Option<Lives>,
+    /// Only while somebody watches the shard.
+    pub feed: Option<Box<Feed>>,
 }
 
 /// The step of a move in which the new side takes over what the old side alone completed.
@@ -78,7 +82,7 @@ impl Serving {
             catch_up_departures: 0,
             obeyed: 0,
             copy: None,
-
+            feed: None,
             lives,
         }
     }
@@ -106,6 +110,7 @@ impl Serving {
         request: Request,
         from: NodeId,
         me: Me,
+        unique: &mut Unique,
         log: &dyn Log,
     ) -> Result<(Epoch, Answer, Position), Refusal> {
         let mut after = 0;
@@ -172,6 +177,9 @@ impl Serving {
                 let (page, more) = crate::Listing::page(&self.table, bucket, after.as_deref());
                 Answer::Keys { page, more }
             }
+            Request::Follow { since, interest, .. } => {
+                Answer::Excerpt(Box::new(self.excerpt(since, &interest, unique)))
+            }
         };
         Ok((self.epoch, answer, after))
     }
@@ -180,6 +188,7 @@ impl Serving {
         self.promises.on_complete(epoch, limits);
         if epoch == self.epoch {
             self.table.settle(key, tag);
+            self.on_settled(key);
         }
     }
 
@@ -239,6 +248,7 @@ impl Serving {
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.promises.poll(context.now);
+        self.feed.take_if(|feed| !feed.poll(context.now));
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
@@ -398,6 +408,9 @@ impl Target for Serving {
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
+        if is_settled {
+            self.on_settled(record.key());
+        }
         if let Some(held) = self.table.insert(record, is_settled) {
             self.logged.keep(record, held, shard, log);
         }

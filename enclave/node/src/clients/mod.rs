@@ -5,6 +5,7 @@ mod follow_ups;
 mod listener;
 mod requests;
 mod stalls;
+mod watching;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
@@ -20,7 +21,7 @@ use slab::Slab;
 
 use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
-use self::requests::Requests;
+use self::requests::{Purpose, Requests};
 use self::stalls::Stalls;
 use crate::connection::Client;
 use crate::peers::Exchange;
@@ -128,6 +129,7 @@ impl Clients {
         let deadlines =
             self.slow_clients.deadline().into_iter().chain(self.requests.follow_ups.deadline());
         let deadlines = deadlines.chain(self.withheld.first().map(|&(until, _)| until));
+        let deadlines = deadlines.chain(self.requests.watching.wake_at());
         // A longer sleep could not be told from a stall.
         Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
@@ -220,8 +222,14 @@ impl Clients {
         }
         for (ticket, outcome) in outcomes.drain(..) {
             let outcome = self.requests.qualify(ticket, outcome, exchange);
-            let caller = self.requests.finish(ticket, &outcome, exchange.links.now);
-            let Some((slot, ticket)) = caller else { continue };
+            let (slot, ticket) = match self.requests.finish(ticket, &outcome, exchange.links.now) {
+                Purpose::Client(caller) => caller,
+                Purpose::Watches(ticket) => {
+                    self.requests.watching.on_outcome(ticket, outcome, exchange.links.now);
+                    continue;
+                }
+                Purpose::Logins => continue,
+            };
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
             self.requests.shedder.on_outcome(&client.backlog, exchange.links.now);
@@ -300,6 +308,9 @@ impl Clients {
             self.withheld.extend(filled.map(|lag| (lag.settles_at(), slot)));
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();
+            if is_over || client.has_hung_up {
+                self.requests.watching.hurry(slot, now);
+            }
             let can_leave = is_sent && client.session.is_idle();
             let is_gone = is_over && can_leave;
             let destination = client.moving_to.filter(|_| can_leave);

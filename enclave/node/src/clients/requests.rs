@@ -13,6 +13,7 @@ use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
 use super::follow_ups::{Caller, FollowUps};
+use super::watching::Watching;
 use crate::audit::Trail;
 use crate::connection::{Backlog, Shedder};
 use crate::peers::Exchange;
@@ -28,6 +29,7 @@ pub(super) struct Requests {
     pub taken_on: u64,
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
+    pub watching: Watching,
     pub audit: Option<Trail>,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<VerifiedAccess>,
@@ -46,12 +48,20 @@ pub(super) struct Serving<'a> {
 
 /// An operation under way. Its place in the slab is the coordinator's ticket for it.
 struct Pending {
-    /// `None` for a read that only renews the lease on logins.
-    caller: Option<Caller>,
+    purpose: Purpose,
     shard: ShardId,
     began: Micros,
     /// The last before it began.
     login: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Client(Caller),
+    /// With their own ticket for it.
+    Watches(Ticket),
+    /// It only renews the lease on logins.
+    Logins,
 }
 
 impl Requests {
@@ -64,6 +74,7 @@ impl Requests {
             taken_on: 0,
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
+            watching: Watching::new(node.folder.enclave.random_u128() as u64),
             audit: node.audit_log.clone().map(Trail::new),
             access: node.access(),
         }
@@ -102,20 +113,42 @@ impl Requests {
     }
 
     /// Counts an outcome, and says whose it is.
-    pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Option<Caller> {
-        let Pending { caller, began, login, .. } = self.pending.remove(ticket as usize);
+    pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Purpose {
+        let Pending { purpose, began, login, .. } = self.pending.remove(ticket as usize);
         if let Some(audit) = &mut self.audit {
             audit.on_outcome(ticket as u32, outcome);
         }
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);
         }
-        caller.inspect(|_| self.meter().count_outcome(outcome, now - began))
+        if let Purpose::Client(_) = purpose {
+            self.meter().count_outcome(outcome, now - began);
+        }
+        purpose
     }
 
-    fn begin(&mut self, caller: Option<Caller>, shard: ShardId, now: Micros) -> u32 {
-        self.pending.insert(Pending { caller, shard, began: now, login: self.node.logins.latest() })
-            as u32
+    pub fn begin_for_watches(
+        &mut self,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+        exchange: &mut Exchange,
+    ) {
+        let ticket = self.begin(Purpose::Watches(ticket), shard, exchange.links.now);
+        exchange.submit(Some(ticket.into()), None, shard, operation, self.access.version);
+    }
+
+    pub fn access_version(&self) -> u64 {
+        self.access.version
+    }
+
+    fn begin(&mut self, purpose: Purpose, shard: ShardId, now: Micros) -> u32 {
+        self.pending.insert(Pending {
+            purpose,
+            shard,
+            began: now,
+            login: self.node.logins.latest(),
+        }) as u32
     }
 
     pub fn serve<'a>(
@@ -135,7 +168,7 @@ impl Serving<'_> {
         let now = self.exchange.links.now;
         self.requests.shedder.on_operation(self.backlog, now);
         self.requests.taken_on += 1;
-        self.requests.begin(Some((self.slot, ticket)), shard, now)
+        self.requests.begin(Purpose::Client((self.slot, ticket)), shard, now)
     }
 
     fn is_readable(&self, shard: ShardId, view: &View) -> bool {
@@ -209,7 +242,7 @@ impl pawl_resp::Replicas for Serving<'_> {
         self.requests.meter().peeks.add(1);
         let now = self.exchange.links.now;
         if self.has_users() && self.requests.node.logins.claim_renewal(now) {
-            let ticket = self.requests.begin(None, shard, now);
+            let ticket = self.requests.begin(Purpose::Logins, shard, now);
             self.hand_over(Some(ticket), None, shard, check_of_logins());
         }
         let Requests { node, access, .. } = &*self.requests;
@@ -248,6 +281,10 @@ impl pawl_resp::Replicas for Serving<'_> {
         node.logins.is_checked(login) && (!self.has_users() || node.logins.is_leased(now()))
     }
 
+    fn listen(&mut self, shard: ShardId, interest: &pawl_core::Interest) {
+        self.requests.watching.listeners.listen(self.slot, shard, interest);
+    }
+
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {
         self.requests.follow_ups.add((self.slot, ticket), shard, key, tag, self.exchange.links.now);
     }
@@ -261,6 +298,12 @@ impl pawl_resp::Server for Serving<'_> {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let ticket = self.take_on(ticket, shard);
         self.hand_over(Some(ticket), None, shard, operation);
+    }
+
+    fn begin_watch(&mut self, request: pawl_resp::WatchRequest) -> Result<(), pawl_resp::Refusal> {
+        // A long list of keys takes as long as many reads do.
+        self.requests.taken_on += 1 + request.keys.len() as u64 / 4;
+        self.requests.watching.begin(self.slot, request, self.exchange.links.now)
     }
 
     fn shed(&mut self) -> bool {

@@ -18,6 +18,8 @@ pub(crate) struct Client {
     pub backlog: Backlog,
     /// The client has sent all that it will, but may still be reading.
     pub is_finished: bool,
+    /// Its socket has shown that, though its last input may be unread.
+    pub has_hung_up: bool,
     /// The earliest that it can have sent a command, as far as the listener can tell.
     pub connected_at: Micros,
     pub activity: Activity,
@@ -40,6 +42,7 @@ impl Client {
             lag: None,
             backlog: Backlog::default(),
             is_finished: false,
+            has_hung_up: false,
             connected_at,
             activity: Activity::default(),
             unread_since: None,
@@ -73,6 +76,7 @@ impl Client {
     pub fn on_event(&mut self, event: &Event, now: Micros) {
         let Some(stream) = &mut self.stream else { return };
         stream.on_event(event);
+        self.has_hung_up |= event.is_error() || event.is_read_closed();
         if event.is_error() {
             self.session.on_held_up();
         } else if event.is_read_closed() {

@@ -65,6 +65,11 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
         "Requests of direct clients that this node's replicas answered alone.",
     )?
     .is(sum(|meter| &meter.peeks))?;
+    out.gauge(
+        "pawl_watches",
+        "Keys that Redis clients of this node are waiting on, counted for each client.",
+    )?
+    .is(meters.iter().map(|meter| meter.watches.load(Relaxed)).sum::<u64>())?;
     let reasons = [
         ("no-quorum", sum(|meter| &meter.no_quorum)),
         ("overloaded", sum(|meter| &meter.overloaded)),

@@ -9,9 +9,9 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    Clearable, Coordinator, Failure, Forward, Forwarder, Gate, Log, LoopClearing, Message, Micros,
-    NodeId, Operation, Outcome, PREFETCH_KEYS, Position, Prospect, Response, Screened, ShardId,
-    Ticket, Write, WriteName,
+    Clearable, Coordinator, Failure, Forward, Forwarder, Gate, Hints, Key, Log, LoopClearing,
+    Message, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS, Position, Prospect, Response,
+    Screened, ShardId, Ticket, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -52,6 +52,10 @@ pub(crate) struct Exchange {
     announced_version: u64,
     advice_serial: u64,
     clearing: LoopClearing,
+    /// For the peers that follow this node's shards, and for this loop itself.
+    hints: Hints<Route>,
+    /// The hints that have come, for a worker to take.
+    pub hinted: Vec<(ShardId, Vec<Key>)>,
 }
 
 impl Exchange {
@@ -79,6 +83,8 @@ impl Exchange {
             announced_version: node.access_version(),
             advice_serial: 0,
             clearing: LoopClearing::default(),
+            hints: Hints::default(),
+            hinted: Vec::new(),
         })
     }
 
@@ -109,6 +115,7 @@ impl Exchange {
         }
         if was_called {
             self.read_mail();
+            self.send_new_hints();
         }
         Ok(was_called)
     }
@@ -261,10 +268,18 @@ impl Exchange {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
                 }
+                (Identity::Node(_), Frame::Message(Message::Hint { shard, keys }))
+                    if matches!(self.links.lane(), Lane::Worker(_)) =>
+                {
+                    self.hinted.push((shard, keys))
+                }
                 (Identity::Node(from), Frame::Message(message))
                     if !matches!(message, Message::Page { .. }) =>
                 {
                     let Some(shard) = message.shard() else { continue };
+                    if self.hints.on_message(route, &message).is_some() {
+                        self.send_hints(shard);
+                    }
                     if let Some(response) = self.node.shards.receive(from, shard, message) {
                         // Since the check above, another thread may have learnt a newer list from
                         // a witness and put this replica into service.
@@ -382,6 +397,23 @@ impl Exchange {
                     self.coordinator.refuse_waiting(is_cut_off, self.links.now, &mut self.links);
                 }
             }
+        }
+    }
+
+    fn send_new_hints(&mut self) {
+        let Lane::Worker(worker) = self.links.lane() else { return };
+        let has_news = |&shard: &ShardId| !self.node.shards.is_quiet(shard, worker.into());
+        for shard in Vec::from_iter(self.hints.shards(self.links.now).filter(has_news)) {
+            self.send_hints(shard);
+        }
+    }
+
+    /// Also asks to be woken when the shard next hears the end of a write.
+    fn send_hints(&mut self, shard: ShardId) {
+        let Lane::Worker(worker) = self.links.lane() else { return };
+        let hints = self.node.shards.listen(shard, worker.into(), |it| self.hints.take(shard, it));
+        for (route, hint) in hints.unwrap_or_default() {
+            self.links.reply(route, Frame::Message(hint));
         }
     }
 

@@ -59,7 +59,7 @@ pub(crate) struct Links {
 }
 
 /// Where a frame came from, and so where its reply goes.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Route {
     pub from: Identity,
     pub process: ProcessId,

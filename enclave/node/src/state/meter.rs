@@ -25,6 +25,8 @@ pub(crate) struct Meter {
     pub out_of_memory: Count,
     pub uncertain: Count,
     pub wrong_passwords: Count,
+    /// How many there are now.
+    pub watches: AtomicU64,
     /// Since the last beat: how many times a client's input was read, and the least that one had waited.
     arrivals: AtomicU64,
     least_wait: AtomicU64,
@@ -36,6 +38,7 @@ impl Meter {
             Outcome::Read(_) | Outcome::Inspected { .. } => self.reads.observe(took),
             Outcome::Written { .. } | Outcome::Changed { .. } => self.writes.observe(took),
             Outcome::Listed(_)
+            | Outcome::Followed(_)
             | Outcome::Floor(..)
             | Outcome::Failed(Failure::Withdrawn | Failure::Forbidden)
             | Outcome::Failed(Failure::WrongType | Failure::HashTooLarge) => {}

@@ -46,6 +46,8 @@ struct Slot {
     /// A bit for each worker that waits for a write to end, by its index modulo 64. The replica's
     /// lock orders the setting of a bit with the end of the write.
     watchers: AtomicU64,
+    /// The same, for the workers that pass on hints.
+    listeners: AtomicU64,
     /// Peeks and coordinators' reads, since the last beat.
     reads: AtomicU64,
 }
@@ -328,9 +330,30 @@ impl Shards {
         peeked
     }
 
+    /// Whether no write has ended at a shard since `worker` last listened to it.
+    pub fn is_quiet(&self, shard: ShardId, worker: usize) -> bool {
+        self.slot(shard).is_none_or(|slot| slot.listeners.load(Relaxed) >> (worker % 64) & 1 == 1)
+    }
+
+    /// Runs `action` on a serving member. `worker` is woken when the next write ends there.
+    pub fn listen<T>(
+        &self,
+        shard: ShardId,
+        worker: usize,
+        action: impl FnOnce(&mut Replica) -> T,
+    ) -> Option<T> {
+        let slot = self.serving(shard)?;
+        let mut replica = slot.replica.lock();
+        slot.listeners.fetch_or(1 << (worker % 64), Relaxed);
+        Some(action(replica.as_mut()?))
+    }
+
     /// Tells which workers to wake, now that a write has ended.
     pub fn take_watchers(&self, shard: ShardId) -> impl Fn(usize) -> bool + use<> {
-        let watchers = self.slot(shard).map_or(0, |slot| slot.watchers.swap(0, Relaxed));
+        let take =
+            |bits: &AtomicU64| if bits.load(Relaxed) == 0 { 0 } else { bits.swap(0, Relaxed) };
+        let watchers =
+            self.slot(shard).map_or(0, |slot| take(&slot.watchers) | take(&slot.listeners));
         move |worker| watchers >> (worker % 64) & 1 == 1
     }
 

@@ -76,7 +76,7 @@ impl Worker {
         self.exchange.receive();
         let peers_heard = self.node.now();
         self.clients.receive(&mut self.exchange);
-        while self.clients.complete(&mut self.exchange) {}
+        while self.clients.complete(&mut self.exchange) || self.clients.watch(&mut self.exchange) {}
         self.clients.follow_up(&mut self.exchange);
         self.clients.give_new_addresses(&mut self.exchange);
         let clients_heard = self.node.now();

@@ -150,6 +150,7 @@ impl Node {
                 }
                 applied.outcome
             }
+            Operation::Follow(_) => unreachable!("a test gives a follow its outcome"),
             Operation::List { bucket } => {
                 let mut listing = pawl_core::Listing::default();
                 for (key, record) in &self.registers {

@@ -18,7 +18,7 @@ use super::{VERSIONS, pins::Pins};
 use crate::{Authority, Error, Knock, Manifest, PublicKey};
 
 /// Who is at the other end of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Identity {
     Node(NodeId),
     Operator,

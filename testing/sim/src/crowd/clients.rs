@@ -127,6 +127,7 @@ impl Crowd {
             Outcome::Written { .. }
             | Outcome::Changed { .. }
             | Outcome::Listed(_)
+            | Outcome::Followed(_)
             | Outcome::Inspected { .. }
             | Outcome::Floor(..) => pawl_check::Outcome::Ok,
             Outcome::Stale { .. } => pawl_check::Outcome::Stale,

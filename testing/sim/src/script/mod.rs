@@ -90,6 +90,7 @@ pub enum Round {
     Settle,
     Retract,
     List,
+    Follow,
     Pull,
 }
 
@@ -382,10 +383,13 @@ impl Envelope {
             Message::Request { request: Request::Store { .. }, .. } => Round::Store,
             Message::Request { request: Request::Confirm { .. }, .. } => Round::Confirm,
             Message::Request { request: Request::List { .. }, .. } => Round::List,
+            Message::Request { request: Request::Follow { .. }, .. } => Round::Follow,
             Message::Settle { .. } => Round::Settle,
             Message::Retract { .. } => Round::Retract,
             Message::Pull { .. } => Round::Pull,
-            Message::Reply { .. } | Message::Page { .. } => unreachable!("replies never wait"),
+            Message::Reply { .. } | Message::Page { .. } | Message::Hint { .. } => {
+                unreachable!("replies never wait")
+            }
         }
     }
 }

@@ -114,7 +114,8 @@ impl World {
         self.coverage.add(Mark::ReadFinishing, counts.finishing);
         self.coverage.add(Mark::ReadShared, counts.shared);
         for (ticket, outcome) in outcomes {
-            if let Some(outcome) = self.return_outcome(id, ticket, outcome) {
+            let outcome = self.give_to_watches(ticket, outcome);
+            if let Some(outcome) = outcome.and_then(|it| self.return_outcome(id, ticket, it)) {
                 self.judge(ticket, &outcome);
             }
         }
@@ -152,6 +153,7 @@ impl World {
             }
             Outcome::Stale { .. } => Mark::Stale,
             Outcome::Listed(_) => Mark::Listed,
+            Outcome::Followed(_) => unreachable!("only watches follow a shard"),
             Outcome::Floor(..) => unreachable!("a floor goes no further than the library"),
             Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
             Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use pawl_core::{
     Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
-    NodeId, Outcome, Settings, ShardId, Tag, Ticket,
+    NodeId, Operation, Outcome, Settings, ShardId, Tag, Ticket,
 };
 
 use super::events::{Event, Stimulus};
@@ -97,11 +97,36 @@ impl World {
         last
     }
 
+    pub fn submit_for_watches(
+        &mut self,
+        client: usize,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+    ) {
+        let (now, mut out) = (self.agenda.now(), Out::new());
+        self.clients[client].core.submit(ticket, shard, operation, now, &mut out);
+        self.follow_up_client(client, out);
+    }
+
+    /// From a node to the clients that have followed the shard through it.
+    pub fn pass_on_hint(&mut self, id: NodeId, shard: ShardId, keys: &[Key]) {
+        for ((client, connection), keys) in
+            Vec::from_iter(self.machine(id).listeners.hints(shard, keys))
+        {
+            let caller = Caller { client, connection, id: 0, shard, membership: 0 };
+            self.reply_to(caller, id, CallReply::Hint(shard, keys));
+        }
+    }
+
     pub fn on_client_event(&mut self, event: ClientEvent) {
         let (now, mut out) = (self.agenda.now(), Out::new());
         let client = match event {
             ClientEvent::Reply(from, Caller { client, connection, id, .. }, reply) => {
                 self.trace(format_args!("{from} -> client {client} {id:x} {reply:x?}"));
+                if let CallReply::Hint(shard, keys) = &reply {
+                    self.on_hint(self.plan.nodes + client, *shard, keys);
+                }
                 let Client { core, connections, running, .. } = &mut self.clients[client];
                 if matches!(reply, CallReply::Ran(_)) {
                     running.remove(&(connection, id));
@@ -155,6 +180,10 @@ impl World {
                 let (ticket, clock) =
                     (FIRST_CALL_TICKET + self.callers.len() as u64, self.clock(id));
                 self.callers.push(caller);
+                if let Operation::Follow(follow) = &operation {
+                    let who = (caller.client, caller.connection);
+                    self.machine(id).listeners.listen(who, caller.shard, &follow.interest);
+                }
                 self.machine(id).node.coordinator.submit_named(
                     ticket,
                     name,
@@ -267,7 +296,9 @@ impl World {
             self.agenda
                 .add(wake_at.saturating_sub(now), Event::AtClient(ClientEvent::Tick(client)));
         }
-        outcomes.into_iter().for_each(|(ticket, outcome)| self.judge(ticket, &outcome));
+        for (ticket, outcome) in outcomes {
+            self.give_to_watches(ticket, outcome).inspect(|outcome| self.judge(ticket, outcome));
+        }
     }
 
     fn reply_to(&mut self, caller: Caller, from: NodeId, reply: CallReply) {

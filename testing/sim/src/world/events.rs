@@ -9,6 +9,7 @@ use super::direct::{Caller, ClientEvent};
 pub enum Event {
     At(NodeId, Stimulus),
     AtClient(ClientEvent),
+    Watch(super::watches::WatchEvent),
     Start(NodeId),
     Request,
     /// One that no other follows from.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Action, Entry, Message, Micros, NodeId, Pull, Report, Settings};
+use pawl_core::{Action, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Report, Settings};
 
 use super::direct::Watch;
 use super::events::{Event, Stimulus, Timer};
@@ -46,6 +46,9 @@ pub struct Machine {
     /// Until when no newer one reaches it.
     pub lags_until: Micros,
     pub watches: Vec<Watch>,
+    pub hints: Hints<NodeId>,
+    /// Each is a direct client, and the number of its connection.
+    pub listeners: Listeners<(usize, u32)>,
     pub life: u32,
     polls: u32,
     tick_at: Option<Micros>,
@@ -71,6 +74,8 @@ impl Machine {
             manifest: 0,
             lags_until: 0,
             watches: Vec::new(),
+            hints: Hints::default(),
+            listeners: Listeners::default(),
             life: 0,
             polls: 0,
             tick_at: None,
@@ -110,6 +115,7 @@ impl World {
         machine.life = self.starts;
         machine.node.disk.defers = self.starts.is_multiple_of(3);
         machine.watches.clear();
+        (machine.hints, machine.listeners) = Default::default();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
         self.follow_electorate(id);
@@ -174,9 +180,11 @@ impl World {
                     world.shards().filter(|&it| world.machine(id).node.is_serving(it)).count()
                 };
                 let served = serving(self);
-                let node = &mut self.machine(id).node;
-                if let Some(message) = node.screen(from, Some(process), message, &mut out) {
-                    node.receive(from, message, clock, &mut out);
+                if let Some(message) =
+                    self.machine(id).node.screen(from, Some(process), message, &mut out)
+                {
+                    self.heed_hints(id, from, &message, &mut out);
+                    self.machine(id).node.receive(from, message, clock, &mut out);
                 }
                 if serving(self) < served {
                     self.coverage.hit(Mark::Outlived);
@@ -207,7 +215,8 @@ impl World {
     }
 
     /// Carries off what a node has produced, and sets the timers that it needs.
-    pub fn follow_up(&mut self, id: NodeId, out: Sent) {
+    pub fn follow_up(&mut self, id: NodeId, mut out: Sent) {
+        self.take_hints(id, &mut out);
         self.send_all(id, out);
         self.take_outcomes(id);
         self.send_follow_ups(id);

@@ -16,6 +16,7 @@ mod network;
 mod operator;
 mod oracle;
 mod plan;
+mod watches;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -34,6 +35,7 @@ use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
 use self::plan::Plan;
+use self::watches::Watching;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 use crate::{Coverage, Image};
@@ -50,6 +52,7 @@ pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
     world.trace(format_args!("{:#?} on {:?}", world.plan, world.settings.memberships));
     world.run_until(world.plan.calm_at);
     world.demand_progress();
+    world.demand_watches();
     world.finish_moves();
     world.release_held_orders();
     let undecided = world.oracle.check_histories();
@@ -84,6 +87,7 @@ struct World {
     operator: Operator,
     oracle: Oracle,
     lifts: Lifts,
+    watching: Watching,
     coverage: Coverage,
     is_calm: bool,
     is_traced: bool,
@@ -116,6 +120,7 @@ impl World {
             operator: Operator::new(&plan),
             oracle: Oracle::new(&settings, &plan),
             lifts: Lifts::default(),
+            watching: Watching::default(),
             agenda: Agenda::default(),
             coverage: Coverage::default(),
             is_calm: false,
@@ -133,6 +138,10 @@ impl World {
         world.agenda.add(50 * MILLISECOND, Event::Request);
         let first_fault = world.dice.span(world.plan.calm_at);
         world.agenda.add(first_fault, Event::Fault);
+        // Of every ten thousand seeds, the third and fourth thousand have watchers.
+        if seed / 2000 % 5 == 1 {
+            world.begin_watching();
+        }
         world
     }
 
@@ -141,6 +150,7 @@ impl World {
             match event {
                 Event::At(id, stimulus) => self.route(id, stimulus),
                 Event::AtClient(event) => self.on_client_event(event),
+                Event::Watch(event) => self.on_watch_event(event),
                 Event::Start(id) => self.start(id),
                 Event::OperatorStep => self.step_operator(),
                 Event::Request | Event::ExtraRequest | Event::Fault if self.is_calm => {}

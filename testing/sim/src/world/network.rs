@@ -95,6 +95,7 @@ impl World {
                     &self.machines,
                 );
                 self.assert_no_quorum_is_stale(*shard);
+                self.note_complete(key, *tag);
             }
             Message::Request {
                 request: Request::Confirm { incarnation: Some(incarnation), .. },
@@ -123,6 +124,7 @@ impl World {
             }
             Message::Request { request: Request::Store { record, .. }, .. } => {
                 self.oracle.on_store(record);
+                self.note_record(record);
                 self.lifts.on_store(record)
             }
             Message::Reply { reply: Ok((_, Answer::Outbid(_))), .. } => {

@@ -37,6 +37,7 @@ mod resets;
 mod revivals;
 mod stragglers;
 mod transfers;
+mod watches;
 
 use pawl_core::{Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};
 use pawl_sim::script::{Job, KEY, Script};

@@ -12,6 +12,7 @@ mod restore;
 mod set;
 mod tally;
 mod target;
+mod watch;
 mod window;
 
 #[derive(clap::Subcommand)]
@@ -24,6 +25,11 @@ pub enum Command {
     /// Delete a register, or fields of a hash
     #[command(disable_version_flag = true)]
     Del(del::Args),
+    /// Print registers now, and again whenever they change
+    ///
+    /// Each line is JSON, as from `pawl get --json`. Values may be skipped, but the last one is
+    /// printed within 2 s, or a warning is. The watch goes on after a warning, and misses nothing.
+    Watch(watch::Args),
     /// Write registers from JSON lines
     ///
     /// Each line is like {"key": "m:{42}:fence", "version": 7, "value": "on"}. Without "version"
@@ -48,6 +54,7 @@ impl Command {
             Command::Get(args) => get::run(args),
             Command::Set(args) => set::run(args),
             Command::Del(args) => del::run(args),
+            Command::Watch(args) => watch::run(args),
             Command::Import(args) => import::run(args),
             Command::Export(args) => export::run(args),
         }

@@ -220,6 +220,7 @@ impl Oracle {
             Outcome::Failed(Failure::Uncertain) => pawl_check::Outcome::Uncertain,
             Outcome::Failed(_) => pawl_check::Outcome::Refused,
             Outcome::Inspected { .. } => unreachable!("only a session names users"),
+            Outcome::Followed(_) => unreachable!("only watches follow a shard"),
             Outcome::Floor(..) => panic!("request {ticket} was answered with a floor"),
         };
         register.shard
@@ -235,6 +236,11 @@ impl Oracle {
             *was_attempted |= (op.kind, op.key, op.version) == own
                 && (op.value == value || matches!(intent, Intent::Change(_)));
         }
+    }
+
+    /// Records of earlier epochs may have been lost by a salvage.
+    pub fn first_epoch(&self, shard: ShardId) -> Epoch {
+        self.first_epochs[usize::from(shard)]
     }
 
     pub fn complete_tags(&self, shard: ShardId) -> Vec<(Key, Tag)> {

@@ -1,0 +1,90 @@
+//! The keys that have lately settled at one member. It exists only while somebody follows it.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Interest;
+use crate::timing::{MEMORY, is_due};
+use crate::{Key, Micros};
+
+/// A key is kept for at least this long, and so is a feed that nobody asks for.
+const RETENTION: Micros = 5 * MEMORY;
+/// A follower that falls further behind than these allow reads all its registers again.
+const MAX_KEYS: usize = 16 << 10;
+const MAX_EXCERPT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FeedPosition {
+    /// Never used for two feeds, so a position means nothing after a restart or a vouch.
+    pub feed: u128,
+    /// How many keys the feed had taken.
+    pub count: u64,
+}
+
+/// A member's answer to a follower.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Excerpt {
+    pub end: FeedPosition,
+    /// `None` if the feed does not reach back to the follower's position.
+    pub keys: Option<Vec<Key>>,
+}
+
+#[derive(Clone, Hash)]
+pub(crate) struct Feed {
+    end: FeedPosition,
+    keys: VecDeque<Key>,
+    /// When it is next trimmed, and the count up to which it will be.
+    trim: Option<(Micros, u64)>,
+    was_asked: bool,
+}
+
+impl Feed {
+    pub fn new(name: u128) -> Feed {
+        let end = FeedPosition { feed: name, count: 0 };
+        Feed { end, keys: VecDeque::new(), trim: None, was_asked: true }
+    }
+
+    pub fn on_settled(&mut self, key: &[u8]) {
+        if self.keys.len() == MAX_KEYS {
+            self.keys.pop_front();
+        }
+        self.keys.push_back(Key::new(key));
+        self.end.count += 1;
+    }
+
+    /// The keys of interest that have settled since a position, and those of `unsettled`.
+    pub fn excerpt<'a>(
+        &'a mut self,
+        since: Option<FeedPosition>,
+        interest: &Interest,
+        unsettled: impl Iterator<Item = &'a [u8]>,
+    ) -> Excerpt {
+        self.was_asked = true;
+        let since = since.filter(|since| since.feed == self.end.feed);
+        let behind = since.and_then(|since| self.end.count.checked_sub(since.count));
+        let first = behind.and_then(|behind| self.keys.len().checked_sub(behind as usize));
+        let keys = first.and_then(|first| {
+            let all = self.keys.range(first..).map(|key| &**key).chain(unsettled);
+            let mut keys = Vec::from_iter(all.filter(|key| interest.contains(key)));
+            keys.sort_unstable();
+            keys.dedup();
+            let fits = keys.iter().map(|key| key.len()).sum::<usize>() <= MAX_EXCERPT_BYTES;
+            fits.then(|| keys.into_iter().map(Key::new).collect())
+        });
+        Excerpt { end: self.end, keys }
+    }
+
+    /// Forgets old keys. False if nobody follows it any more.
+    pub fn poll(&mut self, now: Micros) -> bool {
+        let next = (now.saturating_add(RETENTION), self.end.count);
+        let (at, count) = *self.trim.get_or_insert(next);
+        if !is_due(at, RETENTION, now) {
+            return true;
+        }
+        self.keys.drain(..self.keys.len().saturating_sub((self.end.count - count) as usize));
+        self.keys.shrink_to(2 * self.keys.len());
+        self.trim = Some(next);
+        std::mem::take(&mut self.was_asked)
+    }
+}

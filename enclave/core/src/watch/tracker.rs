@@ -1,0 +1,421 @@
+//! Keeps a cursor for each watched register, however many watch it.
+//!
+//! A *round* is a [`Follow`] of one shard, and then a read of each register that it names. Once it has
+//! ended, every cursor of the shard reflects all the writes that were complete when it began.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::{replace, take};
+
+use hashbrown::HashTable;
+use slab::Slab;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Bookmark, Cursor, Follow, Followed, Interest};
+use crate::timing::{INTERVAL, MEMORY, TARGET};
+use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
+
+const ROUND_INTERVAL: Micros = MEMORY;
+/// The shards begin their rounds in batches, a [`TARGET`] apart. Those of a batch share packets, and no
+/// batch holds up this thread's reads for long.
+const MOST_BATCHES: usize = 32;
+const SMALLEST_BATCH: usize = 4;
+/// The shards divide these, so that one which is down holds up no other.
+const READS_AT_ONCE: usize = 512;
+const FEWEST_READS_AT_ONCE: usize = 4;
+/// What a register takes beside its key, with room for the tables' slack.
+pub(super) const REGISTER_BYTES: usize = 112;
+
+pub(super) type RegisterId = u32;
+/// Orders the beginnings of operations and of waits. A clock could give two of them one time.
+pub(super) type Moment = u64;
+
+#[derive(Clone)]
+pub(super) struct Tracker {
+    seed: u64,
+    registers: Slab<Register>,
+    shards: BTreeMap<ShardId, Shard>,
+    /// Those that may have a read to begin.
+    ready: BTreeSet<ShardId>,
+    /// By ticket.
+    running: Slab<Running>,
+    /// Registers that lost their last holder. They stay for a round or two, for the next long poll.
+    released: Vec<RegisterId>,
+    moment: Moment,
+    rounds_at: Micros,
+    retry_at: Option<Micros>,
+    /// The shards that want a round and have none, in turn.
+    due: VecDeque<ShardId>,
+    /// When the next batch begins, and how many more rounds the present one may have.
+    batch: (Micros, usize),
+    pub bytes: usize,
+}
+
+#[derive(Clone)]
+struct Register {
+    key: Box<[u8]>,
+    /// Of the last read, unless that failed.
+    cursor: Option<Cursor>,
+    holders: u32,
+    shard: ShardId,
+    stage: Stage,
+    /// The present round waits for the next read that begins.
+    is_suspect: bool,
+    /// While it is among the released: whether it has had no holder since the last sweep.
+    is_unused: Option<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// No follow has had it in its interest, so a change after a read could go unreported.
+    Joining,
+    Queued,
+    Reading {
+        must_repeat: bool,
+    },
+    Resting,
+}
+
+#[derive(Clone, Default)]
+struct Shard {
+    index: HashTable<RegisterId>,
+    /// `None` if registers have come or gone since it was worked out.
+    interest: Option<Interest>,
+    bookmarks: Vec<Bookmark>,
+    joining: Vec<RegisterId>,
+    /// Registers that may have changed, and then those that await their first read.
+    queues: [VecDeque<RegisterId>; 2],
+    reads: usize,
+    round: Option<Round>,
+    wants_round: bool,
+    /// When the last round that succeeded began.
+    confirmed_at: Option<Micros>,
+    /// Of the last round.
+    failure: Option<Failure>,
+}
+
+#[derive(Clone)]
+struct Round {
+    began: (Moment, Micros),
+    /// The follow, and then the suspect registers.
+    awaited: usize,
+}
+
+#[derive(Clone)]
+enum Running {
+    Follow { shard: ShardId, joined: Vec<RegisterId> },
+    Read { register: RegisterId, began: Moment, is_for_round: bool },
+}
+
+/// The end of a read or of a round, and when that began.
+pub(super) enum Event {
+    Read(RegisterId, Moment, Result<Option<Record>, Failure>),
+    Round(ShardId, Moment, Result<(), Failure>),
+}
+
+impl Tracker {
+    pub fn new(seed: u64) -> Tracker {
+        let (registers, shards, ready, running, released) = Default::default();
+        let (moment, rounds_at, retry_at, due, batch, bytes) = Default::default();
+        Tracker {
+            seed,
+            registers,
+            shards,
+            ready,
+            running,
+            released,
+            moment,
+            rounds_at,
+            retry_at,
+            due,
+            batch,
+            bytes,
+        }
+    }
+
+    pub fn next_moment(&mut self) -> Moment {
+        self.moment += 1;
+        self.moment
+    }
+
+    pub fn hold(&mut self, shard: ShardId, key: &[u8]) -> RegisterId {
+        let id = self.find(shard, key).unwrap_or_else(|| self.add(shard, key));
+        let register = &mut self.registers[id as usize];
+        register.holders += 1;
+        register.is_unused = register.is_unused.and(Some(false));
+        id
+    }
+
+    pub fn release(&mut self, id: RegisterId) {
+        let register = &mut self.registers[id as usize];
+        register.holders -= 1;
+        if register.holders == 0 && register.is_unused.replace(false).is_none() {
+            self.released.push(id);
+        }
+    }
+
+    pub fn key(&self, id: RegisterId) -> &[u8] {
+        &self.registers[id as usize].key
+    }
+
+    pub fn shard_of(&self, id: RegisterId) -> ShardId {
+        self.registers[id as usize].shard
+    }
+
+    pub fn cursor(&self, id: RegisterId) -> Option<Cursor> {
+        self.registers[id as usize].cursor
+    }
+
+    pub fn confirmed_at(&self, shard: ShardId) -> Option<Micros> {
+        self.shards[&shard].confirmed_at
+    }
+
+    pub fn failure(&self, shard: ShardId) -> Option<Failure> {
+        self.shards[&shard].failure
+    }
+
+    /// Sees that a read of the register begins after this call.
+    pub fn read(&mut self, id: RegisterId) {
+        let register = &mut self.registers[id as usize];
+        match &mut register.stage {
+            Stage::Joining | Stage::Queued => {}
+            Stage::Reading { must_repeat } => *must_repeat = true,
+            Stage::Resting => self.enqueue(id, 0),
+        }
+    }
+
+    /// Sees that a round of the shard begins after this call.
+    pub fn confirm(&mut self, shard: ShardId) {
+        let state = self.shard(shard);
+        if !replace(&mut state.wants_round, true) && state.round.is_none() {
+            self.due.push_back(shard);
+        }
+    }
+
+    pub fn on_hint(&mut self, shard: ShardId, key: &[u8]) {
+        self.find(shard, key).into_iter().for_each(|id| self.read(id));
+    }
+
+    pub fn wake_at(&self) -> Option<Micros> {
+        let at = self.retry_at.map_or(self.rounds_at, |at| at.min(self.rounds_at));
+        let at = if self.due.is_empty() {
+            at
+        } else {
+            at.min(if self.batch.1 > 0 { 0 } else { self.batch.0 })
+        };
+        (!self.shards.is_empty()).then_some(if self.ready.is_empty() { at } else { 0 })
+    }
+
+    pub fn take_operations(&mut self, now: Micros, into: &mut Vec<(Ticket, ShardId, Operation)>) {
+        let is_retry_due = self.retry_at.take_if(|at| *at <= now).is_some();
+        let are_rounds_due = self.rounds_at <= now;
+        if are_rounds_due {
+            self.rounds_at = now + ROUND_INTERVAL;
+            self.sweep();
+        }
+        if are_rounds_due || is_retry_due {
+            let due = self.shards.iter().filter(|(_, it)| are_rounds_due || it.failure.is_some());
+            Vec::from_iter(due.map(|it| *it.0)).into_iter().for_each(|shard| self.confirm(shard));
+        }
+        if self.batch.0 <= now && !self.due.is_empty() {
+            self.batch =
+                (now + TARGET, SMALLEST_BATCH.max(self.shards.len().div_ceil(MOST_BATCHES)));
+        }
+        while let Some(shard) = self.due.pop_front_if(|_| self.batch.1 > 0) {
+            self.batch.1 -= 1;
+            self.begin_round(shard, now, into);
+        }
+        while let Some(shard) = self.ready.pop_first() {
+            self.begin_reads(shard, into);
+        }
+    }
+
+    /// A round's end comes after that of its last read.
+    pub fn on_outcome(
+        &mut self,
+        ticket: Ticket,
+        outcome: Outcome,
+        now: Micros,
+    ) -> [Option<Event>; 2] {
+        match (self.running.remove(ticket as usize), outcome) {
+            (Running::Follow { shard, joined }, Outcome::Followed(followed)) => {
+                joined.into_iter().for_each(|id| self.enqueue(id, 1));
+                self.on_followed(shard, *followed);
+                [None, self.advance_round(shard)]
+            }
+            (Running::Follow { shard, joined }, outcome) => {
+                self.retry_at.get_or_insert(now + INTERVAL);
+                let (state, failure) = (self.shard(shard), failure_of(&outcome));
+                state.joining.extend(joined);
+                state.failure = Some(failure);
+                [None, Some(Event::Round(shard, self.end_round(shard).0, Err(failure)))]
+            }
+            (Running::Read { register: id, began, is_for_round }, outcome) => {
+                let result = match outcome {
+                    Outcome::Read(record) => Ok(record),
+                    outcome => Err(failure_of(&outcome)),
+                };
+                let register = &mut self.registers[id as usize];
+                register.cursor = result.as_ref().ok().map(|record| Cursor::of(record.as_ref()));
+                let shard = register.shard;
+                if replace(&mut register.stage, Stage::Resting)
+                    == (Stage::Reading { must_repeat: true })
+                {
+                    self.read(id);
+                }
+                self.shard(shard).reads -= 1;
+                self.ready.insert(shard);
+                let round = is_for_round.then(|| self.advance_round(shard)).flatten();
+                [Some(Event::Read(id, began, result)), round]
+            }
+        }
+    }
+
+    fn on_followed(&mut self, shard: ShardId, Followed { bookmarks, keys }: Followed) {
+        let named = match keys {
+            Some(keys) => Vec::from_iter(keys.iter().filter_map(|key| self.find(shard, key))),
+            None => Vec::from_iter(self.shard(shard).index.iter().copied()),
+        };
+        let mut suspects = 0;
+        for id in named {
+            let register = &mut self.registers[id as usize];
+            // Without a cursor nobody is told that it is unchanged, until a later read gives it one.
+            if register.cursor.is_some() || matches!(register.stage, Stage::Reading { .. }) {
+                suspects += usize::from(!replace(&mut register.is_suspect, true));
+                self.read(id);
+            }
+        }
+        let shard = self.shard(shard);
+        shard.bookmarks = bookmarks;
+        shard.round.iter_mut().for_each(|round| round.awaited += suspects);
+    }
+
+    fn advance_round(&mut self, shard: ShardId) -> Option<Event> {
+        let round = self.shard(shard).round.as_mut().expect("a round is under way");
+        round.awaited -= 1;
+        let (moment, time) = (round.awaited == 0).then(|| self.end_round(shard))?;
+        let state = self.shard(shard);
+        (state.confirmed_at, state.failure) = (Some(time), None);
+        Some(Event::Round(shard, moment, Ok(())))
+    }
+
+    /// Gives when it began.
+    fn end_round(&mut self, shard: ShardId) -> (Moment, Micros) {
+        let state = self.shard(shard);
+        let (round, is_due) = (state.round.take(), state.wants_round);
+        self.due.extend(is_due.then_some(shard));
+        round.expect("a round is under way").began
+    }
+
+    fn begin_round(
+        &mut self,
+        shard: ShardId,
+        now: Micros,
+        into: &mut Vec<(Ticket, ShardId, Operation)>,
+    ) {
+        let moment = self.next_moment();
+        let state = self.shards.get_mut(&shard).expect("a shard is tracked while it wants a round");
+        state.wants_round = false;
+        state.round = Some(Round { began: (moment, now), awaited: 1 });
+        let keys = state.index.iter().map(|&id| &*self.registers[id as usize].key);
+        let interest = state.interest.get_or_insert_with(|| Interest::of(keys)).clone();
+        let follow = Follow { bookmarks: state.bookmarks.clone(), interest };
+        let ticket =
+            self.running.insert(Running::Follow { shard, joined: take(&mut state.joining) });
+        into.push((ticket as Ticket, shard, Operation::Follow(Box::new(follow))));
+    }
+
+    fn begin_reads(&mut self, shard: ShardId, into: &mut Vec<(Ticket, ShardId, Operation)>) {
+        let most = FEWEST_READS_AT_ONCE.max(READS_AT_ONCE / self.shards.len().max(8));
+        let began = self.next_moment();
+        let Some(state) = self.shards.get_mut(&shard) else { return };
+        while state.reads < most
+            && let Some(id) = state.queues.iter_mut().find_map(VecDeque::pop_front)
+        {
+            state.reads += 1;
+            let register = &mut self.registers[id as usize];
+            register.stage = Stage::Reading { must_repeat: false };
+            let is_for_round = take(&mut register.is_suspect);
+            let ticket = self.running.insert(Running::Read { register: id, began, is_for_round });
+            into.push((ticket as Ticket, shard, Operation::Read { key: Key::new(&register.key) }));
+        }
+    }
+
+    fn enqueue(&mut self, id: RegisterId, queue: usize) {
+        let register = &mut self.registers[id as usize];
+        register.stage = Stage::Queued;
+        let shard = register.shard;
+        self.shard(shard).queues[queue].push_back(id);
+        self.ready.insert(shard);
+    }
+
+    fn find(&self, shard: ShardId, key: &[u8]) -> Option<RegisterId> {
+        let index = &self.shards.get(&shard)?.index;
+        index.find(xxh3_64_with_seed(key, self.seed), |&id| self.key(id) == key).copied()
+    }
+
+    fn add(&mut self, shard: ShardId, key: &[u8]) -> RegisterId {
+        self.bytes += REGISTER_BYTES + key.len();
+        let id = self.registers.insert(Register {
+            key: key.into(),
+            cursor: None,
+            holders: 0,
+            shard,
+            stage: Stage::Joining,
+            is_suspect: false,
+            is_unused: None,
+        }) as RegisterId;
+        let hash =
+            |&id: &RegisterId| xxh3_64_with_seed(&self.registers[id as usize].key, self.seed);
+        let state = self.shards.entry(shard).or_default();
+        state.index.insert_unique(hash(&id), id, hash);
+        state.interest = None;
+        state.joining.push(id);
+        self.confirm(shard);
+        id
+    }
+
+    /// Forgets the registers that have had no holder since the last sweep, and the shards that have none left.
+    fn sweep(&mut self) {
+        let Tracker { seed, registers, shards, released, bytes, .. } = self;
+        // The registers that wait for a shard that is down would otherwise stay for as long as it is.
+        for shard in shards.values_mut() {
+            shard.joining.retain(|&id| {
+                let register = &mut registers[id as usize];
+                let is_wanted = register.is_unused != Some(true);
+                register.stage = if is_wanted { Stage::Joining } else { Stage::Resting };
+                is_wanted
+            });
+            shard.queues.iter_mut().filter(|it| it.is_empty()).for_each(VecDeque::shrink_to_fit);
+        }
+        released.retain(|&id| {
+            let register = &mut registers[id as usize];
+            let was_unused = register.is_unused == Some(true);
+            register.is_unused = (register.holders == 0).then_some(true);
+            if !was_unused || register.stage != Stage::Resting {
+                return register.is_unused.is_some();
+            }
+            let Register { key, shard, .. } = registers.remove(id as usize);
+            let shard = shards.get_mut(&shard).expect("a register's shard is tracked");
+            let entry = shard.index.find_entry(xxh3_64_with_seed(&key, *seed), |&it| it == id);
+            entry.expect("a register is in its shard's index").remove();
+            shard.interest = None;
+            *bytes -= REGISTER_BYTES + key.len();
+            false
+        });
+        released.shrink_to(2 * released.len());
+        shards.retain(|_, shard| {
+            !shard.index.is_empty() || shard.round.is_some() || shard.wants_round
+        });
+        if registers.is_empty() {
+            *registers = Slab::new();
+        }
+    }
+
+    fn shard(&mut self, shard: ShardId) -> &mut Shard {
+        self.shards.get_mut(&shard).expect("a shard is tracked while it has registers or a round")
+    }
+}
+
+fn failure_of(outcome: &Outcome) -> Failure {
+    if let Outcome::Failed(failure) = *outcome { failure } else { Failure::NoQuorum }
+}

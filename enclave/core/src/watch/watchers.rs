@@ -1,0 +1,332 @@
+//! Those who wait for a change, and when each is answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
+
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::Cursor;
+use super::tracker::{Event, Moment, REGISTER_BYTES, RegisterId, Tracker};
+use crate::timing::{DEADLINE, INTERVAL};
+use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
+
+/// For all the watches of one thread. It holds a million with keys of up to 120 bytes.
+pub const MAX_WATCH_BYTES: usize = 256 << 20;
+/// What a watch takes beside its register.
+const WATCH_BYTES: usize = 32;
+/// Of the values that have been found for some watchers, and wait for those watchers' other reads.
+const MAX_FOUND_BYTES: usize = 64 << 20;
+
+pub type WatcherId = u32;
+
+/// The registers that differ from their cursors, which are none after a timeout. A failure names its shard.
+pub type WatchAnswer = Result<Vec<Change>, (ShardId, Failure)>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub key: Key,
+    pub cursor: Cursor,
+    pub record: Option<Record>,
+}
+
+/// All the watches of one thread. Its clock must never go back.
+#[derive(Clone)]
+pub struct Watches {
+    tracker: Tracker,
+    watchers: Slab<Watcher>,
+    /// Of each register: its watchers, and its place among the watches of each.
+    links: Vec<SmallVec<[(WatcherId, u32); 2]>>,
+    /// Those that wait for a round of a shard to begin after a moment.
+    unconfirmed: BTreeSet<(ShardId, Moment, WatcherId)>,
+    timers: BTreeSet<(Micros, WatcherId)>,
+    count: usize,
+    found_bytes: usize,
+    answers: Vec<(WatcherId, WatchAnswer)>,
+}
+
+#[derive(Clone)]
+struct Watcher {
+    watches: Box<[Watch]>,
+    shards: Box<[ShardId]>,
+    wait: Option<Wait>,
+}
+
+#[derive(Clone)]
+struct Watch {
+    register: RegisterId,
+    /// Its place among the register's links.
+    link: u32,
+    /// Of what the watcher was last given.
+    cursor: Option<Cursor>,
+}
+
+#[derive(Clone, Default)]
+struct Wait {
+    began: (Moment, Micros),
+    /// `None` once that time has come.
+    timeout_at: Option<Micros>,
+    /// When it began, if a shard had gone unconfirmed for too long even then.
+    excused_at: Micros,
+    /// The places of the watches that may differ, and await a read.
+    unread: BTreeSet<u32>,
+    /// The moment of its entries in [`Watches::unconfirmed`], and how many there are.
+    unconfirmed: (Moment, usize),
+    found: BTreeMap<u32, (Cursor, Option<Record>)>,
+    found_bytes: usize,
+    timer: Micros,
+}
+
+impl Watches {
+    pub fn new(entropy: u64) -> Watches {
+        let (watchers, links, unconfirmed, timers, count, found_bytes, answers) =
+            Default::default();
+        let tracker = Tracker::new(entropy);
+        Watches { tracker, watchers, links, unconfirmed, timers, count, found_bytes, answers }
+    }
+
+    /// How many there are: one for each key of each watcher.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// A cursor of `None` differs from everything. Gives `None` if [`MAX_WATCH_BYTES`] could be passed.
+    pub fn add(&mut self, keys: &[(ShardId, Key, Option<Cursor>)]) -> Option<WatcherId> {
+        let bytes = keys.iter().map(|(_, key, _)| WATCH_BYTES + REGISTER_BYTES + key.len());
+        if self.tracker.bytes + self.count * WATCH_BYTES + bytes.sum::<usize>() > MAX_WATCH_BYTES {
+            return None;
+        }
+        self.count += keys.len();
+        let id = self.watchers.vacant_key() as WatcherId;
+        let watches = keys.iter().zip(0..).map(|((shard, key, cursor), place)| {
+            let register = self.tracker.hold(*shard, key);
+            self.links.resize_with(self.links.len().max(register as usize + 1), SmallVec::new);
+            let links = &mut self.links[register as usize];
+            links.push((id, place));
+            Watch { register, link: links.len() as u32 - 1, cursor: *cursor }
+        });
+        let shards = BTreeSet::from_iter(keys.iter().map(|key| key.0)).into_iter().collect();
+        self.watchers.insert(Watcher { watches: watches.collect(), shards, wait: None });
+        Some(id)
+    }
+
+    /// It gets no answer after this, and its id may be used again.
+    pub fn remove(&mut self, id: WatcherId) {
+        self.end_wait(id);
+        self.answers.retain(|answer| answer.0 != id);
+        for place in 0..self.watchers[id as usize].watches.len() {
+            let Watch { register, link, .. } = self.watchers[id as usize].watches[place];
+            let links = &mut self.links[register as usize];
+            links.swap_remove(link as usize);
+            if let Some(&(moved, place)) = links.get(link as usize) {
+                self.watchers[moved as usize].watches[place as usize].link = link;
+            } else if links.is_empty() {
+                links.shrink_to_fit();
+            }
+            self.tracker.release(register);
+        }
+        self.count -= self.watchers.remove(id as usize).watches.len();
+    }
+
+    /// One answer will follow, which moves the watcher's cursors on. It must not be waiting already.
+    pub fn wait(&mut self, id: WatcherId, timeout: Option<Micros>, now: Micros) {
+        let began = (self.tracker.next_moment(), now);
+        // Timeouts that fall close together share their rounds, so a long one may be a twentieth late.
+        let step = |timeout: Micros| INTERVAL * (timeout / (20 * INTERVAL)).clamp(1, 5);
+        let rounded = |timeout: Micros| (now + timeout).next_multiple_of(step(timeout));
+        let timeout_at = timeout.map_or(Micros::MAX, |it| if it == 0 { now } else { rounded(it) });
+        let mut wait = Wait { began, timeout_at: Some(timeout_at), ..Wait::default() };
+        let watcher = &mut self.watchers[id as usize];
+        for (watch, place) in watcher.watches.iter().zip(0..) {
+            if watch.cursor.is_none() || watch.cursor != self.tracker.cursor(watch.register) {
+                wait.unread.insert(place);
+                self.tracker.read(watch.register);
+            }
+        }
+        let is_recent = |&shard: &ShardId| {
+            self.tracker.confirmed_at(shard).is_some_and(|at| now < at + DEADLINE)
+        };
+        let are_recent = watcher.shards.iter().all(is_recent);
+        wait.excused_at = if are_recent { 0 } else { now };
+        assert!(watcher.wait.replace(wait).is_none(), "a watcher waits once at a time");
+        if !are_recent {
+            self.await_rounds(id);
+        }
+        self.review(id, now);
+    }
+
+    /// Brings its timeout forward to now.
+    pub fn hurry(&mut self, id: WatcherId, now: Micros) {
+        if let Some(Wait { timeout_at: Some(at), .. }) = &mut self.watchers[id as usize].wait {
+            *at = now;
+            self.review(id, now);
+        }
+    }
+
+    pub fn on_hint(&mut self, shard: ShardId, keys: &[Key]) {
+        keys.iter().for_each(|key| self.tracker.on_hint(shard, key));
+    }
+
+    /// Takes the outcome of an operation that [`Watches::poll`] gave.
+    pub fn on_outcome(&mut self, ticket: Ticket, outcome: Outcome, now: Micros) {
+        for event in self.tracker.on_outcome(ticket, outcome, now).into_iter().flatten() {
+            match event {
+                Event::Read(register, began, result) => self.on_read(register, began, &result),
+                Event::Round(shard, began, result) => self.on_round(shard, began, result),
+            }
+        }
+    }
+
+    /// When [`Watches::poll`] next has something to do.
+    pub fn wake_at(&self) -> Option<Micros> {
+        let answers = (!self.answers.is_empty()).then_some(0);
+        [self.timers.first().map(|it| it.0), self.tracker.wake_at(), answers]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Adds the operations that are to begin now. Each must be given one outcome, under its ticket.
+    pub fn poll(&mut self, now: Micros, operations: &mut Vec<(Ticket, ShardId, Operation)>) {
+        while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.review(id, now);
+        }
+        self.tracker.take_operations(now, operations);
+        if self.tracker.bytes == 0 && self.watchers.is_empty() {
+            (self.watchers, self.links) = Default::default();
+        }
+    }
+
+    /// Moves the answers so far to the end of `into`.
+    pub fn take_answers(&mut self, into: &mut Vec<(WatcherId, WatchAnswer)>) {
+        into.append(&mut self.answers);
+    }
+
+    fn on_read(
+        &mut self,
+        register: RegisterId,
+        began: Moment,
+        result: &Result<Option<Record>, Failure>,
+    ) {
+        let (shard, cursor) = (self.tracker.shard_of(register), self.tracker.cursor(register));
+        for (id, place) in self.links.get(register as usize).cloned().unwrap_or_default() {
+            let Watcher { watches, wait: Some(wait), .. } = &mut self.watchers[id as usize] else {
+                continue;
+            };
+            let (record, cursor) = match result {
+                Ok(record) => (record, cursor.expect("a read gives a cursor")),
+                Err(failure) => {
+                    self.fail(id, shard, *failure);
+                    continue;
+                }
+            };
+            let size = |record: &Option<Record>| record.as_ref().map_or(0, Record::size_bytes);
+            let others_bytes = self.found_bytes - wait.found_bytes;
+            wait.found_bytes -= wait.found.remove(&place).map_or(0, |old| size(&old.1));
+            wait.unread.remove(&place);
+            if watches[place as usize].cursor != Some(cursor) {
+                // An earlier read may be older than what the watcher was last given, here or elsewhere.
+                if began > wait.began.0 {
+                    wait.found.insert(place, (cursor, record.clone()));
+                    wait.found_bytes += size(record);
+                } else {
+                    wait.unread.insert(place);
+                    self.tracker.read(register);
+                }
+            }
+            self.found_bytes = others_bytes + wait.found_bytes;
+            if !self.answer_if_ready(id) && others_bytes > MAX_FOUND_BYTES {
+                self.fail(id, shard, Failure::Overloaded);
+            }
+        }
+    }
+
+    fn on_round(&mut self, shard: ShardId, began: Moment, result: Result<(), Failure>) {
+        let served = self.unconfirmed.extract_if((shard, 0, 0)..(shard, began, 0), |_| true);
+        for (_, _, id) in Vec::from_iter(served) {
+            self.wait_of(id).unconfirmed.1 -= 1;
+            match result {
+                Ok(()) => _ = self.answer_if_ready(id),
+                Err(failure) => self.fail(id, shard, failure),
+            }
+        }
+    }
+
+    /// Acts on the watcher's timeout, or on a silence that has lasted too long. Then sets its timer.
+    fn review(&mut self, id: WatcherId, now: Micros) {
+        if self.wait_of(id).timeout_at.take_if(|at| *at <= now).is_some() {
+            self.await_rounds(id);
+        }
+        if self.answer_if_ready(id) {
+            return;
+        }
+        let Watcher { watches, shards, wait } = &mut self.watchers[id as usize];
+        let wait = wait.as_mut().expect("it is waiting");
+        let confirmed = |&shard: &ShardId| {
+            (self.tracker.confirmed_at(shard).unwrap_or(0).max(wait.excused_at), shard)
+        };
+        let unread = wait.unread.first().map(|&place| watches[place as usize].register);
+        let unread = unread.map(|register| (wait.began.1, self.tracker.shard_of(register)));
+        let oldest = shards.iter().map(confirmed).chain(unread).min();
+        let lapses_at = oldest.map_or(Micros::MAX, |(at, _)| at + DEADLINE);
+        if let Some((_, shard)) = oldest.filter(|_| lapses_at <= now) {
+            return self.fail(id, shard, self.tracker.failure(shard).unwrap_or(Failure::NoQuorum));
+        }
+        let timer = wait.timeout_at.map_or(lapses_at, |at| at.min(lapses_at));
+        self.timers.remove(&(replace(&mut wait.timer, timer), id));
+        self.timers.insert((timer, id));
+    }
+
+    /// The watcher is not answered until each of its shards has had a round that began after this call.
+    fn await_rounds(&mut self, id: WatcherId) {
+        let (moment, watcher) = (self.tracker.next_moment(), &mut self.watchers[id as usize]);
+        let wait = watcher.wait.as_mut().expect("it is waiting");
+        let (before, _) = replace(&mut wait.unconfirmed, (moment, watcher.shards.len()));
+        for &shard in &watcher.shards {
+            self.unconfirmed.remove(&(shard, before, id));
+            self.unconfirmed.insert((shard, moment, id));
+            self.tracker.confirm(shard);
+        }
+    }
+
+    /// An answer vouches for all the watcher's registers. Otherwise one that keeps changing could hide
+    /// that another cannot be read.
+    fn answer_if_ready(&mut self, id: WatcherId) -> bool {
+        let wait = self.wait_of(id);
+        let is_known = wait.unread.is_empty() && wait.unconfirmed.1 == 0;
+        if !is_known || (wait.found.is_empty() && wait.timeout_at.is_some()) {
+            return false;
+        }
+        let found = self.end_wait(id).expect("it is waiting").found;
+        let changes = found.into_iter().map(|(place, (cursor, record))| {
+            let watch = &mut self.watchers[id as usize].watches[place as usize];
+            watch.cursor = Some(cursor);
+            Change { key: Key::new(self.tracker.key(watch.register)), cursor, record }
+        });
+        self.answers.push((id, Ok(changes.collect())));
+        true
+    }
+
+    fn fail(&mut self, id: WatcherId, shard: ShardId, failure: Failure) {
+        self.end_wait(id);
+        self.answers.push((id, Err((shard, failure))));
+    }
+
+    fn end_wait(&mut self, id: WatcherId) -> Option<Wait> {
+        let watcher = &mut self.watchers[id as usize];
+        let wait = watcher.wait.take()?;
+        self.timers.remove(&(wait.timer, id));
+        self.found_bytes -= wait.found_bytes;
+        if let (moment, 1..) = wait.unconfirmed {
+            watcher
+                .shards
+                .iter()
+                .for_each(|&shard| _ = self.unconfirmed.remove(&(shard, moment, id)));
+        }
+        Some(wait)
+    }
+
+    fn wait_of(&mut self, id: WatcherId) -> &mut Wait {
+        self.watchers[id as usize].wait.as_mut().expect("it is waiting")
+    }
+}

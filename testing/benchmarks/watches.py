@@ -1,0 +1,255 @@
+#!/usr/bin/env python3
+"""Measures watches: how soon a watcher hears, beside etcd, and what a million of them cost.
+
+etcd is reached through its own JSON gateway. Every value that a watcher gets is checked.
+"""
+
+import argparse
+import base64
+import contextlib
+import http.client
+import json
+import os
+import random
+import re
+import resource
+import selectors
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import clusters
+import tools
+
+BASE_PORT, PROXY_PORT = 21_000, 22_000
+TIMEOUT_MS = 10_000
+KEYS_PER_CONNECTION = 1000
+CHANGE = re.compile(rb"\*4\r\n\$\d+\r\n([^\r]*)\r\n\$16\r\n(\w{16})\r\n:(\d+)\r\n(?:\$-1|\$\d+\r\n([^\r]*))\r\n")
+
+
+def command(*words: bytes) -> bytes:
+    return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)
+
+
+def connect(port: int) -> socket.socket:
+    link = socket.create_connection(("127.0.0.1", port))
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return link
+
+
+class PawlWatcher:
+    def __init__(self, port: int, keys: list[bytes]) -> None:
+        self.link, self.cursors, self.input = connect(port), dict.fromkeys(keys, b"0"), b""
+        self.errors = 0
+        self.ask()
+
+    def ask(self) -> None:
+        self.link.sendall(command(b"PAWL.WATCH", b"%d" % TIMEOUT_MS, *(word for it in self.cursors.items() for word in it)))
+
+    def receive(self) -> list[int] | None:
+        """The versions in a whole reply. The caller must then ask again."""
+        self.input += self.link.recv(1 << 20)
+        header, whole, _ = self.input.partition(b"\r\n")
+        changes = CHANGE.findall(self.input)
+        if not whole or (header[:1] == b"*" and len(changes) < int(header[1:])):
+            return None
+        self.errors += header[:1] == b"-"
+        self.input = b""
+        for key, cursor, version, value in changes:
+            assert value == version or version == b"0", "a wrong value"
+            self.cursors[key] = cursor
+        return [int(change[2]) for change in changes]
+
+
+class EtcdWatcher:
+    def __init__(self, port: int, keys: list[bytes]) -> None:
+        self.link, self.errors = connect(port), 0
+        body = json.dumps({"create_request": {"key": base64.b64encode(keys[0]).decode()}}).encode()
+        self.link.sendall(b"POST /v3/watch HTTP/1.1\r\nHost: etcd\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+    def ask(self) -> None:
+        """Its stream goes on by itself."""
+
+    def receive(self) -> list[int] | None:
+        return [int(base64.b64decode(it)) for it in re.findall(rb'"value":"([^"]*)"', self.link.recv(1 << 16))]
+
+
+Watcher = PawlWatcher | EtcdWatcher
+Writer = Callable[[bytes, int], None]
+
+
+def pawl_writer(port: int) -> Writer:
+    link = connect(port)
+
+    def write(key: bytes, version: int) -> None:
+        link.sendall(command(b"PAWL.SET", key, b"%d" % version, b"%d" % version))
+        assert link.recv(999) == b"+OK\r\n"
+
+    return write
+
+
+def etcd_writer(port: int) -> Writer:
+    link = http.client.HTTPConnection("127.0.0.1", port)
+
+    def write(key: bytes, version: int) -> None:
+        body = {"key": base64.b64encode(key).decode(), "value": base64.b64encode(b"%d" % version).decode()}
+        link.request("POST", "/v3/kv/put", json.dumps(body).encode())
+        assert b"revision" in link.getresponse().read()
+
+    return write
+
+
+def selector_of(watchers: list[Watcher]) -> selectors.BaseSelector:
+    selector = selectors.DefaultSelector()
+    for watcher in watchers:
+        selector.register(watcher.link, selectors.EVENT_READ, watcher)
+    return selector
+
+
+def serve_for(selector: selectors.BaseSelector, seconds: float) -> None:
+    end = time.monotonic() + seconds
+    while (left := end - time.monotonic()) > 0:
+        for event, _ in selector.select(left):
+            if event.data.receive() is not None:
+                event.data.ask()
+
+
+def latency(name: str, watcher_at: Callable[[int, list[bytes]], Watcher], ports: list[int], write: Writer, writes: int) -> None:
+    """From each write's acknowledgement until each watcher has been read. One thread reads them all, which is counted."""
+    key = b"fence:%d" % random.getrandbits(48)
+    watchers = [watcher_at(port, [key]) for port in ports]
+    selector, times, whole = selector_of(watchers), [], []
+    serve_for(selector, 1)
+    for version in range(1, writes + 1):
+        sent = time.monotonic()
+        write(key, version)
+        acknowledged, told = time.monotonic(), list[Watcher]()
+        while len(told) < len(watchers):
+            events = selector.select(5)
+            assert events, "a watcher missed a write"
+            for event, _ in events:
+                if versions := event.data.receive():
+                    assert versions == [version], "an old value"
+                    times.append(time.monotonic() - acknowledged)
+                    whole.append(time.monotonic() - sent)
+                    told.append(event.data)
+                elif versions is not None:
+                    event.data.ask()
+        for watcher in told:
+            watcher.ask()
+        serve_for(selector, random.uniform(0.5, 1.5) * (0.004 + len(ports) / 10_000))
+    errors = sum(watcher.errors for watcher in watchers)
+    print(f"{name}: from the acknowledgement {spread(times)}; from the request {spread(whole)}; {errors} errors", flush=True)
+    for watcher in watchers:
+        watcher.link.close()
+
+
+def spread(seconds: list[float]) -> str:
+    seconds = sorted(seconds)
+    return "p50 {:.2f} p99 {:.2f} max {:.2f} ms".format(*(1000 * seconds[int(q * (len(seconds) - 1))] for q in (0.5, 0.99, 1)))
+
+
+@contextlib.contextmanager
+def proxies(pawl: clusters.Pawl, count: int) -> Iterator[list[int]]:
+    ports = list(range(PROXY_PORT, PROXY_PORT + count))
+    for port in ports:
+        flags = ["--dir", pawl.dir, "--listen", f"127.0.0.1:{port}", "--threads", 1]
+        pawl.launch(f"proxy-{port}", [pawl.binary, "proxy", *flags], pawl.site.load_cores)
+    for log in (pawl.folder / f"proxy-{port}.log" for port in ports):
+        while "joined" not in log.read_text():
+            time.sleep(0.05)
+    time.sleep(1 + count / 250)
+    yield ports
+    pawl.kill(*(f"proxy-{port}" for port in ports))
+
+
+def compare(pawl: clusters.Pawl, etcd: clusters.Etcd, count: int, writes: int) -> None:
+    with proxies(pawl, count) as ports:
+        nodes = [(1 + watcher) % len(pawl.nodes) for watcher in range(count)]
+        for _ in range(3):
+            latency(f"{count} at Pawl's nodes", PawlWatcher, [*map(pawl.port, nodes)], pawl_writer(pawl.port(0)), writes)
+            latency(f"{count} at a proxy each", PawlWatcher, ports, pawl_writer(pawl.port(0)), writes)
+            latency(f"{count} at etcd", EtcdWatcher, [etcd.port(it, 1) for it in nodes], etcd_writer(etcd.port(0, 1)), writes)
+
+
+def usage(pids: list[int]) -> list[tuple[float, int]]:
+    """Seconds of CPU and resident bytes, for each."""
+    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return [((int(it[11]) + int(it[12])) / os.sysconf("SC_CLK_TCK"), int(it[21]) * resource.getpagesize()) for it in fields]
+
+
+def load(pawl: clusters.Pawl, selector: selectors.BaseSelector, *flags: object) -> str:
+    words = [pawl.binary, "bench", "--dir", pawl.dir, "--yes", "--json", "--merchants=100000", "--connections=200", *flags]
+    with tempfile.TemporaryFile() as output:
+        process = subprocess.Popen([*map(str, words)], stdout=output, stderr=subprocess.DEVNULL)
+        while process.poll() is None:
+            serve_for(selector, 0.1)
+        assert process.returncode == 0, "the load failed, or got a wrong answer"
+        output.seek(0)
+        read = json.load(output)["read"]
+        return " ".join(f"{name} {read[name]}" for name in ("p50_us", "p90_us", "p99_us", "p999_us", "failed"))
+
+
+def million(pawl: clusters.Pawl, ports: list[int], count: int, turns: int, seconds: int) -> None:
+    """All the keys differ. The load's own keys are in the same shards, and nobody watches them."""
+    rate = ["--rate=63000", "--warmup=1", f"--duration={seconds}"]
+    load(pawl, selector_of([]), "--preload", "--no-check", "--duration=0")
+    for turn in range(turns):
+        print("reads with no watches:", load(pawl, selector_of([]), *rate), flush=True)
+        before, selector, watchers = usage(pawl.pids()), selector_of([]), list[PawlWatcher]()
+        for first in range(0, count, KEYS_PER_CONNECTION):
+            keys = [b"merchant:{%d.%07d}:fence" % (turn, it) for it in range(first, first + KEYS_PER_CONNECTION)]
+            watchers.append(PawlWatcher(ports[len(watchers) % len(ports)], keys))
+            selector.register(watchers[-1].link, selectors.EVENT_READ, watchers[-1])
+            serve_for(selector, 0.004)
+        while any(b"0" in it.cursors.values() for it in watchers):
+            serve_for(selector, 0.5)
+        serve_for(selector, 2)
+        began = usage(pawl.pids())
+        serve_for(selector, idle := TIMEOUT_MS / 1000)
+        ended = usage(pawl.pids())
+        print("cores at each node:", [round((end[0] - start[0]) / idle, 3) for start, end in zip(began, ended, strict=True)])
+        print("bytes for a watch:", round(sum(end[1] - start[1] for start, end in zip(before, ended, strict=True)) / count))
+        print("reads with watches:   ", load(pawl, selector, *rate))
+        print("errors:", sum(watcher.errors for watcher in watchers), flush=True)
+        for watcher in watchers:
+            watcher.link.close()
+        time.sleep(5)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", choices=["one", "thousand", "million", "million-through-proxies"])
+    parser.add_argument("--pawl", type=Path, help="the binary (builds this tree)")
+    parser.add_argument("--etcd", type=Path, help="a folder with etcd and etcdctl (installs them)")
+    parser.add_argument("--watches", type=int, default=1_000_000)
+    parser.add_argument("--turns", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=5)
+    options = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    if options.etcd:
+        setattr(tools, "etcd", options.etcd.joinpath)  # noqa: B010
+    binary, (servers, others) = options.pawl or tools.pawl(), clusters.split_cores()
+    os.sched_setaffinity(0, others)
+    folder = Path(tempfile.mkdtemp())
+    for case in options.cases:
+        sites = [clusters.Site(folder / f"{case}-{it}", BASE_PORT + 100 * it, servers, others) for it in range(2)]
+        print(case, flush=True)
+        with clusters.Pawl(sites[0], clusters.Shape(), binary, None) as pawl:
+            if case in ("one", "thousand"):
+                with clusters.Etcd(sites[1], clusters.Shape()) as etcd:
+                    compare(pawl, etcd, *((1, 400) if case == "one" else (1000, 20)))
+            elif case == "million":
+                million(pawl, [*map(pawl.port, pawl.nodes)], options.watches, options.turns, options.seconds)
+            else:
+                with proxies(pawl, 10) as ports:
+                    million(pawl, ports, options.watches, options.turns, options.seconds)
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,324 @@
+//! A watcher is told of the last value or of an error, and never of an older value. No hint arrives here
+//! unless a test gives it.
+
+use pawl_core::{
+    Cursor, DEADLINE, Failure, Key, MEMORY, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+    WatcherId, Watches,
+};
+use pawl_sim::script::Round::{Confirm, Follow, Store};
+use pawl_sim::script::*;
+
+/// One thread's watches. Their operations run on the script's shard, whichever shard they name.
+struct Site {
+    watches: Watches,
+    now: Micros,
+    reads: usize,
+}
+
+type Told = Option<Result<Vec<String>, Failure>>;
+
+fn told(values: &[&str]) -> Told {
+    Some(Ok(values.iter().map(|&value| value.into()).collect()))
+}
+
+impl Site {
+    /// With one watcher, which has been given "old" and waits for more.
+    fn watching(shard: &mut Script) -> (Site, WatcherId) {
+        let mut site = Site { watches: Watches::new(1), now: 10 * MEMORY, reads: 0 };
+        let watcher = site.add(&[(0, KEY, None)], None);
+        assert_eq!(site.run(shard, &ALL), told(&["old"]));
+        site.watches.wait(watcher, None, site.now);
+        (site, watcher)
+    }
+
+    fn add(
+        &mut self,
+        keys: &[(ShardId, &[u8], Option<Cursor>)],
+        timeout: Option<Micros>,
+    ) -> WatcherId {
+        let keys =
+            Vec::from_iter(keys.iter().map(|&(shard, key, cursor)| (shard, Key::new(key), cursor)));
+        let watcher = self.watches.add(&keys).unwrap();
+        self.watches.wait(watcher, timeout, self.now);
+        watcher
+    }
+
+    fn operations(&mut self) -> Vec<(Ticket, ShardId, Operation)> {
+        let mut operations = Vec::new();
+        self.watches.poll(self.now, &mut operations);
+        operations
+    }
+
+    /// Begins the one operation that is due.
+    fn begin(&mut self, shard: &mut Script) -> (Ticket, Job) {
+        let [(ticket, _, operation)] = self.operations().try_into().unwrap();
+        (ticket, shard.submit(operation))
+    }
+
+    /// Runs all that is due. It reaches `nodes` and no others, and what is for any shard but 0 gets no outcome.
+    fn run(&mut self, shard: &mut Script, nodes: &[NodeId]) -> Told {
+        while let operations @ [_, ..] = &self.operations()[..] {
+            for (ticket, _, operation) in operations.iter().filter(|it| it.1 == 0) {
+                self.reads += usize::from(matches!(operation, Operation::Read { .. }));
+                let job = shard.submit(operation.clone());
+                self.watches.on_outcome(*ticket, shard.finish(job, nodes), self.now);
+            }
+        }
+        self.answer()
+    }
+
+    fn next_round(&mut self, shard: &mut Script, nodes: &[NodeId]) -> Told {
+        self.now += MEMORY;
+        self.run(shard, nodes)
+    }
+
+    fn answer(&mut self) -> Told {
+        let mut answers = Vec::new();
+        self.watches.take_answers(&mut answers);
+        assert!(answers.len() <= 1, "{answers:?}");
+        let text = |change: pawl_core::Change| {
+            String::from_utf8_lossy(
+                change.record.as_ref().and_then(|it| it.value()).unwrap_or(b"nil"),
+            )
+            .into()
+        };
+        Some(answers.pop()?.1.map(|it| it.into_iter().map(text).collect()).map_err(|it| it.1))
+    }
+}
+
+fn holding_old() -> Script {
+    let mut shard = Script::serving_with_buckets(1);
+    shard.write(0, "old", &ALL);
+    shard
+}
+
+fn cursor_now(shard: &mut Script) -> Option<Cursor> {
+    let job = shard.submit(Operation::Read { key: Key::new(KEY) });
+    let Outcome::Read(record) = shard.finish(job, &ALL) else { panic!("it failed") };
+    Some(Cursor::of(record.as_ref()))
+}
+
+#[test]
+fn a_round_finds_a_change_whose_hint_was_lost() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    shard.write(0, "new", &ALL);
+    assert_eq!(site.next_round(shard, &[D, E]), told(&["new"]));
+}
+
+#[test]
+fn a_quiet_register_is_not_read_again_even_if_a_replica_is_lost() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    for nodes in [&ALL[..], &[C, D, E], &[A, B]] {
+        assert_eq!(site.next_round(shard, nodes), None);
+    }
+    assert_eq!(site.reads, 1);
+}
+
+#[test]
+fn a_write_whose_settles_were_lost_is_found() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    let write = shard.begin_write(0, "new", &ALL);
+    shard.deliver(Store, &ALL);
+    // This round meets the write before it is complete.
+    assert_eq!(site.next_round(shard, &ALL), None);
+    shard.deliver(Confirm, &ALL);
+    shard.deliver(Confirm, &ALL);
+    shard.lose_messages();
+    assert!(shard.is_acknowledged(write));
+    assert_eq!(site.next_round(shard, &ALL), told(&["new"]));
+}
+
+#[test]
+fn so_is_one_that_a_replica_has_only_caught_up_with() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    shard.begin_write(0, "new", &ALL);
+    shard.deliver(Store, &ALL);
+    shard.deliver(Confirm, &ALL);
+    shard.deliver(Confirm, &ALL);
+    shard.deliver(Round::Settle, &[A]);
+    shard.lose_messages();
+    // They learn from A that it has settled.
+    shard.wait(6 * MEMORY);
+    for node in [D, E] {
+        shard.recover(node, &[A]);
+    }
+    assert!([D, E].iter().all(|&node| !shard.peek(node).unwrap().is_settling));
+    assert_eq!(site.next_round(shard, &[D, E]), told(&["new"]));
+}
+
+#[test]
+fn one_replica_that_missed_a_write_confirms_nothing() {
+    let shard = &mut holding_old();
+    let (mut site, watcher) = Site::watching(shard);
+    shard.write(0, "new", &[A, B, C, D]);
+    shard.lose_messages();
+    site.watches.hurry(watcher, site.now);
+    assert_eq!(site.run(shard, &[E]), Some(Err(Failure::NoQuorum)));
+}
+
+#[test]
+fn a_bookmark_means_nothing_to_a_replica_that_has_restarted() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    shard.write(0, "new", &ALL);
+    for node in [D, E] {
+        shard.restart(node, EMPTY);
+        shard.recover(node, &[A, B]);
+    }
+    assert_eq!(site.next_round(shard, &[D, E]), told(&["new"]));
+}
+
+#[test]
+fn a_new_bookmark_counts_only_after_another_round() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    for node in [D, E] {
+        shard.restart(node, EMPTY);
+        shard.recover(node, &[A, B]);
+    }
+    site.now += MEMORY;
+    let (ticket, follow) = site.begin(shard);
+    shard.deliver_for(follow, Follow, &[A, B, C]);
+    // It settles after the proven replicas have answered, and before the others begin their feeds.
+    shard.write(0, "new", &ALL);
+    site.watches.on_outcome(ticket, shard.finish(follow, &[D, E]), site.now);
+    assert_eq!(site.run(shard, &ALL), None);
+    assert_eq!(site.next_round(shard, &[D, E]), told(&["new"]));
+}
+
+#[test]
+fn a_register_is_first_read_only_after_a_follow_has_named_it() {
+    let shard = &mut holding_old();
+    let mut site = Site { watches: Watches::new(1), now: 10 * MEMORY, reads: 0 };
+    site.add(&[(0, b"other", Some(Cursor::of(None)))], None);
+    assert_eq!(site.run(shard, &ALL), None);
+    site.now += MEMORY;
+    let (ticket, follow) = site.begin(shard);
+    let old = cursor_now(shard);
+    site.add(&[(0, KEY, old)], None);
+    assert_eq!(site.run(shard, &ALL), None);
+    // The follow under way takes its bookmarks past this write, and has no interest in it.
+    shard.write(0, "new", &ALL);
+    site.watches.on_outcome(ticket, shard.finish(follow, &ALL), site.now);
+    assert_eq!(site.run(shard, &ALL), told(&["new"]));
+}
+
+#[test]
+fn a_hint_during_a_read_starts_another() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    site.watches.on_hint(0, &[Key::new(KEY)]);
+    let (ticket, read) = site.begin(shard);
+    let outcome = shard.finish(read, &ALL);
+    shard.write(0, "new", &ALL);
+    site.watches.on_hint(0, &[Key::new(KEY)]);
+    site.watches.on_outcome(ticket, outcome, site.now);
+    assert_eq!(site.run(shard, &ALL), told(&["new"]));
+}
+
+#[test]
+fn a_watcher_is_given_no_read_from_before_it_came() {
+    let shard = &mut holding_old();
+    let (mut site, first) = Site::watching(shard);
+    site.watches.on_hint(0, &[Key::new(KEY)]);
+    let (ticket, read) = site.begin(shard);
+    let outcome = shard.finish(read, &ALL);
+    site.watches.remove(first);
+    // This watcher has had "new" from another node.
+    shard.write(0, "new", &ALL);
+    let new = cursor_now(shard);
+    site.add(&[(0, KEY, new)], None);
+    site.watches.on_outcome(ticket, outcome, site.now);
+    assert_eq!(site.run(shard, &ALL), None);
+}
+
+#[test]
+fn a_timeout_is_confirmed_by_a_round_that_begins_after_it() {
+    let shard = &mut holding_old();
+    let (mut site, watcher) = Site::watching(shard);
+    site.now += MEMORY;
+    let (ticket, follow) = site.begin(shard);
+    let outcome = shard.finish(follow, &ALL);
+    shard.write(0, "new", &ALL);
+    site.watches.hurry(watcher, site.now);
+    site.watches.on_outcome(ticket, outcome, site.now);
+    assert_eq!(site.run(shard, &ALL), told(&["new"]));
+
+    site.watches.wait(watcher, Some(0), site.now);
+    assert_eq!(site.run(shard, &ALL), told(&[]));
+}
+
+#[test]
+fn a_round_ends_only_with_its_reads() {
+    let shard = &mut holding_old();
+    let (mut site, watcher) = Site::watching(shard);
+    shard.write(0, "new", &ALL);
+    site.watches.hurry(watcher, site.now);
+    assert_eq!(site.run(shard, &ALL), told(&["new"]));
+}
+
+#[test]
+fn a_watch_that_no_round_confirms_fails_in_time() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    site.now += DEADLINE - 1;
+    assert_eq!((site.operations().len(), site.answer()), (1, None));
+    site.now += 1;
+    assert_eq!((site.operations().len(), site.answer()), (0, Some(Err(Failure::NoQuorum))));
+}
+
+#[test]
+fn a_register_that_keeps_changing_does_not_hide_one_that_cannot_be_read() {
+    let shard = &mut holding_old();
+    let mut site = Site { watches: Watches::new(1), now: 10 * MEMORY, reads: 0 };
+    site.add(&[(0, KEY, None), (1, b"other", Some(Cursor::of(None)))], None);
+    assert_eq!(site.run(shard, &ALL), None);
+    assert_eq!(site.next_round(shard, &ALL), None);
+    assert_eq!(site.next_round(shard, &ALL), Some(Err(Failure::NoQuorum)));
+}
+
+#[test]
+fn a_rewrite_wakes_nobody_and_a_reset_to_a_lower_version_does() {
+    let shard = &mut holding_old();
+    let (mut site, watcher) = Site::watching(shard);
+    shard.write(0, "old", &ALL);
+    assert_eq!(site.next_round(shard, &ALL), None);
+    shard.write(7, "old", &ALL);
+    assert_eq!(site.next_round(shard, &ALL), told(&["old"]));
+
+    site.watches.wait(watcher, None, site.now);
+    crate::reset_to_version_1(shard);
+    assert_eq!(site.next_round(shard, &ALL), told(&["reset"]));
+}
+
+#[test]
+fn watches_take_bounded_memory_and_give_it_back() {
+    let mut watches = Watches::new(1);
+    let keys = |group: u32| {
+        Vec::from_iter(
+            (0..1024u32)
+                .map(|it| (0, Key::new(&(group << 10 | it).to_be_bytes().repeat(128)), None)),
+        )
+    };
+    let watchers = Vec::from_iter((0..1024).map_while(|group| watches.add(&keys(group))));
+    assert!(
+        (350..pawl_core::MAX_WATCH_BYTES >> 19).contains(&watchers.len()),
+        "{}",
+        watchers.len()
+    );
+
+    watchers.into_iter().for_each(|watcher| watches.remove(watcher));
+    for second in 1..=4 {
+        let mut operations = Vec::new();
+        watches.poll(second * MEMORY, &mut operations);
+        for (ticket, ..) in operations {
+            watches.on_outcome(ticket, Outcome::Failed(Failure::NoQuorum), second * MEMORY);
+        }
+    }
+    assert_eq!(watches.wake_at(), None);
+    assert!(watches.add(&keys(0)).is_some());
+}

@@ -107,8 +107,9 @@ fn load(
     fill(&mut batch);
     while !batch.is_empty() {
         let started = Instant::now();
-        cache.load(batch.drain(..).map(Entry::Keep));
+        cache.load(batch.iter().map(|it| Entry::Keep(it.parts())));
         *time += started.elapsed();
+        batch.clear();
         fill(&mut batch);
     }
     let mut replica = Replica::new(settings, 0, 0, 0);

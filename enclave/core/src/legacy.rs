@@ -26,7 +26,8 @@ pub fn read_record(bytes: &mut &[u8]) -> Option<Record> {
         _ => Content::Bare,
     };
     let tag = Tag { epoch: epoch.into(), version, counter, writer };
-    Parts { content, body, origins, ..Parts::of(key, tag, None) }.try_assemble()
+    let parts = Parts { content, body, origins, ..Parts::of(key, tag, None) };
+    parts.is_well_formed().then(|| parts.assemble())
 }
 
 /// Completes a ledger that was read from format 1. Release 0.2 vouched with no era, and servers know

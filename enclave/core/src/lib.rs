@@ -97,7 +97,7 @@ pub use proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{
     Authorship, Epoch, Key, Kind, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
-    PasswordId, Record, Tag,
+    Parts, PasswordId, Record, Tag,
 };
 pub use replica::{Cache, Replica, Response, ScanPosition};
 pub use report::{
@@ -108,7 +108,7 @@ pub use revival::{Finding, Inquiry, RecordHeader, Revival, find_revivals};
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};
 pub use status::{Alarm, Status};
-pub use stored::{RecordReader, RecordWriter, StoredRecord};
+pub use stored::{RecordReader, RecordWriter, Run, StoredRecord};
 #[cfg(feature = "fuzzing")]
 pub use table::check_table;
 pub use table::{Digest, Fingerprint, HashRange, PREFETCH_KEYS, Usage};

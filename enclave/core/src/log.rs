@@ -1,6 +1,6 @@
 //! What a replica asks of its node's disk.
 
-use crate::{Epoch, Key, Record, ShardId, Tag};
+use crate::{Epoch, Key, Parts, Record, ShardId, Tag};
 
 /// Counts the entries that this run of the node has appended. Position 0 is always durable.
 pub type Position = u64;
@@ -8,16 +8,35 @@ pub type Position = u64;
 /// One change to a shard's state on disk. Replayed in order, a shard's entries give the highest
 /// record of each register, and nothing about whether any of them is current.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Entry {
+pub enum Entry<R = Record> {
     /// Keep this record, unless a higher one is there. A whole record replaces its own bare tag.
-    Keep(Record),
+    Keep(R),
     /// Drop what is there, however high, for this record or for nothing. It removes a write that
     /// reached this disk but no witness, so that the disk comes to match the shard exactly.
-    Replace(Key, Option<Record>),
+    Replace(Key, Option<R>),
     /// Drop every record. The shard has come to this node, which may have held it once before.
     Clear,
     /// Changes no record. Only a shard's last stamp counts.
     Stamp(DiskStamp),
+}
+
+impl Entry {
+    pub fn parts(&self) -> Entry<Parts<'_>> {
+        self.map(Record::parts)
+    }
+}
+
+impl<R> Entry<R> {
+    pub fn map<'a, T>(&'a self, convert: impl FnOnce(&'a R) -> T) -> Entry<T> {
+        match self {
+            Entry::Keep(record) => Entry::Keep(convert(record)),
+            Entry::Replace(key, record) => {
+                Entry::Replace(key.clone(), record.as_ref().map(convert))
+            }
+            Entry::Clear => Entry::Clear,
+            Entry::Stamp(stamp) => Entry::Stamp(*stamp),
+        }
+    }
 }
 
 /// What a replica held after some entry. If the records that are loaded match the last stamp, the host

@@ -231,8 +231,9 @@ pub enum RangeAnswer {
 /// How a member's registers in a range differ from the checksums that it was sent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Difference {
-    /// Each with whether it is settled.
-    pub records: Vec<(Record, bool)>,
+    pub settled: crate::Run,
+    /// Each is above its register's settled record.
+    pub unsettled: Vec<Record>,
     /// The checksums that none of its registers has.
     pub lacked: Vec<Checksum>,
     /// Of the registers that it has not sent.

@@ -133,9 +133,9 @@ impl Deref for Key {
 #[derive(Clone)]
 pub struct Record(Arc<[u8]>);
 
-/// A record taken apart, for the codecs.
+/// A record taken apart, for the codecs. It goes from a file or a peer into a table without an allocation.
 #[derive(Clone)]
-pub(crate) struct Parts<'a> {
+pub struct Parts<'a> {
     pub key: &'a [u8],
     pub tag: Tag,
     pub authorship: Authorship,
@@ -143,7 +143,7 @@ pub(crate) struct Parts<'a> {
     pub kind: Kind,
     /// Empty unless the content is a value.
     pub body: &'a [u8],
-    pub origins: Origins,
+    pub(crate) origins: Origins,
 }
 
 /// A record's epoch before its last lift, and then the one before its first.
@@ -222,13 +222,6 @@ impl Record {
         self.has(LIFTED_AGAIN)
     }
 
-    /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
-    /// never open: a lift is marked, unless it has been made bare, and a reset names its ballot as the writer.
-    pub(crate) fn shows_service(&self) -> bool {
-        let tag = self.tag();
-        !self.has(LIFTED | BARE) && tag.writer != tag.epoch.into()
-    }
-
     pub fn tag(&self) -> Tag {
         let mut bytes = &self.0[AUTHORSHIP_BYTES..FLAGS_AT];
         Tag::deserialize(&mut bytes).expect("any TAG_BYTES bytes are a tag")
@@ -295,7 +288,7 @@ impl Record {
         Parts { tag, origins: origins.into(), ..self.parts() }.assemble()
     }
 
-    pub(crate) fn parts(&self) -> Parts<'_> {
+    pub fn parts(&self) -> Parts<'_> {
         Parts {
             key: self.key(),
             tag: self.tag(),
@@ -344,7 +337,7 @@ impl Kind {
 }
 
 impl<'a> Parts<'a> {
-    pub fn of(key: &'a [u8], tag: Tag, value: Option<&'a [u8]>) -> Parts<'a> {
+    pub(crate) fn of(key: &'a [u8], tag: Tag, value: Option<&'a [u8]>) -> Parts<'a> {
         Parts {
             key,
             tag,
@@ -356,21 +349,43 @@ impl<'a> Parts<'a> {
         }
     }
 
-    /// `None` if they are no record's parts.
-    pub fn try_assemble(&self) -> Option<Record> {
+    /// Whether they are a record's parts.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let limit = if self.content == Content::Value { self.kind.max_bytes() } else { 0 };
+        self.key.len() <= MAX_KEY_BYTES && self.body.len() <= limit && self.origins.len() <= 2
+    }
+
+    /// As [`Record::rank`].
+    pub(crate) fn rank(&self) -> (Tag, bool) {
+        (self.tag, self.content != Content::Bare)
+    }
+
+    /// As [`Record::size_bytes`].
+    pub(crate) fn size_bytes(&self) -> usize {
+        Record::size_for(self.key, Some(self.body)) + self.origins.len() * ORIGIN_BYTES
+    }
+
+    /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
+    /// never open: a lift is marked, unless it has been made bare, and a reset names its ballot as the writer.
+    pub(crate) fn shows_service(&self) -> bool {
+        self.origins.is_empty()
+            && self.content != Content::Bare
+            && self.tag.writer != self.tag.epoch.into()
+    }
+
+    /// # Panics
+    /// If the key or the value is over its limit.
+    pub fn assemble(&self) -> Record {
+        assert!(self.is_well_formed(), "a key or a value is over its limit");
         let Parts { key, tag, authorship, content, kind, body, ref origins } = *self;
-        let (content, limit) = match content {
-            Content::Value => (0, kind.max_bytes()),
-            Content::Tombstone => (TOMBSTONE, 0),
-            Content::Bare => (BARE, 0),
+        let content = match content {
+            Content::Value => 0,
+            Content::Tombstone => TOMBSTONE,
+            Content::Bare => BARE,
         };
-        if key.len() > MAX_KEY_BYTES || body.len() > limit {
-            return None;
-        }
-        let lifts = *[0, LIFTED, LIFTED | LIFTED_AGAIN].get(origins.len())?;
+        let lifts = [0, LIFTED, LIFTED | LIFTED_AGAIN][origins.len()];
         let flags = content | lifts | if kind == Kind::Hash { HASH } else { 0 };
-        let size = HEADER_BYTES + key.len() + body.len() + origins.len() * ORIGIN_BYTES;
-        let mut bytes: Arc<[u8]> = repeat_n(0, size).collect();
+        let mut bytes: Arc<[u8]> = repeat_n(0, self.size_bytes()).collect();
         let mut rest = Arc::get_mut(&mut bytes).expect("not shared yet");
         let mut put = |part: &[u8]| {
             rest.split_off_mut(..part.len()).expect("the size is exact").copy_from_slice(part)
@@ -383,11 +398,7 @@ impl<'a> Parts<'a> {
         put(key);
         put(body);
         origins.iter().for_each(|origin| put(&origin.to_le_bytes()));
-        Some(Record(bytes))
-    }
-
-    pub fn assemble(&self) -> Record {
-        self.try_assemble().expect("a key or a value is over its limit")
+        Record(bytes)
     }
 }
 

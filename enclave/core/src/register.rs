@@ -18,6 +18,13 @@ pub(crate) struct Register<'a> {
     pending: Option<&'a Pending>,
 }
 
+/// Of a register's newest record. The higher record has the higher summary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Summary {
+    pub rank: (Tag, bool),
+    pub size_bytes: usize,
+}
+
 /// What a register holds besides while a write is under way.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Pending {
@@ -67,6 +74,10 @@ impl<'a> Register<'a> {
         self.newest.size_bytes()
     }
 
+    pub fn summary(&self) -> Summary {
+        Summary { rank: self.rank(), size_bytes: self.size_bytes() }
+    }
+
     /// The highest record known to be complete.
     pub fn settled(&self) -> Option<Record> {
         self.pending.map_or_else(|| Some(self.newest.unpack()), |pending| pending.settled.clone())
@@ -104,6 +115,13 @@ impl<'a> Register<'a> {
     pub fn find(&self, tag: Tag) -> Option<Record> {
         let unsettled = self.unsettled().iter().find(|record| record.tag() == tag);
         unsettled.cloned().or_else(|| (self.settled_tag() == tag).then(|| self.settled())?)
+    }
+}
+
+impl Summary {
+    /// [`Tag::NONE`] for no record.
+    pub fn tag_of(summary: Option<Summary>) -> Tag {
+        summary.map_or(Tag::NONE, |it| it.rank.0)
     }
 }
 

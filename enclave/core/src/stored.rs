@@ -3,10 +3,13 @@
 //!
 //! Records are stored in runs. A run spells out each epoch and password once, and then refers to it.
 
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::record::Parts;
+use crate::record::{Origins, Parts};
 use crate::{Authorship, Content, Kind, Record, Tag, legacy};
 
 /// The two lowest bits of the flags index this.
@@ -24,6 +27,10 @@ pub struct RecordWriter(Dictionaries);
 /// Reads one run of records, from its beginning.
 #[derive(Default)]
 pub struct RecordReader(Dictionaries);
+
+/// A whole run, as a page of a transfer carries it.
+#[derive(Clone, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Run(pub(crate) Vec<u8>);
 
 /// A record in a JSON file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,9 +55,9 @@ struct Dictionaries {
 struct Dictionary(SmallVec<[u64; 8]>);
 
 impl RecordWriter {
-    pub fn write(&mut self, record: &Record, out: &mut Vec<u8>) {
+    pub fn write(&mut self, record: &Parts, out: &mut Vec<u8>) {
         let Dictionaries { epochs, passwords } = &mut self.0;
-        let Parts { key, tag, authorship, content, kind, body, origins } = record.parts();
+        let Parts { key, tag, authorship, content, kind, body, ref origins } = *record;
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         out.push(
             CONTENTS.iter().position(|&it| it == content).expect("all are listed") as u8
@@ -78,14 +85,16 @@ impl RecordWriter {
 
 impl RecordReader {
     /// Takes a record from the front of `bytes`. After a `None`, the rest of the run cannot be read.
-    pub fn read(&mut self, bytes: &mut &[u8]) -> Option<Record> {
+    pub fn read<'a>(&mut self, bytes: &mut &'a [u8]) -> Option<Parts<'a>> {
         let Dictionaries { epochs, passwords } = &mut self.0;
         let flags = *bytes.split_off_first().filter(|&flags| flags & UNUSED_FLAGS == 0)?;
         let content = *CONTENTS.get(usize::from(flags & 0b11))?;
         let kind = if flags & HASH == 0 { Kind::String } else { Kind::Hash };
         let epoch = epochs.read(bytes)?;
-        let origins = (0..flags >> ORIGINS_SHIFT & 0b11).map(|_| epochs.read(bytes));
-        let origins = origins.collect::<Option<_>>()?;
+        let mut origins = Origins::new();
+        for _ in 0..flags >> ORIGINS_SHIFT & 0b11 {
+            origins.push(epochs.read(bytes)?);
+        }
         let (version, counter) = (read_varint(bytes)?, read_varint(bytes)?);
         let tag = Tag { epoch, version, counter, writer: u128::from_le_bytes(read_array(bytes)?) };
         let mut authorship = Authorship { password: passwords.read(bytes)?, time: 0 };
@@ -93,7 +102,33 @@ impl RecordReader {
             authorship.time = counter.wrapping_add_signed(leb128::read::signed(bytes).ok()?);
         }
         let (key, body) = (read_bytes(bytes)?, read_bytes(bytes)?);
-        Parts { key, tag, authorship, content, kind, body, origins }.try_assemble()
+        Some(Parts { key, tag, authorship, content, kind, body, origins })
+            .filter(Parts::is_well_formed)
+    }
+}
+
+impl Run {
+    pub fn of(records: &[Record]) -> Run {
+        let (mut writer, mut bytes) = (RecordWriter::default(), Vec::new());
+        records.iter().for_each(|record| writer.write(&record.parts(), &mut bytes));
+        Run(bytes)
+    }
+
+    /// `None` if any of it is malformed.
+    pub fn records(&self) -> Option<Vec<Parts<'_>>> {
+        let (mut reader, mut rest, mut records) =
+            (RecordReader::default(), &self.0[..], Vec::new());
+        while !rest.is_empty() {
+            records.push(reader.read(&mut rest)?);
+        }
+        Some(records)
+    }
+}
+
+// Keys and values stay out of logs and panic messages.
+impl fmt::Debug for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Run({} bytes)", self.0.len())
     }
 }
 
@@ -124,7 +159,7 @@ impl Dictionary {
 impl From<StoredRecord> for Json {
     fn from(StoredRecord(record): StoredRecord) -> Json {
         let mut format_5 = Vec::new();
-        RecordWriter::default().write(&record, &mut format_5);
+        RecordWriter::default().write(&record.parts(), &mut format_5);
         Json::Current { format_5 }
     }
 }
@@ -136,7 +171,7 @@ impl TryFrom<Json> for StoredRecord {
         let (Json::Current { format_5: bytes } | Json::Legacy(bytes)) = &json;
         let mut rest = &bytes[..];
         let record = match json {
-            Json::Current { .. } => RecordReader::default().read(&mut rest),
+            Json::Current { .. } => RecordReader::default().read(&mut rest).map(|it| it.assemble()),
             Json::Legacy(_) => legacy::read_record(&mut rest),
         };
         record.filter(|_| rest.is_empty()).map(StoredRecord).ok_or("a stored record is damaged")
@@ -168,9 +203,7 @@ mod tests {
     const TAG: Tag = Tag { epoch: 1 << 56 | 3, version: 5, counter: 300, writer: 7 };
 
     fn run_of(records: &[Record]) -> Vec<u8> {
-        let (mut writer, mut bytes) = (RecordWriter::default(), Vec::new());
-        records.iter().for_each(|record| writer.write(record, &mut bytes));
-        bytes
+        Run::of(records).0
     }
 
     #[test]
@@ -206,7 +239,7 @@ mod tests {
             let json = serde_json::to_value(StoredRecord(record.clone())).unwrap();
             let from_json: StoredRecord = serde_json::from_value(json).unwrap();
             let from_wire = borsh::from_slice(&borsh::to_vec(&record).unwrap()).unwrap();
-            for found in [reader.read(&mut rest).unwrap(), from_json.0, from_wire] {
+            for found in [reader.read(&mut rest).unwrap().assemble(), from_json.0, from_wire] {
                 assert_eq!((&found, found.authorship()), (&record, record.authorship()));
             }
         }
@@ -225,7 +258,8 @@ mod tests {
 
     #[test]
     fn a_record_that_is_cut_short_or_has_flags_that_do_not_fit_it_is_refused() {
-        let read = |mut bytes: &[u8]| RecordReader::default().read(&mut bytes);
+        let read =
+            |mut bytes: &[u8]| RecordReader::default().read(&mut bytes).map(|it| it.assemble());
         let hash = Record::hash(b"k", TAG, &[0; MAX_VALUE_BYTES + 1], Authorship::default());
         let mut bytes = run_of(&[hash]);
         assert!((0..bytes.len()).all(|length| read(&bytes[..length]).is_none()));

@@ -60,11 +60,11 @@ fn load(path: &Path, shards: usize, fills_tables: bool) {
     let (started, first) = (Instant::now(), std::sync::OnceLock::new());
     let settings = Arc::new(Settings::new(Vec::new(), [1; 32]));
     let caches = Vec::from_iter((0..shards).map(|_| Mutex::new(None)));
-    let deliver = |shard, entries: &mut dyn Iterator<Item = Entry>| match fills_tables {
+    let deliver = |shard, entries: pawl_disk::Entries| match fills_tables {
         true => caches[usize::from(shard)]
             .lock()
             .get_or_insert_with(|| Cache::new(&settings))
-            .load(entries),
+            .load(entries.in_place()),
         false => entries.for_each(drop),
     };
     let (_log, loader) = lock(path).open(|_, _| ()).unwrap();

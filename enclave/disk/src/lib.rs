@@ -52,5 +52,5 @@ pub use health::LoadWatch;
 pub use load::Loader;
 pub use log::DiskLog;
 pub use reader::decode_segment;
-pub use section::decode_frame;
+pub use section::{Entries, decode_frame};
 pub use summary::Summary;

@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Position, ShardId};
+use pawl_core::{Position, ShardId};
 
 use crate::catalog::{Catalog, Closed, Contents};
 use crate::census::Superseded;
 use crate::folder::{FileId, number_in_name, open_segment, remove};
 use crate::format::{BadHeader, Number, advance, count_of, manifest_serial};
 use crate::log::Shared;
-use crate::section::{entries, sections};
+use crate::section::{Entries, sections};
 use crate::{DiskLog, Error, Folder, Summary};
 
 /// Shared segments are sorted in memory, in waves. A wave is this large, or half as large as the other
@@ -162,10 +162,10 @@ impl Loader {
     /// Different shards are delivered concurrently, the lowest first. One without entries may be left out.
     pub fn load(
         self,
-        deliver: impl Fn(ShardId, &mut dyn Iterator<Item = Entry>) + Sync,
+        deliver: impl Fn(ShardId, Entries) + Sync,
         finish: impl Fn(ShardId) + Sync,
     ) -> Summary {
-        let replay = |shard, section: &[u8]| deliver(shard, &mut entries(section));
+        let replay = |shard, sections: &[u8]| deliver(shard, Entries::of(sections));
         let (mut waves, mut shards) = (self.waves().peekable(), BTreeMap::<_, Vec<_>>::new());
         while let Some(wave) = waves.next() {
             let mut sorted = vec![BTreeMap::<_, Vec<u8>>::new(); wave.len()];
@@ -184,7 +184,7 @@ impl Loader {
             in_parallel(shards.iter_mut(), |(&shard, sources)| {
                 for source in sources.drain(..) {
                     match source {
-                        Source::Sorted(bytes) => sections(&bytes).for_each(|it| replay(it.0, it.1)),
+                        Source::Sorted(bytes) => replay(shard, &bytes),
                         Source::Own(segment) => self.read(segment, replay),
                     }
                     self.shared.folder.note_progress();
@@ -250,7 +250,7 @@ fn in_parallel<T>(tasks: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync
 mod tests {
     use std::fs;
 
-    use pawl_core::{DiskStamp, Log, Record, ScanPosition, Tag, Usage};
+    use pawl_core::{DiskStamp, Entry, Log, Record, ScanPosition, Tag, Usage};
 
     use super::*;
     use crate::format::tests::segment_of;

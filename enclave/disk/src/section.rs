@@ -7,7 +7,7 @@ use std::io;
 use std::iter::{Peekable, from_fn};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{DiskStamp, Entry, Key, RecordReader, RecordWriter, ShardId, Tag};
+use pawl_core::{DiskStamp, Entry, Key, Parts, RecordReader, RecordWriter, ShardId, Tag};
 
 pub(crate) type Item = (ShardId, Entry);
 
@@ -59,15 +59,50 @@ pub(crate) fn sections(mut bytes: &[u8]) -> impl Iterator<Item = (ShardId, &[u8]
     })
 }
 
-/// Of one of the [`sections`].
-pub(crate) fn entries(section: &[u8]) -> impl Iterator<Item = Entry> {
-    let (mut records, mut bytes) = (RecordReader::default(), &section[PREFIX_BYTES..]);
-    from_fn(move || read_entry(&mut records, &mut bytes))
+/// The entries of some sections of one shard.
+pub struct Entries<'a> {
+    sections: &'a [u8],
+    /// What is left of the present section.
+    section: &'a [u8],
+    records: RecordReader,
+}
+
+impl<'a> Entries<'a> {
+    pub(crate) fn of(sections: &'a [u8]) -> Entries<'a> {
+        Entries { sections, section: &[], records: RecordReader::default() }
+    }
+
+    /// The same entries, with their records left where they lie.
+    pub fn in_place(mut self) -> impl Iterator<Item = Entry<Parts<'a>>> {
+        from_fn(move || self.next_in_place())
+    }
+
+    fn next_in_place(&mut self) -> Option<Entry<Parts<'a>>> {
+        loop {
+            if let Some(entry) = read_entry(&mut self.records, &mut self.section) {
+                return Some(entry);
+            }
+            let (_, section) = sections(self.sections).next()?;
+            *self = Entries {
+                section: &section[PREFIX_BYTES..],
+                ..Entries::of(&self.sections[section.len()..])
+            };
+        }
+    }
+}
+
+impl Iterator for Entries<'_> {
+    type Item = Entry;
+
+    fn next(&mut self) -> Option<Entry> {
+        Some(self.next_in_place()?.map(Parts::assemble))
+    }
 }
 
 /// Every entry in the bytes of an opened frame.
 pub fn decode_frame(bytes: &[u8]) -> impl Iterator<Item = (ShardId, Entry)> {
-    sections(bytes).flat_map(|(shard, section)| entries(section).map(move |entry| (shard, entry)))
+    sections(bytes)
+        .flat_map(|(shard, section)| Entries::of(section).map(move |entry| (shard, entry)))
 }
 
 /// About what an entry takes on disk.
@@ -81,8 +116,10 @@ pub(crate) fn size_bytes(entry: &Entry) -> usize {
 
 fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> io::Result<()> {
     match entry {
-        Entry::Keep(record) => KEEP.serialize(out).map(|()| records.write(record, out)),
-        Entry::Replace(_, Some(it)) => REPLACE.serialize(out).map(|()| records.write(it, out)),
+        Entry::Keep(record) => KEEP.serialize(out).map(|()| records.write(&record.parts(), out)),
+        Entry::Replace(_, Some(it)) => {
+            REPLACE.serialize(out).map(|()| records.write(&it.parts(), out))
+        }
         Entry::Replace(key, None) => (REMOVE, key).serialize(out),
         Entry::Clear => CLEAR.serialize(out),
         &Entry::Stamp(DiskStamp { epoch, horizon, digest }) => {
@@ -91,10 +128,10 @@ fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> 
     }
 }
 
-fn read_entry(records: &mut RecordReader, bytes: &mut &[u8]) -> Option<Entry> {
+fn read_entry<'a>(records: &mut RecordReader, bytes: &mut &'a [u8]) -> Option<Entry<Parts<'a>>> {
     Some(match *bytes.split_off_first()? {
         KEEP => Entry::Keep(records.read(bytes)?),
-        REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key()), Some(it)))?,
+        REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key), Some(it)))?,
         REMOVE => Entry::Replace(Key::deserialize(bytes).ok()?, None),
         CLEAR => Entry::Clear,
         STAMP => {

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
-use pawl_core::{BEAT, Cache, Entry, Micros, ShardId};
-use pawl_disk::{Checkpointer, Folder};
+use pawl_core::{BEAT, Cache, Micros, ShardId};
+use pawl_disk::{Checkpointer, Entries, Folder};
 
 use crate::state::Node;
 
@@ -53,10 +53,10 @@ pub(crate) fn load(
         node.status_loop.wake();
     };
     let is_claimed = |shard: &ShardId| shards.binary_search(shard).is_ok();
-    let deliver = |shard, entries: &mut dyn Iterator<Item = Entry>| {
+    let deliver = |shard, entries: Entries| {
         let may_be_needed = serial == 0 || is_claimed(&shard);
         if let Some(cache) = caches.get(usize::from(shard)).filter(|_| may_be_needed) {
-            cache.lock().get_or_insert_with(empty).load(entries);
+            cache.lock().get_or_insert_with(empty).load(entries.in_place());
         }
     };
     // On threads of their own, since niceness is inherited and cannot be taken back.

@@ -1,6 +1,6 @@
 //! The frame decoder, on bytes that are cut short or damaged.
 
-use pawl_core::{Action, Difference, Message, Order, Page, RangeAnswer, Record, Tag};
+use pawl_core::{Action, Difference, Message, Order, Page, RangeAnswer, Record, Run, Tag};
 use pawl_wire::{Frame, MAX_FRAME_BYTES, Orders, decode, encode};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -51,10 +51,12 @@ proptest! {
 /// The frame with the most lengths nested inside it.
 fn page() -> impl Strategy<Value = Vec<u8>> {
     let record = ("[a-z]{1,8}", proptest::option::of("[a-z]{0,8}")).prop_map(|(key, value)| {
-        (Record::new(key.as_bytes(), Tag::MAX, value.as_ref().map(String::as_bytes)), true)
+        Record::new(key.as_bytes(), Tag::MAX, value.as_ref().map(String::as_bytes))
     });
     proptest::collection::vec(record, 0..4).prop_map(|records| {
-        let answer = RangeAnswer::Records(Difference { records, lacked: vec![3], rest: 4 });
+        let (settled, unsettled) = (Run::of(&records), records);
+        let answer =
+            RangeAnswer::Records(Difference { settled, unsettled, lacked: vec![3], rest: 4 });
         let (page, mut bytes) = (Some(Page::Ranges(vec![answer])), Vec::new());
         encode(&Frame::Message(Message::Page { round: 1, shard: 2, page }), &mut bytes);
         bytes

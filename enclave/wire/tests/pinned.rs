@@ -11,7 +11,7 @@ use pawl_core::{
     Action, Answer, Changes, Condition, Confirmation, Descent, Difference, Exposure, Finding,
     HashRange, Inquiry, Key, Limits, Membership, Message, Newest, Order, Outcome, Outline, Page,
     Parent, Prepare, Probe, Promise, Promised, Proposal, Pull, Question, RangeAnswer, Reading,
-    Record, RecordHeader, Refusal, Report, Request, Revision, Settings, Source, Standing,
+    Record, RecordHeader, Refusal, Report, Request, Revision, Run, Settings, Source, Standing,
     StatusPoll, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
@@ -229,7 +229,12 @@ fn answers() -> [Answer; 8] {
 }
 
 fn pages() -> [Page; 2] {
-    let difference = Difference { records: vec![(record(), true)], lacked: vec![6], rest: 7 };
+    let difference = Difference {
+        settled: Run::of(&[record()]),
+        unsettled: vec![record()],
+        lacked: vec![6],
+        rest: 7,
+    };
     let usage = Usage { registers: 6, bytes: 7 };
     [
         Page::Fingerprint { fingerprint: 5, usage, limits: Limits::default() },

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use pawl_core::{Parent, Limits, 
     Action, Answer, CallReply, Content, Exposure, Key, Membership, Message, Order, Outcome, Page,
-    Peeked, Pull, QuorumRule, Reading, Record, Report, Request, Side, Source, Standing, Difference, RangeAnswer,
+    Peeked, Pull, QuorumRule, Reading, Record, Report, Request, Run, Side, Source, Standing, Difference, RangeAnswer,
     Tag,
 };
 use pawl_plan::{OperatorFolder, PlanArgs};
@@ -87,7 +87,7 @@ pub fn replies() -> [CallReply; 10] {
 
 pub fn frames() -> Vec<Frame> {
     let (round, shard, key) = (1, 0, || Key::new(b"a"));
-    let difference = Difference { records: vec![(record(), true)], lacked: vec![1], rest: 1 };
+    let difference = Difference { settled: Run::of(&[record()]), unsettled: vec![record()], lacked: vec![1], rest: 1 };
     let page = |page| Message::Page { round, shard, page: Some(page) };
     let store = Request::Store { epoch: 1, record: record(), parent: Parent::None, limits: Limits::default() };
     let messages = [

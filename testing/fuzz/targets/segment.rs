@@ -15,6 +15,6 @@ fuzz_target!(|input: (bool, Vec<Edit>, &[u8])| {
     }
     // What lies inside the seal, which only a bug of ours could damage.
     pawl_disk::decode_frame(raw).for_each(drop);
-    let stored = RecordReader::default().read(&mut &raw[..]);
+    let stored = RecordReader::default().read(&mut &raw[..]).map(|it| it.assemble());
     stored.iter().chain(&legacy::read_record(&mut &raw[..])).for_each(pawl_fuzz::take_apart);
 });

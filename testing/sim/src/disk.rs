@@ -48,7 +48,7 @@ impl Disk {
     pub fn load(&self, shard: ShardId, settings: &Arc<Settings>) -> Cache {
         let entries = self.flushed.iter().filter(|(of, _)| *of == shard);
         let mut cache = Cache::new(settings);
-        cache.load(entries.map(|(_, entry)| entry.clone()));
+        cache.load(entries.map(|(_, entry)| entry.parts()));
         cache
     }
 

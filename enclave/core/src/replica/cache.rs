@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use super::logged::Logged;
+use crate::register::Summary;
 use crate::table::Table;
-use crate::{DiskStamp, Entry, Position, Record, Settings, Tag};
+use crate::{DiskStamp, Entry, Parts, Position, Settings, Tag};
+
+const KEPT_AT_ONCE: usize = 64;
 
 /// It is filled apart from its replica, so that nobody who needs the replica waits for the loader.
 #[derive(Clone, Hash)]
@@ -22,19 +25,28 @@ impl Cache {
     }
 
     /// Takes in entries from the disk, in the order in which they were logged.
-    pub fn load(&mut self, entries: impl IntoIterator<Item = Entry>) {
+    pub fn load<'a>(&mut self, entries: impl IntoIterator<Item = Entry<Parts<'a>>>) {
+        let mut kept = Vec::with_capacity(KEPT_AT_ONCE);
         for entry in entries {
             match entry {
-                Entry::Keep(record) => self.keep(&record),
+                Entry::Keep(record) => kept.push(record),
                 Entry::Replace(key, record) => {
+                    self.keep(&mut kept);
                     self.logged.note(&key, self.table.newest_tag(&key), Tag::NONE);
                     self.table.remove(&key);
-                    record.iter().for_each(|record| self.keep(record));
+                    kept.extend(record);
                 }
-                Entry::Clear => *self = Cache::new(self.table.settings()),
+                Entry::Clear => {
+                    self.keep(&mut kept);
+                    *self = Cache::new(self.table.settings());
+                }
                 Entry::Stamp(stamp) => self.last_stamp = stamp,
             }
+            if kept.len() == KEPT_AT_ONCE {
+                self.keep(&mut kept);
+            }
         }
+        self.keep(&mut kept);
     }
 
     /// Whether the records are exactly those that the replica had when it made the last stamp.
@@ -50,9 +62,11 @@ impl Cache {
         (self.table, logged)
     }
 
-    fn keep(&mut self, record: &Record) {
-        if let Some(held) = self.table.insert(record, true) {
-            self.logged.note(record.key(), held, record.tag());
-        }
+    /// Leaves `records` empty.
+    fn keep(&mut self, records: &mut Vec<Parts>) {
+        self.table.insert_settled(records, |record, held| {
+            self.logged.note(record.key, Summary::tag_of(held), record.tag)
+        });
+        records.clear();
     }
 }

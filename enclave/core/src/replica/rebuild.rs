@@ -7,8 +7,11 @@ use std::sync::Arc;
 use super::logged::Logged;
 use super::range_set::RangeSet;
 use super::transfer::Target;
+use crate::register::Summary;
 use crate::table::Table;
-use crate::{Epoch, HashRange, Key, Limits, Log, Record, Settings, ShardId, Tag, Usage};
+use crate::{
+    Content, Epoch, HashRange, Key, Limits, Log, Parts, Record, Settings, ShardId, Tag, Usage,
+};
 
 /// To share a segment, and free the one that it replaces, is work for each page, which holds about this many records.
 const SHARING_SPEEDUP: usize = 64;
@@ -217,6 +220,21 @@ impl Rebuild {
         rest.is_none()
     }
 
+    /// Gives the disk a record that has replaced the `held` one among those that are proven, unless the cache has a higher.
+    fn on_proven(&mut self, record: &Parts, held: Option<Summary>, shard: ShardId, log: &dyn Log) {
+        let on_disk = held.max(self.cached.get(record.key).map(|it| it.summary()));
+        if on_disk.is_none_or(|it| record.rank() > it.rank) {
+            let superseded = on_disk.map(|it| Usage::of_one(it.size_bytes)).unwrap_or_default();
+            self.on_disk =
+                Some(self.usage_on_disk() + Usage::of_one(record.size_bytes()) - superseded);
+            if self.may_defer && log.defer(shard) {
+                self.logged.note(record.key, Summary::tag_of(on_disk), record.tag);
+            } else {
+                self.logged.keep(&record.assemble(), Summary::tag_of(on_disk), shard, log);
+            }
+        }
+    }
+
     fn take_unproven_off_disk(&mut self, range: HashRange, shard: ShardId, log: &dyn Log) {
         for record in self.unproven(range) {
             self.logged.replace(&record, self.proven.newest(record.key()), shard, log);
@@ -303,19 +321,18 @@ impl Target for Rebuild {
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
         let whole = record.is_bare().then(|| self.cached.whole_record(record.key(), record.tag()));
         let record = whole.as_ref().and_then(Option::as_ref).unwrap_or(record);
-        let find = |table: &Table| table.get(record.key()).map(|it| (it.rank(), it.size_bytes()));
-        let on_disk = find(&self.cached).max(find(&self.proven));
-        self.proven.insert(record, is_settled);
-        if on_disk.is_none_or(|(rank, _)| record.rank() > rank) {
-            let (held, superseded) =
-                on_disk.map(|((tag, _), size)| (tag, Usage::of_one(size))).unwrap_or_default();
-            self.on_disk =
-                Some(self.usage_on_disk() + Usage::of_one(record.size_bytes()) - superseded);
-            if self.may_defer && log.defer(shard) {
-                self.logged.note(record.key(), held, record.tag());
-            } else {
-                self.logged.keep(record, held, shard, log);
-            }
+        let held = self.proven.get(record.key()).map(|it| it.summary());
+        if self.proven.insert(record, is_settled).is_some() {
+            self.on_proven(&record.parts(), held, shard, log);
         }
+    }
+
+    fn learn_settled(&mut self, records: &[Parts], shard: ShardId, log: &dyn Log) {
+        if records.iter().any(|it| it.content == Content::Bare) {
+            return records.iter().for_each(|it| self.learn(&it.assemble(), true, shard, log));
+        }
+        let mut proven = self.proven.take();
+        proven.insert_settled(records, |record, held| self.on_proven(record, held, shard, log));
+        self.proven = proven;
     }
 }

@@ -2,7 +2,10 @@
 
 use crate::register::Register;
 use crate::table::Table;
-use crate::{Checksum, Difference, HashRange, Limits, Page, Pull, Question, RangeAnswer, Settings};
+use crate::{
+    Checksum, Difference, HashRange, Limits, Page, Pull, Question, RangeAnswer, RecordWriter, Run,
+    Settings,
+};
 
 /// One answer divides a range by at most so many bits.
 pub(super) const MOST_BITS: u8 = 4;
@@ -67,13 +70,19 @@ fn difference(
             sent.push(register);
         }
     }
-    let mut records = Vec::with_capacity(sent.len());
+    let (mut writer, mut unsettled) = (RecordWriter::default(), Vec::new());
+    let mut settled = Vec::with_capacity(sent.iter().map(sent_bytes).sum());
     for register in &sent {
-        records.extend(register.settled().map(|it| (it, true)));
-        records.extend(register.unsettled().last().map(|it| (it.clone(), false)));
+        let Some(pending) = register.pending() else {
+            register.packed().with_parts(|record| writer.write(record, &mut settled));
+            continue;
+        };
+        pending.settled().inspect(|record| writer.write(&record.parts(), &mut settled));
+        unsettled.push(pending.newest().clone());
     }
     let lacked = held.into_iter().zip(is_found).filter(|it| !it.1).map(|it| it.0).collect();
-    Some(Difference { records, lacked, rest: table.part_fingerprint(range, &shared, &sent) })
+    let rest = table.part_fingerprint(range, &shared, &sent);
+    Some(Difference { settled: Run(settled), unsettled, lacked, rest })
 }
 
 fn sent_bytes(register: &Register) -> usize {

@@ -16,8 +16,8 @@ use super::source::{MOST_BITS, most_questions};
 use crate::table::Table;
 use crate::timing::TARGET;
 use crate::{
-    Checksum, Difference, Fingerprint, HashRange, Key, Limits, Log, NodeId, Page, Pull, Question,
-    RangeAnswer, Record, ShardId, Usage,
+    Checksum, Difference, Fingerprint, HashRange, Key, Limits, Log, NodeId, Page, Parts, Pull,
+    Question, RangeAnswer, Record, ShardId, Usage,
 };
 
 /// Four parts at a step take the fewest bytes. A distant peer is asked for more, to save round trips.
@@ -40,6 +40,11 @@ pub(super) trait Target {
     fn confirm(&mut self, _range: HashRange, _except: &[Key]) {}
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log);
+
+    /// As [`Target::learn`] of each.
+    fn learn_settled(&mut self, records: &[Parts], shard: ShardId, log: &dyn Log) {
+        records.iter().for_each(|record| self.learn(&record.assemble(), true, shard, log));
+    }
 }
 
 #[derive(Clone, Hash)]
@@ -146,10 +151,11 @@ impl Transfer {
         &mut self,
         range: HashRange,
         held: &[Checksum],
-        Difference { records, lacked, rest }: Difference,
+        Difference { settled, unsettled, lacked, rest }: Difference,
         arrival: &Arrival,
         target: &mut impl Target,
     ) {
+        let Some(settled) = settled.records() else { return self.puller.is_refused = true };
         let table = target.compared();
         let (shared, others): (Vec<_>, Vec<_>) = table.range(range).partition(|register| {
             let checksum = table.checksum(register);
@@ -163,9 +169,8 @@ impl Transfer {
         }
         let others = Vec::from_iter(others.iter().map(|it| Key::new(it.key())));
         target.confirm(range, &others);
-        for (record, is_settled) in &records {
-            target.learn(record, *is_settled, arrival.shard, arrival.log);
-        }
+        target.learn_settled(&settled, arrival.shard, arrival.log);
+        unsettled.iter().for_each(|record| target.learn(record, false, arrival.shard, arrival.log));
         self.positions_left -= range.width();
     }
 }

@@ -1,13 +1,20 @@
 //! The keyed hashes that place a register, and that let two tables be compared.
 
+use std::array::from_fn;
 use std::hash::Hasher;
 use std::ops::{BitXor, BitXorAssign};
 
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 
+use super::lanes::{LANES, keyed_hashes};
 use crate::register::{Pending, Register};
-use crate::{Checksum, Content, Record, Settings, Tag};
+use crate::{Checksum, Content, MAX_KEY_BYTES, Record, Settings, Tag};
+
+/// To hash all the lanes takes about as long as to hash so many records one by one.
+const FEWEST_FOR_LANES: usize = 4;
+const WIDE_TAGS_BYTES: usize = 88;
+const MAX_INPUT_BYTES: usize = WIDE_TAGS_BYTES + MAX_KEY_BYTES;
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
 /// up to date one register at a time. Values play no part, so a bare tag has the same digest as its
@@ -90,11 +97,51 @@ impl Secrets {
     pub fn digests(&self, key: &[u8], tag: Tag) -> Digests {
         #[cfg(test)]
         crate::cost::DIGESTS.with(|it| it.update(|count| count + 1));
-        let mut hash = [[0; 16]; 3];
+        let (mut hash, mut input) = ([[0; 16]; 3], [0; MAX_INPUT_BYTES]);
         let mut hasher = blake3::Hasher::new_keyed(&self.digest);
-        hasher.update(&digest_input(key, tag)).finalize_xof().fill(hash.as_flattened_mut());
+        hasher
+            .update(digest_input(key, tag, &mut input))
+            .finalize_xof()
+            .fill(hash.as_flattened_mut());
         let [reported, secret, hidden] = hash.map(Digest::from_le_bytes);
         Digests { reported, secret, hidden }
+    }
+
+    /// As [`Secrets::digests`] of each of up to [`LANES`], and several times as fast.
+    pub fn digests_of_each<'a>(
+        &self,
+        records: impl ExactSizeIterator<Item = (&'a [u8], Tag)> + Clone,
+    ) -> [Digests; LANES] {
+        if records.len() < FEWEST_FOR_LANES {
+            let mut each = records.map(|(key, tag)| self.digests(key, tag));
+            return from_fn(|_| each.next().unwrap_or_default());
+        }
+        let mut buffer = vec![0; records.clone().map(|it| WIDE_TAGS_BYTES + it.0.len()).sum()];
+        let (mut rest, mut inputs) = (&mut buffer[..], [&[][..]; LANES]);
+        for (input, (key, tag)) in inputs.iter_mut().zip(records) {
+            let room = rest.split_off_mut(..WIDE_TAGS_BYTES + key.len()).expect("it was counted");
+            *input = digest_input(key, tag, room);
+        }
+        keyed_hashes(&self.digest, inputs).map(|words| {
+            let join = |sum, &word| sum << u32::BITS | Digest::from(word);
+            let [reported, secret, hidden] =
+                from_fn(|at| words[4 * at..][..4].iter().rfold(0, join));
+            Digests { reported, secret, hidden }
+        })
+    }
+
+    /// Each register with the [`Secrets::digests`] of its newest record.
+    pub fn with_digests<'a>(
+        &self,
+        mut registers: impl Iterator<Item = Register<'a>>,
+    ) -> impl Iterator<Item = (Register<'a>, Digests)> {
+        std::iter::from_fn(move || {
+            let group = SmallVec::<[_; LANES]>::from_iter(registers.by_ref().take(LANES));
+            group.first()?;
+            let digests = self.digests_of_each(group.iter().map(|it| (it.key(), it.newest_tag())));
+            Some(group.into_iter().zip(digests))
+        })
+        .flatten()
     }
 
     /// As [`Secrets::digests`], or zero for no record.
@@ -103,7 +150,11 @@ impl Secrets {
     }
 
     pub fn digests_of_register(&self, register: &Register) -> Digests {
-        let newest = self.digests(register.key(), register.newest_tag());
+        self.digests_with_newest(register, self.digests(register.key(), register.newest_tag()))
+    }
+
+    /// The same, given the digests of its `newest` record.
+    pub fn digests_with_newest(&self, register: &Register, newest: Digests) -> Digests {
         register.pending().map_or(newest, |it| self.digests_of(it.settled()) ^ newest.unsettled())
     }
 }
@@ -150,7 +201,7 @@ impl Totals {
         Totals::counts(newest.size_bytes(), newest.content(), pending.filter(|it| !it.is_over()))
     }
 
-    fn counts(size_bytes: usize, content: Content, pending: Option<&Pending>) -> Totals {
+    pub(super) fn counts(size_bytes: usize, content: Content, pending: Option<&Pending>) -> Totals {
         let settled = pending.map_or(Some(content), |it| it.settled().map(Record::content));
         Totals {
             digests: Digests::default(),
@@ -183,9 +234,9 @@ pub(crate) fn position(secret: &[u8; 16], key: &[u8]) -> u64 {
 ///
 /// The tag comes twice. An epoch that fits in 32 bits is given in both. A wider one follows them, and they
 /// then have two different epochs, so no two records give the same bytes.
-fn digest_input(key: &[u8], tag: Tag) -> SmallVec<[u8; 128]> {
+fn digest_input<'a>(key: &[u8], tag: Tag, input: &'a mut [u8]) -> &'a [u8] {
     let narrow = u32::try_from(tag.epoch).ok();
-    let mut tags = [0; 88];
+    let tags = &mut input[..WIDE_TAGS_BYTES];
     for (epoch, bytes) in narrow.map_or([0, u32::MAX], |it| [it; 2]).iter().zip(tags.chunks_mut(36))
     {
         bytes[..4].copy_from_slice(&epoch.to_le_bytes());
@@ -194,9 +245,9 @@ fn digest_input(key: &[u8], tag: Tag) -> SmallVec<[u8; 128]> {
         bytes[20..].copy_from_slice(&tag.writer.to_le_bytes());
     }
     tags[72..].copy_from_slice([tag.epoch.to_le_bytes(); 2].as_flattened());
-    let mut input = SmallVec::from_slice(if narrow.is_some() { &tags[..72] } else { &tags });
-    input.extend_from_slice(key);
-    input
+    let key_at = if narrow.is_some() { 72 } else { WIDE_TAGS_BYTES };
+    input[key_at..][..key.len()].copy_from_slice(key);
+    &input[..key_at + key.len()]
 }
 
 #[cfg(test)]
@@ -205,7 +256,8 @@ mod tests {
 
     #[test]
     fn every_bit_of_a_wide_epoch_counts_in_the_digest() {
-        let input = digest_input(b"k", Tag { epoch: 2 << 32 | 1, ..Tag::NONE });
+        let buffer = &mut [0; MAX_INPUT_BYTES];
+        let input = digest_input(b"k", Tag { epoch: 2 << 32 | 1, ..Tag::NONE }, buffer);
         let epoch = [1, 0, 0, 0, 2, 0, 0, 0];
         assert_eq!(*input, [&[0; 36][..], &[0xff; 4], &[0; 32], &epoch, &epoch, b"k"].concat());
     }

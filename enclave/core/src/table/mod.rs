@@ -3,9 +3,11 @@
 //! A key's hash is its *position*. The [`directory`] divides the positions among segments of a few thousand
 //! registers. A [`segment`] has its records [`packed`] into [`pages`], behind a sorted [`index`].
 
+mod bulk;
 mod digest;
 mod directory;
 mod index;
+mod lanes;
 #[cfg(any(test, feature = "fuzzing"))]
 mod model;
 mod packed;
@@ -35,7 +37,7 @@ use segment::{Segment, Slot};
 pub use usage::Usage;
 
 use crate::register::{Pending, Register};
-use crate::{Confirmation, Epoch, Record, Settings, Tag};
+use crate::{Confirmation, Epoch, Parts, Record, Settings, Tag};
 
 /// A segment is split beyond this size, or beyond [`Settings::segment_keys`].
 const SEGMENT_BYTES: usize = 512 << 10;
@@ -67,7 +69,9 @@ impl Table {
 
     /// Moves the registers out, and leaves this table empty.
     pub fn take(&mut self) -> Table {
-        std::mem::replace(self, Table::new(&self.settings))
+        let (segments, highest_epoch, written_epoch) = Default::default();
+        let (settings, secrets) = (Arc::clone(&self.settings), self.secrets.clone());
+        std::mem::replace(self, Table { settings, secrets, segments, highest_epoch, written_epoch })
     }
 
     /// Where a key comes in hash order, on every member.
@@ -76,8 +80,7 @@ impl Table {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Register<'_>> {
-        let (segment, slot) = self.find(self.position(key), key)?;
-        Some(segment.register(slot.ok()?))
+        (self.totals().registers > 0).then(|| self.at(self.position(key), key))?
     }
 
     pub fn newest(&self, key: &[u8]) -> Option<Record> {
@@ -130,9 +133,8 @@ impl Table {
     /// Adds a record. If it became its register's newest, returns the tag that was, or [`Tag::NONE`].
     pub fn insert(&mut self, record: &Record, is_settled: bool) -> Option<Tag> {
         let (tag, position) = (record.tag(), self.position(record.key()));
-        self.highest_epoch = self.highest_epoch.max(tag.epoch);
-        if tag.epoch > self.written_epoch && record.shows_service() {
-            self.written_epoch = tag.epoch;
+        if tag.epoch > self.written_epoch {
+            self.note_epoch(&record.parts());
         }
         let found = self.find(position, record.key());
         let held = found.and_then(|(segment, slot)| Some(segment.register(slot.ok()?)));
@@ -216,6 +218,19 @@ impl Table {
         }
     }
 
+    fn note_epoch(&mut self, record: &Parts) {
+        self.highest_epoch = self.highest_epoch.max(record.tag.epoch);
+        if record.shows_service() {
+            self.written_epoch = self.written_epoch.max(record.tag.epoch);
+        }
+    }
+
+    #[inline]
+    fn at(&self, position: u64, key: &[u8]) -> Option<Register<'_>> {
+        let (segment, slot) = self.find(position, key)?;
+        Some(segment.register(slot.ok()?))
+    }
+
     fn find(&self, position: u64, key: &[u8]) -> Option<(&Segment, Slot)> {
         let segment = self.segments.get(position)?;
         Some((segment, segment.find(position, key, &self.secrets)))
@@ -267,9 +282,11 @@ impl Table {
     fn put_halves(&mut self, segment: &Segment, range: HashRange) {
         for range in range.split(1) {
             let mut half = Segment::new(range);
-            for slot in segment.slots(range.positions(), &self.secrets) {
-                let register = segment.register(slot);
-                half.add(self.position(register.key()), &register, &self.secrets);
+            let slots = segment.slots(range.positions(), &self.secrets);
+            for (register, digests) in
+                self.secrets.with_digests(slots.map(|it| segment.register(it)))
+            {
+                half.add(self.position(register.key()), &register, digests, &self.secrets);
             }
             if half.len() > 0 {
                 self.segments.put(Arc::new(half));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::digest::{Digests, Totals};
 use super::{HashRange, Table};
-use crate::register::Register;
+use crate::register::{Register, Summary};
 use crate::{Authorship, Content, MAX_HASH_BYTES, MAX_KEY_BYTES, Record, Settings, Tag};
 
 /// One operation. Any bytes are one.
@@ -27,7 +27,7 @@ struct Plain {
 pub fn check_table(page_keys: usize, steps: &[Step]) {
     let settings = Arc::new(Settings { page_keys, ..Settings::new(Vec::new(), [1; 32]) });
     let mut both = [(); 2].map(|()| (Table::new(&settings), Map::new()));
-    for &step in steps {
+    for (at, &step) in steps.iter().enumerate() {
         both.swap(0, usize::from(step[0] >= 240));
         let [(table, map), (other, other_map)] = &mut both;
         let record = record_of(step);
@@ -35,7 +35,12 @@ pub fn check_table(page_keys: usize, steps: &[Step]) {
         let name = (table.position(key), key.to_vec());
         let range = HashRange::new(name.0, [0, 1, 2, 3, 4, 6, 11, 64][usize::from(step[7] % 8)]);
         match step[0] % 32 {
-            0..=19 => insert(table, map, &record, step[0] % 2 == 0 || record.is_bare()),
+            0 => {
+                let group =
+                    steps[at..].iter().take(usize::from(step[7] % 40)).map(|&step| record_of(step));
+                insert_settled(table, map, &Vec::from_iter(group));
+            }
+            1..=19 => insert(table, map, &record, step[0] % 2 == 0 || record.is_bare()),
             20..=23 => {
                 let plain = map.get_mut(&name);
                 let held = plain.as_ref().and_then(|it| it.unsettled.range(tag..).next());
@@ -91,6 +96,20 @@ fn insert(table: &mut Table, map: &mut Map, record: &Record, is_settled: bool) {
     let held = map.get(&name).map(Plain::newest);
     assert_eq!(table.insert(record, is_settled), record.outranks(held).then(|| Tag::of(held)));
     map.entry(name).or_default().insert(record, is_settled);
+}
+
+fn insert_settled(table: &mut Table, map: &mut Map, records: &[Record]) {
+    let (mut expected, mut found) = (Vec::new(), Vec::new());
+    for record in records {
+        let name = (table.position(record.key()), record.key().to_vec());
+        let held = map.get(&name).map(Plain::newest);
+        let summary = held.map(|it| Summary { rank: it.rank(), size_bytes: it.size_bytes() });
+        expected.extend(record.outranks(held).then(|| (record.clone(), summary)));
+        map.entry(name).or_default().insert(record, true);
+    }
+    let parts = Vec::from_iter(records.iter().map(Record::parts));
+    table.insert_settled(&parts, |record, held| found.push((record.assemble(), held)));
+    assert_eq!(found, expected);
 }
 
 fn lift(table: &mut Table, map: &mut Map, below: u64) {

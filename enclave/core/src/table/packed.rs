@@ -165,7 +165,7 @@ impl Packed<'_> {
         self.with_parts(|parts| parts.assemble())
     }
 
-    pub(super) fn with_parts<T>(&self, take: impl FnOnce(&Parts) -> T) -> T {
+    pub fn with_parts<T>(&self, take: impl FnOnce(&Parts) -> T) -> T {
         take(&Parts {
             key: self.key,
             tag: self.tag,

@@ -13,10 +13,12 @@ use super::Table;
 pub const PREFETCH_KEYS: usize = 16;
 
 pub(crate) fn prefetch<'a>(keys: impl Iterator<Item = (&'a Table, &'a [u8])>) {
-    let positions = step(keys, |(table, key)| Some((table, table.position(key))));
-    let segments = step(&positions, |&(table, position)| {
-        Some((table.segments.candidate(position)?, position))
-    });
+    prefetch_positions(step(keys, |(table, key)| Some((table, table.position(key)))));
+}
+
+pub(super) fn prefetch_positions<'a>(positions: impl IntoIterator<Item = (&'a Table, u64)>) {
+    let segments =
+        step(positions, |(table, position)| Some((table.segments.candidate(position)?, position)));
     let prefixes =
         step(&segments, |&(segment, position)| Some((segment, segment.prefix(position))));
     black_box(step(&prefixes, |(segment, prefix)| {

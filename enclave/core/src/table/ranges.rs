@@ -105,9 +105,9 @@ impl Table {
             other.overlapping(range).for_each(|theirs| self.segments.put(Arc::clone(theirs)));
         } else {
             self.clear_range(range);
-            for register in other.range(range) {
+            for (register, digests) in other.secrets.with_digests(other.range(range)) {
                 let position = self.position(register.key());
-                self.update(position, |segment, secrets| segment.add(position, &register, secrets));
+                self.update(position, |it, secrets| it.add(position, &register, digests, secrets));
             }
         }
         self.highest_epoch = self.highest_epoch.max(other.highest_epoch);

@@ -19,6 +19,8 @@ pub(super) type Slot = Result<usize, usize>;
 #[repr(C)]
 pub(super) struct Segment {
     pub range: HashRange,
+    /// No register is beyond this position. So those that come in hash order need no search.
+    last: u64,
     /// The registers that have a write under way, in the order of their slots.
     unsettled: Vec<(usize, Box<Unsettled>)>,
     pub index: Index,
@@ -39,7 +41,15 @@ struct Unsettled {
 impl Segment {
     pub fn new(range: HashRange) -> Segment {
         let (unsettled, records, totals) = Default::default();
-        Segment { range, unsettled, index: Index::new(), records, totals, cells: [0; CELLS] }
+        Segment {
+            range,
+            last: 0,
+            unsettled,
+            index: Index::new(),
+            records,
+            totals,
+            cells: [0; CELLS],
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -48,6 +58,9 @@ impl Segment {
 
     /// Keys are in the order of their positions, and then of their bytes.
     pub fn find(&self, position: u64, key: &[u8], secrets: &Secrets) -> Slot {
+        if position > self.last {
+            return Err(self.len());
+        }
         let slots = self.index.slots(self.prefix(position));
         for slot in slots.clone() {
             let held = self.key(slot);
@@ -179,15 +192,26 @@ impl Segment {
         self.account(position, before, after, change);
     }
 
-    /// Adds a copy of a register whose key it lacks.
-    pub fn add(&mut self, position: u64, register: &Register, secrets: &Secrets) {
-        let unsettled = register.pending().map(|pending| {
-            let digests = secrets.digests_of(Some(pending.newest()));
-            Box::new(Unsettled { pending: pending.clone(), digests })
-        });
+    /// As [`Segment::store_newest`], for a settled record whose register has no write under way. `change` is
+    /// what that does to the digests.
+    pub fn store_settled(&mut self, slot: Slot, position: u64, record: &Parts, change: Digests) {
+        let before = slot.map(|slot| Totals::counts_of(&self.register(slot))).unwrap_or_default();
+        self.put(slot, position, record, None);
+        self.account(
+            position,
+            before,
+            Totals::counts(record.size_bytes(), record.content, None),
+            change,
+        );
+    }
+
+    /// Adds a copy of a register whose key it lacks. The `digests` are of its newest record.
+    pub fn add(&mut self, position: u64, register: &Register, digests: Digests, secrets: &Secrets) {
+        let unsettled =
+            register.pending().map(|it| Box::new(Unsettled { pending: it.clone(), digests }));
         let slot = self.find(position, register.key(), secrets);
         register.packed().with_parts(|parts| self.put(slot, position, parts, unsettled));
-        let change = secrets.digests_of_register(register);
+        let change = secrets.digests_with_newest(register, digests);
         self.account(position, Totals::default(), Totals::counts_of(register), change);
     }
 
@@ -247,6 +271,7 @@ impl Segment {
             Ok(slot) => self.index.set_address(slot, address),
             Err(slot) => {
                 self.index.insert(slot, self.prefix(position), address);
+                self.last = self.last.max(position);
                 self.unsettled.iter_mut().for_each(|(it, _)| *it += usize::from(*it >= slot));
             }
         }

@@ -80,7 +80,7 @@ impl Rig {
     fn recovering_at(node: NodeId, disk: &[Record], logged: Position) -> Rig {
         let (mut rig, mut cache) = (Rig::loading(node), Cache::new(&settings()));
         if !rig.replica.is_notary() {
-            cache.load(disk.iter().cloned().map(Entry::Keep));
+            cache.load(disk.iter().map(|it| Entry::Keep(it.parts())));
             rig.replica.finish_loading(cache, logged);
         }
         rig

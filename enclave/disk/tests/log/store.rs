@@ -37,7 +37,7 @@ impl Store {
     /// The writer calls `after_flush`, which can make the disk slow.
     pub fn open_with(folder: Folder, after_flush: impl Fn() + Send + 'static) -> Arc<Store> {
         let (records, count) = (Mutex::default(), AtomicU64::new(0));
-        let replay = |shard, entries: &mut dyn Iterator<Item = Entry>| {
+        let replay = |shard, entries: pawl_disk::Entries| {
             for entry in entries {
                 count.fetch_add((!matches!(entry, Entry::Stamp(_))).into(), SeqCst);
                 apply(&mut records.lock(), shard, entry);

@@ -28,9 +28,8 @@ fn each_shard_is_loaded_in_the_order_appended_whatever_the_files_are_called() {
     }
 
     let shards = Mutex::new(vec![Vec::new(); 3]);
-    let deliver = |shard, entries: &mut dyn Iterator<Item = Entry>| {
-        shards.lock()[usize::from(shard)].extend(entries)
-    };
+    let deliver =
+        |shard, entries: pawl_disk::Entries| shards.lock()[usize::from(shard)].extend(entries);
     let finished = Mutex::new(Vec::new());
     let finish = |shard| finished.lock().push(shards.lock()[usize::from(shard)].len());
     let (_log, loader) =

@@ -107,11 +107,16 @@ fn with_keys(count: u8) -> Script {
 fn fetched(shard: &Script) -> Vec<Vec<Key>> {
     let keys = |page: &Page| {
         let Page::Ranges(answers) = page else { return Vec::new() };
-        let records = answers.iter().flat_map(|answer| match answer {
-            RangeAnswer::Records(difference) => &difference.records[..],
-            RangeAnswer::Parts(_) => &[],
-        });
-        records.map(|it| Key::new(it.0.key())).collect()
+        let mut keys = Vec::new();
+        for answer in answers {
+            if let RangeAnswer::Records(difference) = answer {
+                keys.extend(
+                    difference.settled.records().unwrap().iter().map(|it| Key::new(it.key)),
+                );
+                keys.extend(difference.unsettled.iter().map(|it| Key::new(it.key())));
+            }
+        }
+        keys
     };
     shard.pages.iter().map(keys).filter(|it| !it.is_empty()).collect()
 }

@@ -68,6 +68,9 @@ pub trait Log {
         false
     }
 
+    /// A recovery is about to copy most of a shard of this size. The disk may then [defer](Log::defer) it from the start.
+    fn expect_shard(&self, _shard: ShardId, _bytes: u64) {}
+
     /// The disk lacks records of this shard that were [deferred](Log::defer).
     fn is_behind(&self, _shard: ShardId) -> bool {
         false

@@ -85,6 +85,7 @@ impl RecordWriter {
 
 impl RecordReader {
     /// Takes a record from the front of `bytes`. After a `None`, the rest of the run cannot be read.
+    #[inline]
     pub fn read<'a>(&mut self, bytes: &mut &'a [u8]) -> Option<Parts<'a>> {
         let Dictionaries { epochs, passwords } = &mut self.0;
         let flags = *bytes.split_off_first().filter(|&flags| flags & UNUSED_FLAGS == 0)?;
@@ -102,8 +103,8 @@ impl RecordReader {
             authorship.time = counter.wrapping_add_signed(leb128::read::signed(bytes).ok()?);
         }
         let (key, body) = (read_bytes(bytes)?, read_bytes(bytes)?);
-        Some(Parts { key, tag, authorship, content, kind, body, origins })
-            .filter(Parts::is_well_formed)
+        let parts = Parts { key, tag, authorship, content, kind, body, origins };
+        if parts.is_well_formed() { Some(parts) } else { None }
     }
 }
 
@@ -142,6 +143,7 @@ impl Dictionary {
         self.add(number);
     }
 
+    #[inline(always)]
     fn read(&mut self, bytes: &mut &[u8]) -> Option<u64> {
         match bytes.split_off_first()?.checked_sub(1) {
             Some(index) => self.0.get(usize::from(index)).copied(),
@@ -182,7 +184,13 @@ fn write_varint(number: u64, out: &mut Vec<u8>) {
     leb128::write::unsigned(out, number).expect("a vector takes every write");
 }
 
-fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
+/// Nearly all take one byte, and the library's loop is several times as long for those.
+#[inline(always)]
+pub(crate) fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
+    if let [byte @ ..0x80, after @ ..] = *bytes {
+        *bytes = after;
+        return Some((*byte).into());
+    }
     leb128::read::unsigned(bytes).ok()
 }
 
@@ -190,6 +198,7 @@ fn read_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.try_into().ok()
 }
 
+#[inline(always)]
 fn read_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = usize::try_from(read_varint(bytes)?).ok()?;
     bytes.split_off(..length)

@@ -23,9 +23,9 @@ impl Behind {
     }
 
     /// A shard that is behind already goes on deferring, since it needs a checkpoint anyway.
-    pub fn defer(&self, shard: ShardId, is_log_busy: bool) -> bool {
+    pub fn defer(&self, shard: ShardId, is_wanted: bool) -> bool {
         let state = self.of(shard).load(SeqCst);
-        let defers = is_log_busy || state != WHOLE;
+        let defers = is_wanted || state != WHOLE;
         if defers && state != DEFERRED {
             self.of(shard).store(DEFERRED, SeqCst);
         }

@@ -15,7 +15,7 @@ use crate::catalog::{Catalog, Closed};
 use crate::format::{Number, advance, first_number_under};
 use crate::health::Health;
 use crate::queue::Queue;
-
+use crate::round::OWN_SEGMENT_BYTES;
 use crate::writer::Writer;
 use crate::{Error, Folder};
 
@@ -279,6 +279,11 @@ impl Log for DiskLog {
 
     fn defer(&self, shard: ShardId) -> bool {
         self.shared.behind.defer(shard, self.backlog_bytes() > DEFERRING_BACKLOG_BYTES)
+    }
+
+    /// A shard of this size gets a checkpoint of its own in any case, and that costs less than the log does.
+    fn expect_shard(&self, shard: ShardId, bytes: u64) {
+        self.shared.behind.defer(shard, bytes >= OWN_SEGMENT_BYTES && !self.is_failing());
     }
 
     fn is_behind(&self, shard: ShardId) -> bool {

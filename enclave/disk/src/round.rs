@@ -18,7 +18,7 @@ use crate::log::Shared;
 use crate::section::{Item, size_bytes};
 
 /// Smaller shards share segments, so that one costs no file and no flush.
-const OWN_SEGMENT_BYTES: u64 = 1 << 20;
+pub(crate) const OWN_SEGMENT_BYTES: u64 = 1 << 20;
 /// The log's flushes queue behind a checkpoint's, so those are short unless it is in a hurry.
 const GENTLE_FLUSH_BYTES: usize = 512 << 10;
 const HURRIED_FLUSH_BYTES: usize = 4 << 20;

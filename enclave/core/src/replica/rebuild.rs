@@ -246,8 +246,14 @@ impl Rebuild {
         let bits = (self.cached.range_len(range) / self.settings().leaf_keys()).checked_ilog2();
         let parts = range.split(bits.map_or(0, |bits| bits as u8 + 1));
         let differing = parts.filter(|&part| !self.cached.has_same_tags(&self.proven, part));
-        let registers = differing.flat_map(|part| self.cached.range(part));
-        let unproven = registers.filter(|it| it.newest_tag() > self.proven.newest_tag(it.key()));
+        let unproven = differing.flat_map(|part| {
+            // Both are in the same order, so a key needs a lookup only after one that the other lacks.
+            let mut proven = self.proven.range(part).peekable();
+            self.cached.range(part).filter(move |cached| {
+                let next = proven.next_if(|it| it.key() == cached.key()).map(|it| it.newest_tag());
+                cached.newest_tag() > next.unwrap_or_else(|| self.proven.newest_tag(cached.key()))
+            })
+        });
         unproven.map(|it| it.newest()).collect()
     }
 
@@ -297,6 +303,12 @@ impl Target for Rebuild {
         self.limits.raise_to(limits);
         if self.unconfirmed.is_none() {
             (self.proven, self.unconfirmed) = (self.cached.clone(), Some(RangeSet::all()));
+        }
+    }
+
+    fn expect(&self, usage: Usage, shard: ShardId, log: &dyn Log) {
+        if self.may_defer && usage.bytes / 2 > self.usage_on_disk().bytes {
+            log.expect_shard(shard, usage.bytes);
         }
     }
 

@@ -28,6 +28,9 @@ pub(super) trait Target {
     /// The peer has answered, and has these limits.
     fn begin(&mut self, limits: Limits);
 
+    /// The peer holds this much.
+    fn expect(&self, _usage: Usage, _shard: ShardId, _log: &dyn Log) {}
+
     /// What the peer is compared with.
     fn compared(&self) -> &Table;
 
@@ -97,6 +100,7 @@ impl Transfer {
             None => {}
             Some((Pull::Fingerprint, Page::Fingerprint { fingerprint, usage, limits })) => {
                 target.begin(limits);
+                target.expect(usage, arrival.shard, arrival.log);
                 self.peer_usage = Some(usage);
                 self.compare(HashRange::ALL, fingerprint, target);
             }

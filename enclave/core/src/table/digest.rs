@@ -1,11 +1,11 @@
 //! The keyed hashes that place a register, and that let two tables be compared.
 
 use std::array::from_fn;
-use std::hash::Hasher;
 use std::ops::{BitXor, BitXorAssign};
 
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lanes::{LANES, keyed_hashes};
 use crate::register::{Pending, Register};
@@ -29,6 +29,7 @@ pub type Fingerprint = u128;
 #[derive(Clone)]
 pub(super) struct Secrets {
     position: [u8; 16],
+    checksum: u64,
     digest: [u8; 32],
     fingerprint: [u8; 32],
 }
@@ -62,8 +63,10 @@ pub(crate) struct Totals {
 
 impl Secrets {
     pub fn new(Settings { digest_key, position_key, .. }: &Settings) -> Secrets {
+        let checksum = blake3::derive_key("pawl checksum", digest_key);
         Secrets {
             position: *position_key,
+            checksum: u64::from_le_bytes(*checksum.first_chunk().expect("32 bytes")),
             digest: *digest_key,
             fingerprint: blake3::derive_key("pawl fingerprint", digest_key),
         }
@@ -75,17 +78,15 @@ impl Secrets {
         position(&self.position, key)
     }
 
+    /// No answer rests on it, so it need only be quick, and hard for a client to foresee.
     pub fn checksum(&self, register: &Register) -> Checksum {
-        let mut hasher = SipHasher13::new_with_key(&self.position);
-        let settled = register.pending().map(|_| register.settled_tag());
-        for Tag { epoch, version, counter, writer } in
-            settled.into_iter().chain([register.newest_tag()])
-        {
+        let with_tag = |seed, Tag { epoch, version, counter, writer }| {
             let words = [epoch, version, counter, writer as u64, (writer >> 64) as u64];
-            hasher.write(words.map(u64::to_le_bytes).as_flattened());
-        }
-        hasher.write(register.key());
-        hasher.finish() as Checksum
+            xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), seed)
+        };
+        let newest =
+            with_tag(xxh3_64_with_seed(register.key(), self.checksum), register.newest_tag());
+        register.pending().map_or(newest, |_| with_tag(newest, register.settled_tag())) as Checksum
     }
 
     pub fn fingerprint(&self, hidden: Digest) -> Fingerprint {

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::pages::{Address, Pages};
 use crate::record::{Origins, Parts, origins_after_lift};
+use crate::stored::read_varint;
 use crate::{Authorship, Content, Epoch, Kind, MAX_KEY_BYTES, PasswordId, Record, Tag};
 
 const MAX_HEAD_BYTES: usize = MAX_KEY_BYTES + 64;
@@ -201,11 +202,7 @@ fn put_bytes(rest: &mut &mut [u8], bytes: &[u8]) {
 
 #[inline]
 fn take_varint(rest: &mut &[u8]) -> u64 {
-    if let [byte @ ..0x80, after @ ..] = *rest {
-        *rest = after;
-        return (*byte).into();
-    }
-    leb128::read::unsigned(rest).expect("it was written whole")
+    read_varint(rest).expect("it was written whole")
 }
 
 #[inline]

@@ -173,3 +173,16 @@ fn a_recovery_that_outruns_the_disk_is_behind_until_it_has_ended_and_has_a_check
     drop(checkpointer);
     store.assert_survives_restart(state.path());
 }
+
+#[test]
+fn a_large_shard_that_is_copied_whole_skips_the_log() {
+    let state = tempdir().unwrap();
+    let store = Store::open(state.path());
+    store.log.expect_shard(0, 2 << 20);
+    store.log.expect_shard(1, 2 << 10);
+    assert!(store.recover(0, record(0, 1)) && !store.recover(1, record(1, 1)));
+    let checkpointer = store.checkpoint();
+    wait_until(|| !store.log.is_behind(0));
+    drop(checkpointer);
+    store.assert_survives_restart(state.path());
+}

@@ -440,6 +440,10 @@ impl Log for LateLog {
         self.started().defer(shard)
     }
 
+    fn expect_shard(&self, shard: ShardId, bytes: u64) {
+        self.started().expect_shard(shard, bytes);
+    }
+
     fn is_behind(&self, shard: ShardId) -> bool {
         self.0.get().is_some_and(|log| log.is_behind(shard))
     }

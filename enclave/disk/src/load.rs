@@ -3,6 +3,7 @@
 //! Segments that hold many shards are opened first and their sections sorted by shard. Each thread
 //! then takes a shard, replays its sections and its own segments in order, and hands it over.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::num::NonZero;
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
-use pawl_core::{Position, ShardId};
+use pawl_core::{BEAT, Position, ShardId};
 
 use crate::catalog::{Catalog, Closed, Contents};
 use crate::census::Superseded;
@@ -26,6 +27,8 @@ use crate::{DiskLog, Error, Folder, Summary};
 /// segments together. So there is usually one, and a log of an older format does not double the memory.
 const SMALLEST_WAVE_BYTES: u64 = 64 << 20;
 
+const SORTING_INTERVAL: Duration = Duration::from_micros(BEAT);
+
 type Flush = fn(&File) -> io::Result<()>;
 
 /// The segments that a log began with, which have yet to be read.
@@ -34,6 +37,7 @@ pub struct Loader {
     segments: Vec<Closed>,
     superseded: Superseded,
     summary: Mutex<Summary>,
+    urgency: Box<dyn Fn(ShardId) -> u32 + Send + Sync>,
 }
 
 /// Where some of a shard's entries are.
@@ -100,7 +104,8 @@ impl Folder {
         summary.unflushed = segments.iter().filter(|it| !it.is_flushed).count() as u64;
         let log = DiskLog::start(self, catalog, next_number, on_flush)?;
         let (shared, superseded) = (Arc::clone(&log.shared), Superseded::by(&segments));
-        Ok((log, Loader { shared, segments, superseded, summary: summary.into() }))
+        let (summary, urgency) = (summary.into(), Box::new(|_| 0));
+        Ok((log, Loader { shared, segments, superseded, summary, urgency }))
     }
 
     /// Lists this node's segments in the order of their replay.
@@ -158,8 +163,13 @@ impl Loader {
         self.segments.iter().map(|it| manifest_serial(it.header.number)).max().unwrap_or(0)
     }
 
+    /// Shards are to be loaded in the order of this, highest first. It may change meanwhile.
+    pub fn by_urgency(self, urgency: impl Fn(ShardId) -> u32 + Send + Sync + 'static) -> Loader {
+        Loader { urgency: Box::new(urgency), ..self }
+    }
+
     /// Hands each shard's entries to `deliver` in order, a part at a time, and then calls `finish`.
-    /// Different shards are delivered concurrently, the lowest first. One without entries may be left out.
+    /// Different shards are delivered concurrently, the lowest first among equals. One without entries may be left out.
     pub fn load(
         self,
         deliver: impl Fn(ShardId, Entries) + Sync,
@@ -181,7 +191,7 @@ impl Loader {
                 sorted.chain(own).for_each(|(shard, it)| shards.entry(shard).or_default().push(it));
             }
             let is_last = waves.peek().is_none();
-            in_parallel(shards.iter_mut(), |(&shard, sources)| {
+            in_parallel(self.most_urgent_first(shards.iter_mut()), |(&shard, sources)| {
                 for source in sources.drain(..) {
                     match source {
                         Source::Sorted(bytes) => replay(shard, &bytes),
@@ -196,6 +206,20 @@ impl Loader {
         }
         self.shared.folder.watch.0.stop();
         *self.summary.lock()
+    }
+
+    fn most_urgent_first<'a, T>(
+        &self,
+        shards: impl Iterator<Item = (&'a ShardId, T)>,
+    ) -> impl Iterator<Item = (&'a ShardId, T)> {
+        let (mut left, mut sorted_at) = (Vec::from_iter(shards), None::<Instant>);
+        (0..left.len()).filter_map(move |_| {
+            if sorted_at.is_none_or(|at| at.elapsed() >= SORTING_INTERVAL) {
+                left.sort_by_cached_key(|&(&shard, _)| ((self.urgency)(shard), Reverse(shard)));
+                sorted_at = Some(Instant::now());
+            }
+            left.pop()
+        })
     }
 
     fn waves(&self) -> impl Iterator<Item = &[Closed]> {
@@ -328,6 +352,20 @@ mod tests {
         let was_timed = is_timed();
         HANG.wait();
         assert!(loader.join().unwrap() && was_timed && !is_timed());
+    }
+
+    #[test]
+    fn a_shard_that_becomes_urgent_during_a_load_goes_next() {
+        static URGENT: Mutex<ShardId> = Mutex::new(3);
+        let state = tempfile::tempdir().unwrap();
+        let (_log, loader) =
+            Folder::lock(state.path(), [1; 32], rand::random).unwrap().open(|_, _| ()).unwrap();
+        let loader = loader.by_urgency(|shard| (shard == *URGENT.lock()).into());
+        let mut order = loader.most_urgent_first([0, 1, 2, 3].iter().zip(0..)).map(|it| *it.0);
+        assert_eq!([order.next(), order.next()], [Some(3), Some(0)]);
+        *URGENT.lock() = 2;
+        thread::sleep(SORTING_INTERVAL);
+        assert_eq!(Vec::from_iter(order), [2, 1]);
     }
 
     #[test]

@@ -59,6 +59,8 @@ pub(crate) fn load(
             cache.lock().get_or_insert_with(empty).load(entries.in_place());
         }
     };
+    let asked = Arc::clone(&node.shards);
+    let loader = loader.by_urgency(move |shard| asked.urgency(shard));
     // On threads of their own, since niceness is inherited and cannot be taken back.
     let found = thread::scope(|scope| {
         let (finish, finished) = mpsc::channel();

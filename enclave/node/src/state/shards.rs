@@ -50,6 +50,8 @@ struct Slot {
     listeners: AtomicU64,
     /// Peeks and coordinators' reads, since the last beat.
     reads: AtomicU64,
+    /// The stores that it has been sent while it was not serving.
+    missed_stores: AtomicU64,
 }
 
 /// The node answers its peers while it reads its disk, before there is a log to append to. A node
@@ -239,6 +241,12 @@ impl Shards {
         self.serving(shard).is_some()
     }
 
+    /// Which members to bring back first. A shard that cannot write is sent stores only to finish a write that its
+    /// outage has caught, and readers of that register are waiting. This changes seldom, since orders are made from it.
+    pub fn urgency(&self, shard: ShardId) -> u32 {
+        self.slot(shard).map_or(0, |slot| (slot.missed_stores.load(Relaxed) + 1).ilog2())
+    }
+
     pub fn is_copying(&self, shard: ShardId) -> bool {
         self.slot(shard)
             .is_some_and(|it| it.replica.lock().as_ref().is_some_and(|it| it.is_copying()))
@@ -259,6 +267,9 @@ impl Shards {
         let slot = self.slot(shard)?;
         // Recovery holds the lock for long, and a worker must not wait to be refused.
         let can_wait = slot.is_serving.load(Relaxed);
+        if !can_wait && matches!(message, Message::Request { request: Request::Store { .. }, .. }) {
+            slot.missed_stores.fetch_add(1, Relaxed);
+        }
         let mut replica = match (slot.replica.try_lock(), &message) {
             (Some(replica), _) => replica,
             (None, &Message::Request { round, .. }) if !can_wait => {

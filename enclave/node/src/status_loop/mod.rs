@@ -523,7 +523,8 @@ impl StatusLoop {
         let case = |&shard: &ShardId| {
             let (membership, reports) = (settings.membership(shard), view.reports(shard, settings));
             let need = Need::of(membership, node.id, &reports);
-            Case { shard, need, is_notary: membership.is_notary(node.id) }
+            let urgency = node.shards.urgency(shard);
+            Case { shard, need, urgency, is_notary: membership.is_notary(node.id) }
         };
         recovering.iter().map(case).collect()
     }

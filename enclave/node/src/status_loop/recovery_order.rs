@@ -4,6 +4,7 @@
 //! holds back those that the shard can do without, there is that much less to copy until then.
 //! Putting them last in the queue is not enough: many are copied at once, and all end together.
 
+use std::cmp::Reverse;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use pawl_core::{Membership, Micros, NodeId, Report, ShardId, Standing, serving_peers};
@@ -22,6 +23,7 @@ pub(super) struct RecoveryOrder {
 pub(super) struct Case {
     pub shard: ShardId,
     pub need: Need,
+    pub urgency: u32,
     pub is_notary: bool,
 }
 
@@ -45,7 +47,7 @@ impl RecoveryOrder {
             case.need == Need::Spare && self.awaited_since.is_some_and(is_patient)
         };
         let mut due: Vec<_> = cases.iter().filter(|case| !gives_way(case)).collect();
-        due.sort_by_key(|case| case.need);
+        due.sort_by_key(|case| (case.need, Reverse(case.urgency)));
         due.iter().map(|case| case.shard).collect()
     }
 }
@@ -190,8 +192,15 @@ mod tests {
     }
 
     #[test]
+    fn among_the_awaited_a_shard_with_a_caught_write_goes_first() {
+        let case = |shard, urgency| Case { shard, need: Awaited, urgency, is_notary: false };
+        let cases = [case(0, 0), case(1, 3), case(2, 0), case(3, 1)];
+        assert_eq!(RecoveryOrder::default().recovery_plan(&cases, 0), [1, 3, 0, 2]);
+    }
+
+    #[test]
     fn the_spare_wait_only_for_the_awaited_and_a_notary_not_for_long() {
-        let case = |shard, need, is_notary| Case { shard, need, is_notary };
+        let case = |shard, need, is_notary| Case { shard, need, urgency: 0, is_notary };
         let cases = [
             case(0, Spare, false),
             case(1, Spare, true),

@@ -171,6 +171,13 @@ groups:
           summary: Clients keep trying to log in with wrong passwords.
           runbook: docs/runbook.md#wrong-passwords
 
+      - alert: PawlCertificateExpiring
+        expr: pawl_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within 21 days, and stock clients will then refuse it.
+          runbook: docs/runbook.md#a-certificate-is-about-to-expire
+
       - alert: PawlAuditLogIncomplete
         expr: increase(pawl_audit_dropped_lines_total[10m]) > 0 or pawl_audit_delay_seconds > 10
         labels: {severity: warning}

@@ -155,6 +155,20 @@ tests:
         exp_samples: [{labels: '{alertname="PawlWrongPasswords"}', value: 1}]
       - {expr: *firing, eval_time: 12m}
 
+  - name: a certificate fires from 21 days before it expires, and after that, until it is renewed
+    interval: 1m
+    input_series:
+      - {series: *up, values: 1x9}
+      # 21 days and 2 minutes, then a date that has passed, and then 90 days.
+      - {series: 'pawl_certificate_expiry_timestamp_seconds{instance="a"}', values: 1814520x3 60x2 7776000x2}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m}
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: &expiring [{labels: '{alertname="PawlCertificateExpiring"}', value: 1}]
+      - {expr: *firing, eval_time: 6m, exp_samples: *expiring}
+      - {expr: *firing, eval_time: 8m}
+
   - name: the audit log fires for one dropped line, and for a file that hangs but not for one that is slow
     interval: 1m
     input_series:

@@ -9,6 +9,7 @@ import json
 import os
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -28,6 +29,8 @@ class Pod:
     address: str
     container: Object
     process: subprocess.Popen[bytes]
+    # Its Secrets' volumes, each with its place and its group.
+    secrets: list[tuple[Object, Path, int]]
     is_ready: bool | None = None
 
     def passes_probe(self) -> bool:
@@ -56,6 +59,11 @@ class Kubelet:
 
     def ready(self, container: str) -> int:
         return sum(bool(pod.is_ready) for pod in list(self.pods.values()) if pod.container["name"] == container)
+
+    def refresh_secrets(self) -> None:
+        for pod in list(self.pods.values()):
+            for volume in pod.secrets:
+                self.provide(*volume)
 
     def step(self) -> None:
         for wanted in get("pods")["items"]:
@@ -89,11 +97,13 @@ class Kubelet:
         for device in "dev/null", "dev/random", "dev/urandom":
             (root / device).touch()
             mounts.append(f"mount --bind /{device} {root / device}")
+        secrets, group = [], spec["securityContext"]["fsGroup"]
         for mount in container["volumeMounts"]:
             place = root / mount["mountPath"].lstrip("/")
             place.mkdir(parents=True)
             volume = next(it for it in spec["volumes"] if it["name"] == mount["name"])
-            mounts += self.provide(volume, place, spec["securityContext"]["fsGroup"])
+            mounts += self.provide(volume, place, group)
+            secrets += [(volume, place, group)] if "secret" in volume else []
 
         command = container.get("command", self.settings["Entrypoint"]) + container["args"]
         # The address keeps its MAC, so that no neighbour has a stale one.
@@ -106,15 +116,25 @@ class Kubelet:
             f'exec chroot --userspec={self.settings["User"]} {root} "$@"',
         ]
         process = running(self.folder / f"{name}.log", "unshare", "--net", "--mount", "sh", "-ec", "\n".join(script), "-", *command)
-        return Pod(name, address, container, self.stack.enter_context(process))
+        return Pod(name, address, container, self.stack.enter_context(process), secrets)
 
     def provide(self, volume: Object, place: Path, group: int) -> list[str]:
         """Gives a volume the owner and modes that fsGroup would. Returns the commands that mount it."""
         if secret := volume.get("secret"):
-            for name, content in get("secret", secret["secretName"])["data"].items():
-                (place / name).write_bytes(base64.b64decode(content))
-                (place / name).chmod(secret["defaultMode"])
-                os.chown(place / name, 0, group)
+            # As a kubelet does: each file is a link through `..data`, so that all change at once.
+            files, folder = get("secret", secret["secretName"])["data"], place / f"..{time.time_ns()}"
+            folder.mkdir()
+            for name, content in files.items():
+                (folder / name).write_bytes(base64.b64decode(content))
+                (folder / name).chmod(secret["defaultMode"])
+                os.chown(folder / name, 0, group)
+            (place / "..next").symlink_to(folder.name)
+            (place / "..next").rename(place / "..data")
+            links = {it.name for it in place.iterdir() if it.is_symlink()} - {"..data"}
+            for name in files.keys() - links:
+                (place / name).symlink_to(f"..data/{name}")
+            for name in links - files.keys():
+                (place / name).unlink()
         if "persistentVolumeClaim" not in volume:
             return []
         claim = self.folder / volume["persistentVolumeClaim"]["claimName"]

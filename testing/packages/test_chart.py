@@ -2,6 +2,7 @@
 
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from control_plane import NAMESPACE, add_machine, control_plane, create, get
@@ -151,6 +152,33 @@ def test_an_upgrade_restarts_nothing_and_a_rolling_restart_then_fails_no_request
     assert pods.started[before:] == [f"pawl-{number}-0" for number in range(len(NODES))]
     assert pods.fewest_ready == len(NODES) - 1
     print(f"{80 * version} requests during the rolling restart")
+
+
+def test_new_keys_arrive_through_the_secrets_with_no_restart_and_no_failed_request(release):
+    def deliver():
+        for name, folder in [("clients", "clients"), *((node, f"node-{node}") for node in range(len(NODES)))]:
+            source = f"--from-file={release.folder}/cluster/{folder}"
+            secret = run("kubectl", "create", "secret", "generic", f"pawl-{name}", source, "--dry-run=client", "-o", "yaml")
+            run("kubectl", "replace", "-f", "-", input=secret)
+        release.pods.refresh_secrets()
+
+    def rotate():
+        for step in ["--yes"], ["--yes", "--finish"]:
+            assert attempt(*release.command("rotate-keys", *step)).returncode == 3
+            deliver()
+            release.pawl("rotate-keys", *step)
+        deliver()
+
+    before, proxy, version = len(release.pods.started), ("redis-cli", "-h", release.pods.named("pawl-proxy").address), 0
+    with ThreadPoolExecutor() as threads:
+        rotation = threads.submit(rotate)
+        while not rotation.done():
+            version += 1
+            commands = "".join(f"PAWL.SET r{key} {version} v{version}\nGET r{key}\n" for key in range(40))
+            assert run(*proxy, input=commands).splitlines() == ["OK", f"v{version}"] * 40
+        rotation.result()
+    assert len(release.pods.started) == before
+    print(f"{80 * version} requests during the rotation")
 
 
 def test_a_planned_full_stop_keeps_the_data(release):

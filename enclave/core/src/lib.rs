@@ -15,6 +15,7 @@
 //! - [`Watches`] tell a node's or a library's clients when registers change.
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.
+//! - A [`Rotation`] is the operator's side of replacing the keys.
 //!
 //! `docs/protocol.md` gives the safety argument that the comments here refer to.
 
@@ -49,6 +50,7 @@ mod replica;
 mod report;
 mod revival;
 mod roll;
+mod rotation;
 mod rounds;
 mod settings;
 mod status;
@@ -106,6 +108,7 @@ pub use report::{
 };
 pub use revival::{Finding, Inquiry, RecordHeader, Revival, find_revivals};
 pub use roll::{Life, Roll};
+pub use rotation::{KeyHolder, ListedKeys, Rotation, RotationStep, TrustedKeys};
 pub use settings::{BUCKETS, Settings};
 pub use status::{Alarm, Status};
 pub use stored::{RecordReader, RecordWriter, Run, StoredRecord};

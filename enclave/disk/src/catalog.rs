@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use pawl_core::ShardId;
 
 use crate::folder::FileId;
-use crate::format::Header;
+use crate::format::{Header, SealingKey};
 use crate::section::sections;
 
 /// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
@@ -49,6 +49,7 @@ pub(crate) struct Catalog {
     /// The segment that is being written. It is named here before its file is made.
     pub open: Option<(PathBuf, Option<FileId>)>,
     pub open_bytes: u64,
+    pub open_key: SealingKey,
     /// Files named like segments that this node's key does not open, and when each was found.
     pub foreign: HashMap<PathBuf, Instant>,
     /// Files that may hold records which are not in memory. They stay for the next start to load.
@@ -115,6 +116,10 @@ impl Catalog {
 
     pub fn largest_bytes(&self) -> u64 {
         self.closed.iter().map(|segment| segment.bytes).max().unwrap_or(0)
+    }
+
+    pub fn is_open_under_another(&self, key: &SealingKey) -> bool {
+        self.open.is_some() && self.open_key != *key
     }
 
     pub fn unloaded(&self) -> u64 {

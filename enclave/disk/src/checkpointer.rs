@@ -177,7 +177,8 @@ impl Task {
         let is_behind = shared.behind.shards().next().is_some();
         let lacks_records = is_behind || !self.to_rebuild.is_empty();
         if self.round.is_none() && !is_full {
-            return Ok(if lacks_records { SHORT_INTERVAL } else { CHECK_INTERVAL });
+            let has_more = lacks_records || shared.reseal(&census)?;
+            return Ok(if has_more { SHORT_INTERVAL } else { CHECK_INTERVAL });
         }
         let due_in = sizes.time_for(self.last_part.1).saturating_sub(self.last_part.0.elapsed());
         self.is_hurried = is_full || lacks_records || sizes.is_near_limit();

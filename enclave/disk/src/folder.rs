@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use crate::catalog::Closed;
 use crate::format::{BadHeader, Header, Number, count_of, unsealed};
 use crate::reader::Reader;
-use crate::{Error, LoadWatch, Salt, SealingKey};
+use crate::{Error, LoadWatch, Salt, SealingKey, SealingKeys};
 
 const SEGMENT_EXTENSION: &str = "seg";
 /// A segment that is written in one go has this name until it is whole.
@@ -27,7 +27,7 @@ pub(crate) struct FileId(u64, u64);
 /// A state folder that this process alone uses, until the value is dropped.
 pub struct Folder {
     path: PathBuf,
-    pub(crate) key: SealingKey,
+    pub keys: Arc<SealingKeys>,
     pub(crate) draw_salt: Box<dyn Fn() -> Salt + Send + Sync>,
     pub(crate) watch: Arc<LoadWatch>,
     /// The lock is on the directory itself, so there is no lock file to lose or to copy.
@@ -51,7 +51,7 @@ impl Folder {
                 // A disk that fails its flushes may still have the only true copy of a shard.
                 is_name_unflushed: flush_name(&path).is_err().into(),
                 path,
-                key,
+                keys: Arc::new(SealingKeys::new(key)),
                 draw_salt,
                 watch: Arc::default(),
                 locked: Mutex::new(locked),
@@ -129,12 +129,12 @@ impl Folder {
     /// `None` for something that is no segment.
     pub(crate) fn read_header(&self, path: &Path) -> Option<Result<Header, BadHeader>> {
         let file = open_segment(path).map_err(|_| BadHeader::Unreadable).transpose()?;
-        Some(file.and_then(|file| Reader::new(&self.key, file)).map(|reader| reader.header))
+        Some(file.and_then(|file| Reader::new(&self.keys.all(), file)).map(|reader| reader.header))
     }
 
     /// `None` if the file cannot be opened, or is another segment now.
     pub(crate) fn read(&self, segment: &Closed) -> Option<Reader<File>> {
-        let reader = Reader::new(&self.key, open_segment(&segment.path).ok()??).ok()?;
+        let reader = Reader::new(&self.keys.all(), open_segment(&segment.path).ok()??).ok()?;
         (reader.header.name == segment.header.name).then_some(reader)
     }
 }

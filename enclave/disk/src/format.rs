@@ -52,6 +52,8 @@ const TAG_BYTES: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct Header {
+    /// The one that seals it.
+    pub key: SealingKey,
     pub name: Name,
     pub number: Number,
     /// `None` for a segment of the log.
@@ -70,8 +72,13 @@ pub(crate) struct Checkpoint {
 }
 
 impl Header {
-    pub fn new(salt: &Salt, number: Number, checkpoint: Option<Arc<Checkpoint>>) -> Header {
-        Header { name: *salt.first_chunk().expect("a salt is longer"), number, checkpoint }
+    pub fn new(
+        key: SealingKey,
+        salt: &Salt,
+        number: Number,
+        checkpoint: Option<Arc<Checkpoint>>,
+    ) -> Header {
+        Header { key, name: *salt.first_chunk().expect("a salt is longer"), number, checkpoint }
     }
 }
 
@@ -97,13 +104,8 @@ pub(crate) struct Cipher {
 
 impl Cipher {
     /// Starts a new segment: its cipher, and the bytes of its header.
-    pub fn create(
-        key: &SealingKey,
-        salt: Salt,
-        version: u32,
-        header: &Header,
-    ) -> io::Result<(Cipher, Vec<u8>)> {
-        let (cipher, mut out) = (Cipher::derive(key, &salt), salt.to_vec());
+    pub fn create(salt: Salt, version: u32, header: &Header) -> io::Result<(Cipher, Vec<u8>)> {
+        let (cipher, mut out) = (Cipher::derive(&header.key, &salt), salt.to_vec());
         (version, count_of(header.number)).serialize(&mut out)?;
         cipher.seal(0, &mut out, SALT_BYTES);
         let checkpoint = header.checkpoint.as_deref().map(borsh::to_vec).transpose()?;
@@ -120,7 +122,7 @@ impl Cipher {
 
     /// Opens an existing segment: its cipher, its version, its header, and where that ends.
     pub fn from_header(
-        key: &SealingKey,
+        keys: &[SealingKey],
         source: &mut impl io::Read,
     ) -> Result<(Cipher, u32, Header, u64), BadHeader> {
         let mut read = |length| {
@@ -130,13 +132,18 @@ impl Cipher {
                 _ => BadHeader::Unreadable,
             })
         };
-        let mut first = read(SALT_BYTES + NUMBERS_BYTES)?;
+        let first = read(SALT_BYTES + NUMBERS_BYTES)?;
         let mut end = first.len() as u64;
-        let (salt, sealed) = first.split_first_chunk_mut().expect("it begins with the salt");
-        let cipher = Cipher::derive(key, salt);
-        let (version, count): (u32, u64) = cipher.open_as(0, sealed)?;
+        let (salt, sealed) = first.split_first_chunk().expect("it begins with the salt");
+        let open = |&key| {
+            let cipher = Cipher::derive(&key, salt);
+            let numbers: (u32, u64) = cipher.open_as(0, &mut sealed.to_vec()).ok()?;
+            Some((key, cipher, numbers))
+        };
+        let (key, cipher, (version, count)) =
+            keys.iter().find_map(open).ok_or(BadHeader::Foreign)?;
         let header = match version {
-            1..FORMAT_VERSION => Header::new(salt, crate::legacy::number(count), None),
+            1..FORMAT_VERSION => Header::new(key, salt, crate::legacy::number(count), None),
             FORMAT_VERSION => {
                 let (serial, length): (u64, u32) =
                     cipher.open_as(end, &mut read(NUMBERS_BYTES)?)?;
@@ -146,7 +153,7 @@ impl Cipher {
                     length => Some(Arc::new(cipher.open_as(end, &mut read(length)?)?)),
                 };
                 end += u64::from(length);
-                Header::new(salt, first_number_under(serial) | Number::from(count), checkpoint)
+                Header::new(key, salt, first_number_under(serial) | Number::from(count), checkpoint)
             }
             _ => return Err(BadHeader::Version(version)),
         };
@@ -247,8 +254,8 @@ pub(crate) mod tests {
 
     /// Sealed with a key of ones.
     pub fn segment_of(version: u32, items: &[Item]) -> Vec<u8> {
-        let header = Header::new(&[0; 32], 0, None);
-        let (cipher, mut bytes) = Cipher::create(&[1; 32], [0; 32], version, &header).unwrap();
+        let header = Header::new([1; 32], &[0; 32], 0, None);
+        let (cipher, mut bytes) = Cipher::create([0; 32], version, &header).unwrap();
         cipher.seal_frames(items, 0, &mut bytes, |_| ());
         bytes
     }

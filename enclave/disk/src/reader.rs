@@ -17,7 +17,7 @@ const MAX_BAD_FRAMES: u32 = 1024;
 
 /// Every entry that can be salvaged from the bytes of one segment file.
 pub fn decode_segment(key: &SealingKey, bytes: &[u8]) -> Vec<(ShardId, Entry)> {
-    let (mut reader, mut items) = (Reader::new(key, bytes).ok(), Vec::new());
+    let (mut reader, mut items) = (Reader::new(&[*key], bytes).ok(), Vec::new());
     while let Some(frame) = reader.as_mut().and_then(Reader::next_frame) {
         items.extend(decode_frame(frame));
     }
@@ -45,8 +45,8 @@ pub(crate) struct Reader<R> {
 }
 
 impl<R: Read> Reader<R> {
-    pub fn new(key: &SealingKey, mut source: R) -> Result<Reader<R>, BadHeader> {
-        let (cipher, version, header, offset) = Cipher::from_header(key, &mut source)?;
+    pub fn new(keys: &[SealingKey], mut source: R) -> Result<Reader<R>, BadHeader> {
+        let (cipher, version, header, offset) = Cipher::from_header(keys, &mut source)?;
         Ok(Reader {
             header,
             version,
@@ -179,7 +179,7 @@ mod tests {
     fn a_short_read_costs_nothing_and_a_failed_one_is_not_taken_for_the_end() {
         let item = (0, Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value"))));
         let bytes = crate::format::tests::segment_of(FORMAT_VERSION, std::slice::from_ref(&item));
-        let mut reader = Reader::new(&[1; 32], Trickle(&bytes)).unwrap();
+        let mut reader = Reader::new(&[[1; 32]], Trickle(&bytes)).unwrap();
         assert_eq!(Vec::from_iter(decode_frame(reader.next_frame().unwrap())), [item]);
         assert!(reader.next_frame().is_none() && reader.has_failed);
     }

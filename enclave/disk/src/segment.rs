@@ -42,13 +42,8 @@ pub(crate) struct OpenSegment {
 pub(crate) struct Buffer(Vec<u8>);
 
 impl OpenSegment {
-    pub fn create(
-        folder: &Folder,
-        path: PathBuf,
-        header: Header,
-        salt: Salt,
-    ) -> io::Result<OpenSegment> {
-        let (cipher, tail) = Cipher::create(&folder.key, salt, FORMAT_VERSION, &header)?;
+    pub fn create(path: PathBuf, header: Header, salt: Salt) -> io::Result<OpenSegment> {
+        let (cipher, tail) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         // A file system that refuses is written through the page cache, just as safely.
         #[cfg(target_os = "linux")]

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 
-use pawl_core::Entry;
+use pawl_core::{Entry, ShardId};
 
 use crate::Live;
 use crate::catalog::{Closed, Contents};
@@ -31,8 +31,8 @@ impl Shared {
     ) -> io::Result<()> {
         let (folder, mut contents) = (&self.folder, Contents::default());
         let salt = (folder.draw_salt)();
-        let header = Header::new(&salt, number, checkpoint);
-        let (cipher, mut sealed) = Cipher::create(&folder.key, salt, FORMAT_VERSION, &header)?;
+        let header = Header::new(folder.keys.current(), &salt, number, checkpoint);
+        let (cipher, mut sealed) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         cipher.seal_frames(items, 0, &mut sealed, |frame| contents.add(frame));
         let path = replaces.map_or_else(|| folder.segment_path(&header), |it| it.path.clone());
         // A folder that has been swapped in may be in use by the node that it belongs to.
@@ -135,10 +135,19 @@ impl Shared {
 
     /// Puts a flushed copy in the place of a segment that could not be flushed.
     pub fn renew(&self, segment: &Closed) -> io::Result<()> {
+        self.renew_keeping(segment, |_| true)
+    }
+
+    pub fn renew_keeping(
+        &self,
+        segment: &Closed,
+        keeps: impl Fn(ShardId) -> bool,
+    ) -> io::Result<()> {
         if !self.account_for(segment) {
             return Ok(());
         }
-        if let Some(items) = self.read_whole(segment) {
+        if let Some(mut items) = self.read_whole(segment) {
+            items.retain(|&(shard, _)| keeps(shard));
             return self.replace(segment, &items);
         }
         tracing::warn!(path = ?segment.path, "a segment is damaged");

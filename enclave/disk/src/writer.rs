@@ -150,10 +150,11 @@ fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
     }
     let number = shared.take_number();
     let salt = (folder.draw_salt)();
-    let header = Header::new(&salt, number, None);
+    let header = Header::new(folder.keys.current(), &salt, number, None);
     let path = folder.segment_path(&header);
+    shared.catalog.lock().open_key = header.key;
     shared.catalog.lock().open = Some((path.clone(), None));
-    let segment = OpenSegment::create(folder, path.clone(), header, salt)?;
+    let segment = OpenSegment::create(path.clone(), header, salt)?;
     shared.catalog.lock().open = Some((path, Some(segment.id)));
     Ok(segment)
 }

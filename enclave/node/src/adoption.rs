@@ -4,6 +4,8 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use pawl_trust::NodeFolder;
+
 use crate::layout::check_format;
 use crate::state::Node;
 
@@ -19,7 +21,7 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Box<dyn Send>>) -> any
         let layout = node.adopted_layout();
         let due = (layout.serial(), node.shards.log.losses());
         if saved != due {
-            match node.folder.remember_manifest(&layout.roster.manifest) {
+            match folder_now(node).remember_manifest(&layout.roster.manifest) {
                 Ok(()) => {
                     saved = due;
                     node.shards.start_new_replicas(layout.serial());
@@ -56,7 +58,7 @@ pub(crate) fn save_access_lists(node: &Node) -> ! {
         let access = node.access();
         let due = (access.version, node.shards.log.losses());
         if saved != due {
-            match node.folder.remember_access(&access) {
+            match folder_now(node).remember_access(&access) {
                 Ok(()) => saved = due,
                 Err(error) if !is_failing => {
                     tracing::warn!(%error, "cannot save the access list; peers will supply it after a restart")
@@ -83,4 +85,9 @@ pub(crate) fn save_eras(node: &Node) -> ! {
             Err(_) => thread::sleep(SAVE_RETRY),
         }
     }
+}
+
+/// With the operator's keys that the node trusts now, by which it judges what has been saved before.
+fn folder_now(node: &Node) -> NodeFolder {
+    NodeFolder { roster: node.layout().roster.clone(), ..node.folder.clone() }
 }

@@ -12,8 +12,11 @@ use pawl_wire::{FORMAT_VERSION, Formats, Frame};
 /// A link that has been idle for more manifests than this is sent the whole of the newest.
 const AMENDMENTS_KEPT: usize = 32;
 
+#[derive(Clone)]
 pub(crate) struct Layout {
     pub roster: Arc<Roster>,
+    /// Rises with each new manifest, and each change of this node's keys.
+    pub edition: u64,
     pub settings: Arc<Settings>,
     /// The frame that carries the manifest, encoded once for all links.
     pub announcement: Vec<u8>,
@@ -30,6 +33,7 @@ impl Layout {
         let settings = Arc::new(Settings::new(manifest.memberships().to_vec(), digest_key));
         Layout {
             roster,
+            edition: 0,
             settings,
             announcement,
             client_map: OnceLock::new(),
@@ -37,8 +41,14 @@ impl Layout {
         }
     }
 
+    /// The roster must have the same manifest.
+    pub fn rekeyed(&self, roster: Roster) -> Layout {
+        Layout { roster: Arc::new(roster), edition: self.edition + 1, ..self.clone() }
+    }
+
     pub fn followed_by(&self, roster: Roster) -> Layout {
         let mut next = Layout::new(Arc::new(roster), self.settings.digest_key);
+        next.edition = self.edition + 1;
         if let Some(amendment) = Amendment::between(self.manifest(), next.roster.manifest.signed())
         {
             let mut frame = Vec::new();

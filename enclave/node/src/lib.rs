@@ -24,6 +24,7 @@ mod adoption;
 mod http;
 mod loading;
 mod peers;
+mod rekeying;
 
 mod capacity;
 

@@ -30,7 +30,7 @@ use crate::state::{Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
 use crate::status_loop::{CALM_TICK, StatusLoop};
 use crate::worker::Worker;
 use crate::write_loop::WriteLoop;
-use crate::{adoption, clients, http, loading, peers};
+use crate::{adoption, clients, http, loading, peers, rekeying};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -120,8 +120,13 @@ fn serve(args: &Args) -> anyhow::Result<()> {
         tracing::warn!(%error, "cannot flush part of the node's folder; run `sync` if it is new");
     }
     let enclave = Arc::clone(&folder.enclave);
+    let other_disk_keys = enclave.other_sealing_keys();
     let lock = || Folder::lock(&folder.state_dir, enclave.sealing_key(), move || enclave.random());
     let state = (!folder.is_notary_only()).then(lock).transpose()?;
+    let disk_keys = state.as_ref().map(|state| Arc::clone(&state.keys));
+    if let Some(keys) = &disk_keys {
+        keys.set(folder.enclave.sealing_key(), other_disk_keys);
+    }
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);
     let http_listener = listen(folder.listen.http)?;
@@ -198,6 +203,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
         outcome
     })?;
     spawn(&node, "access-saver", move |node| adoption::save_access_lists(&node))?;
+    spawn(&node, "keys", move |node| rekeying::follow_folder(&node, disk_keys))?;
     spawn(&node, "era-saver", move |node| adoption::save_eras(&node))?;
     spawn(&node, "memory", move |_| return_free_memory(quota_bytes))?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Authority, Error, files, keys::PrivateKey};
 
-/// Values that the host can neither read nor change. The keys are the same at every start.
+/// Values that the host can neither read nor change. The keys are the same at every start, until
+/// the operator replaces them.
 /// There is no counter and no clock here: Pawl asks for neither.
 pub trait Enclave: Send + Sync {
     fn node(&self) -> NodeId;
@@ -19,8 +20,16 @@ pub trait Enclave: Send + Sync {
     fn peer_key(&self) -> Arc<dyn SigningKey>;
     /// Proves this node's identity to clients.
     fn client_key(&self) -> Arc<dyn SigningKey>;
+    /// During a rotation, the keys that are to follow those two.
+    fn next_keys(&self) -> Option<[Arc<dyn SigningKey>; 2]> {
+        None
+    }
     /// Seals the state folder. Each node has its own.
     fn sealing_key(&self) -> [u8; 32];
+    /// These only open it.
+    fn other_sealing_keys(&self) -> Vec<[u8; 32]> {
+        Vec::new()
+    }
     /// Keys the digests that replicas compare. All nodes have the same.
     fn digest_key(&self) -> [u8; 32];
     /// Gives bytes that the host can neither predict nor make repeat. It must panic if it cannot.
@@ -28,6 +37,15 @@ pub trait Enclave: Send + Sync {
 }
 
 impl dyn Enclave {
+    /// The oldest first.
+    pub(crate) fn peer_keys(&self) -> Vec<Arc<dyn SigningKey>> {
+        [self.peer_key()].into_iter().chain(self.next_keys().map(|[peer, _]| peer)).collect()
+    }
+
+    pub(crate) fn client_keys(&self) -> Vec<Arc<dyn SigningKey>> {
+        [self.client_key()].into_iter().chain(self.next_keys().map(|[_, client]| client)).collect()
+    }
+
     pub fn random<const N: usize>(&self) -> [u8; N] {
         let mut bytes = [0; N];
         self.fill_random(&mut bytes);
@@ -46,6 +64,7 @@ pub struct FileEnclave {
     file: EnclaveFile,
     peer_key: Arc<dyn SigningKey>,
     client_key: Arc<dyn SigningKey>,
+    next_keys: Option<[Arc<dyn SigningKey>; 2]>,
 }
 
 /// The content of `enclave.json`.
@@ -59,13 +78,32 @@ pub struct EnclaveFile {
     pub sealing_key: [u8; 32],
     #[serde(with = "hex")]
     pub digest_key: [u8; 32],
+    /// They belong with the authority's next operator.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<NextKeys>,
+    /// For the backups from before each rotation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_sealing_keys: Vec<Secret>,
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct NextKeys {
+    pub peer_key: PrivateKey,
+    pub client_key: PrivateKey,
+    pub sealing_key: Secret,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Secret(#[serde(with = "hex")] pub [u8; 32]);
 
 impl FileEnclave {
     pub fn open(path: &Path) -> Result<FileEnclave, Error> {
         let file: EnclaveFile = files::read_json(path)?;
         let load = |key: &PrivateKey| key.for_tls().map_err(|cause| Error::malformed(path, cause));
+        let load_next =
+            |it: &NextKeys| Ok::<_, Error>([load(&it.peer_key)?, load(&it.client_key)?]);
         Ok(FileEnclave {
+            next_keys: file.next.as_ref().map(load_next).transpose()?,
             peer_key: load(&file.peer_key)?,
             client_key: load(&file.client_key)?,
             file,
@@ -92,6 +130,16 @@ impl Enclave for FileEnclave {
 
     fn sealing_key(&self) -> [u8; 32] {
         self.file.sealing_key
+    }
+
+    fn next_keys(&self) -> Option<[Arc<dyn SigningKey>; 2]> {
+        self.next_keys.clone()
+    }
+
+    /// The next is among them, for a backup of this file that is a step behind the disk.
+    fn other_sealing_keys(&self) -> Vec<[u8; 32]> {
+        let next = self.file.next.iter().map(|it| &it.sealing_key);
+        next.chain(&self.file.former_sealing_keys).map(|it| it.0).collect()
     }
 
     fn digest_key(&self) -> [u8; 32] {

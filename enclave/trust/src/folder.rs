@@ -3,17 +3,19 @@
 use std::{
     collections::BTreeSet,
     fs,
+    io::ErrorKind::PermissionDenied,
     ops::Deref,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use pawl_core::{Era, NodeId, ShardId};
-use rustls::ServerConfig;
+use rustls::{ServerConfig, crypto::CryptoProvider};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addresses, Enclave, Error, FileEnclave, Listen, Manifest, Roster, Verified, VerifiedAccess,
+    Addresses, Enclave, Error, FileEnclave, Listen, Manifest, PublicKey, Roster, Verified,
+    VerifiedAccess,
     files::{self, Visibility},
     legacy, tls,
 };
@@ -21,6 +23,8 @@ use crate::{
 pub const MANIFEST: &str = "manifest.json";
 pub const ACCESS: &str = "access.json";
 pub const CERTIFICATE: &str = "certificate.pem";
+/// For the key that a rotation is bringing in.
+pub const NEXT_CERTIFICATE: &str = "next-certificate.pem";
 pub const ENCLAVE: &str = "enclave.json";
 pub const STATE: &str = "state";
 const ERAS: &str = "eras.json";
@@ -44,6 +48,8 @@ pub struct NodeFolder {
     pub listen: Listen,
     /// `None` exactly when the manifest allows insecure clients.
     pub client_tls: Option<Arc<ServerConfig>>,
+    /// What `client_tls` shows.
+    pub certificate: Option<Arc<tls::ShownCertificate>>,
     /// May not exist. A node that is a notary only must not make it.
     pub state_dir: PathBuf,
 }
@@ -71,6 +77,24 @@ impl NodeFolder {
 
     /// As [`Self::open`], with another enclave than the file in the folder.
     pub fn open_in(enclave: Arc<dyn Enclave>, dir: &Path) -> Result<NodeFolder, Error> {
+        NodeFolder::read(Arc::clone(&enclave), dir, tls::provider_in(enclave))
+    }
+
+    /// The same node's folder as it is now, with the keys that are now in its file.
+    pub fn reopen(&self) -> Result<NodeFolder, Error> {
+        let (path, before) = (self.dir.join(ENCLAVE), &self.enclave);
+        let enclave = FileEnclave::open(&path)?;
+        if (enclave.node(), enclave.digest_key()) != (before.node(), before.digest_key()) {
+            return Err(Error::malformed(path, "it is another node's"));
+        }
+        NodeFolder::read(Arc::new(enclave), &self.dir, Arc::clone(&self.provider))
+    }
+
+    fn read(
+        enclave: Arc<dyn Enclave>,
+        dir: &Path,
+        provider: Arc<CryptoProvider>,
+    ) -> Result<NodeFolder, Error> {
         let (node, authority) = (enclave.node(), enclave.authority());
         let state_dir = dir.join(STATE);
         let given = Manifest::load(&dir.join(MANIFEST), &authority)?;
@@ -79,8 +103,9 @@ impl NodeFolder {
             saved_file(&state_dir, MANIFEST).and_then(|it| Manifest::load(&it, &authority).ok());
         let later = saved.filter(|saved| saved.serial > given.serial);
         let manifest = later.as_ref().unwrap_or(&given);
-        let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key.spki());
-        if pinned.is_none() || pinned != enclave.peer_key().public_key() {
+        let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key);
+        let keys = enclave.peer_keys();
+        if pinned.is_none() || !keys.iter().any(|key| PublicKey::of(&**key) == pinned) {
             let reason = format!("its key is not the one that the manifest gives node {node}");
             return Err(Error::malformed(dir.join(ENCLAVE), reason));
         }
@@ -98,11 +123,12 @@ impl NodeFolder {
 
         let Addresses { listen, nodes } = Addresses::load(dir)?;
         let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
-        let (provider, certificate) = (tls::provider_in(enclave.clone()), dir.join(CERTIFICATE));
-        let client_tls = (!manifest.insecure_clients).then(|| {
-            tls::clients::server_config(&certificate, enclave.client_key(), provider.clone())
-        });
-        let mut roster = Roster::new(dir, authority, given, nodes, enclave.peer_key(), provider)?;
+        let certificate = (!manifest.insecure_clients)
+            .then(|| tls::ShownCertificate::load(dir, &enclave.client_keys()).map(Arc::new));
+        let certificate = certificate.transpose()?;
+        let client_tls =
+            certificate.clone().map(|it| tls::clients::server_config(it, provider.clone()));
+        let mut roster = Roster::with_keys(dir, authority, given, nodes, keys, provider)?;
         if let Some(later) = later {
             roster = roster.following(later)?;
         }
@@ -112,6 +138,7 @@ impl NodeFolder {
             eras,
             listen: listen.ok_or_else(no_listen)?,
             client_tls: client_tls.transpose()?,
+            certificate,
             roster: Arc::new(roster),
             enclave,
             state_dir,
@@ -122,10 +149,24 @@ impl NodeFolder {
     /// them into place may not have, and a power cut would then take the node's keys.
     /// Goes on after a failure, and returns them all.
     pub fn flush(dir: &Path) -> Vec<Error> {
-        let names = [ENCLAVE, MANIFEST, ACCESS, CERTIFICATE, Addresses::FILE];
         let saved =
             [ACCESS, MANIFEST].into_iter().filter_map(|name| saved_file(&dir.join(STATE), name));
-        let files = names.map(|name| dir.join(name)).into_iter().chain(saved);
+        NodeFolder::flush_with(dir, saved)
+    }
+
+    /// The same without the state folder, whose disk may be failing.
+    pub fn flush_keys(dir: &Path) -> Vec<Error> {
+        let mut errors = NodeFolder::flush_with(dir, std::iter::empty());
+        // A folder far above may be closed to the node. No new file has its name there.
+        errors.retain(
+            |it| !matches!(it, Error::Io { cause, .. } if cause.kind() == PermissionDenied),
+        );
+        errors
+    }
+
+    fn flush_with(dir: &Path, more: impl Iterator<Item = PathBuf>) -> Vec<Error> {
+        let names = [ENCLAVE, MANIFEST, ACCESS, CERTIFICATE, NEXT_CERTIFICATE, Addresses::FILE];
+        let files = names.map(|name| dir.join(name)).into_iter().chain(more);
         // A file may be a link to another place, and then both places matter.
         let found: Vec<_> =
             files.chain([dir.into()]).flat_map(|path| path.canonicalize()).collect();

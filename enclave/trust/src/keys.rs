@@ -38,6 +38,12 @@ impl fmt::Display for ClusterId {
 }
 
 impl PublicKey {
+    /// The public half of an Ed25519 key.
+    pub fn of(key: &dyn SigningKey) -> Option<PublicKey> {
+        let spki = key.public_key()?;
+        Some(PublicKey(*spki.last_chunk()?)).filter(|it| it.spki() == spki)
+    }
+
     pub(crate) fn signed(&self, message: &[u8], signature: &[u8]) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.0).verify(message, signature).is_ok()
     }
@@ -49,7 +55,7 @@ impl PublicKey {
 }
 
 /// A private key in PKCS #8. It has no `Debug`, so that it cannot stray into a log.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PrivateKey(#[serde(with = "hex")] pub Vec<u8>);
 
 impl PrivateKey {

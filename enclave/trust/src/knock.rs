@@ -13,9 +13,10 @@ use crate::Authority;
 pub struct Knock(pub [u8; 32]);
 
 impl Knock {
-    /// No port shows the operator's public key to a stranger, and every member has it.
+    /// No port shows the operator's public key to a stranger, and every member has it. It is the
+    /// plan's key, so that a node which has missed a rotation's manifests can still be handed them.
     pub fn of(authority: &Authority) -> Knock {
-        let hash = blake3::derive_key("pawl knock 1", &authority.operator.0);
+        let hash = blake3::derive_key("pawl knock 1", &authority.first_operator().0);
         Knock(*hex::encode(hash).as_bytes().first_chunk().expect("it is twice as long"))
     }
 

@@ -21,8 +21,8 @@ pub struct Roster {
     pub peer_tls: PeerTls,
     /// From `addresses.toml`, which may list nodes that this manifest has yet to hear of.
     listed: Vec<NodeAddresses>,
-    own_key: Arc<dyn SigningKey>,
-    provider: Arc<CryptoProvider>,
+    own_keys: Vec<Arc<dyn SigningKey>>,
+    pub(crate) provider: Arc<CryptoProvider>,
 }
 
 impl Roster {
@@ -35,6 +35,18 @@ impl Roster {
         own_key: Arc<dyn SigningKey>,
         provider: Arc<CryptoProvider>,
     ) -> Result<Roster, Error> {
+        Roster::with_keys(dir, authority, manifest, listed, vec![own_key], provider)
+    }
+
+    /// For a node, which has two keys during a rotation.
+    pub(crate) fn with_keys(
+        dir: &Path,
+        authority: Authority,
+        manifest: Verified<Manifest>,
+        listed: Vec<NodeAddresses>,
+        own_keys: Vec<Arc<dyn SigningKey>>,
+        provider: Arc<CryptoProvider>,
+    ) -> Result<Roster, Error> {
         let address = |node: usize| {
             let reason = || format!("it lists {} nodes, and lacks node {node}", listed.len());
             let found = listed.get(node).or(manifest.nodes[node].addresses.as_ref());
@@ -42,14 +54,27 @@ impl Roster {
         };
         Ok(Roster {
             addresses: (0..manifest.nodes.len()).map(address).collect::<Result<_, _>>()?,
-            peer_tls: PeerTls::new(&manifest, &authority, own_key.clone(), provider.clone())?,
+            peer_tls: PeerTls::new(&manifest, &authority, &own_keys, provider.clone())?,
             dir: dir.into(),
             authority,
             manifest,
             listed,
-            own_key,
+            own_keys,
             provider,
         })
+    }
+
+    /// This manifest, with the keys of the same node's folder as it is now.
+    pub fn rekeyed(&self, later: &Roster) -> Result<Roster, Error> {
+        let refuse = |reason: &str| Error::Request(reason.into());
+        if !self.authority.trusted().may_become(&later.authority.trusted()) {
+            return Err(refuse("these keys do not follow those in use"));
+        }
+        let manifest = self.manifest.signed().clone().verify(&later.authority);
+        let manifest =
+            manifest.map_err(|_| refuse("a key that they drop has signed its manifest"))?;
+        let (listed, keys) = (self.listed.clone(), later.own_keys.clone());
+        Roster::with_keys(&self.dir, later.authority, manifest, listed, keys, self.provider.clone())
     }
 
     /// `None` unless the offer is newer and genuine. Only a newer one costs a signature check.
@@ -63,7 +88,7 @@ impl Roster {
     /// `addresses.toml` was written beside an earlier manifest. If the operator has given a node a new
     /// address since, that is the later word.
     pub(crate) fn following(&self, later: Verified<Manifest>) -> Result<Roster, Error> {
-        let (mut listed, key) = (self.listed.clone(), Arc::clone(&self.own_key));
+        let (mut listed, keys) = (self.listed.clone(), self.own_keys.clone());
         for (listed, (old, new)) in
             listed.iter_mut().zip(self.manifest.nodes.iter().zip(&later.nodes))
         {
@@ -71,6 +96,6 @@ impl Roster {
                 *listed = moved.clone();
             }
         }
-        Roster::new(&self.dir, self.authority, later, listed, key, self.provider.clone())
+        Roster::with_keys(&self.dir, self.authority, later, listed, keys, self.provider.clone())
     }
 }

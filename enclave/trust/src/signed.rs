@@ -3,6 +3,7 @@
 use std::{ops::Deref, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::TrustedKeys;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{ClusterId, Error, PublicKey, files};
@@ -21,6 +22,42 @@ pub trait Signable: BorshSerialize {
 pub struct Authority {
     pub cluster: ClusterId,
     pub operator: PublicKey,
+    /// During a rotation, this key's counts too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_operator: Option<PublicKey>,
+    /// The plan's key, once it has been replaced. Its signature counts for nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub planned_operator: Option<PublicKey>,
+}
+
+impl Authority {
+    pub fn new(cluster: ClusterId, operator: PublicKey) -> Authority {
+        Authority { cluster, operator, next_operator: None, planned_operator: None }
+    }
+
+    /// A set of keys goes by the operator's key in it.
+    pub fn trusted(&self) -> TrustedKeys<PublicKey> {
+        TrustedKeys { current: self.operator, next: self.next_operator }
+    }
+
+    /// As it will be once the rotation has finished, if there is one.
+    pub fn after_rotation(&self) -> Authority {
+        let Some(next) = self.next_operator else { return *self };
+        let planned_operator = Some(self.first_operator());
+        Authority { planned_operator, ..Authority::new(self.cluster, next) }
+    }
+
+    pub(crate) fn first_operator(&self) -> PublicKey {
+        self.planned_operator.unwrap_or(self.operator)
+    }
+
+    pub(crate) fn operators(&self) -> impl Iterator<Item = PublicKey> {
+        self.next_operator.into_iter().chain([self.operator])
+    }
+
+    fn signed(&self, message: &[u8], signature: &[u8]) -> bool {
+        self.operators().any(|key| key.signed(message, signature))
+    }
 }
 
 /// A statement as it travels or rests. A signature shows its origin, not that it is recent: a
@@ -43,6 +80,8 @@ pub enum BadSignature {
     ForeignCluster { found: ClusterId, expected: ClusterId },
     #[error("it was edited, or was not signed by this cluster's operator")]
     Forged,
+    #[error("it was edited, or was signed before `pawl rotate-keys` replaced the operator's key")]
+    Replaced,
 }
 
 impl<T: Signable> Signed<T> {
@@ -69,7 +108,20 @@ impl<T: Signable> Signed<T> {
         };
         let mut message = borsh::to_vec(&(DOMAIN, T::PURPOSE)).expect("plain data serialises");
         message.extend(cluster_and_body);
-        authority.operator.signed(&message, signature)
+        authority.signed(&message, signature)
+    }
+
+    /// Whether this is the same statement, signed again with the key that a rotation is bringing in.
+    pub(crate) fn is_next_signature_of(&self, held: &Signed<T>, authority: &Authority) -> bool
+    where
+        T: PartialEq,
+    {
+        let has_signed = |key: PublicKey| {
+            key.signed(&Self::message(authority.cluster, &self.body), &self.signature)
+        };
+        self.signature != held.signature
+            && self.body == held.body
+            && authority.next_operator.is_some_and(has_signed)
     }
 
     pub fn from_parts(cluster: ClusterId, body: T, signature: [u8; 64]) -> Signed<T> {
@@ -80,8 +132,10 @@ impl<T: Signable> Signed<T> {
         let (found, expected) = (self.cluster, authority.cluster);
         if found != expected {
             Err(BadSignature::ForeignCluster { found, expected })
-        } else if authority.operator.signed(&Self::message(expected, &self.body), &self.signature) {
+        } else if authority.signed(&Self::message(expected, &self.body), &self.signature) {
             Ok(Verified(self))
+        } else if authority.planned_operator.is_some() {
+            Err(BadSignature::Replaced)
         } else {
             Err(BadSignature::Forged)
         }

@@ -55,11 +55,16 @@ impl VerifiedAccess {
     }
 
     /// This, merged with what is offered. `None` if the offer adds nothing, or if what it adds is not genuine.
+    /// A rotation's new signatures are taken too. They leave the version as it is, so no write is turned away.
     pub fn successor(&self, offered: SignedAccess, authority: &Authority) -> Option<Self> {
         let SignedAccess { list, mut revocations } = offered;
-        let is_newer = list.claimed().serial > self.serial;
+        let is_newer = list.claimed().serial > self.serial
+            || list.is_next_signature_of(&self.signed.list, authority);
         let held = &self.signed.revocations;
-        revocations.retain(|new| !held.iter().any(|it| it.claimed().includes(new.claimed())));
+        let covers = |held: &Signed<Revocations>, new: &Signed<Revocations>| {
+            held.claimed().includes(new.claimed()) && !new.is_next_signature_of(held, authority)
+        };
+        revocations.retain(|new| !held.iter().any(|it| covers(it, new)));
         if !is_newer && revocations.is_empty() {
             return None;
         }

@@ -8,8 +8,8 @@ use pawl_core::{
     Outcome, Probe, Report, ShardId, Status, StatusPoll,
 };
 use pawl_trust::{
-    Amendment, Identity, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest, Signable, Signed,
-    SignedAccess,
+    Amendment, Identity, KeyProof, KeyReport, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest,
+    Signable, Signed, SignedAccess,
 };
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
@@ -96,6 +96,12 @@ pub enum Frame {
     /// One node asks another for `Changes` to its status.
     StatusPoll(Box<StatusPoll>),
     Changes(Box<Changes>),
+    /// The operator asks for `Keys`.
+    AskKeys,
+    /// `None` from a node that has only just started.
+    Keys(Option<Box<KeyReport>>),
+    /// The sender holds this key too. Its link takes note, and no event loop sees it.
+    KeyProof(Box<KeyProof>),
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.

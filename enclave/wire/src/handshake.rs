@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Incarnation, NodeId};
-use pawl_trust::{Identity, Roster, SignedAccess};
+use pawl_trust::{Identity, PublicKey, Roster, SignedAccess};
 use rustls::Connection;
 
 use crate::frame::{body_length, encode, longest_frame_from};
@@ -84,6 +84,8 @@ pub struct Channel {
     pub socket: TcpStream,
     pub tls: Connection,
     pub peer: Identity,
+    /// The key that this end has shown.
+    pub shown: Option<PublicKey>,
     /// The peer format that both ends speak.
     pub format: u32,
 }

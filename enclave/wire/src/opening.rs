@@ -89,7 +89,8 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
     /// Unless it [is open](Self::is_open).
     pub fn finish(self, socket: TcpStream) -> (Channel, Hello) {
         let Stage::Nothing(peer, format, hello) = self.stage else { panic!("it is not open") };
-        (Channel { socket, tls: self.tls, peer, format }, hello)
+        let shown = self.roster.peer_tls.shown;
+        (Channel { socket, tls: self.tls, peer, shown, format }, hello)
     }
 
     fn new(roster: &'a Roster, mut tls: Connection, hello: H) -> Self {

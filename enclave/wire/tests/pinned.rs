@@ -80,6 +80,9 @@ fn name(frame: &Frame) -> &'static str {
         Frame::LeaseEcho(_) => "lease-echo",
         Frame::StatusPoll(_) => "status-poll",
         Frame::Changes(_) => "changes",
+        Frame::AskKeys => "ask-keys",
+        Frame::Keys(_) => "keys",
+        Frame::KeyProof(_) => "key-proof",
     }
 }
 
@@ -118,6 +121,15 @@ fn frames() -> Vec<Frame> {
             announced: Revision { process: 3, number: 4 },
         })),
         Frame::Changes(Box::new(changes())),
+        Frame::AskKeys,
+        Frame::Keys(Some(Box::new(pawl_trust::KeyReport {
+            operator: pawl_trust::PublicKey([1; 32]),
+            next_operator: Some(pawl_trust::PublicKey([2; 32])),
+            has_former_disk_keys: true,
+            needs_former_disk_keys: false,
+            refusal: Some("why".into()),
+        }))),
+        Frame::KeyProof(borsh::from_slice(&Vec::from_iter(0..96)).unwrap()),
         Frame::Survey,
         Frame::Status(Box::new(status())),
         Frame::Orders(Box::new(signed(orders()))),

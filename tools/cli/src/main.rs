@@ -11,8 +11,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use pawl_operator::output::{self, eprintln};
 use pawl_operator::{
-    NoConsent, add, certificate, command_log, init, lost, observer, readmit, rebalance,
-    require_format, reset, resume, retire, salvage, status, stop, user,
+    NoConsent, add, certificate, command_log, encrypt_keys, init, lost, observer, readmit,
+    rebalance, require_format, reset, resume, retire, rotate_keys, salvage, status, stop, user,
 };
 
 #[global_allocator]
@@ -47,6 +47,8 @@ enum Command {
     User(user::Command),
     Observer(observer::Args),
     Certificate(certificate::Args),
+    RotateKeys(rotate_keys::Args),
+    EncryptKeys(encrypt_keys::Args),
 
     Bench(Box<pawl_load::Args>),
     Check(pawl_check::Args),
@@ -105,6 +107,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::User(command) => user::run(command)?,
         Command::Observer(args) => observer::run(&args)?,
         Command::Certificate(args) => certificate::run(&args)?,
+        Command::RotateKeys(args) => rotate_keys::run(&args)?,
+        Command::EncryptKeys(args) => encrypt_keys::run(&args)?,
         Command::Bench(args) => return pawl_load::run(*args),
         Command::Check(args) => return pawl_check::run(args),
         Command::Chaos(args) => return pawl_chaos::run(args),

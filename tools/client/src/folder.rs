@@ -7,22 +7,25 @@ use std::sync::Arc;
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::folder::MANIFEST;
-use pawl_trust::tls::{PROVIDER, VERSIONS, read_certificate};
+use pawl_trust::tls::{PROVIDER, VERSIONS};
 use pawl_trust::{
     Address, Addresses, Authority, ClusterId, Error, Manifest, PrivateKey, PublicKey,
 };
 use ring::signature::{Ed25519KeyPair, KeyPair};
-use rustls::client::{Resumption, WebPkiServerVerifier};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, pki_types::ServerName};
+use rustls::client::Resumption;
+use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
 use serde::{Deserialize, Serialize};
 
+use crate::authorities::Authorities;
 use crate::retired::RefusingRetired;
 
 /// Where `pawl dev` keeps its cluster, and so where commands look if they are given no `--dir`.
 pub const DEFAULT_DIR: &str = "pawl-dev";
 pub const CLIENTS: &str = "clients";
 pub const CLIENT_CA: &str = "clients/ca.pem";
-const CLIENT_CLUSTER: &str = "clients/cluster.json";
+pub const CLIENT_CLUSTER: &str = "clients/cluster.json";
+/// Begins the name of each authority that Pawl makes.
+pub const OWN_AUTHORITY: &str = "Pawl cluster ";
 /// Only the operator's machine has it.
 pub const OPERATOR_KEYS: &str = "operator/keys.json";
 
@@ -50,7 +53,8 @@ pub struct ClusterFile {
     pub addresses: Vec<Address>,
     #[serde(default)]
     pub retired: Vec<NodeId>,
-    /// The public keys that their certificates have, in hexadecimal.
+    /// The public keys that their certificates have, in hexadecimal. Also those that a rotation has
+    /// replaced, if a company had certified them.
     #[serde(default)]
     pub retired_keys: Vec<String>,
     /// The name that each one's certificate has, and no other's, unless release 0.2 issued it.
@@ -129,13 +133,7 @@ pub fn password_file(dir: &Path, user: &str) -> PathBuf {
 }
 
 fn client_config(dir: &Path) -> Result<Arc<ClientConfig>, Error> {
-    let (path, mut roots) = (&dir.join(CLIENT_CA), RootCertStore::empty());
-    roots.add(read_certificate(path)?).map_err(|cause| Error::malformed(path, cause))?;
-    // Under a name constraint, one odd name such as `*.pawl` would spoil a sound node's whole certificate.
-    // The constraints exclude only retired nodes, and those are refused by their keys and names.
-    roots.roots.iter_mut().for_each(|root| root.name_constraints = None);
-    let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
-    let authority = authority.build().map_err(|cause| Error::malformed(path, cause))?;
+    let authority = Authorities::open(dir)?;
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(VERSIONS)?
         .dangerous()
@@ -157,7 +155,7 @@ fn operators_manifest(dir: &Path) -> Option<Manifest> {
     let Keys { cluster, signing_key } = files::read_json(&dir.join(OPERATOR_KEYS)).ok()?;
     let pair = Ed25519KeyPair::from_pkcs8(&signing_key.0).ok()?;
     let operator = PublicKey(pair.public_key().as_ref().try_into().ok()?);
-    Some(Manifest::load(&dir.join(MANIFEST), &Authority { cluster, operator }).ok()?.into_body())
+    Some(Manifest::load(&dir.join(MANIFEST), &Authority::new(cluster, operator)).ok()?.into_body())
 }
 
 /// A machine is often given only the passwords that it needs, so the error names those it has.

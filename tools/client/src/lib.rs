@@ -18,6 +18,7 @@
 //! Whom to ask, when, and what the replies mean is decided by [`pawl_core::DirectClient`], which
 //! the simulator drives too. This crate adds the connections.
 
+mod authorities;
 mod blocking;
 mod client;
 mod conditions;

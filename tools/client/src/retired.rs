@@ -1,26 +1,28 @@
 //! Refusing the nodes that have been retired, whose keys are no longer in the operator's care.
 //!
-//! The authority's certificate shuts them out for stock clients, but it is read only once, and it cannot tell
+//! The authority's certificate shuts them out for stock clients, but it cannot tell
 //! apart the certificates that release 0.2 issued. So the library goes by their keys. It goes by the nodes' own
 //! names too, since an old copy of the operator's folder lacks the keys of those that were added later.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use parking_lot::Mutex;
+use pawl_trust::tls::PROVIDER;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{WebPkiServerVerifier, verify_server_name};
+use rustls::client::verify_server_name;
+use rustls::crypto::{verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 
+use crate::authorities::Authorities;
 use crate::folder::ClusterFile;
 
 /// Makes the authority's checks, and one more.
 #[derive(Debug)]
 pub(crate) struct RefusingRetired {
-    authority: Arc<WebPkiServerVerifier>,
+    authority: Authorities,
     dir: PathBuf,
     /// All that the folder has ever listed, since a retirement is for good.
     marks: Mutex<BTreeSet<Mark>>,
@@ -34,7 +36,7 @@ enum Mark {
 }
 
 impl RefusingRetired {
-    pub fn new(authority: Arc<WebPkiServerVerifier>, dir: &Path) -> RefusingRetired {
+    pub fn new(authority: Authorities, dir: &Path) -> RefusingRetired {
         let marks = Mutex::new(listed_marks(dir).collect());
         RefusingRetired { authority, dir: dir.into(), marks }
     }
@@ -66,13 +68,13 @@ impl ServerCertVerifier for RefusingRetired {
         certificate: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         name: &ServerName<'_>,
-        ocsp: &[u8],
+        _ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         if self.is_retired(certificate)? {
             return Err(CertificateError::Revoked.into());
         }
-        self.authority.verify_server_cert(certificate, intermediates, name, ocsp, now)
+        self.authority.verify(certificate, intermediates, name, now)
     }
 
     fn verify_tls12_signature(
@@ -81,7 +83,12 @@ impl ServerCertVerifier for RefusingRetired {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.authority.verify_tls12_signature(message, certificate, signature)
+        verify_tls12_signature(
+            message,
+            certificate,
+            signature,
+            &PROVIDER.signature_verification_algorithms,
+        )
     }
 
     fn verify_tls13_signature(
@@ -90,10 +97,15 @@ impl ServerCertVerifier for RefusingRetired {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.authority.verify_tls13_signature(message, certificate, signature)
+        verify_tls13_signature(
+            message,
+            certificate,
+            signature,
+            &PROVIDER.signature_verification_algorithms,
+        )
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.authority.supported_verify_schemes()
+        PROVIDER.signature_verification_algorithms.supported_schemes()
     }
 }

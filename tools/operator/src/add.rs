@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use pawl_core::{NodeId, Subject};
 use pawl_plan::{NewNode, node_dir};
 
+use crate::certificate::how_to_install;
 use crate::fleet::Fleet;
 use crate::output::println;
 use crate::words;
@@ -35,6 +36,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         dir.display()
     );
     println!("{}", words::racks(&folder.manifest));
+    if folder.has_company_authority() {
+        println!("Its folder has a request for a certificate. {}", how_to_install(&args.dir));
+    }
     println!("\nNext:\n  {}", words::command("node", &dir));
     println!("  {}", words::command("rebalance", &args.dir));
     Ok(())

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pawl_core::{Claim, Dates, Finding, Incarnation, Inquiry, Key, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
-use pawl_trust::{Manifest, Roster, Signed, SignedAccess};
+use pawl_trust::{KeyReport, Manifest, Roster, Signed, SignedAccess};
 use pawl_wire::{
     Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
 };
@@ -130,6 +130,15 @@ impl Caller {
         };
         self.channel = Some(channel);
         Ok((begun, ended))
+    }
+
+    /// `None` if the node has only just started.
+    pub fn keys(&mut self) -> Result<Option<KeyReport>, Error> {
+        let mut channel = self.take_channel()?;
+        channel.send(&Frame::AskKeys)?;
+        let Frame::Keys(report) = self.receive(&mut channel)? else { return Err(wrong_frame()) };
+        self.channel = Some(channel);
+        Ok(report.map(|it| *it))
     }
 
     fn exchange(&mut self, errand: Option<Errand>) -> Result<Box<Status>, Error> {

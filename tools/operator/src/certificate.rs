@@ -1,15 +1,18 @@
 //! `pawl certificate`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use pawl_core::{NodeId, Subject};
 use pawl_plan::OperatorFolder;
+use time::OffsetDateTime;
 
 use crate::fleet::Fleet;
 use crate::output::println;
+use crate::words;
 
-/// Reissue the certificate that a node shows to clients, after it has moved to another machine
+/// Reissue the certificate that a node shows to clients, after it has moved to another machine,
+/// or install those that your own authority has issued
 ///
 /// If the node does not answer at its old host, and that is not among the names given, the first name
 /// becomes its address, and the other nodes are told. Make sure that the old machine is off
@@ -20,19 +23,51 @@ pub struct Args {
     #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// The node's number
-    #[arg(long, value_name = "I")]
-    node: NodeId,
+    #[arg(long, value_name = "I", required_unless_present = "install")]
+    node: Option<NodeId>,
     /// A name or address that clients reach it by; may be repeated
-    #[arg(long = "host", value_name = "HOST", required = true)]
+    #[arg(long = "host", value_name = "HOST", required_unless_present = "install")]
     hosts: Vec<String>,
+    /// Check certificates from your own authority, and put each in its node's folder. A file has one
+    /// node's certificate, and any intermediate ones
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["node", "hosts"])]
+    install: Vec<PathBuf>,
 }
 
-pub fn run(&Args { ref dir, node, ref hosts }: &Args) -> anyhow::Result<()> {
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    match args.node {
+        Some(node) => reissue(&args.dir, node, &args.hosts),
+        None => install(&OperatorFolder::open(&args.dir)?, &args.install),
+    }
+}
+
+/// Installs none unless all are sound.
+fn install(folder: &OperatorFolder, files: &[PathBuf]) -> anyhow::Result<()> {
+    let checked: Result<Vec<_>, _> = files.iter().map(|it| folder.check_certificate(it)).collect();
+    for certificate in checked? {
+        certificate.install()?;
+        let expiry = OffsetDateTime::from_unix_timestamp(certificate.expiry.try_into()?)?.date();
+        println!("Wrote {}, which expires on {expiry}.", certificate.path.display());
+    }
+    println!(
+        "Copy each into its node's own folder, if that is elsewhere. No node needs a restart."
+    );
+    Ok(())
+}
+
+fn reissue(dir: &Path, node: NodeId, hosts: &[String]) -> anyhow::Result<()> {
     let (folder, hosts) =
         (OperatorFolder::open(dir)?, Vec::from_iter(hosts.iter().map(String::as_str)));
     let path = folder.reissue_certificate(node, &hosts)?;
     folder.restore_node_folder(node)?;
-    println!("Wrote {}. Copy it into the node's folder before the node starts.", path.display());
+    if folder.has_company_authority() {
+        println!("Wrote {}. {}", path.display(), how_to_install(dir));
+    } else {
+        println!(
+            "Wrote {}. Copy it into the node's folder before the node starts.",
+            path.display()
+        );
+    }
 
     let old = &folder.addresses[usize::from(node)].client.host;
     if hosts.contains(&old.as_str()) || folder.manifest.is_retired(node) {
@@ -52,4 +87,12 @@ pub fn run(&Args { ref dir, node, ref hosts }: &Args) -> anyhow::Result<()> {
         hosts[0]
     );
     Ok(())
+}
+
+/// For a request that has just been written.
+pub(crate) fn how_to_install(dir: &Path) -> String {
+    format!(
+        "Have your authority sign it, and run `{} --install FILE`.",
+        words::command("certificate", dir)
+    )
 }

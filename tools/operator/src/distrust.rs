@@ -25,6 +25,11 @@ pub(crate) fn explain(folder: &OperatorFolder, nodes: &str) -> anyhow::Result<()
         "Give every client the new clients/ca.pem and clients/cluster.json. Until it has them, it \
          trusts the certificate of {nodes}.\nA client in Java also needs the settings in docs/clients.md."
     );
+    if folder.has_company_authority() {
+        println!(
+            "Stock clients go on trusting it until your own authority's revocation reaches them."
+        );
+    }
     if folder.may_have_nameless_certificates()? {
         println!(
             "Only the library and the proxy can refuse a certificate that release 0.2 issued."

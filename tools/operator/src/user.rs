@@ -70,10 +70,11 @@ pub enum RoleName {
     Writer,
 }
 
-/// An error, since what the password began may not have ended. But it can begin nothing more.
+/// The command has done what it can, and must be run again. After a revocation, what the password began
+/// may not have ended, but it can begin nothing more.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Unconcluded(String);
+pub struct Unconcluded(pub(crate) String);
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::net::Ipv6Addr;
 
+use pawl_client::folder::OWN_AUTHORITY;
 use pawl_core::NodeId;
 use pawl_trust::{ClusterId, Error, PrivateKey};
 use rcgen::{
@@ -21,16 +22,30 @@ use rcgen::{
     PKCS_ECDSA_P256_SHA256, PublicKeyData, SignatureAlgorithm,
 };
 use serde::{Deserialize, Serialize};
+use time::{Duration, OffsetDateTime};
 
 use crate::keys;
+
+/// For clients whose clocks are behind the operator's.
+const BACKDATING: Duration = Duration::days(30);
+/// Long, since stock clients cannot connect once it is over. A rotation starts it again.
+const LIFETIME: Duration = Duration::days(3653);
 
 pub struct CertificateAuthority {
     params: CertificateParams,
     key: KeyPair,
 }
 
-/// The public half of the key that a node shows to clients.
-#[derive(Clone, Serialize, Deserialize)]
+/// What sets one of a cluster's authorities apart from those before and after it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Terms {
+    pub rotations: u32,
+    /// In seconds of Unix time. Earlier releases kept none, and their certificates run from 1975 to 4096.
+    made_at: Option<i64>,
+}
+
+/// The public half of the key that a node shows to clients. It is empty if it is not known.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct SubjectKey(#[serde(with = "hex")] Vec<u8>);
 
 /// As the `clients` folder lists them.
@@ -43,9 +58,36 @@ pub fn generate_key() -> Result<(PrivateKey, SubjectKey), Error> {
     Ok((PrivateKey(pair.serialize_der()), SubjectKey(pair.public_key_raw().to_vec())))
 }
 
+/// A PEM request for a certificate that is good for these hosts.
+pub fn request(key: &PrivateKey, hosts: &[&str]) -> Result<String, Error> {
+    let name = hosts.iter().find(|it| it.len() <= 64).unwrap_or(&"Pawl node").to_string();
+    let mut params = params(name, hosts.iter().map(|it| it.to_string()).collect())?;
+    params.serial_number = None;
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    let key = KeyPair::try_from(key.0.as_slice()).map_err(failure)?;
+    params.serialize_request(&key).and_then(|it| it.pem()).map_err(failure)
+}
+
+impl Terms {
+    pub fn from_now(rotations: u32) -> Terms {
+        Terms { rotations, made_at: Some(OffsetDateTime::now_utc().unix_timestamp()) }
+    }
+}
+
 impl CertificateAuthority {
-    pub fn new(cluster: ClusterId, key: &PrivateKey) -> Result<CertificateAuthority, Error> {
-        let mut params = params(format!("Pawl cluster {cluster}"), Vec::new())?;
+    pub fn new(cluster: ClusterId, key: &PrivateKey, terms: Terms) -> Result<Self, Error> {
+        // Clients trust two at once during a rotation, and some find an issuer by its name alone.
+        let name = match terms.rotations {
+            0 => format!("{OWN_AUTHORITY}{cluster}"),
+            count => format!("{OWN_AUTHORITY}{cluster} ({count})"),
+        };
+        let mut params = params(name, Vec::new())?;
+        if let Some(made_at) =
+            terms.made_at.and_then(|it| OffsetDateTime::from_unix_timestamp(it).ok())
+        {
+            (params.not_before, params.not_after) =
+                (made_at.saturating_sub(BACKDATING), made_at.saturating_add(LIFETIME));
+        }
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Ok(CertificateAuthority {
@@ -66,7 +108,7 @@ impl CertificateAuthority {
         Ok(params.self_signed(&self.key).map_err(failure)?.pem())
     }
 
-    /// A PEM certificate that is good for these hosts and for loopback.
+    /// A PEM certificate that is good for these hosts and for loopback, for as long as the authority's own.
     pub fn issue(
         &self,
         node: NodeId,
@@ -78,6 +120,7 @@ impl CertificateAuthority {
         let names =
             names.into_iter().map(String::from).chain([name_of(node).to_string()]).collect();
         let mut params = params("Pawl node".into(), names)?;
+        (params.not_before, params.not_after) = (self.params.not_before, self.params.not_after);
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
@@ -131,7 +174,6 @@ pub fn check_name(name: &str) -> Result<(), Error> {
     Err(Error::Request(format!("{name:?} {fault}")))
 }
 
-/// rcgen's default dates span centuries. They are kept: a key lasts as long as its cluster.
 fn params(common_name: String, hosts: Vec<String>) -> Result<CertificateParams, Error> {
     let mut params = CertificateParams::new(hosts).map_err(failure)?;
     params.distinguished_name.push(DnType::CommonName, common_name);
@@ -158,7 +200,8 @@ mod tests {
     #[test]
     fn to_rustls_a_retirement_spoils_no_certificate_that_has_a_malformed_name() {
         let ((key, _), (_, subject)) = (generate_key().unwrap(), generate_key().unwrap());
-        let authority = CertificateAuthority::new(ClusterId(keys::random()), &key).unwrap();
+        let authority =
+            CertificateAuthority::new(ClusterId(keys::random()), &key, Terms::from_now(0)).unwrap();
         let parse = |pem: String| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
         let mut roots = RootCertStore::empty();
         roots.add(parse(authority.root(&[1]).unwrap())).unwrap();

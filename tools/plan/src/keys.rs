@@ -19,7 +19,7 @@ pub struct Signer {
 impl Signer {
     pub fn new(cluster: ClusterId, key: &PrivateKey) -> Result<Signer, KeyRejected> {
         let pair = Ed25519KeyPair::from_pkcs8(&key.0)?;
-        Ok(Signer { authority: Authority { cluster, operator: public_key(&pair) }, pair })
+        Ok(Signer { authority: Authority::new(cluster, public_key(&pair)), pair })
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {

@@ -4,18 +4,25 @@
 //! operator's machine. A node only checks the results, with `pawl-trust`.
 
 mod certificates;
+mod certification;
 mod clone_guard;
 mod folder;
 mod keys;
 mod observer;
 mod operator;
+mod operator_keys;
 mod planner;
+mod rotation;
 mod succession;
 mod users;
+mod vault;
 
+pub use certification::{NEXT_REQUEST, REQUEST, read_authority};
 pub use clone_guard::{CloneGuard, choose_voters};
 pub use folder::{OBSERVER, node_dir};
 pub use observer::{open_observer, update_observer};
 pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};
 pub use pawl_client::folder::DEFAULT_DIR;
 pub use planner::{NewNode, Placed, PlanArgs, Planned, check_racks, plan, second_copies};
+pub use rotation::Certifier;
+pub use vault::Passphrase;

@@ -12,20 +12,22 @@ use pawl_core::{Issuer, Micros, NodeId};
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
-    Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PasswordHash, PrivateKey, Role,
-    Roster, Signable, Signed, SignedAccess, VerifiedAccess,
+    Access, Addresses, EnclaveFile, Error, Manifest, PasswordHash, Role, Roster, Signable, Signed,
+    SignedAccess, VerifiedAccess,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::certificates::{CertificateAuthority, SubjectKey, check_name, own_names};
+use crate::certificates::{SubjectKey, check_name, own_names};
 use crate::folder::{
-    ACCESS, CERTIFICATE, CLIENT_CA, CLIENTS, ClusterFile, ENCLAVE, MANIFEST, OBSERVER,
-    OBSERVER_KEY, OPERATOR, OPERATOR_KEYS, node_dir, password_file,
+    ACCESS, CERTIFICATE, CLIENT_CA, CLIENT_CLUSTER, CLIENTS, ClusterFile, ENCLAVE, MANIFEST,
+    OBSERVER, OBSERVER_KEY, OPERATOR, OPERATOR_KEYS, node_dir, password_file,
 };
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
+use crate::operator_keys::OperatorKeys;
 use crate::planner::check_host;
+use crate::vault::{self, Passphrase};
 use crate::{CloneGuard, succession, users};
 
 const ADDED_NODES: &str = "added-nodes.json";
@@ -43,25 +45,12 @@ pub struct OperatorFolder {
     /// Dials peer ports as [`Identity::Operator`](pawl_trust::Identity::Operator).
     pub roster: Arc<Roster>,
     pub access: VerifiedAccess,
-    keys: OperatorKeys,
-    signer: Signer,
+    pub(crate) keys: OperatorKeys,
+    /// During a rotation, that of the set which has signed the manifest.
+    pub(crate) signer: Signer,
     /// See [`Self::dated`].
     date: Micros,
 }
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct OperatorKeys {
-    pub cluster: ClusterId,
-    pub signing_key: PrivateKey,
-    pub client_ca_key: PrivateKey,
-    /// By node, so that a certificate can be reissued without that node's secrets.
-    pub certified_keys: Vec<SubjectKey>,
-    /// For the nodes that are added later. Release 0.1 left it only in the nodes' folders.
-    pub digest_key: Option<DigestKey>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct DigestKey(#[serde(with = "hex")] pub [u8; 32]);
 
 /// As [`OperatorKeys::certified_keys`], for the nodes that were added after the plan.
 #[derive(Default, Serialize, Deserialize)]
@@ -90,21 +79,6 @@ struct Passwords {
     by_user: BTreeMap<String, String>,
 }
 
-impl OperatorKeys {
-    fn digest_key(&self, dir: &Path, manifest: &Manifest) -> Result<[u8; 32], Error> {
-        let of_node = |node| {
-            let enclave: EnclaveFile = files::read_json(&node_dir(dir, node).join(ENCLAVE)).ok()?;
-            (enclave.authority.cluster == self.cluster).then_some(enclave.digest_key)
-        };
-        let kept = self.digest_key.as_ref().map(|key| key.0);
-        kept.or_else(|| manifest.node_ids().find_map(of_node)).ok_or_else(|| {
-            Error::Request(format!(
-                "this needs a key that only the nodes have: put back any node-I/{ENCLAVE}"
-            ))
-        })
-    }
-}
-
 impl Deref for OperatorFolder {
     type Target = Roster;
 
@@ -122,12 +96,14 @@ impl OperatorFolder {
                 dir.display()
             )));
         }
-        let keys: OperatorKeys = files::read_json(&path)?;
-        let signer = Signer::new(keys.cluster, &keys.signing_key)
-            .map_err(|cause| Error::malformed(&path, cause))?;
-        let authority = signer.authority;
+        let keys = OperatorKeys::load(dir)?;
+        let authority = keys.authority()?;
         let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
-        let (listed, key) = (Addresses::load(dir)?.nodes, keys.signing_key.for_tls()?);
+        let next = keys.next.as_ref().map(|it| &it.keys);
+        let has_switched = || manifest.signed().clone().verify(&authority.after_rotation()).is_ok();
+        let in_use = next.filter(|_| has_switched()).unwrap_or(&keys.current);
+        let signer = in_use.signer(keys.cluster)?;
+        let (listed, key) = (Addresses::load(dir)?.nodes, in_use.signing_key.for_tls()?);
         let access = VerifiedAccess::load_saved(&dir.join(ACCESS), &authority, || {
             keys.digest_key(dir, &manifest)
         })?;
@@ -152,6 +128,24 @@ impl OperatorFolder {
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
         self.signer.sign(body)
+    }
+
+    pub fn has_passphrase(&self) -> bool {
+        self.keys.passphrase.is_some()
+    }
+
+    /// Encrypts the operator's keys with it, or stores them in the clear.
+    pub fn set_passphrase(&self, passphrase: Option<Passphrase>) -> Result<(), Error> {
+        // Without this file, as release 0.1 planned them, clients read the operator's keys.
+        if !self.dir.join(CLIENT_CLUSTER).exists() {
+            self.publish_addresses()?;
+        }
+        let (_turn, path) = (self.take_turn()?, self.dir.join(OPERATOR_KEYS));
+        let (plain, _) = vault::read(&path)?;
+        match passphrase {
+            Some(passphrase) => vault::write_and_erase(&path, plain, &passphrase),
+            None => vault::write(&path, plain, None),
+        }
     }
 
     /// The folder that holds the keys, and is the place for the operator's own records.
@@ -236,7 +230,16 @@ impl OperatorFolder {
         &self,
         change: impl FnOnce(&mut Manifest) -> Result<(), Error>,
     ) -> Result<OperatorFolder, Error> {
+        self.change_manifest_as(&self.signer, change)
+    }
+
+    pub(crate) fn change_manifest_as(
+        &self,
+        signer: &Signer,
+        change: impl FnOnce(&mut Manifest) -> Result<(), Error>,
+    ) -> Result<OperatorFolder, Error> {
         let (_turn, path) = (self.take_turn()?, self.dir.join(MANIFEST));
+        self.check_keys()?;
         let before = Manifest::load(&path, &self.authority)?.into_body();
         let mut manifest = before.clone();
         change(&mut manifest)?;
@@ -250,7 +253,18 @@ impl OperatorFolder {
         }
         succession::check(&before, &manifest)
             .map_err(|reason| Error::Request(format!("the change is refused: {reason}")))?;
-        self.save_manifest(&self.sign(manifest))
+        self.save_manifest(&signer.sign(manifest))
+    }
+
+    /// A command that began before a step of a rotation must sign nothing with the keys of that time.
+    fn check_keys(&self) -> Result<(), Error> {
+        let now = OperatorFolder::open(&self.dir)?;
+        if (now.authority, now.signer.authority) != (self.authority, self.signer.authority) {
+            let reason =
+                "`pawl rotate-keys` has changed the keys since this command began: run it again";
+            return Err(Error::Request(reason.into()));
+        }
+        Ok(())
     }
 
     /// Saves the newest genuine one of these manifests, unless this copy of the folder has it already.
@@ -387,10 +401,16 @@ impl OperatorFolder {
         Ok(())
     }
 
-    /// Writes `node-I/certificate.pem` for a node that has moved, and returns its path.
+    /// Writes `node-I/certificate.pem` for a node that has moved, or the request for it, and returns the
+    /// path. During a rotation it does so for both keys, and returns the path for the later.
     pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<PathBuf, Error> {
-        hosts.iter().try_for_each(|host| check_host(host.strip_prefix("*.").unwrap_or(host)))?;
-        hosts.iter().copied().try_for_each(check_name)?;
+        check_hosts(hosts)?;
+        if (self.rotation().is_some() || self.has_company_authority())
+            && !self.manifest.is_retired(node)
+        {
+            let mut written = self.certify(&self.enclave_of(node)?, hosts)?;
+            return Ok(written.pop().expect("a node has a key"));
+        }
         let subject = self.certified_key(node)?;
         let subject = subject.ok_or_else(|| {
             Error::Request(if usize::from(node) < self.manifest.nodes.len() {
@@ -402,7 +422,8 @@ impl OperatorFolder {
         let dir = node_dir(&self.dir, node);
         files::create_dir(&dir, Visibility::Public)?;
         let path = dir.join(CERTIFICATE);
-        files::write(&path, &self.issuer()?.issue(node, &subject, hosts)?, Visibility::Public)?;
+        let issuer = self.keys.current.issuer(self.keys.cluster)?;
+        files::write(&path, &issuer.issue(node, &subject, hosts)?, Visibility::Public)?;
         Ok(path)
     }
 
@@ -421,15 +442,21 @@ impl OperatorFolder {
         // Another command may have retired a node since this one began.
         let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority)?;
         let retired = Vec::from_iter(latest.node_ids().filter(|&it| latest.is_retired(it)));
-        let mut retired_keys = Vec::new();
+        let replaced = self.keys.replaced_client_keys.iter();
+        let mut retired_keys = Vec::from_iter(replaced.map(SubjectKey::to_string));
         for &node in &retired {
             retired_keys.extend(self.certified_key(node)?.map(|key| key.to_string()));
+            // It has another if it was retired during a rotation.
+            let enclave = files::read_json::<EnclaveFile>(&node_dir(&self.dir, node).join(ENCLAVE));
+            let next = enclave.ok().and_then(|it| SubjectKey::of(&it.next?.client_key));
+            retired_keys.extend(next.map(|key| key.to_string()));
         }
         // A backup may have been made without it.
         files::create_dir(&self.dir.join(CLIENTS), Visibility::Public)?;
-        if !retired.is_empty() {
-            let root = self.issuer()?.root(&retired)?;
-            files::write(&self.dir.join(CLIENT_CA), &root, Visibility::Public)?;
+        // Or have taken a step of a rotation.
+        let now = OperatorFolder::open(&self.dir)?;
+        if !retired.is_empty() || now.rotation().is_some() || now.has_rotated() {
+            files::write(&self.dir.join(CLIENT_CA), &now.roots(&retired)?, Visibility::Public)?;
         }
         let file = ClusterFile {
             insecure_clients: self.manifest.insecure_clients,
@@ -446,13 +473,10 @@ impl OperatorFolder {
         Ok(!self.read_record::<Options>(OPTIONS)?.unwrap_or_default().has_named_certificates)
     }
 
-    fn issuer(&self) -> Result<CertificateAuthority, Error> {
-        CertificateAuthority::new(self.keys.cluster, &self.keys.client_ca_key)
-    }
-
-    fn certified_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
+    pub(crate) fn certified_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
         let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
         let planned = self.keys.certified_keys.get(usize::from(node)).cloned();
+        let planned = planned.filter(|key| *key != SubjectKey::default());
         let recorded = planned.or(added.certified_keys.remove(&node.to_string()));
         Ok(recorded.or_else(|| self.key_in_folder_of(node)))
     }
@@ -497,6 +521,7 @@ impl OperatorFolder {
         change: impl FnOnce(&Self, &mut Access) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let _turn = self.take_turn()?;
+        self.check_keys()?;
         let mut access = self.read_access()?.into_body();
         let outcome = change(self, &mut access)?;
         access.serial = self.serial_after(access.serial);
@@ -504,7 +529,7 @@ impl OperatorFolder {
         Ok(outcome)
     }
 
-    fn save_access(&mut self, access: VerifiedAccess) -> Result<(), Error> {
+    pub(crate) fn save_access(&mut self, access: VerifiedAccess) -> Result<(), Error> {
         files::write(&self.dir.join(ACCESS), &access.to_json(), Visibility::Public)?;
         self.access = access;
         self.copy_to_local_folders(ACCESS, &self.access_for_hosts(&self.access))
@@ -523,10 +548,10 @@ impl OperatorFolder {
     }
 
     /// Two changes at once would each lack the other.
-    fn take_turn(&self) -> Result<File, Error> {
-        let keys = self.dir.join(OPERATOR_KEYS);
-        let turn = File::open(&keys).map_err(files::failure_at(&keys))?;
-        turn.lock().map_err(files::failure_at(&keys))?;
+    pub(crate) fn take_turn(&self) -> Result<File, Error> {
+        let dir = self.private_dir();
+        let turn = File::open(&dir).map_err(files::failure_at(&dir))?;
+        turn.lock().map_err(files::failure_at(&dir))?;
         Ok(turn)
     }
 
@@ -567,4 +592,9 @@ impl OperatorFolder {
         files::write(&self.password_file(name), &password, Visibility::Secret)?;
         Ok(password)
     }
+}
+
+pub(crate) fn check_hosts(hosts: &[&str]) -> Result<(), Error> {
+    hosts.iter().try_for_each(|host| check_host(host.strip_prefix("*.").unwrap_or(host)))?;
+    hosts.iter().copied().try_for_each(check_name)
 }

@@ -14,8 +14,10 @@ pub fn check(before: &Manifest, after: &Manifest) -> Result<(), String> {
         return Err("the lowest peer format can only be raised".into());
     }
     for (node, old) in before.nodes.iter().enumerate() {
+        let announced = before.spare_keys.as_ref().and_then(|it| it.nodes.get(node));
         let is_same = |new: &Member| {
-            (new.key, new.notary_only) == (old.key, old.notary_only)
+            (new.key == old.key || Some(&new.key) == announced)
+                && new.notary_only == old.notary_only
                 && (new.retired || !old.retired)
         };
         if !after.nodes.get(node).is_some_and(is_same) {

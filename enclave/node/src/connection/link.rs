@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use mio::net::TcpStream;
 use pawl_core::{Micros, ProcessId};
-use pawl_trust::Identity;
+use pawl_trust::{Identity, PublicKey};
 use pawl_wire::{Channel, Formats, Frame, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES};
 
 use super::Stream;
@@ -32,6 +32,10 @@ pub(crate) struct Link {
     /// How many clearings this node had begun before the handshake did.
     pub clearings: u64,
     format: u32,
+    /// The last key that this end has proved.
+    own_key: Option<PublicKey>,
+    /// The last two that the peer has proved since the handshake, which are all that it can have.
+    later_keys: [Option<PublicKey>; 2],
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
     /// Its manifest is to go ahead of the next frame.
@@ -63,16 +67,29 @@ impl Link {
             heard_at: 0,
             clearings,
             format: channel.format,
+            own_key: channel.shown,
+            later_keys: [None; 2],
             known_serial,
             unannounced: None,
             partial: Vec::new(),
         })
     }
 
-    /// Whether the handshake would still succeed.
+    /// Whether a handshake would still succeed, with some key that the peer has proved.
     pub fn is_allowed_by(&self, layout: &Layout) -> bool {
-        let peer = self.stream.tls().and_then(|tls| layout.roster.peer_tls.identify(tls));
-        peer == Some(self.peer) && self.format >= Formats::under(layout.manifest()).oldest
+        let pins = &layout.roster.peer_tls;
+        let first = self.stream.tls().and_then(|tls| pins.identify(tls));
+        let later = self.later_keys.into_iter().flatten().filter_map(|key| pins.owner_of(key));
+        first.into_iter().chain(later).any(|owner| owner == self.peer)
+            && self.format >= Formats::under(layout.manifest()).oldest
+    }
+
+    /// Queues a proof of this node's newest key, if a peer has not had one. Says whether it did.
+    pub fn prove_key(&mut self, layout: &Layout) -> bool {
+        let tls = self.stream.tls().filter(|_| matches!(self.peer, Identity::Node(_)));
+        let proof = tls.and_then(|tls| layout.roster.peer_tls.prove(tls, &mut self.own_key));
+        let queue = |proof| pawl_wire::encode(&Frame::KeyProof(Box::new(proof)), &mut self.output);
+        proof.map(queue).is_some()
     }
 
     /// The manifest waits for a frame to travel with. Otherwise every step of a move would wake
@@ -127,7 +144,13 @@ impl Link {
                 Frame::Amendment(amendment) => amendment.serial,
                 _ => 0,
             });
-            deliver(frame);
+            match frame {
+                Frame::KeyProof(proof) if matches!(self.peer, Identity::Node(_)) => {
+                    let key = self.stream.tls().and_then(|tls| proof.verify(tls));
+                    self.later_keys = [self.later_keys[1], key];
+                }
+                frame => deliver(frame),
+            }
         }
         self.partial.drain(..self.partial.len() - input.len());
         rest(&mut self.partial);

@@ -35,6 +35,13 @@ fn process(node: &Node, out: &mut Exposition) -> fmt::Result {
         .is(node.client_limit.most())?;
     out.counter("pawl_refused_clients_total", "Connections refused for being too many.")?
         .is(node.client_limit.refused())?;
+    let expiry = out.gauge(
+        "pawl_certificate_expiry_timestamp_seconds",
+        "When the certificate that this node shows to clients expires, in Unix time.",
+    )?;
+    if let Some(time) = node.folder.certificate.as_ref().and_then(|it| it.expiry()) {
+        expiry.is(time)?;
+    }
     out.gauge("pawl_access_serial", "The serial number of the access list in force.")?
         .is(node.access().serial)
 }

@@ -378,6 +378,7 @@ impl Links {
 
     /// Reads each link once, into the inbox.
     pub(super) fn read(&mut self) {
+        self.follow_manifest();
         let mut readable = std::mem::take(&mut self.readable);
         readable.retain(|&slot| {
             let Some(Open { link, serial, .. }) = self.open.get_mut(slot) else { return false };
@@ -406,7 +407,7 @@ impl Links {
 
     /// Comes before each frame is queued, so none overtakes a manifest that its maker had seen.
     pub(super) fn follow_manifest(&mut self) {
-        if self.node.manifest_serial() > self.layout.serial() {
+        if self.node.layout_edition() > self.layout.edition {
             self.layout = self.node.layout();
             // A restore may have taken nodes away, and there may still be mail for them.
             let nodes = self.layout.roster.addresses.len().max(self.outgoing.len());
@@ -427,6 +428,8 @@ impl Links {
             link.announce();
             link.flush().ok();
             self.close(slot, &"the manifest shuts it out");
+        } else if link.prove_key(&self.layout) {
+            self.mark_unflushed(slot);
         }
     }
 

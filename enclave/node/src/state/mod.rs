@@ -24,7 +24,9 @@ use pawl_core::{
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
 use pawl_resp::Isolation;
-use pawl_trust::{Amendment, Manifest, NodeFolder, Signed, SignedAccess, VerifiedAccess};
+use pawl_trust::{
+    Amendment, KeyReport, Manifest, NodeFolder, Roster, Signed, SignedAccess, VerifiedAccess,
+};
 use pawl_wire::{Hello, Lane};
 
 use self::leasing::Leasing;
@@ -41,7 +43,7 @@ use crate::layout::Layout;
 pub(crate) struct Node {
     pub id: NodeId,
     pub incarnation: Incarnation,
-    /// Its manifest and addresses are those of the start. See [`Node::layout`].
+    /// Its manifest, addresses and keys are those of the start. See [`Node::layout`].
     pub folder: NodeFolder,
     pub shards: Arc<Shards>,
     pub workers: Vec<WorkQueue<WorkerMail>>,
@@ -85,10 +87,12 @@ pub(crate) struct Node {
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
     pub started_unix: Micros,
+    pub key_report: Mutex<Option<KeyReport>>,
     access: RwLock<Arc<VerifiedAccess>>,
     access_version: AtomicU64,
     layout: RwLock<Arc<Layout>>,
     manifest_serial: AtomicU64,
+    layout_edition: AtomicU64,
     /// Held while a manifest is adopted. It leads to the thread that does the slow part.
     adopting: Mutex<Sender<Box<dyn Send>>>,
     started: Instant,
@@ -132,6 +136,8 @@ impl Node {
             handshakes,
             reach: Reach::new(layout.settings.memberships.len()),
             manifest_serial: AtomicU64::new(layout.serial()),
+            layout_edition: AtomicU64::new(layout.edition),
+            key_report: Mutex::default(),
             layout: RwLock::new(Arc::new(layout)),
             adopting: Mutex::new(adopted),
             meters: workers.iter().map(|_| Meter::default()).collect(),
@@ -234,6 +240,24 @@ impl Node {
         self.manifest_serial.load(SeqCst)
     }
 
+    pub fn layout_edition(&self) -> u64 {
+        self.layout_edition.load(SeqCst)
+    }
+
+    /// Goes by the keys of `later` from now on. Every loop then closes the links that they shut out.
+    pub fn take_up_keys(&self, later: &Roster) -> anyhow::Result<()> {
+        // Neither may change meanwhile, or a key that is dropped could get a last statement in.
+        let (_manifest, access) = (self.adopting.lock(), self.access.upgradable_read());
+        let before = self.layout();
+        let layout = Arc::new(before.rekeyed(before.roster.rekeyed(later)?));
+        let is_genuine = access.signed().clone().verify(&later.authority).is_ok();
+        anyhow::ensure!(is_genuine, "a key that they drop has signed its list of users");
+        *self.layout.write() = Arc::clone(&layout);
+        self.layout_edition.store(layout.edition, SeqCst);
+        self.mailboxes().chain([&self.lease_loop]).for_each(Mailbox::wake);
+        Ok(())
+    }
+
     /// Adopts the manifest if it is genuine and newer. It is published before any replica takes it
     /// up, so a link can always send it ahead of what that replica says.
     pub fn offer_manifest(&self, offered: Signed<Manifest>) {
@@ -255,6 +279,7 @@ impl Node {
         let layout = Arc::new(before.followed_by(roster));
         self.leasing.adopt(layout.manifest().electorate.as_ref(), self.now());
         *self.layout.write() = Arc::clone(&layout);
+        self.layout_edition.store(layout.edition, SeqCst);
         self.manifest_serial.store(layout.serial(), SeqCst);
         self.lease_loop.wake();
         adopted.send(Box::new(self.shards.adopt(&before.settings, &layout))).ok();
@@ -306,7 +331,7 @@ impl Node {
     pub fn offer_access(&self, offered: SignedAccess) {
         // Readers go on meanwhile, but no other offer does, so none is lost.
         let access = self.access.upgradable_read();
-        if let Some(merged) = access.successor(offered, &self.folder.enclave.authority()) {
+        if let Some(merged) = access.successor(offered, &self.layout().roster.authority) {
             let revoked = merged.revoked.count();
             tracing::info!(serial = merged.serial, revoked, "adopted a newer access list");
             let mut access = RwLockUpgradableReadGuard::upgrade(access);

@@ -199,6 +199,10 @@ impl StatusLoop {
             (Identity::Operator, Frame::Claim { claim, dates, access_version }) => {
                 self.answer_claim(route, claim, dates, access_version)
             }
+            (Identity::Operator, Frame::AskKeys) => {
+                let report = self.node.key_report.lock().clone();
+                self.exchange.links.reply(route, Frame::Keys(report.map(Box::new)))
+            }
             (Identity::Operator, Frame::Clear { begins }) => {
                 let (begun, ended) = self.clearing.answer(&*self.node, begins);
                 self.exchange.links.reply(route, Frame::Cleared { begun, ended })
@@ -274,7 +278,7 @@ impl StatusLoop {
     }
 
     fn obey(&mut self, orders: Signed<Orders>) {
-        let Ok(orders) = orders.verify(&self.node.folder.enclave.authority()) else {
+        let Ok(orders) = orders.verify(&self.node.layout().roster.authority) else {
             return tracing::warn!("ignored orders that the operator did not sign");
         };
         for order in &orders.replicas {
@@ -289,7 +293,7 @@ impl StatusLoop {
 
     /// Its own reports show any later command that counts on this node. Its peers' spare one that was left out.
     fn consider(&mut self, dismissal: Signed<Dismissal>) {
-        let Ok(dismissal) = dismissal.verify(&self.node.folder.enclave.authority()) else {
+        let Ok(dismissal) = dismissal.verify(&self.node.layout().roster.authority) else {
             return tracing::warn!("ignored orders that the operator did not sign");
         };
         if dismissal.process != self.node.incarnation {

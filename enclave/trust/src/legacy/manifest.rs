@@ -79,7 +79,8 @@ impl Format2 {
             (*number == u64::from(*step))
                 .then(|| CountedShard { number: *step, sides: sides.clone() })
         };
-        if it.history != 0 || !it.skipped_epochs.is_empty() || it.electorate.is_some() {
+        let has_more = it.electorate.is_some() || it.spare_keys.is_some();
+        if it.history != 0 || !it.skipped_epochs.is_empty() || has_more {
             return None;
         }
         Some(Format2 {
@@ -111,6 +112,7 @@ impl From<Format2> for Written {
             lowest_peer_format: old.lowest_peer_format,
             observer: old.observer,
             electorate: None,
+            spare_keys: None,
             nodes: old.nodes,
             shards: old.shards.into_iter().map(shard).collect(),
         }

@@ -32,6 +32,7 @@ impl Amendment {
         let fits = after.serial > before.serial
             && after.nodes.len() >= before.nodes.len()
             && after.skipped_epochs == before.skipped_epochs
+            && after.spare_keys == before.spare_keys
             && settings(after) == settings(before);
         fits.then(|| Amendment {
             serial: after.serial,

@@ -43,6 +43,8 @@ pub struct Manifest {
     pub observer: Option<PublicKey>,
     /// Who votes on leases, in a cluster that has them.
     pub electorate: Option<Electorate>,
+    /// Only during a rotation.
+    pub spare_keys: Option<SpareKeys>,
     /// Indexed by [`NodeId`]. A retired node keeps its place, so no number is used twice.
     pub nodes: Vec<Member>,
     memberships: Vec<Membership>,
@@ -61,6 +63,15 @@ pub struct Member {
     /// written later may say otherwise.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub addresses: Option<NodeAddresses>,
+}
+
+/// A second key for each node: first the one that it will show, and then the one that it has shown.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SpareKeys {
+    /// Of the same set. The keys open links only at a node that trusts this one.
+    pub operator: PublicKey,
+    /// Indexed by [`NodeId`].
+    pub nodes: Vec<PublicKey>,
 }
 
 impl Member {
@@ -112,6 +123,7 @@ impl Manifest {
             lowest_peer_format: 0,
             observer: None,
             electorate: None,
+            spare_keys: None,
             memberships: memberships(shards, &positions_of(&nodes))?,
             nodes,
         })

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Electorate, Epoch, Membership, MembershipNumber, MoveStage, RackId, Side};
 use serde::{Deserialize, Serialize};
 
-use super::{Manifest, Member, Position, ShardEntry, for_each_shard, positions_of};
+use super::{Manifest, Member, Position, ShardEntry, SpareKeys, for_each_shard, positions_of};
 use crate::legacy::manifest::Format2;
 use crate::{ClusterId, PublicKey};
 
@@ -25,6 +25,8 @@ pub struct Written {
     pub(crate) lowest_peer_format: u32,
     pub(crate) observer: Option<PublicKey>,
     pub(crate) electorate: Option<Electorate>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) spare_keys: Option<SpareKeys>,
     pub(crate) nodes: Vec<Member>,
     pub(crate) shards: Vec<Shard>,
 }
@@ -115,6 +117,7 @@ impl From<Manifest> for Written {
             lowest_peer_format: manifest.lowest_peer_format,
             observer: manifest.observer,
             electorate: manifest.electorate,
+            spare_keys: manifest.spare_keys,
             shards: manifest.memberships.iter().map(Shard::of).collect(),
             nodes: manifest.nodes,
         }
@@ -135,6 +138,7 @@ impl TryFrom<Written> for Manifest {
             lowest_peer_format: written.lowest_peer_format,
             observer: written.observer,
             electorate: written.electorate,
+            spare_keys: written.spare_keys,
             memberships: for_each_shard(&written.shards, |shard| shard.membership(&nodes))?,
             nodes: written.nodes,
         })

@@ -12,7 +12,7 @@ use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, GetRandomFailed, SecureRandom};
 
 use crate::Enclave;
-pub use clients::read_certificate;
+pub use clients::{ShownCertificate, expiry_of, parse_certificates, read_certificates};
 pub use peers::{Identity, PeerTls};
 
 /// AES-128-GCM comes first, as the cheapest on a processor with AES instructions. X25519 is as strong as

@@ -22,8 +22,8 @@ impl Pins {
         Pins(keys.into_iter().map(|(key, owner)| (key.spki().to_vec(), owner)).collect())
     }
 
-    pub fn owner(&self, key: &CertificateDer<'_>) -> Option<Identity> {
-        self.0.get(key.as_ref()).copied()
+    pub fn owner(&self, spki: &[u8]) -> Option<Identity> {
+        self.0.get(spki).copied()
     }
 
     fn admit(&self, key: &CertificateDer<'_>) -> Result<Identity, Error> {

@@ -6,11 +6,13 @@ mod backups;
 mod bench;
 mod clearings;
 mod clone_safe;
+mod company_authority;
 mod contention;
 mod cuts;
 mod delegation;
 mod dev;
 mod direct;
+mod encrypted_keys;
 #[cfg(target_os = "linux")]
 mod exhaustion;
 #[cfg(target_os = "linux")]
@@ -41,6 +43,7 @@ mod rest;
 mod restores;
 mod revocation;
 mod rollback;
+mod rotation;
 mod signals;
 mod stalls;
 mod stored;

@@ -5,12 +5,14 @@ use std::net::IpAddr;
 
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility::Public};
-use pawl_trust::{Addresses, EnclaveFile, Error, Listen, Manifest, Member};
+use pawl_trust::{Addresses, Authority, EnclaveFile, Error, Listen, Manifest, Member};
 
 use super::hosts::{self, Site};
 use super::provision;
 use super::racks::{Placed, check_racks};
 use crate::folder::{self, node_dir};
+use crate::operator::check_hosts;
+use crate::rotation::newest_peer_key;
 use crate::{OperatorFolder, certificates, keys};
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -64,11 +66,27 @@ impl OperatorFolder {
             let (peer_key, key) = keys::generate_ed25519();
             let (client_key, certified_key) = certificates::generate_key()?;
             let (authority, sealing_key) = (self.authority, keys::random());
-            let enclave =
-                EnclaveFile { node, authority, peer_key, client_key, sealing_key, digest_key };
+            let authority = Authority { next_operator: None, ..authority };
+            let (next, former_sealing_keys) = Default::default();
+            let mut enclave = EnclaveFile {
+                node,
+                authority,
+                peer_key,
+                client_key,
+                sealing_key,
+                digest_key,
+                next,
+                former_sealing_keys,
+            };
+            // During a rotation it has both sets of keys, as the other nodes do.
+            self.stage(&mut enclave)?;
+            let newest = newest_peer_key(&enclave)?;
+            let (key, spare) = if self.has_switched_keys() { (newest, key) } else { (key, newest) };
+            manifest.spare_keys.iter_mut().for_each(|it| it.nodes.push(spare));
             provision::write_node(&self.dir, &enclave, &site)?;
             self.record_certified_key(node, certified_key)?;
-            self.reissue_certificate(node, &[&site.host])?;
+            check_hosts(&[&site.host])?;
+            self.certify(&enclave, &[&site.host])?;
 
             // The addresses are brought up to date below.
             self.write_lists(node, site.listen())?;

@@ -21,7 +21,7 @@ use pawl_trust::{
     manifest::{self, MAX_SHARDS, Position, ShardEntry},
 };
 
-use crate::CloneGuard;
+use crate::{CloneGuard, Passphrase};
 pub use addition::NewNode;
 use hosts::Site;
 pub(crate) use hosts::check_host;
@@ -94,6 +94,11 @@ pub struct PlanArgs {
     // its last process may be running. See journal/leases.md.
     #[arg(long, conflicts_with = "clone_safe")]
     pub trust_single_copies: bool,
+    /// Encrypt the operator's keys with a passphrase from the start, as `pawl encrypt-keys` does
+    // It keeps a stolen folder or backup from commanding the cluster. It is off because every command then needs
+    // the passphrase, and a lost one loses the cluster. Turn it on in production. See journal/keys.md.
+    #[arg(long)]
+    pub encrypt_keys: bool,
 }
 
 #[derive(Debug)]
@@ -121,6 +126,7 @@ impl PlanArgs {
             insecure_clients: false,
             clone_safe: false,
             trust_single_copies: false,
+            encrypt_keys: false,
         }
     }
 }
@@ -144,7 +150,8 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
         guard: (args.clone_safe.then_some(CloneGuard::CloneSafe))
             .or(args.trust_single_copies.then_some(CloneGuard::SingleCopies)),
     };
-    let (manifest, guard) = provision::write(&args.dir, layout)?;
+    let passphrase = args.encrypt_keys.then(|| Passphrase::choose(false)).transpose()?;
+    let (manifest, guard) = provision::write(&args.dir, layout, passphrase)?;
     let mut summary = summary::describe(&manifest, guard);
     summary.extend(may_hide_a_rack.then(|| summary::UNNAMED_RACKS.into()));
     Ok(Planned { summary, manifest })

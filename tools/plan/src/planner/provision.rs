@@ -14,17 +14,21 @@ use rayon::prelude::*;
 use super::{Layout, hosts::Site};
 use crate::certificates::{self, CertificateAuthority};
 use crate::folder::{self, node_dir};
-use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
-use crate::operator::{CLONE_SAFE_FORMAT, DigestKey, OPTIONS, OperatorKeys, Options};
-use crate::{CloneGuard, users};
+use crate::operator::{CLONE_SAFE_FORMAT, OPTIONS, Options};
+use crate::operator_keys::{KeySet, OperatorKeys};
+use crate::{CloneGuard, Passphrase, keys, users};
 
-pub(super) fn write(dir: &Path, layout: Layout) -> Result<(Manifest, CloneGuard), Error> {
+pub(super) fn write(
+    dir: &Path,
+    layout: Layout,
+    passphrase: Option<Passphrase>,
+) -> Result<(Manifest, CloneGuard), Error> {
     let Layout { sites, shards, insecure_clients, guard } = layout;
     claim(dir)?;
-    let (signing_key, _) = keys::generate_ed25519();
+    let current = KeySet::generate(0, None)?;
     let (cluster, digest_key) = (ClusterId(keys::random()), keys::random());
-    let signer = Signer::new(cluster, &signing_key).expect("ring reads its own keys");
+    let signer = current.signer(cluster)?;
     let authority = signer.authority;
 
     let (mut enclaves, mut nodes, mut certified_keys) = (Vec::new(), Vec::new(), Vec::new());
@@ -39,6 +43,8 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<(Manifest, CloneGuard)
             client_key,
             sealing_key,
             digest_key,
+            next: None,
+            former_sealing_keys: Vec::new(),
         });
         nodes.push(Member::planned(key, site.rack().into(), site.notary_only));
         certified_keys.push(certified_key);
@@ -60,8 +66,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<(Manifest, CloneGuard)
     files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
     let manifest = signer.sign_and_verify(manifest);
 
-    let (client_ca_key, _) = certificates::generate_key()?;
-    let issuer = CertificateAuthority::new(cluster, &client_ca_key)?;
+    let issuer = current.issuer(cluster)?;
     let access = signer.sign_access(write_clients(dir, &issuer)?);
 
     let (manifest_text, access_text) = (Manifest::to_json(manifest.signed()), access.to_json());
@@ -89,9 +94,17 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<(Manifest, CloneGuard)
     })?;
 
     ObserverKey { authority, key: observer_key }.save(dir, manifest.signed(), addresses.clone())?;
-    let digest_key = Some(DigestKey(digest_key));
-    let keys = OperatorKeys { cluster, signing_key, client_ca_key, certified_keys, digest_key };
-    files::write(&dir.join(folder::OPERATOR_KEYS), &files::to_json(&keys), Secret)?;
+    let keys = OperatorKeys {
+        cluster,
+        current,
+        certified_keys,
+        digest_key: Some(pawl_trust::Secret(digest_key)),
+        next: None,
+        planned_operator: None,
+        replaced_client_keys: Vec::new(),
+        passphrase,
+    };
+    keys.save(dir)?;
     write_shared(dir, None)?;
     Ok((manifest.into_body(), guard))
 }

@@ -1,0 +1,275 @@
+//! `pawl rotate-keys`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Cluster, Disk, PATIENCE, Plan};
+use pawl_client::{Blocking, Config};
+use pawl_plan::OperatorFolder;
+use pawl_trust::NodeFolder;
+use redis::Connection;
+
+use crate::logins::{launch_secure, log_in, tls_client};
+use crate::support::*;
+
+const BEGIN: &str = "rotate-keys --yes";
+const FINISH: &str = "rotate-keys --finish --yes";
+
+#[test]
+fn every_key_is_replaced_and_no_request_fails() {
+    let cluster = Cluster::launch(&Plan { insecure_clients: false, ..plan_with_notaries(&[]) });
+    let cluster = &cluster.unwrap();
+    let (old_keys, old_client) = (private_keys(&cluster.dir()), tls_client(cluster, 0));
+    let library = Blocking::connect(Config::from_folder(cluster.dir(), "writer").unwrap()).unwrap();
+    // A new serial would turn writes away, but only those that it caught under way.
+    let access_serial = || OperatorFolder::open(&cluster.dir()).unwrap().access.serial;
+    let first_serial = access_serial();
+    let is_over = &AtomicBool::new(false);
+    let load = |round: &mut dyn FnMut(u64)| {
+        for count in (1..).take_while(|_| !is_over.load(SeqCst)) {
+            round(count);
+            sleep(Duration::from_millis(2));
+        }
+    };
+    thread::scope(|scope| {
+        for node in [0, 3, 5] {
+            let mut kept = log_in(cluster, node, "writer");
+            scope.spawn(move || load(&mut |count| write_and_read(&mut kept, node, count)));
+        }
+        scope.spawn(|| {
+            load(&mut |count| write_and_read(&mut log_in(cluster, 1, "writer"), 1, count))
+        });
+        scope.spawn(|| {
+            load(&mut |count| {
+                library.wait(library.rotate("versioned", count, b"value")).unwrap();
+                assert_eq!(library.wait(library.get("versioned")).unwrap().version(), count);
+            })
+        });
+        let rotations = scope.spawn(|| {
+            succeeds(cluster, BEGIN);
+            assert!(old_client.get_connection().is_ok(), "it has had no time to get the new file");
+            for command in [FINISH, BEGIN, FINISH] {
+                succeeds(cluster, command);
+            }
+        });
+        let outcome = rotations.join();
+        is_over.store(true, SeqCst);
+        outcome.unwrap();
+    });
+    assert_eq!(&old_keys & &private_keys(&cluster.dir()), BTreeSet::new());
+    assert!(old_client.get_connection().is_err());
+    assert_eq!(access_serial(), first_serial);
+    assert!(operate_in(&cluster.dir().join("observer"), "status").status.success());
+
+    // The library has to dial these again, and was started with another authority.
+    for node in ALL {
+        cluster.restart(node, &Disk::Honest).unwrap();
+        cluster.wait_until_whole().unwrap();
+    }
+    eventually("a write", || library.wait(library.set("after", Some(b"value"))).is_ok());
+}
+
+#[test]
+fn old_keys_stay_shut_out_after_a_rollback() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key old"), "OK");
+    let (before, early) = (copy_of(&cluster.dir()), snapshots(&cluster));
+    let old_operator = OperatorFolder::open(before.path()).unwrap();
+    let mut open_link = link_to(&old_operator, 0).unwrap();
+    succeeds(&cluster, BEGIN);
+    let (between, halfway) = (copy_of(&cluster.dir()), snapshots(&cluster));
+    // Each knows the nodes' new keys, and shows an old one of its own.
+    let thief_of = |key| {
+        let it = OperatorFolder::open(between.path()).unwrap();
+        let (manifest, tls) = (it.manifest.clone(), pawl_trust::tls::PROVIDER.clone());
+        pawl_trust::Roster::new(&it.dir, it.authority, manifest, it.addresses.clone(), key, tls)
+            .unwrap()
+    };
+    let key_in = |file: &str, name: &str| {
+        let json: serde_json::Value =
+            pawl_trust::files::read_json(&before.path().join(file)).unwrap();
+        serde_json::from_value::<pawl_trust::PrivateKey>(json[name].clone())
+            .unwrap()
+            .for_tls()
+            .unwrap()
+    };
+    let thieves = [
+        thief_of(key_in("operator/keys.json", "signing_key")),
+        thief_of(key_in("node-4/enclave.json", "peer_key")),
+        thief_of(key_in("observer/observer-key.json", "key")),
+    ];
+    assert!(link_to(&thieves[0], 0).is_ok());
+    let mut stolen_link = link_to(&thieves[1], 1).unwrap();
+    succeeds(&cluster, FINISH);
+    await_closing(&mut open_link);
+    await_closing(&mut stolen_link);
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key new"), "OK");
+
+    // The manifest of the middle of the rotation is genuine for ever, and names the old keys.
+    cluster.kill(&[0]);
+    let put_back = |from: &Path| {
+        fs::copy(from.join("manifest.json"), cluster.node_dir(0).join("manifest.json")).unwrap()
+    };
+    put_back(before.path());
+    assert_says(&NodeFolder::open(&cluster.node_dir(0)).err().unwrap().to_string(), "rotate-keys");
+    put_back(between.path());
+    cluster.pause_all(&ALL[1..]);
+    cluster.restart(0, &halfway[0]).unwrap();
+    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
+    let mut link = within(PATIENCE, "node 0 to listen", || link_to(&operator, 0).ok());
+    let halfway_serial = OperatorFolder::open(between.path()).unwrap().manifest.serial;
+    assert_eq!(survey(&mut link).manifest_serial, halfway_serial);
+    thieves.iter().for_each(|thief| assert!(link_to(thief, 0).is_err()));
+    ALL[1..].iter().for_each(|&node| cluster.unpause(node));
+    cluster.wait_until_whole().unwrap();
+
+    cluster.restart(1, &early[1]).unwrap();
+    heals(&mut connect(&cluster, 1), "GET key", "new");
+    thieves.iter().for_each(|thief| assert!(link_to(thief, 1).is_err()));
+    assert!(!operate_in(before.path(), "status").status.success());
+}
+
+#[test]
+fn snapshots_from_before_a_rotation_open_until_their_keys_are_dropped() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key early"), "OK");
+    succeeds(&cluster, "stop");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    let early = snapshots(&cluster);
+    start(&cluster, &ALL);
+    for command in ["resume", BEGIN, FINISH] {
+        succeeds(&cluster, command);
+    }
+    restart_replicas(&cluster, &early);
+    succeeds(&cluster, "salvage --yes");
+    heals(&mut connect(&cluster, 0), "GET key", "early");
+
+    // No write makes a checkpoint due, so only the resealing can carry the value over.
+    let forget = ["rotate-keys", "--forget-disk-keys", "--yes"];
+    eventually("the disks to be resealed", || cluster.operate(&forget).unwrap().status.success());
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 0), "GET key", "early");
+    cluster.wait_until_whole().unwrap();
+    let complaints = || cluster.log(0).matches("the state folder is not whole").count();
+    let before = complaints();
+    cluster.restart(0, &early[0]).unwrap();
+    eventually("the old segments to be passed over", || complaints() > before);
+}
+
+#[test]
+fn a_rotation_can_be_killed_at_any_time_and_run_again() {
+    let cluster = launch_secure();
+    succeeds(&cluster, "user add leaver --role=reader --prefix=secret");
+    succeeds(&cluster, "user remove leaver");
+    let mut client = log_in(&cluster, 0, "writer");
+    for command in [BEGIN, FINISH] {
+        for count in 0..12 {
+            let running = cluster.begin(&Vec::from_iter(command.split(' '))).unwrap();
+            sleep(Duration::from_millis(20 * count));
+            drop(running);
+            write_and_read(&mut client, 0, count);
+            ALL.iter().for_each(|&it| drop(NodeFolder::open(&cluster.node_dir(it)).unwrap()));
+        }
+        succeeds(&cluster, command);
+    }
+    assert_says(&succeeds(&cluster, FINISH), "has finished");
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    heals(&mut log_in(&cluster, 0, "reader"), "GET k0", "11");
+}
+
+#[test]
+fn a_rotation_waits_for_nodes_that_run_from_copies_of_their_folders() {
+    let cluster = launch_secure();
+    let desk = copy_of(&cluster.dir());
+    let run = |command| {
+        let Output { status, stderr, .. } = operate_in(desk.path(), command);
+        (status.code().unwrap(), String::from_utf8(stderr).unwrap())
+    };
+    let deliver = |node: usize, only: Option<&str>| {
+        for file in fs::read_dir(desk.path().join(format!("node-{node}"))).unwrap().flatten() {
+            if file.path().is_file() && only.is_none_or(|it| file.file_name() == it) {
+                fs::copy(file.path(), cluster.node_dir(node).join(file.file_name())).unwrap();
+            }
+        }
+    };
+    assert_says(&run(FINISH).1, "without --finish");
+    assert_eq!(run("rotate-keys").0, 2);
+    assert_eq!(run(BEGIN).0, 3);
+    ALL.iter().for_each(|&node| deliver(node, None));
+    assert_eq!(run(BEGIN), (0, String::new()));
+
+    // Its folder has only the plan's manifest.
+    cluster.restart(2, &Disk::Empty).unwrap();
+    eventually("node 2 to serve", || run("status --can-stop 0").0 == 0);
+    assert_eq!(run(FINISH).0, 3);
+    (0..4).for_each(|node| deliver(node, None));
+    deliver(4, Some("enclave.json"));
+    let (code, said) = run(FINISH);
+    assert_eq!(code, 3);
+    assert_says(&said, "Node 4 cannot use the files that it has");
+    write_and_read(&mut log_in(&cluster, 4, "writer"), 4, 1);
+    deliver(4, None);
+    assert_eq!(run(FINISH), (0, String::new()));
+}
+
+#[test]
+fn a_node_that_dies_during_a_rotation_can_be_replaced() {
+    let cluster = launch_secure();
+    succeeds(&cluster, BEGIN);
+    cluster.kill(&[4]);
+    assert_says(&fails(&cluster, FINISH), "has not heard from node 4");
+    let added = cluster.add(&[]).unwrap();
+    cluster.start(added).unwrap();
+    for command in ["retire --node 4 --yes", FINISH] {
+        succeeds(&cluster, command);
+    }
+    write_and_read(&mut log_in(&cluster, added, "writer"), added, 1);
+    succeeds(&cluster, &format!("certificate --node {added} --host 127.0.0.1"));
+    NodeFolder::open(&cluster.node_dir(added)).unwrap();
+}
+
+fn write_and_read(client: &mut Connection, key: usize, value: u64) {
+    assert_eq!(ask(client, &format!("SET k{key} {value}")), "OK");
+    assert_eq!(ask(client, &format!("GET k{key}")), value.to_string());
+}
+
+fn operate_in(dir: &Path, command: &str) -> Output {
+    Command::new(PAWL).args(command.split(' ')).arg("--dir").arg(dir).output().unwrap()
+}
+
+/// Without the state folders.
+fn copy_of(dir: &Path) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for file in files_in(dir) {
+        let to = copy.path().join(file.strip_prefix(dir).unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::copy(file, to).unwrap();
+    }
+    copy
+}
+
+pub fn files_in(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(_) if path.ends_with("state") => Vec::new(),
+        Ok(entries) => entries.flat_map(|it| files_in(&it.unwrap().path())).collect(),
+        Err(_) => vec![path.into()],
+    }
+}
+
+/// All that are in use, but the digest key.
+fn private_keys(dir: &Path) -> BTreeSet<String> {
+    let names = ["signing_key", "client_ca_key", "peer_key", "client_key", "sealing_key", "key"];
+    let parse = |file| serde_json::from_slice::<serde_json::Value>(&fs::read(file).unwrap()).ok();
+    let files = files_in(dir).into_iter().filter_map(parse);
+    let found = files.flat_map(|json| names.map(|name| json[name].as_str().map(String::from)));
+    let found = BTreeSet::from_iter(found.flatten());
+    assert_eq!(found.len(), 2 + 3 * EVERYONE.len() + 1);
+    found
+}

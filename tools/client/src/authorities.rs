@@ -1,0 +1,96 @@
+//! The authorities in `clients/ca.pem`. The file is read for each connection, so that a rotation needs
+//! no restart.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pawl_trust::files;
+use pawl_trust::tls::{PROVIDER, parse_certificates};
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{CertificateError, Error, RootCertStore};
+
+use crate::folder::{CLIENT_CA, OWN_AUTHORITY};
+
+#[derive(Debug)]
+pub(crate) struct Authorities {
+    path: PathBuf,
+    last: Mutex<Arc<Loaded>>,
+}
+
+#[derive(Debug)]
+struct Loaded {
+    text: String,
+    all: Arc<WebPkiServerVerifier>,
+    /// Those that are the cluster's own, and not a company's.
+    own: Option<Arc<WebPkiServerVerifier>>,
+}
+
+impl Authorities {
+    pub fn open(dir: &Path) -> Result<Authorities, pawl_trust::Error> {
+        let path = dir.join(CLIENT_CA);
+        let last = Mutex::new(Arc::new(Loaded::parse(&path, files::read(&path)?)?));
+        Ok(Authorities { path, last })
+    }
+
+    /// The cluster's own certificates are withdrawn by a rotation or a retirement, and never by a date. So
+    /// neither a wrong clock nor a forgotten renewal cuts this client off.
+    pub fn verify(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        use CertificateError::{ExpiredContext, NotValidYetContext};
+        let loaded = self.load();
+        let verify = |by: &WebPkiServerVerifier, time| {
+            by.verify_server_cert(certificate, intermediates, name, &[], time)
+        };
+        verify(&loaded.all, now).or_else(|error| match (&error, &loaded.own) {
+            (
+                Error::InvalidCertificate(
+                    ExpiredContext { not_after: time, .. }
+                    | NotValidYetContext { not_before: time, .. },
+                ),
+                Some(own),
+            ) => verify(own, *time).map_err(|_| error.clone()),
+            _ => Err(error),
+        })
+    }
+
+    /// A file that is missing or half copied changes nothing.
+    fn load(&self) -> Arc<Loaded> {
+        let mut last = self.last.lock();
+        let changed = files::read(&self.path).ok().filter(|text| *text != last.text);
+        if let Some(loaded) = changed.and_then(|text| Loaded::parse(&self.path, text).ok()) {
+            *last = Arc::new(loaded);
+        }
+        Arc::clone(&last)
+    }
+}
+
+impl Loaded {
+    fn parse(path: &Path, text: String) -> Result<Loaded, pawl_trust::Error> {
+        let (mut all, mut own) = (RootCertStore::empty(), RootCertStore::empty());
+        for root in parse_certificates(path, &text)? {
+            all.add(root).map_err(|cause| pawl_trust::Error::malformed(path, cause))?;
+        }
+        let mark = OWN_AUTHORITY.as_bytes();
+        for root in
+            all.roots.iter_mut().filter(|it| it.subject.windows(mark.len()).any(|it| it == mark))
+        {
+            // Under a name constraint, one odd name such as `*.pawl` would spoil a sound node's whole certificate.
+            // The constraints exclude only retired nodes, and those are refused by their keys and names.
+            root.name_constraints = None;
+            own.roots.push(root.clone());
+        }
+        let build = |roots: RootCertStore| {
+            WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone()).build()
+        };
+        let all = build(all).map_err(|cause| pawl_trust::Error::malformed(path, cause))?;
+        Ok(Loaded { text, all, own: build(own).ok() })
+    }
+}

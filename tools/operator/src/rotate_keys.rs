@@ -1,0 +1,332 @@
+//! `pawl rotate-keys`. [`pawl_core::Rotation`] chooses each step, from the folder and the nodes' reports.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use pawl_core::{KeyHolder, NodeId, RotationStep, Subject};
+use pawl_plan::{Certifier, NEXT_REQUEST, OperatorFolder, read_authority};
+use pawl_trust::KeyReport;
+
+use crate::caller::Caller;
+use crate::fleet::{Fleet, PACE};
+use crate::output::println;
+use crate::user::Unconcluded;
+use crate::{Consent, words};
+
+/// For a node to answer, or to see files that are in its folder.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// The first with the frames of a rotation.
+const LOWEST_FORMAT: u32 = 10;
+
+/// Replace the keys of the operator, the nodes, their disks, the observer and the clients' authority
+///
+/// The cluster serves throughout, and nothing restarts. Every node must be running.
+///
+/// Run it once to bring in the new keys. Give every client the new clients/ca.pem. Then run it with
+/// --finish, which shuts the old keys out. Where a node runs from a copy of its folder, each of the two
+/// stops with exit code 3 until you have copied the new files. If it is cut short, run it again.
+/// See docs/keys.md.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
+    dir: PathBuf,
+    /// Shut out the old keys, once every client has the new clients/ca.pem
+    #[arg(long, group = "step")]
+    finish: bool,
+    /// Have your own authority certify the nodes to clients from now on. FILE has its root certificate
+    #[arg(long, value_name = "FILE", group = "step")]
+    authority: Option<PathBuf>,
+    /// Go back to an authority that Pawl makes
+    #[arg(long, group = "step")]
+    cluster_authority: bool,
+    /// After a rotation, drop the keys that open the state folders from before it
+    #[arg(long, group = "step")]
+    forget_disk_keys: bool,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+/// A node is left out until it has answered.
+type Reports = BTreeMap<NodeId, KeyReport>;
+
+struct Command {
+    fleet: Fleet,
+    callers: BTreeMap<NodeId, Caller>,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let folder = OperatorFolder::open(&args.dir)?;
+    if args.forget_disk_keys {
+        forget_disk_keys(args, &folder)
+    } else if args.finish {
+        finish(args, &folder)
+    } else {
+        begin(args, &folder)
+    }
+}
+
+fn begin(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
+    let certifier = match &args.authority {
+        Some(_) if folder.manifest.insecure_clients => {
+            bail!("this cluster was planned with --insecure-clients, so it shows no certificates")
+        }
+        Some(path) => Certifier::Company(read_authority(path)?),
+        None if args.cluster_authority => Certifier::Cluster,
+        None => Certifier::AsBefore,
+    };
+    folder.check_node_keys()?;
+    println!(
+        "This {} new keys for the operator, {} nodes and their disks, the observer and the clients' \
+         authority.\nCopies of the observer's folder stop working now. The other old keys work until --finish.",
+        if folder.rotation().is_some() { "goes on bringing in the" } else { "brings in" },
+        folder.manifest.active_node_ids().count()
+    );
+    if !args.consent.ask("replace the keys")? {
+        return Ok(());
+    }
+    let mut command = Command::connect(&args.dir)?;
+    command.fleet.folder().begin_rotation(certifier)?;
+    let folder = command.drive(false)?;
+
+    println!(
+        "The new keys are in use. Back up this folder, and replace its other copies.\n\nNext:"
+    );
+    println!("  Give the people on call the new observer folder.");
+    if !folder.manifest.insecure_clients {
+        println!(
+            "  Give every client the new clients/ca.pem. The library and the proxy need no restart, but \
+             a stock client may."
+        );
+    }
+    if !folder.uncertified_nodes()?.is_empty() {
+        println!("  {}", how_to_certify(&folder));
+    }
+    println!("  {}", words::command("rotate-keys --finish", &args.dir));
+    Ok(())
+}
+
+fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
+    if folder.rotation().is_none() && folder.has_rotated() {
+        // The last run may have been cut short before this.
+        if args.consent.without_asking() {
+            folder.publish_addresses()?;
+        }
+        println!("The last rotation has finished, and no other has begun.");
+        return Ok(());
+    }
+    ensure!(
+        folder.has_switched_keys(),
+        "the new keys are not in use yet: first run this without --finish"
+    );
+    let uncertified = folder.uncertified_nodes()?;
+    ensure!(
+        uncertified.is_empty(),
+        "there is no valid certificate for the new key of {}. Nothing was changed.\n  {}",
+        words::list("node", uncertified),
+        how_to_certify(folder)
+    );
+    println!(
+        "This shuts out the old keys for good. No backup of this folder from before the rotation can then command the cluster."
+    );
+    if !folder.manifest.insecure_clients {
+        println!("A client that lacks the new clients/ca.pem can then open no connection.");
+    }
+    if !args.consent.ask("shut out the old keys")? {
+        return Ok(());
+    }
+    let folder = Command::connect(&args.dir)?.drive(true)?;
+    folder.end_rotation()?;
+    println!(
+        "Every node has shut out the old keys. Back up this folder, and replace its other copies."
+    );
+    if !folder.manifest.insecure_clients {
+        println!(
+            "Give every client the new clients/ca.pem and clients/cluster.json. Until it has them, it \
+             trusts the old certificates."
+        );
+    }
+    println!(
+        "The nodes keep their old disk keys, so that earlier snapshots open. To drop those, run `{}`.",
+        words::command("rotate-keys --forget-disk-keys", &args.dir)
+    );
+    Ok(())
+}
+
+fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
+    ensure!(folder.rotation().is_none(), "a rotation is under way: first run this with --finish");
+    folder.check_node_keys()?;
+    println!(
+        "After this, a state folder from before the last rotation opens only with the enclave.json of its time."
+    );
+    if !args.consent.ask("drop the old disk keys")? {
+        return Ok(());
+    }
+    let mut command = Command::connect(&args.dir)?;
+    let busy =
+        command.await_reports(|it| !it.needs_former_disk_keys || !it.has_former_disk_keys)?;
+    if !busy.is_empty() {
+        bail!(Unconcluded(format!(
+            "Nothing was changed, since the disk of {} is still being sealed with its new key. Run this \
+             again later. If `{}` shows an alarm, mend that first.",
+            words::list("node", busy.into_keys()),
+            words::command("status", &args.dir)
+        )));
+    }
+    command.fleet.folder().forget_disk_keys()?;
+    command.await_delivery(|it| !it.has_former_disk_keys)?;
+    println!("Every node has dropped its old disk keys. Back up this folder and the nodes' disks.");
+    Ok(())
+}
+
+impl Command {
+    fn connect(dir: &Path) -> anyhow::Result<Command> {
+        let mut fleet = Fleet::connect_to_sign(dir, Subject::Cluster)?;
+        fleet.wait_until(PATIENCE, |survey| survey.absent().next().is_none());
+        let older = fleet.survey.present().filter(|(_, status)| status.format < LOWEST_FORMAT);
+        let older = Vec::from_iter(older.map(|(node, _)| node));
+        ensure!(older.is_empty(), "first upgrade {}", words::list("node", older));
+        let mut command = Command { fleet, callers: BTreeMap::new() };
+        command.await_reports(|_| true)?;
+        Ok(command)
+    }
+
+    /// Returns the folder as it then is.
+    fn drive(&mut self, finish: bool) -> anyhow::Result<OperatorFolder> {
+        let mut stepped_at = Instant::now();
+        loop {
+            self.fleet.reread_folder()?;
+            if self.fleet.folder().has_switched_keys() && !self.fleet.folder().has_new_access() {
+                self.fleet.sign(OperatorFolder::endorse_access)?;
+            }
+            let (reports, folder) = (self.reports()?, self.fleet.folder().clone());
+            let Some(rotation) = folder.rotation() else {
+                bail!("another command has finished the rotation");
+            };
+            let is_up_to_date = |node| {
+                self.fleet.survey.status(node).is_ok_and(|it| {
+                    (it.manifest_serial, it.access_serial)
+                        == (folder.manifest.serial, folder.access.serial)
+                })
+            };
+            let nodes = Vec::from_iter(reports.iter().map(|(&node, report)| KeyHolder {
+                trusted: report.trusted(),
+                is_up_to_date: is_up_to_date(node),
+            }));
+            match rotation.step(folder.listed_keys(), &nodes, finish) {
+                RotationStep::HandOut => {
+                    let behind = reports.into_keys().filter(|&node| !is_up_to_date(node));
+                    ensure!(stepped_at.elapsed() < PATIENCE, needs_every_node(&folder, behind));
+                    self.fleet.learn_from_nodes()?;
+                    self.fleet.hand_out()?;
+                    thread::sleep(PACE);
+                    continue;
+                }
+                RotationStep::Sign(listed) => self.fleet.sign(|it| it.list_keys(listed))?,
+                RotationStep::Deliver(trusted) if trusted.next.is_some() => {
+                    folder.add_next_keys()?;
+                    self.await_delivery(|it| it.trusted().trusts(rotation.new))?;
+                }
+                RotationStep::Deliver(trusted) => {
+                    folder.drop_old_keys()?;
+                    self.await_delivery(|it| it.trusted() == trusted)?;
+                }
+                RotationStep::Done => {
+                    folder.renew_observer()?;
+                    return Ok(OperatorFolder::open(&folder.dir)?);
+                }
+            }
+            stepped_at = Instant::now();
+        }
+    }
+
+    /// Fails, with what the operator must do, unless the nodes come to have the files that were written here.
+    fn await_delivery(&mut self, has_them: impl Fn(&KeyReport) -> bool) -> anyhow::Result<()> {
+        let lacking = self.await_reports(has_them)?;
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        let mut text = format!(
+            "Waiting for the new files to reach {}.\n  Copy the files in {} into each node's own folder, \
+             all but addresses.toml and state. Restart nothing.\n  Then run this again. The cluster serves \
+             meanwhile, for as long as that takes.",
+            words::list("node", lacking.keys().copied()),
+            self.fleet.folder().dir.join("node-I").display()
+        );
+        for (node, refusal) in
+            lacking.iter().filter_map(|(node, it)| Some((node, it.refusal.as_ref()?)))
+        {
+            text += &format!(
+                "\n  Node {node} cannot use the files that it has: {}",
+                refusal.escape_debug()
+            );
+        }
+        bail!(Unconcluded(text))
+    }
+
+    /// Returns the reports that are still not as wanted when the time is up.
+    fn await_reports(&mut self, is_wanted: impl Fn(&KeyReport) -> bool) -> anyhow::Result<Reports> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let mut reports = self.reports()?;
+            reports.retain(|_, report| !is_wanted(report));
+            if reports.is_empty() || Instant::now() >= deadline {
+                return Ok(reports);
+            }
+            thread::sleep(4 * PACE);
+        }
+    }
+
+    /// Of every node that is not retired.
+    fn reports(&mut self) -> anyhow::Result<Reports> {
+        let (deadline, mut reports) = (Instant::now() + PATIENCE, Reports::new());
+        loop {
+            // This also keeps the turn.
+            self.fleet.poll();
+            let (credential, folder) = (self.fleet.credential(), self.fleet.folder());
+            let silent = folder.manifest.active_node_ids().filter(|it| !reports.contains_key(it));
+            let silent = Vec::from_iter(silent);
+            ensure!(Instant::now() < deadline, needs_every_node(folder, silent.iter().copied()));
+            let asked = thread::scope(|scope| {
+                let ask = |&node: &NodeId| {
+                    let caller = self.callers.remove(&node);
+                    let mut caller = caller.unwrap_or_else(|| Caller::new(credential, node));
+                    caller.credential = credential.clone();
+                    scope.spawn(move || (node, caller.keys().ok().flatten(), caller))
+                };
+                let asking = Vec::from_iter(silent.iter().map(ask)).into_iter();
+                Vec::from_iter(asking.map(|thread| thread.join().expect("no caller panics")))
+            });
+            for (node, report, caller) in asked {
+                self.callers.insert(node, caller);
+                reports.extend(report.map(|it| (node, it)));
+            }
+            if silent.iter().all(|node| reports.contains_key(node)) {
+                return Ok(reports);
+            }
+            thread::sleep(PACE);
+        }
+    }
+}
+
+fn needs_every_node(folder: &OperatorFolder, nodes: impl Iterator<Item = NodeId>) -> String {
+    format!(
+        "a rotation needs every node, and has not heard from {}.\n  Start, reconnect or retire \
+         what `{}` shows to be away, and run this again.",
+        words::list("node", nodes),
+        words::command("status", &folder.dir)
+    )
+}
+
+fn how_to_certify(folder: &OperatorFolder) -> String {
+    if !folder.has_company_authority() {
+        return "Run this without --finish, which issues them.".into();
+    }
+    format!(
+        "Have your authority sign each node-I/{NEXT_REQUEST}, and run `{} --install FILE...`.",
+        words::command("certificate", &folder.dir)
+    )
+}

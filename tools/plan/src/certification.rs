@@ -1,0 +1,243 @@
+//! Gets each node's key certified to clients: by the cluster's own authority, or by a company's,
+//! which is sent a request and never sees the key.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use pawl_core::NodeId;
+use pawl_trust::files::{self, Visibility::Public};
+use pawl_trust::tls::{PROVIDER, expiry_of, parse_certificates, read_certificates};
+use pawl_trust::{EnclaveFile, Error, PrivateKey};
+use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{CertificateError, RootCertStore};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::ext::pkix::{BasicConstraints, SubjectAltName, name::GeneralName};
+
+use crate::OperatorFolder;
+use crate::certificates::{self, SubjectKey, check_name};
+use crate::folder::{CERTIFICATE, NEXT_CERTIFICATE, node_dir};
+use crate::operator_keys::KeySet;
+
+pub const REQUEST: &str = "certificate.csr";
+pub const NEXT_REQUEST: &str = "next-certificate.csr";
+
+/// One of a node's keys for clients, with its authority and the names of its files.
+struct Slot<'a> {
+    key: &'a PrivateKey,
+    set: &'a KeySet,
+    certificate: PathBuf,
+    request: PathBuf,
+}
+
+/// A certificate that has been checked, and is not yet in its node's folder.
+pub struct Checked {
+    pub node: NodeId,
+    pub path: PathBuf,
+    /// In seconds of Unix time.
+    pub expiry: u64,
+    text: String,
+}
+
+/// The certificates in a company's file, and nothing else that it may hold.
+pub fn read_authority(path: &Path) -> Result<String, Error> {
+    let roots = read_given(path)?;
+    for root in &roots {
+        let parsed = Certificate::from_der(root).map_err(|cause| Error::malformed(path, cause))?;
+        let constraints = parsed.tbs_certificate().get_extension::<BasicConstraints>();
+        if !matches!(constraints, Ok(Some((_, BasicConstraints { ca: true, .. })))) {
+            return Err(Error::malformed(path, "it has a certificate that is no authority's"));
+        }
+        if expiry_of(root) < Some(UnixTime::now().as_secs()) {
+            return Err(Error::malformed(path, "it has a certificate that has expired"));
+        }
+    }
+    Ok(to_pem(&roots))
+}
+
+impl Checked {
+    pub fn install(&self) -> Result<(), Error> {
+        files::write(&self.path, &self.text, Public)
+    }
+}
+
+impl OperatorFolder {
+    /// Whether a company certifies the nodes' newest keys.
+    pub fn has_company_authority(&self) -> bool {
+        self.keys.sets().last().is_some_and(|it| it.company.is_some())
+    }
+
+    /// The content of `clients/ca.pem`.
+    pub(crate) fn roots(&self, retired: &[NodeId]) -> Result<String, Error> {
+        let mut roots = Vec::new();
+        for set in self.keys.sets() {
+            roots.push(self.root_of(set, retired)?);
+        }
+        roots.dedup();
+        Ok(roots.concat())
+    }
+
+    /// Writes a certificate for each of the node's keys, or a request where a company must issue it.
+    /// Returns the files.
+    pub(crate) fn certify(&self, of: &EnclaveFile, hosts: &[&str]) -> Result<Vec<PathBuf>, Error> {
+        self.slots(of).iter().map(|slot| self.fill(of.node, slot, hosts)).collect()
+    }
+
+    /// The same for its next key alone, with the names that it has now, unless that has been done.
+    pub(crate) fn certify_next_key(&self, enclave: &EnclaveFile) -> Result<(), Error> {
+        let slots = self.slots(enclave);
+        let [current, next] = &slots[..] else { return Ok(()) };
+        if self.is_certified(enclave.node, next) {
+            return Ok(());
+        }
+        let mut names = names_in(&current.certificate);
+        // The cluster's own authority adds these by itself, and a company's would refuse them.
+        let is_local =
+            |it: &str| it == "localhost" || it.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+        names.retain(|it| !is_local(it) || is_local(self.host_of(enclave.node)));
+        names.insert(self.host_of(enclave.node).into());
+        self.fill(enclave.node, next, &Vec::from_iter(names.iter().map(String::as_str))).map(drop)
+    }
+
+    /// The nodes whose next keys have no certificate that their clients would accept.
+    pub fn uncertified_nodes(&self) -> Result<Vec<NodeId>, Error> {
+        let mut nodes = Vec::new();
+        for node in self.manifest.active_node_ids() {
+            let enclave = self.enclave_of(node)?;
+            let is_bare = |next: &Slot| !self.is_certified(node, next);
+            nodes.extend(self.slots(&enclave).get(1).is_some_and(is_bare).then_some(node));
+        }
+        Ok(nodes)
+    }
+
+    /// Finds the node that a company's certificate is for, and checks it as a client would.
+    pub fn check_certificate(&self, path: &Path) -> Result<Checked, Error> {
+        let mut chain = read_given(path)?;
+        let refuse = |reason| Error::Request(format!("{} is refused: {reason}", path.display()));
+        for enclave in self.manifest.active_node_ids().filter_map(|it| self.enclave_of(it).ok()) {
+            for slot in self.slots(&enclave) {
+                let Some(own) = chain.iter().position(|it| is_for(it, slot.key)) else { continue };
+                chain[..=own].rotate_right(1);
+                self.verify(enclave.node, slot.set, &chain).map_err(refuse)?;
+                // The node's metric then tells of the authority's expiry too.
+                let roots = parse_certificates(path, &self.root_of(slot.set, &[])?)?;
+                let last_root = roots.into_iter().max_by_key(expiry_of);
+                let expiry = |chain: &[_]| chain.iter().filter_map(expiry_of).min();
+                chain.extend(last_root.filter(|root| expiry_of(root) < expiry(&chain)));
+                let (expiry, text) = (expiry(&chain).unwrap_or(0), to_pem(&chain));
+                return Ok(Checked { node: enclave.node, path: slot.certificate, expiry, text });
+            }
+        }
+        Err(refuse(format!(
+            "it is for no key of a node whose folder is here. Have node-I/{REQUEST} signed, or \
+             during a rotation node-I/{NEXT_REQUEST}"
+        )))
+    }
+
+    fn slots<'a>(&'a self, enclave: &'a EnclaveFile) -> Vec<Slot<'a>> {
+        let is_ahead = enclave.authority.operator != self.authority.operator;
+        let own = [(&enclave.client_key, CERTIFICATE, REQUEST)].into_iter();
+        let next = enclave.next.as_ref().map(|it| (&it.client_key, NEXT_CERTIFICATE, NEXT_REQUEST));
+        let dir = node_dir(&self.dir, enclave.node);
+        let slot = |((key, certificate, request), set)| Slot {
+            key,
+            set,
+            certificate: dir.join(certificate),
+            request: dir.join(request),
+        };
+        own.chain(next).zip(self.keys.sets().skip(is_ahead.into())).map(slot).collect()
+    }
+
+    fn fill(&self, node: NodeId, slot: &Slot, hosts: &[&str]) -> Result<PathBuf, Error> {
+        let (path, text) = if slot.set.company.is_some() {
+            (&slot.request, certificates::request(slot.key, hosts)?)
+        } else {
+            let key = SubjectKey::of(slot.key).unwrap_or_default();
+            (&slot.certificate, slot.set.issuer(self.keys.cluster)?.issue(node, &key, hosts)?)
+        };
+        files::write(path, &text, Public).map(|()| path.clone())
+    }
+
+    fn is_certified(&self, node: NodeId, slot: &Slot) -> bool {
+        read_certificates(&slot.certificate).is_ok_and(|chain| {
+            is_for(&chain[0], slot.key) && self.verify(node, slot.set, &chain).is_ok()
+        })
+    }
+
+    fn verify(&self, node: NodeId, set: &KeySet, chain: &[CertificateDer]) -> Result<(), String> {
+        let (mut roots, host) = (RootCertStore::empty(), self.host_of(node));
+        let pem = self.root_of(set, &[]).and_then(|it| parse_certificates(&self.dir, &it));
+        roots.add_parsable_certificates(pem.map_err(|it| it.to_string())?);
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
+        let verifier = verifier.build().map_err(|it| it.to_string())?;
+        // The cluster's own certificates all have this name, and a node's address may be edited by hand.
+        let name = if set.company.is_some() { host } else { "localhost" };
+        let name = ServerName::try_from(name).map_err(|it| it.to_string())?;
+        match verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()) {
+            Ok(_) => Ok(()),
+            Err(rustls::Error::InvalidCertificate(fault)) => Err(match fault {
+                CertificateError::UnknownIssuer | CertificateError::BadSignature => {
+                    "it does not lead to the authority that `pawl rotate-keys --authority` was \
+                     given. Put any intermediate certificates in the same file"
+                        .into()
+                }
+                CertificateError::NotValidForName
+                | CertificateError::NotValidForNameContext { .. } => {
+                    format!("its subject alternative names lack {host}, the host of node {node}")
+                }
+                other => other.to_string(),
+            }),
+            Err(other) => Err(other.to_string()),
+        }
+    }
+
+    fn root_of(&self, set: &KeySet, retired: &[NodeId]) -> Result<String, Error> {
+        set.company.clone().map_or_else(|| set.issuer(self.keys.cluster)?.root(retired), Ok)
+    }
+
+    fn host_of(&self, node: NodeId) -> &str {
+        &self.addresses[usize::from(node)].client.host
+    }
+}
+
+/// A file that a person has named, in PEM or DER.
+fn read_given(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let bytes = fs::read(path).map_err(|cause| Error::Io { path: path.into(), cause })?;
+    if Certificate::from_der(&bytes).is_ok() {
+        return Ok(vec![bytes.into()]);
+    }
+    parse_certificates(path, &String::from_utf8_lossy(&bytes))
+}
+
+fn is_for(certificate: &CertificateDer, key: &PrivateKey) -> bool {
+    let parsed = rustls::server::ParsedCertificate::try_from(certificate).ok();
+    let own = key.for_tls().ok().and_then(|key| Some(key.public_key()?.to_vec()));
+    parsed.zip(own).is_some_and(|(parsed, own)| *parsed.subject_public_key_info() == *own)
+}
+
+/// The hosts that a certificate is good for.
+fn names_in(path: &Path) -> BTreeSet<String> {
+    let names = || {
+        let parsed = Certificate::from_der(read_certificates(path).ok()?.first()?).ok()?;
+        Some(parsed.tbs_certificate().get_extension::<SubjectAltName>().ok()??.1.0)
+    };
+    let text = |name| match name {
+        GeneralName::DnsName(name) => Some(name.to_string()),
+        GeneralName::IpAddress(bytes) => {
+            let v4 = <[u8; 4]>::try_from(bytes.as_bytes()).map(IpAddr::from);
+            let v6 = <[u8; 16]>::try_from(bytes.as_bytes()).map(IpAddr::from);
+            v4.or(v6).ok().map(|it| it.to_string())
+        }
+        _ => None,
+    };
+    names().into_iter().flatten().filter_map(text).filter(|it| check_name(it).is_ok()).collect()
+}
+
+fn to_pem(certificates: &[CertificateDer]) -> String {
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    let blocks = certificates.iter().map(|it| pem::Pem::new("CERTIFICATE", it.to_vec()));
+    blocks.map(|block| pem::encode_config(&block, config)).collect()
+}

@@ -1,0 +1,276 @@
+//! The changes that a rotation makes in a plan's folder. [`pawl_core::Rotation`] chooses their order.
+//! Each can be cut short anywhere, and repeated.
+
+use std::fs;
+use std::path::Path;
+
+use pawl_core::{ListedKeys, NodeId, Rotation};
+use pawl_trust::files::{
+    self,
+    Visibility::{Public, Secret as Private},
+};
+use pawl_trust::{
+    EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, SignedAccess, SpareKeys,
+    VerifiedAccess,
+};
+use rayon::prelude::*;
+
+use crate::certificates::{self, SubjectKey};
+use crate::certification::{NEXT_REQUEST, REQUEST};
+use crate::folder::{
+    ACCESS, CERTIFICATE, ENCLAVE, MANIFEST, NEXT_CERTIFICATE, OBSERVER, OBSERVER_KEY, node_dir,
+};
+use crate::observer::ObserverKey;
+use crate::operator_keys::{KeySet, NextSet, OperatorKeys};
+use crate::{OperatorFolder, keys};
+
+/// Who is to certify the nodes' new keys to clients.
+pub enum Certifier {
+    AsBefore,
+    Cluster,
+    /// From [`crate::read_authority`].
+    Company(String),
+}
+
+impl OperatorFolder {
+    /// The one that is under way.
+    pub fn rotation(&self) -> Option<Rotation<PublicKey>> {
+        Some(Rotation { old: self.authority.operator, new: self.authority.next_operator? })
+    }
+
+    pub fn listed_keys(&self) -> ListedKeys<PublicKey> {
+        let spare = self.manifest.spare_keys.as_ref().map(|it| it.operator);
+        ListedKeys { in_use: self.signer.authority.operator, spare }
+    }
+
+    /// Whether a rotation is under way, and the nodes are to show their new keys.
+    pub fn has_switched_keys(&self) -> bool {
+        self.signer.authority.operator != self.authority.operator
+    }
+
+    /// Refuses a folder that lacks some node's keys, which a rotation has to add to.
+    pub fn check_node_keys(&self) -> Result<(), Error> {
+        self.manifest.active_node_ids().try_for_each(|node| self.enclave_of(node).map(drop))
+    }
+
+    /// Makes the operator's next keys, unless it has them, and has clients trust both authorities.
+    pub fn begin_rotation(&self, certifier: Certifier) -> Result<(), Error> {
+        let turn = self.take_turn()?;
+        let mut keys = OperatorKeys::load(&self.dir)?;
+        let before = keys.sets().last().and_then(|it| it.company.clone());
+        let company = match certifier {
+            Certifier::AsBefore => before.clone(),
+            Certifier::Cluster => None,
+            Certifier::Company(roots) => Some(roots),
+        };
+        match &mut keys.next {
+            Some(_) if company == before => {}
+            Some(_) if self.has_switched_keys() && self.manifest.spare_keys.is_none() => {
+                let reason = "the last rotation is partly finished, so its authority is fixed: \
+                              first run this with --finish alone";
+                return Err(Error::Request(reason.into()));
+            }
+            Some(next) => {
+                next.keys.company = company;
+                keys.save(&self.dir)?;
+            }
+            None => {
+                let (observer_key, observer) = keys::generate_ed25519();
+                let set = KeySet::generate(keys.current.terms.rotations + 1, company)?;
+                keys.next = Some(NextSet { keys: set, observer_key, observer });
+                keys.digest_key = Some(Secret(self.digest_key()?));
+                keys.save(&self.dir)?;
+            }
+        }
+        drop(turn);
+        let begun = OperatorFolder::open(&self.dir)?;
+        begun.publish_addresses()?;
+        begun.add_next_keys()
+    }
+
+    /// Gives each node's folder its next keys, beside those that it has.
+    pub fn add_next_keys(&self) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        self.for_each_enclave(|mut enclave| {
+            if self.stage(&mut enclave)? {
+                self.save_enclave(&enclave)?;
+            }
+            self.certify_next_key(&enclave)
+        })
+    }
+
+    /// Says whether the enclave lacked the keys of the rotation that is under way.
+    pub(crate) fn stage(&self, enclave: &mut EnclaveFile) -> Result<bool, Error> {
+        if self.rotation().is_none_or(|it| enclave.authority.trusted().trusts(it.new)) {
+            return Ok(false);
+        }
+        let (peer_key, client_key) = (keys::generate_ed25519().0, certificates::generate_key()?.0);
+        enclave.next = Some(NextKeys { peer_key, client_key, sealing_key: Secret(keys::random()) });
+        enclave.authority = self.authority;
+        Ok(true)
+    }
+
+    /// Signs a manifest that names these sets of keys. The new operator's key signs none that has an old
+    /// key in use, or the old observer: it would stay genuine after the rotation.
+    pub fn list_keys(&self, listed: ListedKeys<PublicKey>) -> Result<(), Error> {
+        let is_new = listed.in_use != self.authority.operator;
+        let next = self.keys.next.as_ref().expect("a rotation is under way");
+        let signer =
+            if is_new { &next.keys } else { &self.keys.current }.signer(self.keys.cluster)?;
+        let change = |manifest: &mut Manifest| {
+            let mut nodes = Vec::from_iter(manifest.nodes.iter().map(|it| it.key));
+            if !self.has_switched_keys() {
+                for node in Vec::from_iter(manifest.active_node_ids()) {
+                    let (key, place) =
+                        (newest_peer_key(&self.enclave_of(node)?)?, usize::from(node));
+                    *if is_new { &mut manifest.nodes[place].key } else { &mut nodes[place] } = key;
+                }
+                manifest.observer = if is_new { Some(next.observer) } else { manifest.observer };
+            }
+            manifest.spare_keys = listed.spare.map(|operator| SpareKeys { operator, nodes });
+            Ok(())
+        };
+        self.change_manifest_as(&signer, change)?.renew_observer()
+    }
+
+    /// Brings the observer's folder up to the rotation, which replaces its key with the nodes'.
+    pub fn renew_observer(&self) -> Result<(), Error> {
+        if !self.has_switched_keys() {
+            return Ok(());
+        }
+        let next = self.keys.next.as_ref().filter(|it| self.manifest.observer == Some(it.observer));
+        let kept = files::read_json::<ObserverKey>(&self.dir.join(OBSERVER).join(OBSERVER_KEY));
+        let Some(key) = next.map(|it| it.observer_key.clone()).or(kept.ok().map(|it| it.key))
+        else {
+            return Ok(());
+        };
+        let key = ObserverKey { authority: self.authority.after_rotation(), key };
+        key.save(&self.dir, self.manifest.signed(), self.addresses.clone())
+    }
+
+    /// Whether the list of users would still count without the old operator's key.
+    pub fn has_new_access(&self) -> bool {
+        self.access.signed().clone().verify(&self.authority.after_rotation()).is_ok()
+    }
+
+    /// Signs the list of users and the revocations with the key in use, and changes nothing in them. A
+    /// new serial would turn away the writes that are under way.
+    pub fn endorse_access(&mut self) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        let SignedAccess { list, revocations } = self.read_access()?.into_signed();
+        let (signer, by, checked) = (&self.signer, &self.authority, "it has just been checked");
+        let list = signer.sign_and_verify(list.verify(by).expect(checked).into_body());
+        let bodies = revocations.into_iter().map(|it| it.verify(by).expect(checked).into_body());
+        self.save_access(VerifiedAccess::new(list, bodies.map(|it| signer.sign_and_verify(it))))
+    }
+
+    /// Takes the old keys out of each node's folder. The node could start after any one write.
+    pub fn drop_old_keys(&self) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority.after_rotation())?;
+        let access = self.access_for_hosts(&self.read_access()?);
+        let manifest = Manifest::to_json(latest.signed());
+        self.for_each_enclave(|mut enclave| {
+            let dir = node_dir(&self.dir, enclave.node);
+            if let Some(NextKeys { peer_key, client_key, sealing_key }) = enclave.next.take() {
+                files::write(&dir.join(MANIFEST), &manifest, Public)?;
+                files::write(&dir.join(ACCESS), &access, Public)?;
+                enclave.former_sealing_keys.push(Secret(enclave.sealing_key));
+                (enclave.peer_key, enclave.client_key) = (peer_key, client_key);
+                (enclave.sealing_key, enclave.authority) =
+                    (sealing_key.0, self.authority.after_rotation());
+                self.save_enclave(&enclave)?;
+            }
+            rename_if_there(&dir, NEXT_CERTIFICATE, CERTIFICATE)?;
+            rename_if_there(&dir, NEXT_REQUEST, REQUEST)
+        })
+    }
+
+    /// Destroys the operator's old keys. No node may still trust them.
+    pub fn end_rotation(&self) -> Result<(), Error> {
+        self.drop_old_keys()?;
+        let turn = self.take_turn()?;
+        let mut keys = OperatorKeys::load(&self.dir)?;
+        let Some(next) = keys.next.take() else { return Ok(()) };
+        for node in self.manifest.node_ids() {
+            let old = self.certified_key(node)?;
+            keys.replaced_client_keys
+                .extend(old.clone().filter(|_| keys.current.company.is_some()));
+            let new = match self.manifest.is_retired(node) {
+                true => old,
+                false => SubjectKey::of(&self.enclave_of(node)?.client_key),
+            };
+            keys.certified_keys
+                .resize(keys.certified_keys.len().max(node as usize + 1), <_>::default());
+            keys.certified_keys[usize::from(node)] = new.unwrap_or_default();
+        }
+        (keys.current, keys.planned_operator) =
+            (next.keys, self.authority.after_rotation().planned_operator);
+        keys.save(&self.dir)?;
+        drop(turn);
+        OperatorFolder::open(&self.dir)?.publish_addresses()
+    }
+
+    pub fn has_rotated(&self) -> bool {
+        self.authority.planned_operator.is_some()
+    }
+
+    /// After this, the nodes' keys open no state folder from before the last rotation.
+    pub fn forget_disk_keys(&self) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        self.for_each_enclave(|enclave| {
+            self.save_enclave(&EnclaveFile { former_sealing_keys: Vec::new(), ..enclave })
+        })
+    }
+
+    pub(crate) fn enclave_of(&self, node: NodeId) -> Result<EnclaveFile, Error> {
+        let path = node_dir(&self.dir, node).join(ENCLAVE);
+        let enclave: EnclaveFile = files::read_json(&path).map_err(|error| match error {
+            Error::Missing { path } => Error::Request(format!(
+                "this needs the keys of node {node}: put its folder back, with {}",
+                path.display()
+            )),
+            other => other,
+        })?;
+        let listed = self.manifest.nodes[usize::from(node)].key;
+        let is_listed = [public(&enclave.peer_key)?, newest_peer_key(&enclave)?].contains(&listed);
+        if !is_listed || !self.authority.trusted().trusts(enclave.authority.operator) {
+            return Err(Error::malformed(
+                path,
+                format!("these are not the keys that node {node} has"),
+            ));
+        }
+        Ok(enclave)
+    }
+
+    fn save_enclave(&self, enclave: &EnclaveFile) -> Result<(), Error> {
+        let path = node_dir(&self.dir, enclave.node).join(ENCLAVE);
+        files::write(&path, &files::to_json(enclave), Private)
+    }
+
+    /// In parallel, so that the flushes overlap.
+    fn for_each_enclave(
+        &self,
+        change: impl Fn(EnclaveFile) -> Result<(), Error> + Sync,
+    ) -> Result<(), Error> {
+        let nodes = Vec::from_iter(self.manifest.active_node_ids());
+        nodes.into_par_iter().try_for_each(|node| change(self.enclave_of(node)?))
+    }
+}
+
+pub(crate) fn newest_peer_key(enclave: &EnclaveFile) -> Result<PublicKey, Error> {
+    public(enclave.next.as_ref().map_or(&enclave.peer_key, |it| &it.peer_key))
+}
+
+fn public(key: &PrivateKey) -> Result<PublicKey, Error> {
+    PublicKey::of(&*key.for_tls()?).ok_or_else(|| Error::malformed(ENCLAVE, "a key is not Ed25519"))
+}
+
+fn rename_if_there(dir: &Path, from: &str, to: &str) -> Result<(), Error> {
+    let from = dir.join(from);
+    if from.exists() {
+        fs::rename(&from, dir.join(to)).map_err(files::failure_at(&from))?;
+        files::flush(dir)?;
+    }
+    Ok(())
+}

@@ -55,3 +55,15 @@ The digest key orders every table, and is in each stop's record and each disk's 
 We use age with scrypt, at the work factor of the `age` program. A command opens its folder many times, so the process keeps what it has decrypted.
 The encrypted file has the plain one's name. With two names, a crash between the write and the removal would leave a plain copy.
 age brings about a hundred crates into `pawl`, and none into `pawl-node`. The node gains five, to read a certificate's date.
+
+## What a rotation costs
+
+Eight nodes and 16 shards ran as a debug build on two busy cores, under `pawl bench` at 2,000 requests a second. Both steps ran in the middle of each run.
+
+| Through | Operations | Refused or uncertain | Peer links closed |
+|---|---|---|---|
+| Cluster connections | 19,925 and 19,965 | 0 | 0 of 305 and 309 |
+| The library | 20,020 | 0 | 0 of 309 |
+| The proxy | 20,327 and 19,893 | 0 | 0 of 311 and 310 |
+
+Every history was linearizable. The machine was too busy for times to mean much: the worst second's read p99 was 12 to 32 ms in four runs, and 271 ms in one, whose cause we did not find.

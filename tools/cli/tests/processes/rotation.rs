@@ -12,6 +12,7 @@ use pawl_chaos::cluster::{Cluster, Disk, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
 use pawl_plan::OperatorFolder;
 use pawl_trust::NodeFolder;
+use pawl_wire::{Channel, Frame, Hello, Lane};
 use redis::Connection;
 
 use crate::logins::{launch_secure, log_in, tls_client};
@@ -104,7 +105,12 @@ fn old_keys_stay_shut_out_after_a_rollback() {
         thief_of(key_in("observer/observer-key.json", "key")),
     ];
     assert!(link_to(&thieves[0], 0).is_ok());
-    let mut stolen_link = link_to(&thieves[1], 1).unwrap();
+    // On a lane that the true node does not use, or its next call would replace this link.
+    let (manifest_serial, lane) = (thieves[1].manifest.serial, Lane::Recovery(999));
+    let hello = Hello { manifest_serial, incarnation: 0, lane, access: None };
+    let mut stolen_link = Channel::dial(&thieves[1], 1, &hello).unwrap().0;
+    stolen_link.send(&Frame::Mark).unwrap();
+    while !matches!(stolen_link.receive().unwrap(), Frame::Marked) {}
     succeeds(&cluster, FINISH);
     await_closing(&mut open_link);
     await_closing(&mut stolen_link);

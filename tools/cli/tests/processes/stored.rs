@@ -52,6 +52,22 @@ fn a_reset_that_was_cut_short_takes_effect() {
     opens_whole("3fe51b93-resetting", salvage);
 }
 
+#[test]
+fn a_clone_safe_cluster_of_an_earlier_release_keeps_everything_under_new_keys() {
+    let (cluster, expected) = install("3fe51b93-clone-safe-stopped");
+    start(&cluster, &NODES);
+    resume(&cluster);
+    succeeds(&cluster, "rotate-keys --yes");
+    succeeds(&cluster, "rotate-keys --finish --yes");
+    let forget = ["rotate-keys", "--forget-disk-keys", "--yes"];
+    eventually("the disks to be resealed", || cluster.operate(&forget).unwrap().status.success());
+    succeeds(&cluster, "stop");
+    NODES.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    start(&cluster, &NODES);
+    resume(&cluster);
+    expected.check(&cluster);
+}
+
 #[derive(Deserialize)]
 struct Expected {
     registers: Vec<Register>,

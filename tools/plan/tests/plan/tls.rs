@@ -386,3 +386,45 @@ fn clients_verify_a_node_by_its_host_and_cluster() {
     cluster.operator().reissue_certificate(0, &["moved.example"]).unwrap();
     assert_eq!(connect(&client, "moved.example", &cluster.node(0)), Ok(()));
 }
+
+/// Whether the library accepts a certificate that has expired, and then one that is not valid yet.
+fn library_overlooks_dates_of(authority: &str) -> [bool; 2] {
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+
+    let (dir, mut root) = (tempfile::tempdir().unwrap(), CertificateParams::default());
+    pawl_plan::plan(&pawl_plan::PlanArgs::loopback(dir.path(), 5, 1, 7000)).unwrap();
+    root.distinguished_name.push(DnType::CommonName, authority);
+    root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let root = CertifiedIssuer::self_signed(root, KeyPair::generate().unwrap()).unwrap();
+    let library = pawl_client::folder::ClientSettings::load(dir.path()).unwrap();
+    std::fs::write(dir.path().join("clients/ca.pem"), root.pem()).unwrap();
+    let folder = dir.path().join("node-0");
+    let enclave: pawl_trust::EnclaveFile =
+        pawl_trust::files::read_json(&folder.join("enclave.json")).unwrap();
+    let key = KeyPair::try_from(enclave.client_key.0.as_slice()).unwrap();
+
+    let accepts = |host: &str, years: [i32; 2]| {
+        let mut params = CertificateParams::new([host.to_owned()]).unwrap();
+        [params.not_before, params.not_after] = years.map(|it| rcgen::date_time_ymd(it, 1, 1));
+        let certificate = params.signed_by(&key, &root).unwrap();
+        std::fs::write(folder.join("certificate.pem"), certificate.pem()).unwrap();
+        let config = pawl_trust::NodeFolder::open(&folder).unwrap().client_tls.unwrap();
+        let mut node = ServerConnection::new(config).unwrap();
+        let mut client = library.start_tls(&library.addresses[0]).unwrap().unwrap();
+        let (mut hello, mut reply) = (Vec::new(), Vec::new());
+        client.write_tls(&mut hello).unwrap();
+        node.read_tls(&mut &hello[..]).unwrap();
+        node.process_new_packets().unwrap();
+        node.write_tls(&mut reply).unwrap();
+        client.read_tls(&mut &reply[..]).unwrap();
+        client.process_new_packets().is_ok() && !client.is_handshaking()
+    };
+    assert!(accepts("127.0.0.1", [2000, 3000]) && !accepts("elsewhere", [2000, 2001]));
+    [[2000, 2001], [3000, 3001]].map(|years| accepts("127.0.0.1", years))
+}
+
+#[test]
+fn dates_bind_the_library_only_under_a_companys_authority() {
+    assert_eq!(library_overlooks_dates_of("Pawl cluster 01"), [true, true]);
+    assert_eq!(library_overlooks_dates_of("Example Corp"), [false, false]);
+}

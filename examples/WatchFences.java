@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.commands.ProtocolCommand;
@@ -23,20 +22,13 @@ public class WatchFences {
 
     public static void main(String[] args) throws InterruptedException {
         var address = HostAndPort.from(args.length > 0 ? args[0] : "127.0.0.1:6379");
-        // Only this timer can find out that the proxy itself has stopped answering.
-        Supplier<Jedis> connect = () -> new Jedis(address.getHost(), address.getPort(), TIMEOUT_MS + 2000);
-        var pawl = connect.get();
         // The cursor 0 differs from everything, so the first reply has each fence as it is now.
         var cursors = new HashMap<>(Map.of("m:{acme}:fence", "0", "m:{globex}:fence", "0"));
         while (true) {
-            var watch = new ArrayList<>(List.of(String.valueOf(TIMEOUT_MS)));
-            cursors.forEach((key, cursor) -> watch.addAll(List.of(key, cursor)));
-            try {
-                for (var item : (List<?>) pawl.sendCommand(PAWL_WATCH, watch.toArray(String[]::new))) {
-                    var change = (List<?>) item;
-                    String key = text(change.get(0));
-                    cursors.put(key, text(change.get(1)));
-                    System.out.println(key + " is " + (change.get(3) == null ? "not set" : text(change.get(3))));
+            // Only this timer can find out that the proxy itself has stopped answering.
+            try (var pawl = new Jedis(address.getHost(), address.getPort(), TIMEOUT_MS + 2000)) {
+                while (true) {
+                    poll(pawl, cursors);
                 }
             } catch (JedisException error) {
                 if (!(error instanceof JedisConnectionException || error.getMessage().startsWith("TRYAGAIN"))) {
@@ -45,11 +37,18 @@ public class WatchFences {
                 // The cursors are still good, so the next reply has whatever changes meanwhile.
                 System.err.println("the fences are unknown for now: " + error.getMessage());
                 Thread.sleep(100);
-                if (pawl.getClient().isBroken()) {
-                    pawl.close();
-                    pawl = connect.get();
-                }
             }
+        }
+    }
+
+    static void poll(Jedis pawl, Map<String, String> cursors) {
+        var watch = new ArrayList<>(List.of(String.valueOf(TIMEOUT_MS)));
+        cursors.forEach((key, cursor) -> watch.addAll(List.of(key, cursor)));
+        for (var item : (List<?>) pawl.sendCommand(PAWL_WATCH, watch.toArray(String[]::new))) {
+            var change = (List<?>) item;
+            String key = text(change.get(0));
+            cursors.put(key, text(change.get(1)));
+            System.out.println(key + " is " + (change.get(3) == null ? "not set" : text(change.get(3))));
         }
     }
 

@@ -4,6 +4,7 @@
 //! four-byte length, and a Borsh-encoded [`Call`] or reply. Unlike RESP, replies come in any order,
 //! so one connection carries reads that take microseconds beside writes that wait for a disk.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ pub const DIRECT_FORMAT: &str = "4";
 const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (1 << 10);
 /// With the largest hashes, this holds a connection to about 64 MB under way.
 const MAX_CALLS: usize = 4_096;
+/// A client has one at a time, unless it has given up on some. Each may take the replicas long.
+const MAX_FOLLOWS_PER_SHARD: u8 = 4;
 
 /// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,6 +98,8 @@ pub(crate) struct Direct {
     number: u64,
     calls: Slab<(CallId, Pending)>,
     listings: usize,
+    /// By shard.
+    follows: BTreeMap<ShardId, u8>,
     /// How many of the next calls have been looked at for keys to prefetch.
     prefetched: usize,
     /// How many nodes' addresses the client has been given.
@@ -118,6 +123,7 @@ enum Pending {
     /// A read whose reply is to name the user who wrote.
     Inspection,
     Listing,
+    Follow(ShardId),
     Write,
 }
 
@@ -185,6 +191,7 @@ impl Direct {
                 number,
                 calls: Slab::new(),
                 listings: 0,
+                follows: BTreeMap::new(),
                 prefetched: 0,
                 addresses_given,
                 advice,
@@ -292,6 +299,11 @@ impl Direct {
             Ask::Run(Operation::Write(Write { stamp: None, .. })) if is_held_up => {
                 refusal(Failure::NoQuorum)
             }
+            Ask::Run(Operation::Follow(_))
+                if self.follows.get(&shard) == Some(&MAX_FOLLOWS_PER_SHARD) =>
+            {
+                refusal(Failure::Overloaded)
+            }
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
             Ask::Run(mut operation) => {
                 login.stamp(&mut operation);
@@ -304,7 +316,8 @@ impl Direct {
                     Operation::List { .. } => Pending::Listing,
                     Operation::Follow(follow) => {
                         replicas(server).listen(shard, &follow.interest);
-                        Pending::Read
+                        *self.follows.entry(shard).or_default() += 1;
+                        Pending::Follow(shard)
                     }
                     _ => Pending::Write,
                 };
@@ -364,6 +377,9 @@ impl Direct {
     ) {
         let (id, pending) = self.calls.remove(ticket as usize);
         self.listings -= usize::from(pending == Pending::Listing);
+        if let Pending::Follow(shard) = pending {
+            self.follows.entry(shard).and_modify(|count| *count -= 1);
+        }
         let is_revoked = login.require().is_err();
         let reply = match reply {
             None => return,

@@ -247,6 +247,38 @@ fn nothing_outside_the_users_prefixes_is_shown_or_written() {
     assert_eq!(listing.clone().into_keys(), [Key::new(b"m:1")]);
 }
 
+fn follow(shard: u16) -> Call {
+    Call { id: ID, shard, membership: 0, ask: Ask::Run(Operation::Follow(Box::default())) }
+}
+
+fn followed(keys: &[&[u8]]) -> Outcome {
+    let keys = Some(keys.iter().map(|key| Key::new(key)).collect());
+    Outcome::Followed(Box::new(pawl_core::Followed { bookmarks: Vec::new(), keys }))
+}
+
+#[test]
+fn a_watcher_hears_of_no_key_outside_its_prefixes() {
+    let (mut client, ..) = entered_as(Role::Reader);
+    client.send(frames(&[follow(0)]));
+    client.end(0, followed(&[b"m:1", b"other"]));
+    assert_eq!(replies(&mut client), [CallReply::Ran(followed(&[b"m:1"]))]);
+
+    let (mut out, keys) = (Vec::new(), vec![Key::new(b"other"), Key::new(b"m:1")]);
+    client.session.give_hint(0, keys, &client.node, &mut out);
+    let hint = pawl_resp::decode_frame::<(u64, CallReply)>(&out, 99).unwrap().unwrap().0.1;
+    assert_eq!(hint, CallReply::Hint(0, vec![Key::new(b"m:1")]));
+}
+
+#[test]
+fn a_client_has_only_a_few_follows_of_a_shard_at_once() {
+    let (mut client, ..) = entered_as(Role::Reader);
+    client.send(frames(&[0, 0, 0, 0, 0, 1].map(follow)));
+    assert_eq!(replies(&mut client), [CallReply::Ran(Outcome::Failed(Failure::Overloaded))]);
+    client.end(0, followed(&[]));
+    client.send(frames(&[follow(0)]));
+    assert_eq!(replies(&mut client), [CallReply::Ran(followed(&[]))]);
+}
+
 #[test]
 fn a_call_that_no_client_should_make_closes_the_connection() {
     let astray = |call: Call| Call { shard: (call.shard + 1) % 4, ..call };

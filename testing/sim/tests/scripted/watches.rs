@@ -161,6 +161,17 @@ fn one_replica_that_missed_a_write_confirms_nothing() {
 }
 
 #[test]
+fn nor_does_it_beside_one_whose_feed_is_new() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    shard.write(0, "new", &[A, B, C, D]);
+    shard.lose_messages();
+    shard.restart(D, EMPTY);
+    shard.recover(D, &[A, B]);
+    assert_eq!(site.next_round(shard, &[D, E]), told(&["new"]));
+}
+
+#[test]
 fn a_bookmark_means_nothing_to_a_replica_that_has_restarted() {
     let shard = &mut holding_old();
     let (mut site, _) = Site::watching(shard);

@@ -26,7 +26,7 @@ import clusters
 import tools
 
 BASE_PORT, PROXY_PORT = 21_000, 22_000
-TIMEOUT_MS = 10_000
+IDLE_SECONDS = 10
 KEYS_PER_CONNECTION = 1000
 CHANGE = re.compile(rb"\*4\r\n\$\d+\r\n([^\r]*)\r\n\$16\r\n(\w{16})\r\n:(\d+)\r\n(?:\$-1|\$\d+\r\n([^\r]*))\r\n")
 
@@ -42,13 +42,15 @@ def connect(port: int) -> socket.socket:
 
 
 class PawlWatcher:
+    timeout_ms = 1000 * IDLE_SECONDS
+
     def __init__(self, port: int, keys: list[bytes]) -> None:
         self.link, self.cursors, self.input = connect(port), dict.fromkeys(keys, b"0"), b""
         self.errors = 0
         self.ask()
 
     def ask(self) -> None:
-        self.link.sendall(command(b"PAWL.WATCH", b"%d" % TIMEOUT_MS, *(word for it in self.cursors.items() for word in it)))
+        self.link.sendall(command(b"PAWL.WATCH", b"%d" % self.timeout_ms, *(word for it in self.cursors.items() for word in it)))
 
     def receive(self) -> list[int] | None:
         """The versions in a whole reply. The caller must then ask again."""
@@ -210,9 +212,9 @@ def million(pawl: clusters.Pawl, ports: list[int], count: int, turns: int, secon
             serve_for(selector, 0.5)
         serve_for(selector, 2)
         began = usage(pawl.pids())
-        serve_for(selector, idle := TIMEOUT_MS / 1000)
+        serve_for(selector, IDLE_SECONDS)
         ended = usage(pawl.pids())
-        print("cores at each node:", [round((end[0] - start[0]) / idle, 3) for start, end in zip(began, ended, strict=True)])
+        print("cores at each node:", [round((end[0] - start[0]) / IDLE_SECONDS, 3) for start, end in zip(began, ended, strict=True)])
         print("bytes for a watch:", round(sum(end[1] - start[1] for start, end in zip(before, ended, strict=True)) / count))
         print("reads with watches:   ", load(pawl, selector, *rate))
         print("errors:", sum(watcher.errors for watcher in watchers), flush=True)
@@ -229,7 +231,9 @@ def main() -> None:
     parser.add_argument("--watches", type=int, default=1_000_000)
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=5)
+    parser.add_argument("--timeout-ms", type=int, default=PawlWatcher.timeout_ms, help="of each PAWL.WATCH")
     options = parser.parse_args()
+    PawlWatcher.timeout_ms = options.timeout_ms
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if options.etcd:
         setattr(tools, "etcd", options.etcd.joinpath)  # noqa: B010

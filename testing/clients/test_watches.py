@@ -3,6 +3,7 @@
 import json
 import re
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -113,10 +114,11 @@ def test_a_watch_ends_when_its_client_hangs_up(insecure: Cluster, proxy: Proxy, 
 
 def test_a_watch_obeys_prefixes_and_ends_with_its_password(fresh: Cluster, tmp_path: Path) -> None:
     run(fresh.binary, "user", "add", "--dir", fresh.dir, "tenant", "--role=reader", "--prefix=mine:")
+    tls = ssl.create_default_context(cafile=fresh.ca)
     with (
         Proxy(fresh, tmp_path, "--user=tenant") as proxy,
         Driver("redis-py", fresh, "plain", user="tenant") as refused,
-        Driver("redis-rs", fresh, "plain", user="tenant") as at_node,
+        tls.wrap_socket(socket.create_connection(("127.0.0.1", fresh.ports[0]), timeout=30), server_hostname="127.0.0.1") as at_node,
         socket.create_connection(("127.0.0.1", proxy.ports[0]), timeout=30) as at_proxy,
     ):
         [(_, cursor, _, _)] = refused("PAWL.WATCH", 0, "mine:a", 0)
@@ -127,10 +129,11 @@ def test_a_watch_obeys_prefixes_and_ends_with_its_password(fresh: Cluster, tmp_p
         assert replies.readline().startswith(b"-NOPERM")
 
         at_proxy.sendall(b"PAWL.WATCH 60000 mine:a %s\r\n" % cursor.encode())
-        at_node.submit("PAWL.WATCH", 60000, "mine:a", cursor)
+        at_node.sendall(f"AUTH tenant {fresh.password('tenant')}\r\nPAWL.WATCH 60000 mine:a {cursor}\r\n".encode())
         wait_until(lambda: watches_at(fresh) == 1)
         run(fresh.binary, "user", "remove", "--dir", fresh.dir, "tenant")
-        assert "NOAUTH" in next_answer(at_node)["error"]
+        from_node = at_node.makefile("rb")
+        assert [from_node.readline(), from_node.readline()[:7]] == [b"+OK\r\n", b"-NOAUTH"]
         assert replies.readline().startswith((b"-NOPERM", b"-TRYAGAIN"))
 
 

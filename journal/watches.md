@@ -1,0 +1,67 @@
+# Watches
+
+## The problem
+
+A worker that had to react to a fence could only poll. On 10,000 fences it made 145,000 reads a second, which is more than the customer's whole load.
+The usual complaint about other stores' watches is that they die silently. So the aim was a watch that gives the last value within 2 s or says that it cannot.
+
+The interface was chosen first. With Valkey and Redis, each form of subscription silently lost events in some client library after a dropped connection or a slot's move. A long poll with cursors lost none.
+
+## How to know that nothing has changed
+
+Hints get lost, so something must confirm each second that the watched registers are as they were. Only the last of these was built. The others were ruled out on paper.
+
+| Way | Cost while nothing changes | Why not |
+|---|---|---|
+| Read every register again | A million reads a second for a million watches | It is the poll, moved into the server |
+| Compare digests of ranges, as first designed | One request a shard | A digest cannot say which key changed, so any write in a busy shard starts a descent of several round trips. A library cannot compute positions, which are secret |
+| Replicas keep each watch | One request a shard | A watch takes memory at five nodes, and must be registered again after each restart or move |
+| The proxy registers its watches at one node | One request a proxy | The best at rest. But it is a second protocol, with its own failover, and the node holds every proxy's keys |
+| **Members keep a feed of settled keys** | One request a shard, from each thread that watches | |
+
+The feed made the rest small. A follow is an ordinary operation, so it has the coordinator's rolls, leases and moves, and the library's relay, with no new code. The watches only begin operations, so one module serves the node, the proxy and the library.
+
+Three points took thought, and each now has a scripted run and a mutation:
+
+- A feed of settles is not enough, because a write is complete before its settles arrive, and they may all be lost. Members also name every unsettled register.
+- Asking only a read quorum is cheaper, but then a node's death makes every follower read all its registers again, just when the cluster is weakest. So all five replicas are asked.
+- A restarted replica's first bookmark cannot be trusted until the next round.
+
+The first design put the era and the tag in the cursor, and then compared values. A hash of the version and the value does both in 8 bytes.
+
+## Measured
+
+`testing/benchmarks/watches.py`, with five nodes of two cores each, 200 shards, and six cores for the clients. Other work ran on the machine's other 16 cores. etcd is reached through its JSON gateway.
+
+### From a write's acknowledgement to one watcher
+
+The lowest and highest p99 of three runs of 400 writes, in ms. The watcher is at another node than the writer.
+
+| | At a node | Through a proxy | etcd |
+|---|---|---|---|
+| Hints from one member | 25.8 to 27.0 | 1.3 to 26.5 | 0.5 to 1.2 |
+| **Hints from a read quorum** | **0.5 to 0.9** | **0.7 to 1.7** | 0.5 to 1.2 |
+| The same, from the write's request | 2.6 to 4.4 | 2.8 to 5.0 | 3.7 to 8.2 |
+
+One hinting member seemed enough, since every member gets every settle. But only those that confirmed the write get it at once. The others' waits up to 25 ms for a packet to share. A read quorum always has one that confirmed. It costs a second read for each change.
+
+The median is 0.3 to 0.4 ms, and etcd's is 0.1. The floor here is a hint's hop and a read's round trip, since no value is taken from a hint. A read's median under load is 0.23 ms.
+
+### A million watches
+
+A thousand connections each watch a thousand keys of their own at the nodes.
+
+| | Timeout | Cores at each node, at rest | Bytes a watch | Read p99 without and with, in ms |
+|---|---|---|---|---|
+| All rounds at the same moment | 30 s | 0.104 to 0.113 | 139 | 1.7, 10.2 |
+| **Rounds in batches** | 10 s | 0.065 to 0.070 | 111 to 133 | 2.0, 5.4 and 4.1, 1.7 |
+
+At first a thread began all its 200 rounds together, to share packets. Each named a thousand keys in 2 KB, to five replicas, and each timeout asked for all 200 again.
+Now a few rounds begin every 5 ms, long timeouts are rounded to half a second so that they share rounds, and an interest that has not changed is not merged again.
+These three came together, so what each gains alone is not known.
+
+## What is left
+
+- A thread sends a follow for each watched shard each second. That is cheap for a few keys, or a few threads. 100,000 proxies that each watched 100 shards would send ten million a second. Registering them at one node would be the cure.
+- A follow scans the shard's last second of writes, so a hot shard's cost is its writes times its followers.
+- A change is read up to three times: for each of two hints, and in the next round. A tag in the feed would make that once.

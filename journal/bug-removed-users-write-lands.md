@@ -32,11 +32,22 @@ A salvage can still revive any record from an old disk. The simulator has no lin
 
 ## What is still open
 
-Without [leases](leases.md), a second running copy of a node can answer for the first. If the first holds the write, and the host resets its links, the command succeeds, and the write lands when that copy is let back.
+With `--trust-single-copies`, a second running copy of a node can answer for the first. If the first holds the write, and the host resets its links, the command succeeds, and the write lands when that copy is let back.
 [`clone_keeps_revoked_write`](../testing/bugs/clone_keeps_revoked_write.py) is expected to show it. In its control the first copy is killed.
 
 To the operator and to every other node, those two runs are the same until the first copy returns. So the command cannot fail in one alone. The members would have to refuse the record when it comes, and cannot tell it from one that is complete.
 What is left is a new epoch in every shard, which we tried and undid.
+
+That argument holds only with `--trust-single-copies`, where the operator has said that no second copy runs. A clone-safe shard can tell the two runs apart, by its rolls. And a member may always refuse a store, so long as somebody can still finish the record.
+
+| Option, for clone-safe shards | Verdict |
+|---|---|
+| Each store names its sender's life | Bytes on every write, and a coordinator need not be a member |
+| The ghost drops the record when it learns of the revocation | Its stores leave before the new list arrives |
+| Members refuse the store, and copy from its sender, since pages carry rolls already | Built. No message changes. A write that is under way as its password is revoked may end `UNCERTAIN`, and is finished by the next sweep |
+
+At first a member took only the very tag that it had copied. On real nodes the revocation then never ended: each try to finish the record was outbid, and its rewrite had a new tag.
+A scripted run shows the write landing without this rule. On real processes, one try of the script above in a clone-safe cluster did not show it even before the rule: the first copy must store before it hears of the second.
 
 A salvage can revive such a write too, from one old disk among four true ones. [`salvage_revives_revoked_write`](../testing/bugs/mended/salvage_revives_revoked_write.py) showed it. A salvage now [lists such a write and asks](lasting-revocations.md). It does not come back from true disks, nor in a resume.
 

@@ -46,6 +46,17 @@ A vouch may choose a change that was never complete, and a later salvage may fin
 | Take only higher versions from disks of earlier epochs | A second salvage would no longer mend the plain writes that a mistaken one lost |
 | The same, but only for changes, which a mark in the writer tells apart | Built, with `salvage --redo` for the mistake |
 
+At first a disk named its epoch only once it served in it, and nothing waited for that flush. A power cut then left disks that held the winner and looked as old as the one with its rival.
+
+| Option | Verdict |
+|---|---|
+| Serve only once the stamp is flushed | Not enough. The true disks may be ones that gathered, and that the vouch never reached |
+| Name the ballot as the epoch when gathering | A salvage that was cut short would make its disks outrank true ones |
+| Keep the gathering's ballot beside the epoch, and let the next fence say whether it was vouched for | Built. It shares the gathering's flush, and adds one to a resume that had nothing to write |
+
+A recovery still waits for no stamp, so that a replica with a full disk can serve reads. It reports its disk as behind until the stamp is flushed.
+A ledger that has caught up from halted nodes does not know which ballot was vouched for, and goes by the epochs alone.
+
 ## Cost
 
 Five nodes and eight shards on one quiet machine of 32 cores, with one Python client and values of 200 bytes. Four runs each of `cd75ca3a` and `04900df6`, in turn. Each cell is the median, and then the range.

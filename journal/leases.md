@@ -46,9 +46,16 @@ The cores waited for the host for 1 to 40 s in a run, so the latencies are too n
 
 Twenty nodes that shared one core, under a closed loop of 8,000 requests, took up to 7 s to answer. A zone restarted empty meanwhile. No lease lapsed. Nor did any while the disks of five nodes hung.
 
-## What is still open
+## A voter that missed a readmission
 
-Without leases, a second copy can still [land a revoked password's write](bug-removed-users-write-lands.md#what-is-still-open). That includes a clone-safe cluster, and so the default for fewer than seven nodes.
+Readmitted processes have heard from no majority, so only their clocks ranked them above earlier lives. A voter that was away could know a higher life of each, and ended them all when it returned.
+The same cause had a worse effect, which we found by reading and then scripted. If the absent voter's own clock had been ahead, it outranked a successor that the readmitted majority had let in, and took over with its old memory and no wait.
+
+| Option | Verdict |
+|---|---|
+| A readmission begins a generation | Ends the absent survivors too, whose memories the shards may need |
+| A life's number begins with its electorate's | Built. The clock has the low 43 bits, in milliseconds |
+| The same, with the raised lives put on every roll by the manifest | A manifest that arrives late would end processes that had meanwhile been admitted in the usual way. So a raised life comes onto rolls only when its process takes it up |
 
 ## At full size
 
@@ -56,9 +63,29 @@ One run each of `pawl chaos NAME --size full` at `d5b9548e`, with default settin
 
 | Scenario | Healed after | Verdict |
 |---|---|---|
-| `undeclared-rack` | 2.5 s | **Failed:** 2 of 312,278 reads got `TRYAGAIN` during the recovery. The cause is not known |
+| `undeclared-rack` | 2.5 s | **Failed:** 2 of 312,278 reads got `TRYAGAIN` during the recovery. See below |
 | `declared-rack` | 0.8 s | Passed, with a read p99 of 53 ms through the outage and the recovery |
 | `zone-outage` | 2.0 s | Passed, with 262 ms |
 | `stale-majority` | 0.7 s | Passed |
 
 `restart-loop` and the full narrowed crowd were not run.
+
+### The two failed reads
+
+That run's records were not kept, and three more cuts with the same build did not fail. Reading found a way to this very refusal, which a test of the coordinator then showed.
+
+A replica that has recovered exposes every unsettled record, such as one that a write stored just as the rack went. A read that asks it tries to finish that record, and cannot until a write quorum is back. It used to ask the other replicas at its first timeout, and they gave a lower floor.
+But a shard whose writes are being refused now refuses hopeless requests after 25 ms, which is that same timeout. So the read was refused before it had asked them. It now asks them as soon as it finds no write quorum, and is not hopeless until they have answered.
+
+With that change, one run each on 16 cores, which the load and the 20 nodes saturate. All passed, and no read failed without an excuse.
+
+| Scenario | Healed after | Read p99 |
+|---|---|---|
+| `rack-event` | 2.9 s | 0.9 s in the recovery |
+| `undeclared-rack` | 2.9 s | 1.3 s in the recovery, and 1.1 to 1.2 s before the change |
+| `declared-rack` | 0.4 s | 1.0 s through the outage and the recovery |
+| `zone-outage` | 0.6 s | 1.6 s, likewise |
+| `stale-majority` | 0.6 s | |
+| `restart-loop` | 3.1 s | |
+
+Where we looked, the load itself was late with most requests during the recovery. So these latencies show a lack of cores, and say nothing of the 262 ms above.

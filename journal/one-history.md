@@ -49,3 +49,11 @@ A ledger catches up unasked only from a cluster that serves. Doing so from halte
 The ledger keeps each key's last reset, and a salvage adds them by the path that a pending reset already took. They hold keys and values, so they cannot go into the manifest, and another copy does not learn them.
 
 A salvage that can prove its assumption false says so, but `--yes` still goes ahead. It is the documented step after a resume has found no matching disk, and no other step would work.
+
+## What is left
+
+**After a restore from a backup of running nodes, no salvage can leave out the writes that followed the backup.** That restore is a salvage from old disks, under a ledger that names their epoch. So is a mistaken salvage after a power cut, and the ledger and all the disks are the same in both.
+Given a disk with the later writes, the next salvage must bring them back in the second case, since they were acknowledged and nobody chose to drop them. It then does so in the first. Only the operator knows which it was, and shows it by keeping such disks away.
+
+**Two operators across a partition can be stopped, at a price that we have not paid.** Each side has a read quorum, which is all that signing needs. If a change that only adds rights or nodes needed a write quorum, one side would be refused.
+But then nobody could add a user or a replacement node while any shard only reads.

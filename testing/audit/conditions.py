@@ -19,6 +19,8 @@ State = tuple[Value, ...]
 Indices = frozenset[int]
 Possibility = tuple[State, Indices, Indices]
 
+EMPTY: State = (None,) * len(FIELDS)
+
 
 def first_misfit(ops: list[Op]) -> Op | None:
     """Returns None, or the first operation to return that no order explains."""
@@ -70,7 +72,7 @@ class Search:
                     self.first_read.setdefault(value, op.end)
 
     def first_misfit(self) -> Op | None:
-        possible: set[Possibility] = {((None,) * len(FIELDS), frozenset(), frozenset())}
+        possible: set[Possibility] = {(EMPTY, frozenset(), frozenset())}
         for _, event, index in sorted(self._events()):
             op = self.ops[index]
             if event == RETURN:
@@ -117,7 +119,8 @@ class Search:
     def _after(self, index: int, state: State, placed: Indices, used: Indices) -> Iterator[Possibility]:
         op = self.ops[index]
         if (wrong := misfit_field(op, state)) is None:
-            state = with_value(state, op.field, op.value) if op.may_take_effect else state
+            if op.may_take_effect:
+                state = EMPTY if op.command == "DEL" else with_value(state, op.field, op.value)
             yield self._with_readers(state, placed | {index}, used)
             return
         for (field, command, expected, value), spares in self.spares.items():

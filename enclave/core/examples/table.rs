@@ -120,8 +120,14 @@ fn load(
 fn serve(mut replica: Replica) -> Replica {
     let Report { incarnation, digest, .. } = replica.report(&NoDisk);
     for action in [
-        Action::Fence { abandoned: Vec::new(), skipped: Vec::new() },
-        Action::Gather { sources: vec![0], lift_below: None, resets: Vec::new(), outdated: None },
+        Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+        Action::Gather {
+            sources: vec![0],
+            lift_below: None,
+            resets: Vec::new(),
+            outdated: None,
+            may_open: true,
+        },
         Action::Vouch { digest, lives: None, era: FIRST_ERA },
     ] {
         replica.obey(&Order { shard: 0, incarnation, ballot: EPOCH, action }, 0, &NoDisk);

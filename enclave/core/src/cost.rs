@@ -200,8 +200,14 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
         replica.finish_loading(Cache::new(settings), 0);
     }
     for action in [
-        Action::Fence { abandoned: Vec::new(), skipped: Vec::new() },
-        Action::Gather { sources: vec![node], lift_below: None, resets: vec![], outdated: None },
+        Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+        Action::Gather {
+            sources: vec![node],
+            lift_below: None,
+            resets: vec![],
+            outdated: None,
+            may_open: true,
+        },
         Action::Vouch { digest: 0, lives: None, era: FIRST_ERA },
     ] {
         let incarnation = replica.report(&Disk).incarnation;

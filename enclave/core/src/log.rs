@@ -45,6 +45,9 @@ impl<R> Entry<R> {
 pub struct DiskStamp {
     /// The last epoch in which the replica served. 0 if it has not since its disk was found not to be whole.
     pub epoch: Epoch,
+    /// The ballot of the last gathering that it has finished since, or 0. Only the operator knows whether that
+    /// opened an epoch.
+    pub gathered: Epoch,
     /// Tombstones up to this tag may have been forgotten.
     pub horizon: Tag,
     /// The XOR of a keyed hash of each register's key and highest tag. It is never sent or shown.

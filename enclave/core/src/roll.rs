@@ -73,9 +73,9 @@ impl Life {
         Life { epoch, number: next.max(now.min(Micros::MAX / 2)), tiebreak: random as u64 }
     }
 
-    /// Another life of the same process.
-    pub(crate) fn above(self, last: Option<Life>, epoch: Epoch) -> Life {
-        Life::after(last, epoch, self.number, self.tiebreak.into())
+    /// Another life of the same process, whose number is at least `least`.
+    pub(crate) fn above(self, last: Option<Life>, epoch: Epoch, least: u64) -> Life {
+        Life::after(last, epoch, least, self.tiebreak.into())
     }
 
     /// Of the life of a whole process.

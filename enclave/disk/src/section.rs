@@ -23,6 +23,7 @@ const REPLACE: u8 = 1;
 const REMOVE: u8 = 2;
 const CLEAR: u8 = 3;
 const STAMP: u8 = 4;
+const GATHERED_STAMP: u8 = 5;
 
 /// Adds one frame's worth of the items to `out`. Neighbours of one shard share a section, and of
 /// their stamps only the last is kept. No entry is parted from the stamp that follows it.
@@ -122,8 +123,12 @@ fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> 
         }
         Entry::Replace(key, None) => (REMOVE, key).serialize(out),
         Entry::Clear => CLEAR.serialize(out),
-        &Entry::Stamp(DiskStamp { epoch, horizon, digest }) => {
-            (STAMP, epoch, digest, Some(horizon).filter(|&it| it != Tag::NONE)).serialize(out)
+        &Entry::Stamp(DiskStamp { epoch, gathered, horizon, digest }) => {
+            let stamp = (epoch, digest, Some(horizon).filter(|&it| it != Tag::NONE));
+            match gathered {
+                0 => (STAMP, stamp).serialize(out),
+                ballot => (GATHERED_STAMP, ballot, stamp).serialize(out),
+            }
         }
     }
 }
@@ -134,9 +139,15 @@ fn read_entry<'a>(records: &mut RecordReader, bytes: &mut &'a [u8]) -> Option<En
         REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key), Some(it)))?,
         REMOVE => Entry::Replace(Key::deserialize(bytes).ok()?, None),
         CLEAR => Entry::Clear,
-        STAMP => {
+        kind @ (STAMP | GATHERED_STAMP) => {
+            let gathered = if kind == STAMP { 0 } else { u64::deserialize(bytes).ok()? };
             let (epoch, digest, horizon) = <(_, _, Option<Tag>)>::deserialize(bytes).ok()?;
-            Entry::Stamp(DiskStamp { epoch, digest, horizon: horizon.unwrap_or(Tag::NONE) })
+            Entry::Stamp(DiskStamp {
+                epoch,
+                gathered,
+                digest,
+                horizon: horizon.unwrap_or(Tag::NONE),
+            })
         }
         _ => return None,
     })
@@ -149,7 +160,7 @@ mod tests {
     use super::*;
 
     fn stamp(digest: u64, horizon: Tag) -> Entry {
-        Entry::Stamp(DiskStamp { epoch: 2, horizon, digest })
+        Entry::Stamp(DiskStamp { epoch: 2, gathered: 0, horizon, digest })
     }
 
     #[test]
@@ -160,6 +171,16 @@ mod tests {
         write_frame(&mut items.map(|it| (7, it)).iter().peekable(), &mut bytes);
         let start = [7, 0, 23, 0, 0, 0, 3, 2, 1, 0, b'k', 4];
         assert_eq!(bytes, [&start[..], &2u64.to_le_bytes(), &3u64.to_le_bytes(), &[0]].concat());
+    }
+
+    #[test]
+    fn a_stamp_keeps_the_ballot_of_a_gathering() {
+        let stamp = DiskStamp { epoch: 2, gathered: 9, horizon: Tag::NONE, digest: 3 };
+        let (items, mut bytes) = ([(7, Entry::Stamp(stamp))], Vec::new());
+        write_frame(&mut items.iter().peekable(), &mut bytes);
+        let numbers = [9, 2, 3].map(u64::to_le_bytes);
+        assert_eq!(bytes, [&[7, 0, 26, 0, 0, 0, 5], numbers.as_flattened(), &[0]].concat());
+        assert_eq!(Vec::from_iter(decode_frame(&bytes)), items);
     }
 
     #[test]

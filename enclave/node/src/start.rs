@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
@@ -95,10 +95,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// Runs this program again in this process, with none of its memory or sockets. It returns only if that fails.
 fn start_afresh() -> io::Error {
-    match env::current_exe() {
-        Ok(program) => process::Command::new(program).args(env::args_os().skip(1)).exec(),
-        Err(error) => error,
+    let run = |program: &Path| {
+        let mut words = env::args_os();
+        process::Command::new(program).arg0(words.next().unwrap_or_default()).args(words).exec()
+    };
+    // The path comes first, since it names the process. It is gone once an upgrade has replaced the file.
+    if let Ok(program) = env::current_exe() {
+        _ = run(&program);
     }
+    run(Path::new("/proc/self/exe"))
 }
 
 fn serve(args: &Args) -> anyhow::Result<()> {

@@ -3,9 +3,11 @@
 //! Of two lists of users the one with the higher serial wins, but revocations only accumulate. They are
 //! signed apart from the list, so that a node can keep and pass on those of a list that has lost.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::PasswordId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Authority, BadSignature, Revocations, Signable, Signed, User, Verified};
@@ -31,6 +33,8 @@ pub struct SignedAccess {
 pub struct VerifiedAccess {
     signed: SignedAccess,
     in_force: Access,
+    /// Those that are revoked, of all users.
+    passwords: BTreeSet<PasswordId>,
 }
 
 impl Signable for UserList {
@@ -80,6 +84,10 @@ impl VerifiedAccess {
         Some(VerifiedAccess::of_genuine(merged))
     }
 
+    pub fn is_revoked(&self, password: PasswordId) -> bool {
+        self.passwords.contains(&password)
+    }
+
     /// The form to pass on to others.
     pub fn signed(&self) -> &SignedAccess {
         &self.signed
@@ -101,7 +109,8 @@ impl VerifiedAccess {
         let &UserList { serial, ref users } = signed.list.claimed();
         let users = users.iter().filter_map(|user| user.without(&revoked)).collect();
         let version = serial + revoked.count() as u64;
-        VerifiedAccess { in_force: Access { serial, version, users, revoked }, signed }
+        let passwords = revoked.iter().map(|(_, password)| password).collect();
+        VerifiedAccess { in_force: Access { serial, version, users, revoked }, signed, passwords }
     }
 }
 

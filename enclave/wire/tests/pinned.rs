@@ -320,12 +320,13 @@ fn status() -> Status {
 
 fn orders() -> Orders {
     let actions = [
-        Action::Fence { abandoned: vec![3], skipped: vec![4..6, 7..8] },
+        Action::Fence { opened: 9, abandoned: vec![3], skipped: vec![4..6, 7..8] },
         Action::Gather {
             sources: vec![5],
             lift_below: Some(6),
             resets: vec![record()],
             outdated: Some((7, vec![8])),
+            may_open: true,
         },
         Action::Vouch { digest: 7, lives: Some(vec![(10, 11)]), era: 12 },
         Action::Confirm { membership: 8 },

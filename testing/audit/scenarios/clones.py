@@ -243,6 +243,7 @@ def lapsed_leases(trial, host):
     time.sleep(2.2)  # For the leases to run out.
     with trial.span("silent"):
         status = host.ask("status")
+        trial.folder.note(f"status: {status.stdout}{status.stderr}")
         trial.expect(status.returncode and "pawl readmit" in status.stdout, "status fails, and says to run `pawl readmit`")
         time.sleep(3)
     trial.heal("readmit", "--yes")

@@ -10,6 +10,7 @@ from host import wait_until
 from layouts import Shard
 from network import LARGE, TRAP
 from recorder import versioned_write, watched_key
+from rivals import key_of
 from trial import QUIET_PROXY, scenario
 
 
@@ -50,6 +51,14 @@ class Register:
         self.trial.require(meanwhile or outcome == "ok", "a reset succeeds")
 
 
+def clear_raced(trial, family):
+    """Resets the register that the rivals race for most. To its history that is a delete."""
+    key, start = key_of(trial.target, "hot", family), now()
+    trial.require(trial.host.operate("reset", key, "--delete", "--version=0", "--yes"), f"a reset of a {family} register succeeds")
+    with trial.folder.ops_file("operator") as file:
+        print(json.dumps(Op("operator", "command", "DEL", key, 0, None, start, now(), "ok")), file=file)
+
+
 @scenario("No old disk undoes a reset", "w4 w3 notaries racks", leased=True)
 def reset(trial, host):
     """Members that missed a reset, and disks from before or just after it, come back in recoveries and salvages."""
@@ -61,6 +70,7 @@ def reset(trial, host):
             missing = trial.most(Shard.writes)
             host.cut(missing, rest=[*host.others(missing), "operator"])
             register.reset()
+            clear_raced(trial, "hash" if halts else "swapped")
             trial.heal()
             for old in (frozen, host.snapshot()):
                 victims, bad = trial.most(Shard.heals), trial.most(Shard.replicas_read)

@@ -48,8 +48,8 @@ pub fn amendment() -> Amendment {
 
 pub fn orders() -> Orders {
     let actions = [
-        Action::Fence { abandoned: vec![3], skipped: vec![1..6, 7..8] },
-        Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], outdated: None },
+        Action::Fence { opened: 9, abandoned: vec![3], skipped: vec![1..6, 7..8] },
+        Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], outdated: None, may_open: true },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
         Action::Vouch { digest: 1, lives: Some(vec![(0, 1)]), era: 1 },

@@ -11,7 +11,7 @@ use crate::{Edit, edited};
 
 pub const KEY: SealingKey = [7; 32];
 const ENTRIES: u8 = 12;
-const STAMP: DiskStamp = DiskStamp { epoch: 1, horizon: Tag::MAX, digest: 2 };
+const STAMP: DiskStamp = DiskStamp { epoch: 1, gathered: 3, horizon: Tag::MAX, digest: 2 };
 
 static SEGMENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let state = tempfile::tempdir().unwrap();

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Outbox, Peeked, ProcessId, Processes, Replica, Report, Request, Response, Roll, RoundId,
-    Screened, Settings, ShardId, Source, Tag,
+    Outbox, PasswordId, Peeked, ProcessId, Processes, Replica, Report, Request, Response, Roll,
+    RoundId, Screened, Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -32,6 +32,7 @@ pub struct Node {
     pub replicas: Vec<Option<Replica>>,
     pub disk: Disk,
     pub leasing: Leasing,
+    pub revoked: Option<PasswordId>,
     /// Replies that wait for a flush.
     held: Vec<(NodeId, Response)>,
     is_loading: bool,
@@ -53,6 +54,7 @@ impl Node {
             replicas: (0..settings.memberships.len() as ShardId).map(replica).collect(),
             disk: Disk::new(image),
             leasing: Leasing::new(((entropy >> 64) as u64).wrapping_add(1)),
+            revoked: None,
             held: Vec::new(),
             is_loading: true,
         }
@@ -169,7 +171,10 @@ impl Node {
         let Some(shard) = message.shard() else { return };
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
         let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
-        let Some(response) = replica.receive(from, message, &self.disk) else { return };
+        let refusal = replica.refuse_revoked(from, &message, |it| self.revoked == Some(it));
+        let Some(response) = refusal.or_else(|| replica.receive(from, message, &self.disk)) else {
+            return;
+        };
         let has_answered = match &response.message {
             Message::Reply { reply, .. } => reply.is_ok(),
             Message::Page { page, .. } => wants_witness && page.is_some(),

@@ -2,7 +2,12 @@
 
 #[test]
 fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
-    let coverage = pawl_sim::sweep(0..600, 2).merge(pawl_sim::sweep(1000..1400, 2));
+    use pawl_sim::Mark::*;
+    let with_changes = pawl_sim::sweep(1000..1400, 2);
+    for fault in [TookOverFromGhost, Outlived, Moved, Reset, Resumed, SalvagedWithinBound] {
+        assert!(with_changes.count(fault) > 0, "no run with changes met {fault:?}");
+    }
+    let coverage = pawl_sim::sweep(0..600, 2).merge(with_changes);
     let coverage = coverage.merge(pawl_sim::sweep(2950..3050, 2));
     assert_eq!(coverage.unreached(), [], "\n{coverage}");
     assert!(coverage.count(pawl_sim::Mark::Undecided) < 10, "\n{coverage}");

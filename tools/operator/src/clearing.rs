@@ -4,10 +4,11 @@
 //! or hold a write that has been begun, and only that node can say that it does not. Nothing here
 //! gives an order or holds up a request. `docs/protocol.md` has the argument.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pawl_core::{Epoch, Incarnation, NodeId};
+use pawl_core::{Epoch, Incarnation, NodeId, Report, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 
@@ -32,6 +33,15 @@ pub(crate) enum Cause {
     Uncleared,
 }
 
+/// A member that serves.
+#[derive(Clone, PartialEq)]
+struct Life {
+    shard: ShardId,
+    incarnation: Incarnation,
+    epoch: Epoch,
+    roll: u64,
+}
+
 /// Finds out whether every node has the folder's list, and so has logged the password out. If it `may_have_written`,
 /// also waits until each of its writes has taken effect or never can.
 pub(crate) fn conclude(
@@ -49,6 +59,8 @@ pub(crate) fn conclude(
         })?;
         if may_have_written {
             require(Cause::NotServing, &|status| lives(status).is_some())?;
+            let all = survey.present().filter_map(|(node, status)| Some((node, lives(status)?)));
+            have_one_roll(&Vec::from_iter(all))?;
         }
         Ok(())
     };
@@ -68,6 +80,7 @@ fn clear_twice(fleet: &Fleet) -> Result<(), Holdup> {
         _ => None,
     };
     let before = with_each(&mut callers, Cause::NotServing, look)?;
+    have_one_roll(&Vec::from_iter(callers.iter().map(|it| it.0).zip(before.iter().cloned())))?;
     for _ in 0..2 {
         with_each(&mut callers, Cause::Uncleared, clear)?;
     }
@@ -90,12 +103,20 @@ fn clear(caller: &mut Caller) -> Option<()> {
 }
 
 /// Of the node's members, if they all serve.
-fn lives(status: &Status) -> Option<Vec<(Incarnation, Epoch)>> {
-    status
-        .reports
-        .iter()
-        .map(|it| Some((it.incarnation, it.standing.serving_epoch().filter(|_| status.is_open())?)))
-        .collect()
+fn lives(status: &Status) -> Option<Vec<Life>> {
+    let life = |&Report { shard, incarnation, roll, standing, .. }: &Report| {
+        let epoch = standing.serving_epoch().filter(|_| status.is_open())?;
+        Some(Life { shard, incarnation, epoch, roll })
+    };
+    status.reports.iter().map(life).collect()
+}
+
+/// In a clone-safe shard, a member that has not heard of a later life would still copy from the earlier one.
+fn have_one_roll(nodes: &[(NodeId, Vec<Life>)]) -> Result<(), Holdup> {
+    let rolls =
+        BTreeMap::from_iter(nodes.iter().flat_map(|it| &it.1).map(|it| (it.shard, it.roll)));
+    let differs = |life: &Life| rolls[&life.shard] != life.roll;
+    none_of(Cause::NotServing, nodes.iter().filter(|it| it.1.iter().any(differs)).map(|it| it.0))
 }
 
 fn with_each<T: Send>(

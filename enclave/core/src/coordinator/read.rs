@@ -84,6 +84,12 @@ impl Read {
         self.finish.is_some()
     }
 
+    /// Another read quorum may have a lower floor, and need nothing finished.
+    pub fn has_others_to_hear(&self, context: &Context) -> bool {
+        let is_unheard = |&node: &NodeId| !self.readings.includes(node) && context.may_answer(node);
+        context.membership.members().iter().any(is_unheard)
+    }
+
     pub fn into_finish(self) -> Option<Finish> {
         self.finish?.into_finish()
     }
@@ -238,6 +244,13 @@ impl Read {
         if self.repeats >= REPEATS_BEFORE_FINISHING || self.hedged {
             self.finish =
                 Some(Box::new(Writing::of_unsettled(self.readings.epoch(), record, context)));
+            if !context.membership.is_write_quorum(|node| context.may_answer(node)) {
+                for &node in context.membership.members() {
+                    if !self.readings.includes(node) {
+                        self.ask(node, self.readings.settled_tag(), context);
+                    }
+                }
+            }
         } else {
             self.repeat(context);
         }

@@ -99,6 +99,7 @@ impl Work {
         let may_answer = |node| context.may_answer(node);
         match self {
             Work::Read(read) if !read.is_finishing() => context.membership.can_read(may_answer),
+            Work::Read(read) if read.has_others_to_hear(context) => true,
             Work::List(_) | Work::Follow(_) => context.membership.is_read_quorum(may_answer),
             // A refusal is clean only if it reaches the client in time. Once the write has stored
             // something, it is better to wait for the disks.

@@ -2,7 +2,7 @@
 
 use super::electorate::is_majority_of;
 use super::{Electorate, LeaseReport, Voter};
-use crate::{Epoch, NodeId, Roll};
+use crate::{Epoch, Life, NodeId, Roll};
 
 /// One for each node that answers.
 type Reports<'a> = &'a [(NodeId, LeaseReport)];
@@ -26,7 +26,7 @@ impl Electorate {
         // A minority could not serve, and the next generation would have to do without it.
         let will_do = self.is_majority(|node| first.iter().any(|it| it.0 == node));
         let admitted = Roll::vouched(generation, if will_do { &first } else { &[] });
-        Electorate { generation, admitted, roll: Roll::default(), ..self.successor() }
+        Electorate { generation, roll: admitted.clone(), admitted, ..self.successor() }
     }
 
     /// Whether the lives that the operator has admitted are a majority by themselves.
@@ -36,10 +36,16 @@ impl Electorate {
 
     /// Admits these processes on the operator's word that no replaced life of any node is running.
     /// `None` unless they are a majority.
+    ///
+    /// They have not heard from a majority of the voters, so one that is away may know lives with higher numbers.
+    /// They are therefore given numbers above every life of an earlier electorate.
     pub fn readmitting(&self, reports: Reports) -> Option<Electorate> {
         let current = reports.iter().filter(|(_, report)| report.life.epoch >= self.generation);
-        let admitted = current.map(|(node, report)| (*node, report.life)).collect();
-        Some(Electorate { admitted, ..self.successor() }).filter(Electorate::admits_a_majority)
+        let (next, seen) = (self.successor(), current.map(|(node, report)| (*node, report.life)));
+        let raise = |life: Life| life.max(life.above(None, life.epoch, next.lowest_number()));
+        let admitted = seen.clone().map(|(node, life)| (node, raise(life))).collect();
+        let roll = seen.chain(self.roll.entries()).collect();
+        Some(Electorate { admitted, roll, ..next }).filter(Electorate::admits_a_majority)
     }
 
     /// The first of the two steps that change the voters. A majority is now one of both lists.

@@ -3,7 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId, Roll};
+use crate::{Epoch, Micros, NodeId, Roll};
+
+/// The low bits of a life's number, below the number of its electorate. A clock fills half of them at most, so
+/// no run of restarts can reach the numbers of the next electorate.
+const CLOCK_BITS: u32 = 43;
 
 #[derive(
     Clone,
@@ -25,9 +29,10 @@ pub struct Electorate {
     pub(super) voters: Vec<Voter>,
     /// While the voters change, the list that is to follow. Otherwise it is empty.
     pub(super) next_voters: Vec<Voter>,
-    /// What earlier lists of voters knew.
+    /// What earlier lists of voters knew, and the lives that the operator saw when it admitted any.
     pub(super) roll: Roll,
-    /// The lives that the operator has admitted, since there was no majority to do it.
+    /// The lives that the operator has admitted, since there was no majority to do it. Each comes onto a
+    /// roll only if its process takes it up.
     pub(super) admitted: Roll,
 }
 
@@ -66,6 +71,16 @@ impl Electorate {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let is_new = |next: &&Voter| self.voters.iter().all(|old| old.node != next.node);
         self.voters.iter().chain(self.next_voters.iter().filter(is_new)).map(|voter| voter.node)
+    }
+
+    /// Every life that is announced under this electorate is above this number, and every earlier one is below it.
+    pub(super) fn lowest_number(&self) -> u64 {
+        self.number.min(u64::MAX >> (CLOCK_BITS + 1)) << CLOCK_BITS
+    }
+
+    /// The least number for the life of a process that started at this Unix time.
+    pub(super) fn number_at(&self, started_at: Micros) -> u64 {
+        self.lowest_number() + (started_at / 1_000).clamp(1, 1 << (CLOCK_BITS - 1))
     }
 
     /// Whether these nodes have more than half of the votes, on both lists if there are two.

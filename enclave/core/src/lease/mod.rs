@@ -41,6 +41,8 @@ pub type ProcessId = u64;
 pub struct Lease {
     me: NodeId,
     own: Life,
+    /// The Unix time, which only helps to rank this life above earlier ones that no voter tells it of.
+    started_at: Micros,
     stage: Stage,
     term: Term,
     electorate: Electorate,
@@ -131,7 +133,6 @@ impl LeaseReport {
 }
 
 impl Lease {
-    /// `unix_time` only helps to rank this life above earlier ones that no voter tells it of.
     pub fn new(
         me: NodeId,
         process: Incarnation,
@@ -140,7 +141,8 @@ impl Lease {
     ) -> Lease {
         let mut lease = Lease {
             me,
-            own: Life::after(None, 0, unix_time, process),
+            own: Life::after(None, 0, 0, process),
+            started_at: unix_time,
             stage: Stage::Asking,
             term: Term::NOT_BEGUN,
             electorate: Electorate::default(),
@@ -212,6 +214,10 @@ impl Lease {
         self.voters = electorate.nodes().filter(|&node| node != self.me).map(contact).collect();
         self.ask_everyone();
         self.enter(electorate.generation);
+        // It must outrank the lives that only those voters know which this electorate did without.
+        if !self.has_begun() {
+            self.give_way(self.own.epoch);
+        }
         self.merge(electorate.roll.entries());
         if let Some(life) = electorate.admitted.of(self.me)
             && life.process() == self.own.process()
@@ -219,8 +225,8 @@ impl Lease {
             && self.is_latest(self.me, life)
         {
             (self.own, self.stage) = (life, Stage::Admitted);
+            self.roll.enrol(self.me, life);
         }
-        self.merge(electorate.admitted.entries());
     }
 
     /// Gives the probes that are due. Call it after each echo or manifest, and once in each [`INTERVAL`].
@@ -367,7 +373,8 @@ impl Lease {
         if self.has_begun() {
             self.end();
         } else {
-            self.own = self.own.above(self.roll.of(self.me), generation);
+            let least = self.electorate.number_at(self.started_at);
+            self.own = self.own.above(self.roll.of(self.me), generation, least);
             self.stage = Stage::Asking;
         }
     }

@@ -26,8 +26,8 @@ pub struct Order {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Action {
     /// Stop serving and recovering. Undo the lifts of the `abandoned` salvages, and leave no record in the
-    /// `skipped` epochs.
-    Fence { abandoned: Vec<Epoch>, skipped: Vec<Range<Epoch>> },
+    /// `skipped` epochs. What was gathered under the ballot `opened` has been vouched for.
+    Fence { opened: Epoch, abandoned: Vec<Epoch>, skipped: Vec<Range<Epoch>> },
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
     /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
     /// The records of resets are added before that. One of this ballot outranks any version of an earlier epoch.
@@ -37,6 +37,8 @@ pub enum Action {
         resets: Vec<Record>,
         /// In a salvage, the latest epoch that a source has served in, and the sources that have not.
         outdated: Option<(Epoch, Vec<NodeId>)>,
+        /// A vouch may follow, so the disk must name this ballot. A stop has none, and may need no write at all.
+        may_open: bool,
     },
     /// Serve in this era, if what you have gathered has this digest. With `lives`, the epoch is safe against
     /// clones, and they are its roll.
@@ -275,7 +277,9 @@ impl Ledger {
     /// Only a salvage could take a record of a skipped epoch for true.
     pub(super) fn fence(&self, goal: Goal) -> Action {
         let skipped = if goal == Goal::Salvage { self.skipped.clone() } else { Vec::new() };
-        Action::Fence { abandoned: self.unvouched.clone(), skipped }
+        // Without an era, the epoch is only a guess from the disks, and may be of a command that was cut short.
+        let opened = self.vouch.as_ref().filter(|it| it.era != 0).map_or(0, |it| it.epoch);
+        Action::Fence { opened, abandoned: self.unvouched.clone(), skipped }
     }
 
     /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.

@@ -437,6 +437,7 @@ impl Procedure {
             lift_below,
             resets: resets.clone(),
             outdated: attempt.outdated.clone(),
+            may_open: self.goal != Goal::Stop,
         };
         let fence = || ledger.fence(self.goal);
         let order = |&member: &(NodeId, Incarnation)| {

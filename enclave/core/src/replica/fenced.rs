@@ -27,6 +27,8 @@ pub(super) struct Fenced {
     ordered_at: Option<Micros>,
     /// Its command seems to be running still, and a reset would soon have it serve again.
     pub may_be_brief: bool,
+    /// Its gathering may be vouched for.
+    pub may_open: bool,
     stage: Stage,
     /// Counts the pages that have brought something or have got further through a source, and the turns at its own tables.
     pub progress: u64,
@@ -78,6 +80,7 @@ impl Fenced {
             since: now,
             ordered_at: intact.map(|_| now),
             may_be_brief: intact.is_some(),
+            may_open: false,
             stage: Stage::Idle,
             progress: 0,
             lost_page_from: None,
@@ -306,11 +309,16 @@ impl Fenced {
             for record in resets {
                 self.rebuild.learn(record, true, context.me.shard, context.log);
             }
-            self.stage = lift_below.map_or(Stage::Flushing, |below| Stage::Lifting(below, 0));
+            self.stage = match *lift_below {
+                Some(below) => Stage::Lifting(below, 0),
+                None => self.begin_flush(shard, log),
+            };
         }
-        if let (Stage::Lifting(below, next), false) = (&self.stage, context.must_wait) {
-            let rest = self.rebuild.lift_versions(*below, self.ballot, *next, shard, log);
-            self.stage = rest.map_or(Stage::Flushing, |next| Stage::Lifting(*below, next));
+        if let (&Stage::Lifting(below, next), false) = (&self.stage, context.must_wait) {
+            self.stage = match self.rebuild.lift_versions(below, self.ballot, next, shard, log) {
+                Some(next) => Stage::Lifting(below, next),
+                None => self.begin_flush(shard, log),
+            };
             self.progress = self.progress.saturating_add(1);
         }
         // The operator takes this for proof that the disk holds the whole shard.
@@ -318,6 +326,13 @@ impl Fenced {
         if matches!(self.stage, Stage::Flushing) && is_on_disk {
             self.stage = Stage::Gathered;
         }
+    }
+
+    fn begin_flush(&mut self, shard: ShardId, log: &dyn Log) -> Stage {
+        if self.may_open {
+            self.rebuild.logged.on_gathered(self.ballot, shard, log);
+        }
+        Stage::Flushing
     }
 
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every

@@ -11,6 +11,8 @@ pub(super) struct Logged {
     /// All that has been appended is on the disk once the log is durable up to here.
     pub position: Position,
     pub stamp: DiskStamp,
+    /// The disk names the stamp's epoch once the log is durable up to here.
+    pub named_at: Position,
     secret: [u8; 16],
 }
 
@@ -19,7 +21,7 @@ impl Logged {
     pub fn new(settings: &Settings) -> Logged {
         let secret = blake3::derive_key("pawl stamp", &settings.digest_key);
         let secret = *secret.first_chunk().expect("32 bytes");
-        Logged { position: 0, stamp: DiskStamp::default(), secret }
+        Logged { position: 0, stamp: DiskStamp::default(), named_at: 0, secret }
     }
 
     /// `held` is the highest tag that the register had until now, or [`Tag::NONE`].
@@ -33,10 +35,29 @@ impl Logged {
         self.append(Entry::Replace(Key::new(held.key()), by), shard, log);
     }
 
-    /// Nothing waits for this stamp, so that a replica with a full disk can still serve reads.
+    /// A gathering ends only once this is flushed. So the disks of a write quorum name an epoch's ballot
+    /// before anything is read in it, even those that its vouch never reaches.
+    pub fn on_gathered(&mut self, ballot: Epoch, shard: ShardId, log: &dyn Log) {
+        self.stamp.gathered = ballot;
+        self.position = log.append(shard, Entry::Stamp(self.stamp));
+    }
+
+    /// The operator says that this ballot was vouched for.
+    pub fn on_opened(&mut self, epoch: Epoch) {
+        if self.stamp.gathered == epoch && epoch != 0 {
+            (self.stamp.epoch, self.stamp.gathered) = (epoch, 0);
+        }
+    }
+
+    /// No read waits for this stamp, so that a replica with a full disk can still serve them.
     pub fn serve_in(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
-        if std::mem::replace(&mut self.stamp.epoch, epoch) != epoch || log.is_behind(shard) {
-            log.append(shard, Entry::Stamp(self.stamp));
+        let before = self.stamp;
+        (self.stamp.epoch, self.stamp.gathered) = (epoch, 0);
+        if self.stamp != before || log.is_behind(shard) {
+            let position = log.append(shard, Entry::Stamp(self.stamp));
+            if before.epoch != epoch && before.gathered != epoch {
+                self.named_at = position;
+            }
         }
     }
 

@@ -27,6 +27,7 @@ mod range_set;
 mod rebuild;
 mod recovering;
 mod rest;
+mod revoked;
 mod rivals;
 mod serving;
 mod source;
@@ -417,7 +418,7 @@ impl Replica {
         }
         let log = self.own(log);
         match (&order.action, &mut self.state) {
-            (Action::Fence { abandoned, skipped }, state) => {
+            (Action::Fence { opened, abandoned, skipped }, state) => {
                 let intact = match state {
                     State::Recovering(_) | State::Crossing(_) => None,
                     // A resume has called it off, and said that the shard serves.
@@ -431,13 +432,16 @@ impl Replica {
                 self.successors = None;
                 let lives = self.roll().and_then(|_| self.lives().cloned());
                 let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, lives, now);
+                fenced.rebuild.logged.on_opened(*opened);
                 let abandoned = Abandoned { salvages: abandoned.clone(), epochs: skipped.clone() };
                 fenced.lower_versions(abandoned, 0, self.me.shard, log);
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
-            (Action::Gather { sources, lift_below, resets, outdated }, State::Fenced(fenced))
-                if fenced.ballot() == order.ballot =>
-            {
+            (
+                Action::Gather { sources, lift_below, resets, outdated, may_open },
+                State::Fenced(fenced),
+            ) if fenced.ballot() == order.ballot => {
+                fenced.may_open = *may_open;
                 fenced.gather(self.me, sources, *lift_below, resets.clone(), outdated.as_ref());
             }
             (Action::Vouch { digest, lives, era }, State::Fenced(fenced))
@@ -523,7 +527,8 @@ impl Replica {
             roll: self.roll().map_or(0, |roll| roll.digest()),
             fingerprint: table.fingerprint(),
             disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
-            is_disk_behind: self.own(log).is_behind(self.me.shard),
+            is_disk_behind: self.own(log).is_behind(self.me.shard)
+                || self.logged().is_some_and(|it| it.named_at > self.own(log).durable()),
             era: match &self.state {
                 State::Serving(serving) => serving.era,
                 State::Fenced(_)

@@ -1,7 +1,7 @@
 //! When a member needs no attention, so that a node with many idle shards does no work for them.
 
 use super::{Replica, State};
-use crate::{NodeId, Report, Standing};
+use crate::{Log, NodeId, Report, Standing};
 
 impl Replica {
     /// Whether polls and sweeps would do nothing, and its report would stay `own`, until a message or an order
@@ -17,17 +17,18 @@ impl Replica {
             && !own.is_disk_behind
             && reports.iter().all(agrees)
     }
-}
 
-impl Report {
     /// Whether this member does not serve, and can do nothing until an order comes or one of its `peers` changes.
-    pub fn is_waiting(&self, peers: &[(NodeId, Report)]) -> bool {
-        matches!(
-            self.standing,
-            Standing::Recovering { lacks_witnesses: true, .. }
-                | Standing::Fenced { gathered: true, .. }
-        ) && peers
-            .iter()
-            .all(|(_, it)| it.serving_period().is_none() && [0, self.roll].contains(&it.roll))
+    pub fn is_waiting(&self, own: &Report, peers: &[(NodeId, Report)], log: &dyn Log) -> bool {
+        // One that undoes a lift reports just as one that lacks witnesses does.
+        !self.wants_another_turn(log)
+            && matches!(
+                own.standing,
+                Standing::Recovering { lacks_witnesses: true, .. }
+                    | Standing::Fenced { gathered: true, .. }
+            )
+            && peers
+                .iter()
+                .all(|(_, it)| it.serving_period().is_none() && [0, own.roll].contains(&it.roll))
     }
 }

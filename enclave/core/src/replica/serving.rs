@@ -43,6 +43,8 @@ pub(super) struct Serving {
     pub quota: Quota,
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
+    /// A member that has a record which this one may only copy.
+    pub catch_up_with: Option<NodeId>,
     catch_ups: usize,
     /// The last few that a poll has found. A peer that reports one of them had nothing that this member lacks.
     recent_digests: VecDeque<Digest>,
@@ -77,6 +79,7 @@ impl Serving {
             quota: Quota::default(),
             catch_up: None,
             catch_up_at: None,
+            catch_up_with: None,
             catch_ups: 0,
             recent_digests: VecDeque::new(),
             catch_up_departures: 0,
@@ -240,6 +243,7 @@ impl Serving {
     /// Whether it has no background work, unless a peer's report gives it some.
     pub fn is_idle(&self) -> bool {
         self.catch_up.is_none()
+            && self.catch_up_with.is_none()
             && self.copy.is_none()
             && self.promises.is_empty()
             && self.table.totals().unsettled == 0
@@ -351,6 +355,9 @@ impl Serving {
         if !self.recent_digests.contains(&self.table.digest()) {
             self.recent_digests.truncate(RECENT_DIGESTS - 1);
             self.recent_digests.push_front(self.table.digest());
+        }
+        if let Some(peer) = self.catch_up_with.take_if(|_| self.catch_up.is_none()) {
+            self.catch_up = Some(self.transfer_from(peer, context));
         }
         // Shards start at different points of the interval, so that they do not all go at once.
         let stagger = Micros::from(context.me.shard) * 37_000 % CATCH_UP_INTERVAL;

@@ -248,3 +248,29 @@ fn a_clearing_waits_for_a_read_that_may_store_and_for_no_later_one() {
     rig.submit(read());
     assert!(!rig.coordinator.has_marked_tasks());
 }
+
+/// Replica 0 has just recovered, and so exposes a record that was only stored. Replicas 3 and 4 have yet to.
+#[test]
+fn a_read_that_cannot_finish_a_record_hears_the_other_replicas_before_it_is_refused() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    [3, 4].into_iter().for_each(|node| rig.coordinator.on_unreachable(node));
+    while rig.outcome().is_none() {
+        rig.wake();
+    }
+    rig.submit(read());
+    for _ in 0..4 {
+        rig.answer(&[0], &unsettled());
+        rig.answer(&[1], &settled());
+    }
+    assert!(rig.asked.iter().any(|it| matches!(it.2, Request::Store { .. })));
+    let began = rig.now;
+    while rig.now < began + 50 * MILLISECOND {
+        rig.wake();
+        assert_eq!(rig.outcome(), None);
+    }
+    let (_, round, _) =
+        *rig.asked.iter().rfind(|it| matches!(it, (2, _, Request::Read { .. }))).unwrap();
+    rig.coordinator.on_reply(2, round, Ok((1, settled())), rig.now, &mut rig.out);
+    assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
+}

@@ -23,7 +23,10 @@ fn a_gathering_that_copies_only_values_shows_progress() {
     let (mut rig, mut peers) =
         (Rig::serving(ME, &[bare(KEY, 1)]), [(1, Rig::serving(1, &[record(1)]))]);
     for member in [&mut rig, &mut peers[0].1] {
-        member.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() });
+        member.obey(
+            EPOCH + 1,
+            Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+        );
     }
     rig.obey(
         EPOCH + 1,
@@ -32,6 +35,7 @@ fn a_gathering_that_copies_only_values_shows_progress() {
             lift_below: None,
             resets: Vec::new(),
             outdated: None,
+            may_open: true,
         },
     );
     let reports = [(); 10].map(|()| {

@@ -89,7 +89,7 @@ impl Rig {
     /// The operator has vouched for its disk.
     fn serving(node: NodeId, disk: &[Record]) -> Rig {
         let mut rig = Rig::recovering(node, disk);
-        rig.obey(EPOCH, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() });
+        rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() });
         rig.obey(
             EPOCH,
             Action::Gather {
@@ -97,6 +97,7 @@ impl Rig {
                 lift_below: None,
                 resets: Vec::new(),
                 outdated: None,
+                may_open: true,
             },
         );
         rig.poll(&[]);

@@ -280,7 +280,9 @@ impl Exchange {
                     if self.hints.on_message(route, &message).is_some() {
                         self.send_hints(shard);
                     }
-                    if let Some(response) = self.node.shards.receive(from, shard, message) {
+                    let is_revoked = |password| self.node.is_revoked(password);
+                    let response = self.node.shards.receive(from, shard, message, is_revoked);
+                    if let Some(response) = response {
                         // Since the check above, another thread may have learnt a newer list from
                         // a witness and put this replica into service.
                         self.follow_access();

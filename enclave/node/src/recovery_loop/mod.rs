@@ -96,7 +96,7 @@ impl RecoveryLoop {
         if let (Identity::Node(from), Frame::Message(page @ Message::Page { shard, round, .. })) =
             (from, frame)
         {
-            self.node.shards.receive(from, shard, page);
+            self.node.shards.receive(from, shard, page, |_| false);
             self.pacer.on_page(&self.node, from, shard, round);
             self.agenda.put_back(shard);
             let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);

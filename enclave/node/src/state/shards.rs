@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, DiskStamp, Entry, Gate, Log, Membership, Message, NodeId, PREFETCH_KEYS, Peeked,
-    Position, Processes, Record, Refusal, Replica, Report, Request, Response, ScanPosition,
+    Cache, DiskStamp, Entry, Gate, Log, Membership, Message, NodeId, PREFETCH_KEYS, PasswordId,
+    Peeked, Position, Processes, Record, Refusal, Replica, Report, Request, Response, ScanPosition,
     Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
@@ -263,7 +263,13 @@ impl Shards {
         Some(result)
     }
 
-    pub fn receive(&self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {
+    pub fn receive(
+        &self,
+        from: NodeId,
+        shard: ShardId,
+        message: Message,
+        is_revoked: impl FnOnce(PasswordId) -> bool,
+    ) -> Option<Response> {
         let slot = self.slot(shard)?;
         // Recovery holds the lock for long, and a worker must not wait to be refused.
         let can_wait = slot.is_serving.load(Relaxed);
@@ -285,7 +291,9 @@ impl Shards {
             } => self.count_read(shard, slot),
             _ => self.active.set(shard, true),
         }
-        replica.as_mut()?.receive(from, message, &self.log)
+        let replica = replica.as_mut()?;
+        let refusal = replica.refuse_revoked(from, &message, is_revoked);
+        refusal.or_else(|| replica.receive(from, message, &self.log))
     }
 
     /// See [`Replica::prefetch`]. It holds several shards' locks for a moment, so it waits for none.

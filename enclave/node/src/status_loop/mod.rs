@@ -6,7 +6,6 @@ mod recovery_order;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
@@ -188,12 +187,11 @@ impl StatusLoop {
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
             (Identity::Operator, Frame::Dismissal(dismissal)) => self.consider(*dismissal),
             (Identity::Operator, Frame::Inquiry { shard, inquiry }) => {
-                let revoked =
-                    HashSet::<_>::from_iter(self.node.access().revoked.iter().map(|it| it.1));
+                let access = self.node.access();
                 let found = self
                     .node
                     .shards
-                    .with(shard, |it| it.inquire(*inquiry, |id| revoked.contains(&id)));
+                    .with(shard, |it| it.inquire(*inquiry, |id| access.is_revoked(id)));
                 self.exchange.links.reply(route, Frame::Finding(found.map(Box::new)));
             }
             (Identity::Operator, Frame::Claim { claim, dates, access_version }) => {
@@ -474,11 +472,10 @@ impl StatusLoop {
                 Standing::Serving { .. } => {}
                 _ => {
                     self.rebuilding.push(shard);
-                    // A member that undoes a lift reports just as one that waits does.
-                    let has_work =
-                        node.shards.with(shard, |it| it.wants_another_turn(&node.shards.log));
-                    let is_working = has_work == Some(true) || !report.is_waiting(&peers);
-                    working.extend(is_working.then_some(shard));
+                    let log = &node.shards.log;
+                    let is_waiting =
+                        node.shards.with(shard, |it| it.is_waiting(&report, &peers, log));
+                    working.extend((is_waiting == Some(false)).then_some(shard));
                 }
             }
             self.copying.extend(node.shards.is_copying(shard).then_some(shard));

@@ -179,9 +179,11 @@ fn was_overtaken_in_a_fault(sample: &Sample, ops: &[Op], faults_ns: &[Range<u64>
             .filter(move |op| (op.key, op.kind, op.outcome) == (sample.key, Kind::Write, outcome))
     };
     let was_overtaken = |own: &Op| {
+        // A write that begins beneath a higher version stores nothing, and must be told that it is stale.
+        let higher = writes(Outcome::Ok).filter(|it| it.version > own.version);
+        let overtaken_ns = higher.map(|it| it.completed_ns).min();
         faults_ns.iter().any(|fault| own.invoked_ns < fault.end && own.completed_ns > fault.start)
-            && writes(Outcome::Ok)
-                .any(|it| it.version > own.version && it.completed_ns <= own.completed_ns)
+            && overtaken_ns.is_some_and(|at| (own.invoked_ns..=own.completed_ns).contains(&at))
     };
     let distance = |op: &&Op| op.completed_ns.abs_diff(sample.ended_ns());
     (sample.class, sample.ending) == (Class::VersionedWrite, Ending::Uncertain)
@@ -262,5 +264,35 @@ mod tests {
         let plain = [980, 995, 1_100, 1_130, 5_000].map(|ms| is_excused(Class::PlainWrite, ms));
         assert_eq!(plain, [false, true, true, false, true]);
         assert!(!is_excused(Class::VersionedWrite, 995));
+    }
+
+    #[test]
+    fn a_versioned_write_is_excused_only_if_it_was_overtaken_while_under_way() {
+        let write = |version, outcome, invoked_ns, completed_ns| Op {
+            key: 0,
+            kind: Kind::Write,
+            outcome,
+            version,
+            value: version,
+            invoked_ns,
+            completed_ns,
+        };
+        let sample = Sample {
+            due_ns: 10_000,
+            latency_us: 10,
+            lateness_us: 0,
+            key: 0,
+            slot: 0,
+            node: Sample::NOWHERE,
+            class: Class::VersionedWrite,
+            ending: Ending::Uncertain,
+        };
+        let is_excused = |acknowledged_ns: &[u64]| {
+            let higher = acknowledged_ns.iter().map(|&at| write(at, Outcome::Ok, 0, at));
+            let ops = Vec::from_iter(higher.chain([write(1, Outcome::Uncertain, 10_000, 20_000)]));
+            was_overtaken_in_a_fault(&sample, &ops, std::slice::from_ref(&(0..30_000)))
+        };
+        assert!(is_excused(&[15_000]));
+        assert!(!is_excused(&[5_000]) && !is_excused(&[5_000, 15_000]) && !is_excused(&[25_000]));
     }
 }

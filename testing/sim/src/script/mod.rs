@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use pawl_core::{
     Confirmation, Electorate, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Page,
-    Pull, Report, Request, Settings, ShardState, Standing, Tag,
+    PasswordId, Pull, Report, Request, Settings, ShardState, Standing, Tag,
 };
 
 use self::clients::Client;
@@ -217,6 +217,11 @@ impl Script {
         let count = self.node(node).finish_abandoned(now, &mut out);
         self.post(node, out);
         count
+    }
+
+    /// Tells the lives that are running now.
+    pub fn revoke(&mut self, password: PasswordId) {
+        (0..self.nodes.len() as NodeId).for_each(|node| self.node(node).revoked = Some(password));
     }
 
     pub fn turn_clocks_back(&mut self) {

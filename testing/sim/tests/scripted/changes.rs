@@ -300,6 +300,65 @@ fn a_salvage_does_not_replace_the_winner_that_an_earlier_vouch_chose() {
     }
 }
 
+/// The vouch reaches only A, B and C, and nothing is flushed after it. A second salvage may be cut short too.
+#[test]
+fn the_winner_stands_though_no_disk_has_heard_of_the_vouch() {
+    for is_cut_short in [false, true] {
+        let mut shard = Script::serving(5, 3);
+        let writes = [swap("old", "low"), swap("old", "high")];
+        let [low, high] = writes.map(|write| shard.begin_change(write, &[C, D, E]));
+        shard.deliver_for(low, Store, &[A]);
+        shard.deliver_for(high, Store, &[D, E]);
+        shard.lose_messages();
+        shard.roll_back(&ALL, &shard.disks());
+        let vouch = shard.withhold_vouch(&mut shard.procedure(Goal::Salvage), &[A, B, C]);
+        let disks = shard.disks();
+        shard.obey(&vouch, &[A, B, C]);
+        assert_eq!(shard.read(&[A, B, C]), value("low"));
+
+        shard.roll_back(&ALL, &disks);
+        if is_cut_short {
+            let mut salvage = shard.procedure(Goal::Salvage);
+            for _ in 0..2 {
+                let orders = shard.next_orders(&mut salvage, &[A, B, C]);
+                shard.obey(&orders, &[A, B, C]);
+            }
+            shard.roll_back(&ALL, &shard.disks());
+        }
+        assert_eq!(shard.operate(Goal::Salvage, &[D, E, A, B, C]), Step::Done);
+        assert_eq!(shard.read(&ALL), value("low"));
+    }
+}
+
+/// The salvage of A, B and C gathers, and is never vouched for. So the change that they lack is not passed over.
+#[test]
+fn a_gathering_without_a_vouch_makes_no_disk_outdated() {
+    let mut shard = Script::serving(5, 3);
+    let old = shard.disks();
+    assert_eq!(run(&mut shard, swap("old", "new"), &ALL), YES);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[A, B, C], &old);
+    let mut salvage = shard.procedure(Goal::Salvage);
+    for _ in 0..2 {
+        let orders = shard.next_orders(&mut salvage, &[A, B, C]);
+        shard.obey(&orders, &[A, B, C]);
+    }
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Goal::Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("new"));
+}
+
+#[test]
+fn a_disk_is_behind_until_it_names_the_epoch_that_its_replica_recovered_in() {
+    let mut shard = Script::serving(5, 4);
+    shard.operate(Goal::Stop, &[A, B, C, D]);
+    shard.operate(Goal::Resume, &[A, B, C, D]);
+    shard.restart(E, shard.disk(E));
+    shard.stall_disk(E);
+    shard.recover(E, &[A, B, C, D]);
+    assert!(shard.is_serving(E) && shard.reports(&[E])[0].1.is_disk_behind);
+}
+
 #[test]
 fn a_salvage_takes_changes_from_before_a_mistaken_one_on_the_operators_word_and_blind_writes_always()
  {

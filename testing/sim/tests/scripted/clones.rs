@@ -17,7 +17,7 @@ fn clone_safe(mut shard: Script) -> Script {
     shard.initialise()
 }
 
-fn serving(write_quorum: usize) -> Script {
+pub fn serving(write_quorum: usize) -> Script {
     clone_safe(Script::new(Membership::counted(&ALL, write_quorum).unwrap()))
 }
 

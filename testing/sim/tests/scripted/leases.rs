@@ -54,8 +54,12 @@ impl Cluster {
     }
 
     fn start(&mut self, node: Process) -> Process {
+        self.start_at(node, 0)
+    }
+
+    fn start_at(&mut self, node: Process, unix_time: Micros) -> Process {
         let (node, process) = (node as NodeId, self.processes.len());
-        let lease = Lease::new(node, process as u128 + 1, &self.electorate, 0);
+        let lease = Lease::new(node, process as u128 + 1, &self.electorate, unix_time);
         self.processes.push(Running { node, lease, clock: 10 * SECOND, rate: 100 });
         process
     }
@@ -410,6 +414,54 @@ fn a_readmission_takes_a_majority_and_spares_those_that_stayed_up() {
     assert!(!all.iter().any(|&it| cluster.is_open(it)));
     assert_eq!(cluster.electorate.readmitting(&cluster.reports(&[a2, D])), None);
     cluster.issue(cluster.electorate.readmitting(&cluster.reports(&[a2, D, E])).unwrap(), &all);
+    cluster.run(TAKEOVER, &[&all]);
+    assert!(all.iter().all(|&it| cluster.is_open(it)));
+}
+
+/// C, D and E are replaced by lives whose clocks are far ahead. All but E are then
+/// started again, and readmitted without it. Gives those, and E.
+fn readmitted_behind_the_back_of_e() -> (Cluster, [Process; 4], Process) {
+    let mut cluster = Cluster::new(5, 5);
+    let mut running = [A, B, C, D, E];
+    for node in [C, D, E] {
+        running[node] = cluster.start_at(node, Micros::MAX);
+        cluster.run(TAKEOVER, &[&running]);
+    }
+    let four = [A, B, C, D].map(|node| cluster.start(node));
+    cluster.run(TAKEOVER, &[&four]);
+    cluster.issue(cluster.electorate.readmitting(&cluster.reports(&four)).unwrap(), &four);
+    cluster.run(TAKEOVER, &[&four]);
+    (cluster, four, running[E])
+}
+
+#[test]
+fn a_voter_that_missed_a_readmission_ends_nobody() {
+    let (mut cluster, four, e) = readmitted_behind_the_back_of_e();
+    cluster.issue(cluster.electorate.clone(), &[e]);
+    let all = [&[e], &four[..]].concat();
+    cluster.run(TAKEOVER, &[&all]);
+    assert!(all.iter().all(|&it| cluster.is_open(it)));
+}
+
+#[test]
+fn a_life_that_missed_a_readmission_does_not_outrank_its_successor() {
+    let (mut cluster, [a, b, c, d], e) = readmitted_behind_the_back_of_e();
+    let successor = cluster.start(E);
+    cluster.run(TAKEOVER, &[&[a, b, c, d, successor]]);
+    assert!(cluster.is_open(successor));
+    cluster.issue(cluster.electorate.clone(), &[e]);
+    cluster.run(TAKEOVER, &[&[a, b, c, d, e]]);
+    assert!(cluster.has_ended(e));
+}
+
+#[test]
+fn a_readmission_that_comes_late_ends_none_of_the_lives_that_it_names() {
+    let mut cluster = Cluster::new(5, 5);
+    let [a2, b2] = [A, B].map(|node| cluster.replace(node));
+    let late = cluster.electorate.readmitting(&cluster.reports(&[a2, b2, C])).unwrap();
+    let all = [a2, b2, C, D, E];
+    cluster.run(TAKEOVER, &[&all]);
+    cluster.issue(late, &all);
     cluster.run(TAKEOVER, &[&all]);
     assert!(all.iter().all(|&it| cluster.is_open(it)));
 }

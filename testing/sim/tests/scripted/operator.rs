@@ -264,19 +264,24 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
         shard.obey(&[(A, Order { ballot, action, ..fence.clone() })], &[A]);
         shard.is_serving(A)
     };
-    let gather =
-        Action::Gather { sources: vec![A], lift_below: None, resets: Vec::new(), outdated: None };
+    let gather = Action::Gather {
+        sources: vec![A],
+        lift_below: None,
+        resets: Vec::new(),
+        outdated: None,
+        may_open: true,
+    };
 
-    assert!(!order(3, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() }));
+    assert!(!order(3, Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() }));
     assert!(!order(2, gather.clone()));
     let vouch = |digest| Action::Vouch { digest, lives: None, era: pawl_core::FIRST_ERA };
     assert!(!order(3, vouch(digest)));
     assert!(!order(3, gather));
     assert!(!order(3, vouch(!digest)));
     assert!(!order(2, vouch(digest)));
-    assert!(!order(3, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() }));
+    assert!(!order(3, Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() }));
     assert!(order(3, vouch(digest)));
-    assert!(order(3, Action::Fence { abandoned: Vec::new(), skipped: Vec::new() }));
+    assert!(order(3, Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() }));
 }
 
 #[test]

@@ -76,6 +76,61 @@ fn a_list_of_several_pages_is_whole() {
     }
 }
 
+#[test]
+fn a_replaced_life_cannot_finish_a_revoked_write_in_a_clone_safe_shard() {
+    let mut shard = with_a_revoked_write_at_e();
+    let mut first = shard.clone_node(E);
+    shard.recover(E, &[A, B, C, D]);
+    shard.revoke(REVOKED);
+    shard.swap(&mut first);
+    finish_by_sweeps(&mut shard);
+    assert_eq!(shard.read(&[A, B]), value("one"));
+}
+
+#[test]
+fn the_latest_life_still_finishes_it() {
+    let mut shard = with_a_revoked_write_at_e();
+    shard.revoke(REVOKED);
+    finish_by_sweeps(&mut shard);
+    assert_eq!(shard.read(&[A, B]), value("two"));
+}
+
+#[test]
+fn once_they_have_copied_it_members_take_it_under_a_new_tag_too() {
+    let mut shard = with_a_revoked_write_at_e();
+    shard.revoke(REVOKED);
+    assert_eq!((shard.sweep(E), shard.sweep(E)), (0, 1));
+    shard.deliver(Round::Store, &ALL);
+    [A, B, C, D].into_iter().for_each(|node| shard.recover(node, &[E]));
+    let rival = shard.begin_write(2, "rival", &ALL);
+    assert!(matches!(shard.finish(rival, &ALL), pawl_core::Outcome::Stale { .. }));
+    assert_eq!(shard.read(&[A, B]), value("two"));
+}
+
+fn with_a_revoked_write_at_e() -> Script {
+    let mut shard = crate::clones::serving(4);
+    assert!(shard.write(1, "one", &ALL).is_success());
+    // Their next catch-ups of their own are then seconds away.
+    shard.connect(&ALL);
+    let job = begin_revoked_write(&mut shard);
+    shard.deliver(Round::Store, &[E]);
+    shard.give_up(job);
+    shard.lose_messages();
+    shard
+}
+
+/// E tries twice, and the others may copy from it in between.
+fn finish_by_sweeps(shard: &mut Script) {
+    assert_eq!((shard.sweep(E), shard.sweep(E)), (0, 1));
+    for _ in 0..2 {
+        for round in [Round::Store, Round::Confirm, Round::Settle] {
+            shard.deliver(round, &ALL);
+        }
+        [A, B, C, D].into_iter().for_each(|node| shard.recover(node, &[E]));
+        shard.sweep(E);
+    }
+}
+
 /// Version 2 reaches only E, which drops it in a recovery. Also gives the disk that E had before.
 fn with_a_dropped_write() -> (Script, Image) {
     let mut shard = Script::serving(5, 4);

@@ -82,6 +82,27 @@ fn a_node_that_is_cut_off_loses_its_lease_and_keeps_its_memory() {
 }
 
 #[test]
+fn a_process_of_an_ended_generation_starts_afresh_though_an_upgrade_has_removed_its_program() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let binary = folder.path().join("pawl");
+    fs::hard_link(PAWL, &binary).unwrap();
+    let cluster = Cluster::launch(&Plan { binary, ..leased() }).unwrap();
+    cluster.set_binary(PAWL.as_ref());
+    drop(folder);
+
+    cluster.pause(3);
+    succeeds(&cluster, "stop");
+    for node in cluster.nodes().filter(|&node| node != 3) {
+        cluster.wait_for_exit(node).unwrap();
+        cluster.start(node).unwrap();
+    }
+    succeeds(&cluster, "resume");
+    cluster.unpause(3);
+    eventually("the process to end", || cluster.log(3).contains("start afresh"));
+    cluster.wait_until_whole().unwrap();
+}
+
+#[test]
 fn a_node_cannot_be_spared_if_the_voters_need_it() {
     let members = Members { replicas: ALL.into(), notaries: Vec::new() };
     let cluster =

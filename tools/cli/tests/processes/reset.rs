@@ -128,12 +128,13 @@ fn a_replayed_reset_does_nothing() {
         let tag = Tag { epoch: ballot, version: 7, counter: 0, writer: ballot.into() };
         let resets = vec![Record::new(b"key", tag, Some(b"right"))];
         let actions = [
-            Action::Fence { abandoned: Vec::new(), skipped: Vec::new() },
+            Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
             Action::Gather {
                 sources: vec![0, 1, 2, 3, 4],
                 lift_below: None,
                 resets,
                 outdated: None,
+                may_open: true,
             },
             Action::Vouch { digest: report.digest, lives: None, era: report.era },
         ];

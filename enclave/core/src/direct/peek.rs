@@ -117,6 +117,9 @@ impl Peek {
             self.due_at = self.due_at.map(|due_at| due_at.min(late_at.max(context.now)));
         }
         self.advance(context);
+        // Or its advice may show that the wait is in vain. A quiet client hears nothing between its requests.
+        self.due_at
+            .take_if(|_| context.nodes.is_quorum_out_of_reach(context.membership, context.now));
     }
 
     /// A quorum is of one membership, and of its members' latest lives. So news of either voids the

@@ -157,6 +157,25 @@ fn a_read_does_not_wait_for_a_replica_of_the_cover_that_is_away() {
 }
 
 #[test]
+fn nor_does_it_wait_for_one_that_the_other_replicas_reply_calls_away() {
+    let Covered { mut rig, open, .. } = Covered::new(Room::Tight);
+    let [one, other] = Vec::from_iter(open.range(..5).copied())[..] else { panic!("{open:?}") };
+    // A stall of the client's own process leaves it with long means.
+    rig.submit(Operation::Read { key: Key::new(b"key") });
+    rig.now += SECOND / 2;
+    rig.show_all(&settled(1));
+    rig.pass(10 * SECOND);
+    rig.asked.clear();
+
+    rig.submit(Operation::Read { key: Key::new(b"key") });
+    let advice = Advice::from_iter([(other, Condition::AWAY)]).with_room(Room::Tight);
+    rig.client.on_reply(one, 0, CallReply::Advice(advice), rig.now, &mut Vec::new());
+    rig.show(one, settled(1));
+    rig.pass(SECOND / 100);
+    assert_eq!(rig.coordinators(), [one]);
+}
+
+#[test]
 fn a_map_does_not_grow_with_shards_that_have_the_same_members() {
     let few = advised(&[], Advice::default(), 30).client.memberships().clone();
     let many = ShardMap::from_iter((0..15_000).map(|shard| &few[shard / 500]));

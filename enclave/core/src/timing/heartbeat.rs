@@ -35,6 +35,8 @@ type Beats = u64;
 const LATE: Beats = INTERVAL / BEAT;
 /// After this long, the peer is silent. With the roll call, that takes less than [`BRIEF_WAIT`].
 const SILENT: Beats = (BRIEF_WAIT - INTERVAL * 3 / 2) / BEAT;
+/// A peer's status is out of date once it has owed a newer one for this long, which is just over two ticks.
+const STALE: Beats = (MEMORY + INTERVAL) / BEAT;
 /// After this long, its links are given up. A stall that is shorter must not fail a request.
 const GONE: Beats = (DEADLINE - 3 * INTERVAL) / BEAT;
 /// What a handshake is given on a busy machine. Peers that are lost within this time of each other
@@ -298,10 +300,24 @@ impl Heartbeat {
 
     /// The node has surveyed some peers, which shows a silence as well as a probe does.
     pub fn on_survey(&mut self, is_asked: impl Fn(NodeId) -> bool) {
-        for peer in self.peers.iter_mut().filter(|peer| is_asked(peer.id)) {
-            peer.ask(self.beats);
-            peer.surveyed_at.get_or_insert(self.beats);
+        let asked = self.peers.iter_mut().filter(|peer| is_asked(peer.id));
+        asked.for_each(|peer| peer.on_poll(self.beats));
+    }
+
+    /// The same for one peer.
+    pub fn on_poll(&mut self, to: NodeId) {
+        if let Some(peer) = self.place_of(to).map(|place| &mut self.peers[place]) {
+            peer.on_poll(self.beats);
         }
+    }
+
+    /// Whether a survey is on its way to the peer, or the answer on its way back.
+    pub fn owes_status(&self, peer: NodeId) -> bool {
+        self.status_owed_for(peer).is_some()
+    }
+
+    pub fn is_status_overdue(&self, peer: NodeId) -> bool {
+        self.status_owed_for(peer).is_some_and(|beats| beats > STALE)
     }
 
     /// A peer has answered a survey. After a cut, the wait says nothing of the way to it.
@@ -345,8 +361,9 @@ impl Heartbeat {
     }
 
     pub fn on_link_failed(&mut self, to: NodeId) {
-        let is_news = |peer: &&mut Peer| peer.id == to && peer.owed(self.beats) < peer.patience();
-        if let Some(peer) = self.peers.iter_mut().find(is_news) {
+        let Some(peer) = self.place_of(to).map(|place| &mut self.peers[place]) else { return };
+        peer.surveyed_at = None;
+        if peer.owed(self.beats) < peer.patience() {
             (peer.state, peer.last_wait) = (State::Down(0), 0);
         }
     }
@@ -432,6 +449,10 @@ impl Heartbeat {
         (LATE * self.peers.len() as Beats).div_ceil(FANOUT as Beats).max(LATE)
     }
 
+    fn status_owed_for(&self, peer: NodeId) -> Option<Beats> {
+        Some(self.beats - self.peers[self.place_of(peer)?].surveyed_at?)
+    }
+
     fn place_of(&self, id: NodeId) -> Option<usize> {
         let along_ring = |id: NodeId| id.wrapping_sub(self.me);
         self.peers.binary_search_by_key(&along_ring(id), |peer| along_ring(peer.id)).ok()
@@ -497,6 +518,11 @@ impl Heartbeat {
 }
 
 impl Peer {
+    fn on_poll(&mut self, now: Beats) {
+        self.ask(now);
+        self.surveyed_at.get_or_insert(now);
+    }
+
     fn ask(&mut self, now: Beats) {
         if self.state == State::Answered {
             self.state = State::Asked(now);

@@ -25,10 +25,8 @@ pub(crate) struct Link {
     pub process: ProcessId,
     pub stream: Stream,
     pub output: Vec<u8>,
-    /// Since when the peer has owed a reply and sent nothing.
+    /// Since when the peer has owed a reply and sent no byte. On a narrow link a whole page may take seconds.
     pub owed_since: Option<Micros>,
-    /// When some bytes last came. On a narrow link a whole page may take seconds.
-    pub heard_at: Micros,
     /// How many clearings this node had begun before the handshake did.
     pub clearings: u64,
     format: u32,
@@ -64,7 +62,6 @@ impl Link {
             stream,
             output: Vec::new(),
             owed_since: None,
-            heard_at: 0,
             clearings,
             format: channel.format,
             own_key: channel.shown,
@@ -126,12 +123,11 @@ impl Link {
     pub fn receive(
         &mut self,
         scratch: &mut [u8],
-        now: Micros,
         mut deliver: impl FnMut(Frame),
     ) -> io::Result<()> {
         self.stream.read(scratch, |plain, _| {
             self.partial.extend_from_slice(plain);
-            (self.heard_at, self.owed_since) = (now, None);
+            self.owed_since = None;
         })?;
         self.limit_observer(self.partial.len(), SHORT_FRAME_BYTES)?;
         self.limit_observer(self.output.len(), MAX_FRAME_BYTES)?;

@@ -67,13 +67,6 @@ pub(crate) struct Route {
     link: Option<(usize, u64)>,
 }
 
-/// An open link, and when some bytes last came by it.
-#[derive(Clone, Copy)]
-pub(crate) struct Hearing {
-    pub serial: u64,
-    pub heard_at: Micros,
-}
-
 struct Open {
     link: Link,
     serial: u64,
@@ -137,10 +130,11 @@ impl Links {
         usize::from(peer) < self.outgoing.len()
     }
 
-    /// Of the link that this loop's requests to a peer go by.
-    pub fn hearing(&self, peer: NodeId) -> Option<Hearing> {
-        let Open { link, serial, .. } = &self.open[self.slot_to(peer)?];
-        Some(Hearing { serial: *serial, heard_at: link.heard_at })
+    /// Notes that a peer still owes a reply. Gives the serial of the link that it would come by, if that is
+    /// open and has not gone silent.
+    pub fn await_reply_from(&mut self, peer: NodeId) -> Option<u64> {
+        let slot = self.slot_to(peer)?;
+        self.await_reply(slot).then(|| self.open[slot].serial)
     }
 
     pub fn dialling(&self) -> impl Iterator<Item = NodeId> {
@@ -385,7 +379,7 @@ impl Links {
             let route =
                 Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
             let deliver = |frame| self.inbox.push_back((route, frame));
-            match link.receive(&mut self.scratch, self.now, deliver) {
+            match link.receive(&mut self.scratch, deliver) {
                 Ok(()) => link.stream.is_readable(),
                 Err(error) => {
                     self.close(slot, &error);

@@ -11,4 +11,4 @@ mod porch;
 pub(crate) use exchange::Exchange;
 pub(crate) use handshake::{FILES_PER_PLACE, accept, new_runtime};
 pub(crate) use lease_loop::{LeaseLoop, Replaced};
-pub(crate) use links::{Hearing, Links, Route};
+pub(crate) use links::{Links, Route};

@@ -1,14 +1,12 @@
 //! The pages that one recovery loop has asked for, and that may yet come.
 //!
 //! No timeout suits both a dead witness and a narrow link. But a link keeps its order and loses
-//! nothing while it is open. So a page is on its way until its link closes or falls silent, or until
+//! nothing while it is open. So a page is on its way until its link closes, as a silent one does, or until
 //! a page that was asked for later has come by it.
 
 use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{DEAD_CONNECTION, Micros, NodeId, RoundId};
-
-use crate::peers::Hearing;
+use pawl_core::{NodeId, RoundId};
 
 /// For each witness, oldest first.
 #[derive(Default)]
@@ -16,13 +14,13 @@ pub(super) struct Awaited(HashMap<NodeId, VecDeque<Asked>>);
 
 struct Asked {
     round: RoundId,
+    /// Its serial.
     link: u64,
-    at: Micros,
 }
 
 impl Awaited {
-    pub fn on_pull(&mut self, to: NodeId, round: RoundId, link: Hearing, now: Micros) {
-        self.0.entry(to).or_default().push_back(Asked { round, link: link.serial, at: now });
+    pub fn on_pull(&mut self, to: NodeId, round: RoundId, link: u64) {
+        self.0.entry(to).or_default().push_back(Asked { round, link });
     }
 
     pub fn count(&self, from: NodeId) -> usize {
@@ -36,19 +34,12 @@ impl Awaited {
         asked.drain(..count).map(|it| it.round).collect()
     }
 
-    /// Returns the rounds whose links have closed or fallen silent.
-    pub fn give_up(
-        &mut self,
-        link_to: impl Fn(NodeId) -> Option<Hearing>,
-        now: Micros,
-    ) -> Vec<RoundId> {
+    /// Returns the rounds whose links have closed. `link_to` is asked only about witnesses that owe a page.
+    pub fn give_up(&mut self, mut link_to: impl FnMut(NodeId) -> Option<u64>) -> Vec<RoundId> {
         let mut lost = Vec::new();
-        for (&witness, asked) in &mut self.0 {
-            let is_coming = |it: &Asked| {
-                let link = link_to(witness).filter(|link| link.serial == it.link);
-                link.is_some_and(|link| now < it.at.max(link.heard_at) + DEAD_CONNECTION)
-            };
-            let count = asked.iter().take_while(|it| !is_coming(it)).count();
+        for (&witness, asked) in self.0.iter_mut().filter(|(_, asked)| !asked.is_empty()) {
+            let link = link_to(witness);
+            let count = asked.iter().take_while(|it| Some(it.link) != link).count();
             lost.extend(asked.drain(..count).map(|it| it.round));
         }
         lost
@@ -59,26 +50,19 @@ impl Awaited {
 mod tests {
     use super::*;
 
-    const LINK: Hearing = Hearing { serial: 1, heard_at: 0 };
-    const MINUTE: Micros = 60_000_000;
+    const LINK: u64 = 1;
 
     fn three_pages() -> Awaited {
         let mut awaited = Awaited::default();
-        (1..=3).for_each(|round| awaited.on_pull(7, round, LINK, 0));
+        (1..=3).for_each(|round| awaited.on_pull(7, round, LINK));
         awaited
     }
 
     #[test]
-    fn a_page_is_awaited_for_as_long_as_its_link_carries_bytes() {
-        let (mut awaited, link) = (three_pages(), Hearing { heard_at: MINUTE, ..LINK });
-        assert_eq!(awaited.give_up(|_| Some(link), MINUTE + 1), []);
-        assert_eq!(awaited.give_up(|_| Some(link), MINUTE + DEAD_CONNECTION), [1, 2, 3]);
-    }
-
-    #[test]
-    fn a_page_is_lost_with_its_link() {
-        for link in [None, Some(Hearing { serial: 2, ..LINK })] {
-            assert_eq!(three_pages().give_up(|_| link, 1), [1, 2, 3]);
+    fn a_page_is_awaited_until_it_is_lost_with_its_link() {
+        assert_eq!(three_pages().give_up(|_| Some(LINK)), []);
+        for link in [None, Some(LINK + 1)] {
+            assert_eq!(three_pages().give_up(|_| link), [1, 2, 3]);
         }
     }
 
@@ -87,6 +71,6 @@ mod tests {
         let mut awaited = three_pages();
         assert_eq!([awaited.on_page(8, 2), awaited.on_page(7, 9)], [[], []]);
         assert_eq!(awaited.on_page(7, 2), [1, 2]);
-        assert_eq!(awaited.give_up(|_| None, 1), [3]);
+        assert_eq!(awaited.give_up(|_| None), [3]);
     }
 }

@@ -69,7 +69,7 @@ impl RecoveryLoop {
             for (route, frame) in self.exchange.receive() {
                 self.handle(route.from, frame);
             }
-            self.pacer.note_lost_pages(&self.node, &self.exchange.links);
+            self.pacer.note_lost_pages(&self.node, &mut self.exchange.links);
             self.rebuild();
             self.carry_moves();
             self.pacer.poll_deferred(&self.node, &mut self.exchange.links);

@@ -47,8 +47,8 @@ impl Pacer {
         forget(node, &self.awaited.on_page(from, round));
     }
 
-    pub fn note_lost_pages(&mut self, node: &Node, links: &Links) {
-        forget(node, &self.awaited.give_up(|witness| links.hearing(witness), links.now));
+    pub fn note_lost_pages(&mut self, node: &Node, links: &mut Links) {
+        forget(node, &self.awaited.give_up(|witness| links.await_reply_from(witness)));
     }
 
     pub fn has_just_asked(&self, shard: ShardId, now: Micros) -> bool {
@@ -114,8 +114,8 @@ impl Outbox for CountingOutbox<'_> {
         };
         self.pacer.asked_at.insert(shard, (self.links.now, to));
         self.links.send(to, message);
-        if let Some(link) = self.links.hearing(to) {
-            self.pacer.awaited.on_pull(to, round, link, self.links.now);
+        if let Some(link) = self.links.await_reply_from(to) {
+            self.pacer.awaited.on_pull(to, round, link);
             self.node.pages_coming.lock().insert(round, to);
         }
     }

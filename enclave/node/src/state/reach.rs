@@ -1,6 +1,7 @@
 //! Whom this node can reach and who is busy, as the status loop's heartbeat last found. Every request
 //! looks here, and takes no lock. A wrong or an old entry can cost a refusal, and nothing more.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -11,14 +12,8 @@ use pawl_resp::Isolation;
 use crate::layout::Layout;
 
 pub(crate) struct Reach {
-    /// For each node, whether it is silent or down.
-    absent: Vec<AtomicBool>,
-    /// For each node, whether it has been so for too long to be waited for.
-    lost: Vec<AtomicBool>,
-    /// For each node, see [`pawl_core::Outbox::distance_to`].
-    distances: Vec<AtomicU64>,
-    /// For each node, when a dial of its own last came through, to any loop.
-    calls: Vec<AtomicU64>,
+    /// Indexed by node.
+    peers: Vec<Peer>,
     /// For each shard, whether this node has lost too many of its members to read it.
     cut_off: Vec<AtomicBool>,
     cut_off_shards: AtomicUsize,
@@ -35,17 +30,24 @@ pub(crate) struct Reach {
     pub hot_shards: Mutex<Vec<ShardId>>,
 }
 
+#[derive(Default)]
+struct Peer {
+    /// It is silent or down.
+    is_absent: AtomicBool,
+    /// It has been so for too long to be waited for.
+    is_lost: AtomicBool,
+    /// See [`pawl_core::Outbox::distance_to`].
+    distance: AtomicU64,
+    /// When a dial of its own last came through, to any loop.
+    called_at: AtomicU64,
+}
+
 impl Reach {
     /// There is room for every node that a manifest could add.
     pub fn new(shards: usize) -> Reach {
-        let nodes = usize::from(NodeId::MAX) + 1;
-        let flags = |count| (0..count).map(|_| AtomicBool::new(false)).collect();
         Reach {
-            absent: flags(nodes),
-            lost: flags(nodes),
-            distances: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
-            calls: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
-            cut_off: flags(shards),
+            peers: (0..=NodeId::MAX).map(|_| Peer::default()).collect(),
+            cut_off: (0..shards).map(|_| AtomicBool::new(false)).collect(),
             cut_off_shards: AtomicUsize::new(0),
             is_stranded: AtomicBool::new(false),
             is_silenced: AtomicBool::new(false),
@@ -75,27 +77,27 @@ impl Reach {
     }
 
     pub fn is_absent(&self, node: NodeId) -> bool {
-        self.absent[usize::from(node)].load(Relaxed)
+        self.peers[usize::from(node)].is_absent.load(Relaxed)
     }
 
     pub fn is_lost(&self, node: NodeId) -> bool {
-        self.lost[usize::from(node)].load(Relaxed)
+        self.peers[usize::from(node)].is_lost.load(Relaxed)
     }
 
     pub fn distance_to(&self, node: NodeId) -> Micros {
-        self.distances[usize::from(node)].load(Relaxed)
+        self.peers[usize::from(node)].distance.load(Relaxed)
     }
 
     pub fn publish_distance(&self, node: NodeId, distance: Micros) {
-        self.distances[usize::from(node)].store(distance, Relaxed);
+        self.peers[usize::from(node)].distance.store(distance, Relaxed);
     }
 
     pub fn called_at(&self, node: NodeId) -> Micros {
-        self.calls[usize::from(node)].load(Relaxed)
+        self.peers[usize::from(node)].called_at.load(Relaxed)
     }
 
     pub fn on_call(&self, node: NodeId, now: Micros) {
-        self.calls[usize::from(node)].store(now, Relaxed);
+        self.peers[usize::from(node)].called_at.store(now, Relaxed);
     }
 
     pub fn is_cut_off_from(&self, shard: ShardId) -> bool {
@@ -121,10 +123,11 @@ impl Reach {
 
     /// `cut_off` is what the heartbeat has just found of each shard.
     pub fn publish(&self, heartbeat: &Heartbeat, cut_off: &[bool], layout: &Layout) {
-        let (absent, lost) = (Vec::from_iter(heartbeat.absent()), Vec::from_iter(heartbeat.lost()));
-        for (flags, found) in [(&self.absent, absent), (&self.lost, lost)] {
-            let nodes = layout.manifest().node_ids().zip(flags);
-            nodes.for_each(|(node, it)| it.store(found.contains(&node), Relaxed));
+        let absent = BTreeSet::from_iter(heartbeat.absent());
+        let lost = BTreeSet::from_iter(heartbeat.lost());
+        for (node, peer) in layout.manifest().node_ids().zip(&self.peers) {
+            peer.is_absent.store(absent.contains(&node), Relaxed);
+            peer.is_lost.store(lost.contains(&node), Relaxed);
         }
         self.cut_off.iter().zip(cut_off).for_each(|(flag, &it)| flag.store(it, Relaxed));
         self.is_silenced.store(heartbeat.is_silenced(), Relaxed);

@@ -222,7 +222,7 @@ impl StatusLoop {
     fn poll(&mut self, peers: impl IntoIterator<Item = NodeId>) {
         for peer in peers {
             let poll = self.node.view.read().poll_for(peer);
-            self.polls.on_sent(peer, self.exchange.links.now);
+            self.heartbeat.on_poll(peer);
             self.exchange.links.send_frame(peer, Frame::StatusPoll(Box::new(poll)));
         }
     }
@@ -236,11 +236,15 @@ impl StatusLoop {
         if let Some(changes) = changes {
             self.exchange.links.reply(route, Frame::Changes(Box::new(changes)));
         }
+        if !self.polls.is_peer(peer) {
+            return;
+        }
         // One that has just started would otherwise count as down, and be left out of the slot map, until the next tick.
-        if self.polls.is_peer(peer)
-            && (self.exchange.links.hasten_dial(peer) || (has_news && self.polls.on_news(peer)))
+        if self.exchange.links.hasten_dial(peer) || (has_news && !self.heartbeat.owes_status(peer))
         {
             self.poll([peer]);
+        } else if has_news {
+            self.polls.on_news(peer);
         }
     }
 
@@ -392,7 +396,6 @@ impl StatusLoop {
         }
         self.review();
         let due = self.peers_due();
-        self.heartbeat.on_survey(|peer| due.contains(&peer));
         self.poll(due);
         // What the other peers say of the lost ones may have changed.
         self.published.take_if(|(_, lost, _)| !lost.is_empty());
@@ -410,10 +413,11 @@ impl StatusLoop {
     fn expire_peers(&mut self) {
         let (node, links, mut reached) = (&self.node, &self.exchange.links, Vec::new());
         for &peer in self.polls.peers() {
-            if links.is_connected(peer) && !self.polls.is_overdue(peer, links.now) {
+            if links.is_connected(peer) && !self.heartbeat.is_status_overdue(peer) {
                 let process = node.view.read().status(peer).map(|it| it.incarnation as ProcessId);
-                reached
-                    .extend(process.filter(|_| !self.polls.is_awaited(peer)).map(|it| (peer, it)));
+                reached.extend(
+                    process.filter(|_| !self.heartbeat.owes_status(peer)).map(|it| (peer, it)),
+                );
             } else if node.view.write().expire(peer) {
                 node.shards.activate(node.view.read().shared_shards(peer));
                 tracing::warn!(peer, "a peer is unreachable");
@@ -428,7 +432,7 @@ impl StatusLoop {
     fn peers_due(&mut self) -> BTreeSet<NodeId> {
         if self.ticked_at < self.calm_tick_at {
             let neighbours = self.polls.neighbours([]).into_iter();
-            return neighbours.filter(|&peer| !self.polls.is_awaited(peer)).collect();
+            return neighbours.filter(|&peer| !self.heartbeat.owes_status(peer)).collect();
         }
         self.calm_tick_at = self.ticked_at + CALM_TICK;
         let view = self.node.view.read();
@@ -436,7 +440,8 @@ impl StatusLoop {
         if std::mem::replace(&mut self.announced, announced) < announced {
             return self.polls.peers().iter().copied().collect();
         }
-        self.polls.due(self.heartbeat.absent(), |peer| view.status(peer).is_some())
+        let is_settled = |peer| view.status(peer).is_some() && !self.heartbeat.owes_status(peer);
+        self.polls.due(self.heartbeat.absent(), is_settled)
     }
 
     fn publish_distances(&self) {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::rank::Ranks;
-use crate::{DEADLINE, Failure, Micros, NodeId, Outcome, Period, ShardId, Ticket, Write};
+use crate::{Failure, Micros, NodeId, Outcome, Period, ShardId, Ticket, Write};
 
 /// This many of the largest writes fit in what a link may have unsent.
 const MAX_FORWARDED: usize = 2_048;
@@ -20,6 +20,7 @@ pub struct Forwarder {
     /// By number, which is also the order of their deadlines.
     pending: BTreeMap<u64, Pending>,
     count: u64,
+    deadline: Micros,
     outcomes: Vec<(Ticket, Outcome)>,
 }
 
@@ -53,9 +54,9 @@ enum Origin {
 
 impl Forwarder {
     /// `entropy` must be freshly drawn at random.
-    pub fn new(entropy: u128) -> Forwarder {
+    pub fn new(entropy: u128, deadline: Micros) -> Forwarder {
         let (pending, count, outcomes) = Default::default();
-        Forwarder { ranks: Ranks::new(entropy), pending, count, outcomes }
+        Forwarder { ranks: Ranks::new(entropy), pending, count, deadline, outcomes }
     }
 
     /// Gives what to send to `peer`, unless there is no room. Exactly one outcome will follow under `ticket`.
@@ -100,7 +101,7 @@ impl Forwarder {
         let outcome = match (outcome, *origin) {
             (Outcome::Floor(epoch, floor), Origin::Here(bound)) => {
                 // A copy that left late would still be out at the deadline.
-                let is_in_time = now.abs_diff(*began) < DEADLINE / 2;
+                let is_in_time = now.abs_diff(*began) < self.deadline / 2;
                 if is_in_time && self.ranks.rank(sent.shard, &mut sent.write, bound, epoch, floor) {
                     return Some(sent.clone());
                 }
@@ -128,12 +129,12 @@ impl Forwarder {
 
     /// When [`Forwarder::tick`] next has something to do.
     pub fn wake_at(&self) -> Option<Micros> {
-        self.pending.values().next().map(|first| first.began.saturating_add(DEADLINE))
+        self.pending.values().next().map(|first| first.began.saturating_add(self.deadline))
     }
 
     pub fn tick(&mut self, now: Micros) {
         while let Some(due) =
-            self.pending.first_entry().filter(|it| now.abs_diff(it.get().began) >= DEADLINE)
+            self.pending.first_entry().filter(|it| now.abs_diff(it.get().began) >= self.deadline)
         {
             let due = due.remove();
             self.end(due, Outcome::Failed(Failure::Uncertain));

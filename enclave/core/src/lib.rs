@@ -117,7 +117,8 @@ pub use table::check_table;
 pub use table::{Digest, Fingerprint, HashRange, PREFETCH_KEYS, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Breadth, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat,
-    INTERVAL, LONGEST_UNREAD, Load, MEMORY, Micros, Probe, Room, SLOW_ROUND, TARGET, hot_shard,
+    INTERVAL, LONGEST_ROUND_TRIP_MS, LONGEST_UNREAD, Load, MEMORY, Micros, Probe, Room, SLOW_ROUND,
+    TARGET, deadline_for, hot_shard,
 };
 pub use turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};

@@ -1,6 +1,6 @@
 //! What all the nodes of a cluster agree on.
 
-use crate::{Membership, ShardId};
+use crate::{DEADLINE, Membership, Micros, ShardId};
 
 /// How many parts a shard is cut into for listing.
 pub const BUCKETS: u16 = 256;
@@ -20,6 +20,8 @@ pub struct Settings {
     pub page_keys: usize,
     /// A page of a transfer takes no more registers once it has so many bytes of them.
     pub page_bytes: usize,
+    /// See [`crate::deadline_for`].
+    pub deadline: Micros,
 }
 
 impl Settings {
@@ -33,6 +35,7 @@ impl Settings {
             buckets: BUCKETS,
             page_keys: PAGE_KEYS,
             page_bytes: 256 << 10,
+            deadline: DEADLINE,
         }
     }
 

@@ -30,7 +30,10 @@ impl Layout {
     pub fn new(roster: Arc<Roster>, digest_key: [u8; 32]) -> Layout {
         let (manifest, mut announcement) = (&roster.manifest, Vec::new());
         pawl_wire::encode(&Frame::Manifest(Box::new(manifest.signed().clone())), &mut announcement);
-        let settings = Arc::new(Settings::new(manifest.memberships().to_vec(), digest_key));
+        let settings = Arc::new(Settings {
+            deadline: pawl_core::deadline_for(manifest.round_trip_ms),
+            ..Settings::new(manifest.memberships().to_vec(), digest_key)
+        });
         Layout {
             roster,
             edition: 0,

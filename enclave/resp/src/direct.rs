@@ -38,6 +38,8 @@ const MAX_FOLLOWS_PER_SHARD: u8 = 4;
 pub struct Welcome {
     /// A client believes this, and not the address that it dialled.
     pub node: NodeId,
+    /// As the plan states it. See [`pawl_core::deadline_for`].
+    pub round_trip_ms: u16,
     /// This and the addresses are the *map*, which is left empty for a client that
     /// has given its digest.
     pub memberships: ShardMap,
@@ -59,6 +61,11 @@ pub trait Replicas {
 
     /// It must agree with the node's [`Topology`].
     fn map(&self) -> Arc<ClientMap>;
+
+    /// See [`Welcome::round_trip_ms`].
+    fn round_trip_ms(&self) -> u16 {
+        0
+    }
 
     /// A hint that peeks of these keys will follow.
     fn prefetch(&self, _keys: &[(ShardId, Key)]) {}
@@ -175,13 +182,15 @@ impl Direct {
         server: &mut impl Server,
     ) -> (Direct, Vec<u8>) {
         let (advice, map) = (Arc::clone(replicas(server).advice()), replicas(server).map());
+        let round_trip_ms = replicas(server).round_trip_ms();
         let crate::Identity::Node(node) = server.identity() else {
             unreachable!("it has replicas")
         };
         let (addresses_given, empty) =
             (node.node_count(), ClientMap::new(&ShardMap::default(), &[]));
         let map = if digest == Some(map.digest.as_bytes()) { &empty } else { &*map };
-        let mut bytes = borsh::to_vec(&node.this_node()).expect("it is plain data");
+        let mut bytes =
+            borsh::to_vec(&(node.this_node(), round_trip_ms)).expect("it is plain data");
         bytes.extend(&map.encoded);
         advice.serialize(&mut bytes).expect("it is plain data");
         let advice = Some(advice);

@@ -27,6 +27,7 @@ static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| {
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let welcome = |node| Welcome {
         node,
+        round_trip_ms: 0,
         memberships: vec![samples::at_rest()].into(),
         addresses: vec![(String::new(), 0); 9],
     };

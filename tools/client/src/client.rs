@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pawl_core::{
@@ -24,12 +24,14 @@ const LISTINGS_AT_ONCE: usize = 64;
 
 /// Connections to the nodes, shared by all clones. They close when the last is dropped.
 ///
-/// Every request but a listing ends within 1.8 s, or 2 s for [`Client::set`]. Requests that overlap may take
+/// Every request but a listing ends within 1.8 s, or 2 s for [`Client::set`], unless the
+/// plan states a long round trip. Requests that overlap may take
 /// effect in any order.
 #[derive(Clone)]
 pub struct Client {
     requests: mpsc::Sender<Request>,
     shards: usize,
+    deadline: Duration,
     stats: Arc<Mutex<Stats>>,
     epochs: watch::Receiver<Epochs>,
     asks_for_epochs: mpsc::Sender<()>,
@@ -61,9 +63,9 @@ impl Client {
         let (asks_for_epochs, epochs_wanted) = mpsc::channel(1);
         let driver = Driver::connect(config, inbox, epochs_wanted, Arc::clone(&stats)).await?;
         let (shards, epochs) = (driver.shard_count(), driver.epochs.subscribe());
-        let watch_orders = driver.watching.sender.clone();
+        let (watch_orders, deadline) = (driver.watching.sender.clone(), driver.deadline());
         tokio::spawn(driver.run());
-        Ok(Client { requests, shards, stats, epochs, asks_for_epochs, watch_orders })
+        Ok(Client { requests, shards, deadline, stats, epochs, asks_for_epochs, watch_orders })
     }
 
     /// Reads one register. For a hash it gives [`Error::WrongType`].
@@ -163,6 +165,11 @@ impl Client {
 
     pub fn shard_count(&self) -> usize {
         self.shards
+    }
+
+    /// The time that a request has. It is 1.8 s, unless the plan states a long round trip.
+    pub fn deadline(&self) -> Duration {
+        self.deadline
     }
 
     /// Begins an operation at once, for a program that passes on the requests of others. The

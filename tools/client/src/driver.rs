@@ -12,9 +12,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Advice, Ask, BRIEF_WAIT, Call, CallId, CallReply, Calls, DEAD_CONNECTION, DEADLINE,
-    DirectClient, Failure, LinkChange, Membership, MembershipNumber, Micros, NodeId, Operation,
-    Outcome, ShardId, Ticket,
+    Advice, Ask, BRIEF_WAIT, Call, CallId, CallReply, Calls, DEAD_CONNECTION, DirectClient,
+    Failure, LinkChange, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, ShardId,
+    Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
@@ -114,6 +114,7 @@ impl Driver {
             replies: Vec::new(),
             outcomes: Vec::new(),
         };
+        driver.core.deadline = pawl_core::deadline_for(welcome.round_trip_ms);
         learn_addresses(&mut driver.advertised, &welcome.addresses);
         driver.pinned.into_iter().for_each(|node| driver.core.pin(node));
         driver.on_connected(welcome.node, stream, advice, password);
@@ -132,6 +133,10 @@ impl Driver {
 
     pub fn shard_count(&self) -> usize {
         self.core.memberships().len()
+    }
+
+    pub fn deadline(&self) -> Duration {
+        Duration::from_micros(self.core.deadline)
     }
 
     /// Ends when every client has been dropped, and every request answered.
@@ -224,7 +229,9 @@ impl Driver {
             for Request { shard, operation, made_at, reply } in self.requests.drain(..) {
                 if is_refused {
                     reply.send(Outcome::Failed(Failure::Forbidden)).ok();
-                } else if operation.is_write() && made_at.elapsed().as_micros() > DEADLINE.into() {
+                } else if operation.is_write()
+                    && made_at.elapsed().as_micros() > self.core.deadline.into()
+                {
                     // This process has been paused, and the write would be ranked as a new one.
                     reply.send(Outcome::Failed(Failure::NoQuorum)).ok();
                 } else {
@@ -296,7 +303,7 @@ impl Driver {
             self.epochs.send_if_modified(|known| known.advance(shard, epoch));
         }
         self.core.take_outcomes(&mut self.outcomes);
-        let is_recent = |at| now < at + DEADLINE;
+        let is_recent = |at| now < at + self.core.deadline;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
         let is_refused = self.is_refused_everywhere();
         let explain = |failure| match failure {

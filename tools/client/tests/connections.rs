@@ -37,7 +37,7 @@ impl Node {
 }
 
 fn welcome(node: NodeId, memberships: Vec<Membership>) -> Vec<u8> {
-    encoded(Welcome { node, memberships: memberships.into(), addresses: vec![] })
+    encoded(Welcome { node, round_trip_ms: 0, memberships: memberships.into(), addresses: vec![] })
 }
 
 fn encoded(welcome: Welcome) -> Vec<u8> {
@@ -152,7 +152,8 @@ async fn a_node_of_an_older_format_is_refused_with_its_own_reason() {
 /// Welcomes every caller with the old map, and answers every peek.
 async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u16)>) {
     use pawl_core::{Call, CallReply, Peeked, Reading};
-    let bulk = encoded(Welcome { node: id, memberships: one_shard().into(), addresses });
+    let bulk =
+        encoded(Welcome { node: id, round_trip_ms: 0, memberships: one_shard().into(), addresses });
     let mut connections = tokio::task::JoinSet::new();
     loop {
         let (mut stream, bulk) = (node.0.accept().await.unwrap().0, bulk.clone());
@@ -243,8 +244,10 @@ async fn greet(mut stream: TcpStream, mut welcome: Welcome, crowd: u64) -> TcpSt
 async fn a_refresh_does_not_make_another_plan_pass() {
     let (node, client) = cut_off().await;
     let memberships = vec![Membership::counted(&[0, 1, 3], 2).unwrap()];
-    let (other, mut open) =
-        (Welcome { node: 0, memberships: memberships.into(), addresses: vec![] }, vec![]);
+    let (other, mut open) = (
+        Welcome { node: 0, round_trip_ms: 0, memberships: memberships.into(), addresses: vec![] },
+        vec![],
+    );
     let serve = async {
         loop {
             open.push(greet(node.accept().await, other.clone(), 0).await)
@@ -263,7 +266,12 @@ async fn a_client_of_a_crowd_whose_connections_are_all_dead_dials_within_ten_sec
             let addresses = started.iter().map(|(_, it)| it.addresses[0].clone()).collect();
             let nodes = started.map(|(node, _)| node);
             let hi = async |node: NodeId| {
-                let welcome = Welcome { node, memberships: one_shard().into(), addresses: vec![] };
+                let welcome = Welcome {
+                    node,
+                    round_trip_ms: 0,
+                    memberships: one_shard().into(),
+                    addresses: vec![],
+                };
                 greet(nodes[usize::from(node)].accept().await, welcome, crowd).await
             };
             let (client, _a, _b, _c) =

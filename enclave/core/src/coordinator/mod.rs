@@ -28,7 +28,7 @@ use self::round::{Context, Reply, Retry};
 use self::work::Work;
 use self::write::Writing;
 use crate::rounds::Rounds;
-use crate::timing::{Admission, BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, SLOW_ROUND, is_due};
+use crate::timing::{Admission, BRIEF_WAIT, GRANULE, INTERVAL, SLOW_ROUND, is_due};
 use crate::unique::Unique;
 use crate::voters::Voters;
 use crate::{
@@ -221,11 +221,11 @@ impl Coordinator {
             }
             _ => {}
         }
-        let shard = task.shard;
+        let (shard, deadline) = (task.shard, self.settings.deadline);
         let outcome = if reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership)
         {
             Some(task.work.failure(Failure::Halted))
-        } else if task.work.is_querying() && now.abs_diff(task.started) >= DEADLINE {
+        } else if task.work.is_querying() && now.abs_diff(task.started) >= deadline {
             // After a pause, replies come ahead of the tick. They may show writes that were made
             // since this one's client gave up, and it must not be ranked above those.
             Some(task.work.failure(Failure::NoQuorum))
@@ -370,7 +370,7 @@ impl Coordinator {
                 if is_down && !task.work.may_take_effect() { SLOW_ROUND } else { BRIEF_WAIT };
             let is_hopeless = waited >= timeout && !task.work.could_succeed(context);
             *refused_at = is_hopeless.then_some(now).or(*refused_at);
-            if is_hopeless || (waited >= DEADLINE && !is_moving) {
+            if is_hopeless || (waited >= context.settings.deadline && !is_moving) {
                 if is_hopeless && matches!(task.work, Work::List(_)) {
                     self.refuse_listings(|of, came_at| {
                         of == shard && now.abs_diff(came_at) >= BRIEF_WAIT

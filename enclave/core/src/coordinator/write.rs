@@ -10,15 +10,11 @@ use super::finish::{Finish, Finished};
 use super::query::{Query, Seen};
 use super::round::{Context, Reply};
 use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
-use crate::timing::{DEADLINE, GRANULE, INTERVAL};
+use crate::timing::{GRANULE, INTERVAL};
 use crate::{
     Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Outcome, Parent,
     Prepare, Proposal, Record, Request, RoundId, Value, Write,
 };
-
-/// How far ahead of the clock each change puts the limit. A restart pushes counters up to that, and the clock
-/// must have caught up before a client gives up on a write and makes another.
-const LEAD: Micros = DEADLINE;
 
 #[derive(Clone, Hash)]
 pub(super) struct Writing {
@@ -252,7 +248,7 @@ impl Writing {
             }
             Step::Fail(failure) => return Some(Outcome::Failed(failure)),
             Step::RaiseLimit => {
-                let finish = Finish::of_limits(epoch, self.next_limits(context.now), context);
+                let finish = Finish::of_limits(epoch, self.next_limits(context), context);
                 self.stage = Stage::RaisingLimit(finish);
             }
             Step::Propose(version) => {
@@ -262,7 +258,7 @@ impl Writing {
             Step::Pause => self.pause(context),
             Step::Help(record, outcomes) => self.help(epoch, record, outcomes, context),
             Step::Store(record, parent, effect) => {
-                let limits = self.proposal.map(|_| self.next_limits(context.now));
+                let limits = self.proposal.map(|_| self.next_limits(context));
                 let outcomes = effect.outcomes.clone();
                 if !effect.shown.is_empty() {
                     self.attempts.push((Proposal::of(record.tag(), epoch), effect));
@@ -395,7 +391,7 @@ impl Writing {
     /// A change that has lost bids ahead of the clock by more than its age, so that newer ones give way to it.
     fn propose(&mut self, context: &mut Context) {
         let age = if self.losses > 0 { context.now.abs_diff(self.began) } else { 0 };
-        let clock = context.now.min(HIGHEST_CLOCK) + age.min(LEAD / 4) * 2;
+        let clock = context.now.min(HIGHEST_CLOCK) + age.min(context.settings.deadline / 4) * 2;
         let stamp = self.batch.writes().filter_map(Write::counter).max().unwrap_or(0);
         self.above = self.above.max(context.minimum(self.version)).max(stamp.min(HIGHEST_LEAP));
         self.above = clock.max(self.above + 1 + u64::from(self.losses));
@@ -437,8 +433,11 @@ impl Writing {
         context.retry_in(1 + luck % longest);
     }
 
-    fn next_limits(&self, now: Micros) -> Limits {
-        Limits::new(self.version, (now.min(HIGHEST_CLOCK) + LEAD).max(self.above + INTERVAL))
+    /// Each change puts the limit a deadline ahead of the clock. A restart pushes counters up to that, and the
+    /// clock must have caught up before a client gives up on a write and makes another.
+    fn next_limits(&self, context: &Context) -> Limits {
+        let lead = context.now.min(HIGHEST_CLOCK) + context.settings.deadline;
+        Limits::new(self.version, lead.max(self.above + INTERVAL))
     }
 
     fn end(&mut self, outcomes: Each<Outcome>, record: Option<Record>) -> Outcome {

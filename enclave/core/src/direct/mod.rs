@@ -47,6 +47,8 @@ const SOUNDING: CallId = 0;
 #[derive(Clone)]
 pub struct DirectClient {
     memberships: ShardMap,
+    /// The time that each request has. It is for the nodes to say.
+    pub deadline: Micros,
     nodes: Nodes,
     dials: Dials,
     ranks: Ranks,
@@ -133,6 +135,7 @@ struct Context<'a> {
     nodes: &'a mut Nodes,
     ranks: &'a mut Ranks,
     last_epoch: Option<Period>,
+    deadline: Micros,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
@@ -150,6 +153,7 @@ impl DirectClient {
             admissions: std::array::from_fn(|_| Admission::new(2 * BRIEF_WAIT)),
             tasks_per_shard: HashMap::new(),
             memberships,
+            deadline: crate::DEADLINE,
             dials: Dials::new(nodes.draw_below(u64::MAX)),
             nodes,
             ranks: Ranks::new(u128::from(entropy) << 64),
@@ -227,7 +231,7 @@ impl DirectClient {
             self.count_request(now);
         }
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
-        let mut task = Task::new(id, ticket, shard, operation, &mut self.ranks, now);
+        let mut task = Task::new(id, ticket, shard, operation, &mut self.ranks, self.deadline, now);
         if let (Place::Hold, Some(key)) = (place, task.read_key()) {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
@@ -514,6 +518,7 @@ impl DirectClient {
             nodes,
             ranks: &mut self.ranks,
             last_epoch: task.last_epoch,
+            deadline: self.deadline,
             budgets,
             rounds,
             relayed,

@@ -262,7 +262,10 @@ impl Relay {
             }
             let patience = INTERVAL
                 + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
-            wait = patience << self.awaited.iter().count().min(3);
+            // Copies of a distant write that were all under way would outbid each other.
+            let for_distance = context.deadline.saturating_sub(DEADLINE) / 2;
+            let for_distance = if copy.is_write() { for_distance } else { for_distance / 3 };
+            wait = (patience << self.awaited.iter().count().min(3)) + for_distance;
             self.awaited.insert(node);
             self.copies += 1;
             context.call(node, Ask::Run(copy));

@@ -22,7 +22,7 @@ use crate::{
 
 /// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
-const LONGEST_PLAIN_WRITE_WAIT: Micros = DEADLINE + 2 * INTERVAL;
+const PLAIN_WRITE_OVERTIME: Micros = 2 * INTERVAL;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -60,6 +60,7 @@ impl Task {
         shard: ShardId,
         mut operation: Operation,
         ranks: &mut Ranks,
+        deadline: Micros,
         now: Micros,
     ) -> Task {
         let last_epoch = match &mut operation {
@@ -73,7 +74,7 @@ impl Task {
             tickets: [ticket].into(),
             started: now,
             stage: Stage::Held(now),
-            longest_wait: if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { DEADLINE },
+            longest_wait: deadline + if is_plain_write { PLAIN_WRITE_OVERTIME } else { 0 },
             watch_at: now.saturating_add(DEADLINE / 2),
             operation,
             last_epoch,

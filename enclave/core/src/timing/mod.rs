@@ -32,6 +32,7 @@ pub use self::room::{Breadth, Room};
 pub type Micros = u64;
 
 /// Every request has an outcome by then, which is before the shortest timeout of any stock client.
+/// A cluster whose sites are far apart has a longer one: see [`deadline_for`].
 pub const DEADLINE: Micros = 1_800_000;
 /// Anything shorter is a hiccup. It takes this long to tell that a queue stands, or that a node is
 /// silent.
@@ -57,6 +58,15 @@ pub const DEAD_CONNECTION: Micros = DEADLINE + MEMORY;
 pub const LONGEST_UNREAD: Micros = MEMORY;
 
 const _: () = assert!(GRANULE < TARGET && TARGET < SLOW_ROUND && 4 * BRIEF_WAIT < DEADLINE);
+
+/// Between any two nodes or clients. Beyond it, leases and status polls would run out of time.
+pub const LONGEST_ROUND_TRIP_MS: u16 = 600;
+
+/// The time that a request has, where the plan states this round trip. A versioned write through the library
+/// takes up to seven of those, and five more if a link must first be dialled.
+pub fn deadline_for(round_trip_ms: u16) -> Micros {
+    DEADLINE + 12_000 * Micros::from(round_trip_ms.min(LONGEST_ROUND_TRIP_MS))
+}
 
 /// Whether a deadline that was set at most `longest_wait` ahead has come. One that is far further
 /// off than that shows that the clock has gone back, and waiting for it could take for ever.

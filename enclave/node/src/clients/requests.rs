@@ -223,6 +223,10 @@ impl pawl_resp::Replicas for Serving<'_> {
         held.clone().chain(all).find(is_readable).or_else(|| held.next()).unwrap_or(0)
     }
 
+    fn round_trip_ms(&self) -> u16 {
+        self.exchange.layout.manifest().round_trip_ms
+    }
+
     fn map(&self) -> Arc<ClientMap> {
         Arc::clone(self.exchange.layout.client_map.get_or_init(|| ClientMap::of(self).into()))
     }

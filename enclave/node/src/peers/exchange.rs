@@ -78,7 +78,10 @@ impl Exchange {
             awaited: Position::MAX,
             others: Vec::new(),
             refused: Vec::new(),
-            forwarder: Forwarder::new(node.folder.enclave.random_u128()),
+            forwarder: Forwarder::new(
+                node.folder.enclave.random_u128(),
+                node.layout().settings.deadline,
+            ),
             errands: Errands::default(),
             announced_version: node.access_version(),
             advice_serial: 0,

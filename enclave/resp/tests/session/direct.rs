@@ -139,7 +139,10 @@ fn a_client_that_has_a_map_is_welcomed_at_once_and_is_sent_only_another_map() {
     let whole = rejoin(&mut Client::new(), "another");
     assert_eq!(whole.memberships.len(), 4);
     let brief = rejoin(&mut Client::new(), &whole.digest());
-    assert_eq!(brief, Welcome { node: 6, memberships: Default::default(), addresses: vec![] });
+    assert_eq!(
+        brief,
+        Welcome { node: 6, round_trip_ms: 0, memberships: Default::default(), addresses: vec![] }
+    );
 }
 
 #[test]

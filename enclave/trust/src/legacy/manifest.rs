@@ -79,7 +79,7 @@ impl Format2 {
             (*number == u64::from(*step))
                 .then(|| CountedShard { number: *step, sides: sides.clone() })
         };
-        let has_more = it.electorate.is_some() || it.spare_keys.is_some();
+        let has_more = it.electorate.is_some() || it.spare_keys.is_some() || it.round_trip_ms != 0;
         if it.history != 0 || !it.skipped_epochs.is_empty() || has_more {
             return None;
         }
@@ -106,6 +106,7 @@ impl From<Format2> for Written {
         Written {
             cluster: old.cluster,
             serial: old.serial,
+            round_trip_ms: 0,
             history: 0,
             skipped_epochs: Vec::new(),
             insecure_clients: old.insecure_clients,

@@ -37,6 +37,8 @@ pub struct Manifest {
     pub skipped_epochs: Vec<Range<Epoch>>,
     /// Whether clients may connect with neither TLS nor a password.
     pub insecure_clients: bool,
+    /// The longest round trip between two sites, as the plan states it, or 0. It never changes.
+    pub round_trip_ms: u16,
     /// A build that speaks no peer format this high is shut out.
     pub lowest_peer_format: u32,
     /// The key that may look at the cluster, and change nothing. Release 0.1 planned none.
@@ -120,6 +122,7 @@ impl Manifest {
             history: 0,
             skipped_epochs: Vec::new(),
             insecure_clients,
+            round_trip_ms: 0,
             lowest_peer_format: 0,
             observer: None,
             electorate: None,

@@ -22,6 +22,8 @@ pub struct Written {
     #[serde(default)]
     pub(crate) skipped_epochs: Vec<Range<Epoch>>,
     pub(crate) insecure_clients: bool,
+    #[serde(default)]
+    pub(crate) round_trip_ms: u16,
     pub(crate) lowest_peer_format: u32,
     pub(crate) observer: Option<PublicKey>,
     pub(crate) electorate: Option<Electorate>,
@@ -114,6 +116,7 @@ impl From<Manifest> for Written {
             history: manifest.history,
             skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
+            round_trip_ms: manifest.round_trip_ms,
             lowest_peer_format: manifest.lowest_peer_format,
             observer: manifest.observer,
             electorate: manifest.electorate,
@@ -135,6 +138,7 @@ impl TryFrom<Written> for Manifest {
             history: written.history,
             skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
+            round_trip_ms: written.round_trip_ms,
             lowest_peer_format: written.lowest_peer_format,
             observer: written.observer,
             electorate: written.electorate,

@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use pawl_client::{Blocking, Client};
-use pawl_core::{BUCKETS, DEADLINE, Key, Operation, Outcome, ShardId};
+use pawl_core::{BUCKETS, Key, Operation, Outcome, ShardId};
 use pawl_operator::output::eprintln;
 use pawl_resp::{Refusal, shards_of_prefix};
 use rustix::fs::{Stat, fstat, stat};
@@ -135,7 +135,7 @@ async fn read_unless_unreadable(
         if was_prompt {
             let listing = client.begin(shard, Operation::List { bucket: 0 }).await;
             let took = replace(&mut since, Instant::now()).elapsed();
-            was_prompt = check(listing, shard).is_ok() && took.as_micros() < (DEADLINE / 2).into();
+            was_prompt = check(listing, shard).is_ok() && took < client.deadline() / 2;
         }
         match result {
             Ok(Err(Refusal::NoQuorum(_) | Refusal::Lost(_))) if was_prompt => return Ok(None),

@@ -16,7 +16,7 @@ use super::target::check;
 pub const PATIENCE: Duration = Duration::from_secs(30);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The most that one attempt or wait counts for. If it seems longer, this process was suspended.
-pub const LONGEST_ATTEMPT: Duration = Size::DEADLINE.saturating_add(RETRY_PAUSE);
+pub const LONGEST_ATTEMPT: Duration = Duration::from_micros(DEADLINE).saturating_add(RETRY_PAUSE);
 /// Enough to keep a cluster busy, and fewer than one node takes from one connection.
 pub const REGISTERS_AT_ONCE: usize = 2_048;
 const FIRST_SIZE: f64 = 8.0;
@@ -72,13 +72,14 @@ struct Size {
     now: f64,
     most: usize,
     quickest: Duration,
+    deadline: Duration,
 }
 
 impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>> Window<'a, T, F> {
     /// `on_end` is given the note that was pushed with each operation, and its last result.
     pub fn new(client: &'a Blocking, most: usize, on_end: F) -> Self {
         let (waiting, running, repeats, busy, waited, answered_at, ailing) = Default::default();
-        let size = Size::new(most);
+        let size = Size::new(most, client.deadline());
         Window {
             client,
             size,
@@ -239,15 +240,13 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
 }
 
 impl Size {
-    const DEADLINE: Duration = Duration::from_micros(DEADLINE);
-
-    fn new(most: usize) -> Size {
-        Size { now: FIRST_SIZE, most, quickest: Size::DEADLINE }
+    fn new(most: usize, deadline: Duration) -> Size {
+        Size { now: FIRST_SIZE, most, quickest: deadline, deadline }
     }
 
     fn on_answer(&mut self, took: Duration) {
         self.quickest = self.quickest.min(took);
-        let target = (self.quickest + Size::DEADLINE) / 2;
+        let target = (self.quickest + self.deadline) / 2;
         self.add(1.0 - took.div_duration_f64(target));
     }
 
@@ -273,11 +272,11 @@ mod tests {
     #[test]
     fn a_window_fills_a_narrow_or_distant_link_and_nothing_times_out() {
         for (each_ms, round_trip_ms) in [(0.01, 1.0), (2.0, 1.0), (100.0, 1.0), (2.0, 1_000.0)] {
-            let mut size = Size::new(REGISTERS_AT_ONCE);
+            let mut size = Size::new(REGISTERS_AT_ONCE, Duration::from_micros(DEADLINE));
             for _ in 0..100 {
                 let count = size.now as usize;
                 let took = f64::max(round_trip_ms, each_ms * count as f64) / 1_000.0;
-                assert!(Duration::from_secs_f64(took) < Size::DEADLINE);
+                assert!(Duration::from_secs_f64(took) < size.deadline);
                 (0..count).for_each(|_| size.on_answer(Duration::from_secs_f64(took)));
             }
             assert!(size.now * each_ms >= round_trip_ms);

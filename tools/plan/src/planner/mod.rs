@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use pawl_core::{NOTARIES, NodeId, QuorumRule};
+use pawl_core::{LONGEST_ROUND_TRIP_MS, NOTARIES, NodeId, QuorumRule};
 use pawl_trust::{
     Error, Manifest, files,
     manifest::{self, MAX_SHARDS, Position, ShardEntry},
@@ -76,6 +76,10 @@ pub struct PlanArgs {
     /// that has notaries and spans three named racks, else all replicas but one]
     #[arg(long, value_name = "W")]
     pub write_quorum: Option<usize>,
+    /// The longest round trip between two nodes, or a client and a node. State it if it is over 100 ms. It
+    /// may be up to 600, and gives every request twelve such round trips more
+    #[arg(long, value_name = "MS", default_value_t = 0, hide_default_value = true)]
+    pub round_trip_ms: u16,
     /// Let clients in with no TLS or password. Peers and disks stay protected
     #[arg(long)]
     pub insecure_clients: bool,
@@ -123,6 +127,7 @@ impl PlanArgs {
             replicas: 5,
             notaries: None,
             write_quorum: None,
+            round_trip_ms: 0,
             insecure_clients: false,
             clone_safe: false,
             trust_single_copies: false,
@@ -133,6 +138,10 @@ impl PlanArgs {
 
 /// Writes nothing unless all the arguments are sound.
 pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
+    if args.round_trip_ms > LONGEST_ROUND_TRIP_MS {
+        let reason = format!("--round-trip-ms must be at most {LONGEST_ROUND_TRIP_MS}");
+        return Err(Error::Request(reason));
+    }
     let sites = sites(args)?;
     let nodes = manifest::positions(sites.iter().map(|site| (site.rack(), site.notary_only)));
     let shards = match &args.placement {
@@ -147,6 +156,7 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
         sites,
         shards,
         insecure_clients: args.insecure_clients,
+        round_trip_ms: args.round_trip_ms,
         guard: (args.clone_safe.then_some(CloneGuard::CloneSafe))
             .or(args.trust_single_copies.then_some(CloneGuard::SingleCopies)),
     };
@@ -154,6 +164,7 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
     let (manifest, guard) = provision::write(&args.dir, layout, passphrase)?;
     let mut summary = summary::describe(&manifest, guard);
     summary.extend(may_hide_a_rack.then(|| summary::UNNAMED_RACKS.into()));
+    summary.extend(summary::distance(&manifest));
     Ok(Planned { summary, manifest })
 }
 
@@ -162,6 +173,7 @@ struct Layout {
     sites: Vec<Site>,
     shards: Vec<ShardEntry>,
     insecure_clients: bool,
+    round_trip_ms: u16,
     /// `None` for the default.
     guard: Option<CloneGuard>,
 }

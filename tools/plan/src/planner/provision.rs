@@ -24,7 +24,7 @@ pub(super) fn write(
     layout: Layout,
     passphrase: Option<Passphrase>,
 ) -> Result<(Manifest, CloneGuard), Error> {
-    let Layout { sites, shards, insecure_clients, guard } = layout;
+    let Layout { sites, shards, insecure_clients, round_trip_ms, guard } = layout;
     claim(dir)?;
     let current = KeySet::generate(0, None)?;
     let (cluster, digest_key) = (ClusterId(keys::random()), keys::random());
@@ -51,6 +51,7 @@ pub(super) fn write(
     }
     let mut manifest =
         Manifest::new(cluster, insecure_clients, nodes, &shards).map_err(Error::Request)?;
+    manifest.round_trip_ms = round_trip_ms;
     let (observer_key, observer) = keys::generate_ed25519();
     manifest.observer = Some(observer);
     let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();

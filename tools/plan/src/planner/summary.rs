@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{Membership, NodeId, QuorumRule};
+use pawl_core::{DEADLINE, LONGEST_UNREAD, Membership, NodeId, QuorumRule, deadline_for};
 use pawl_trust::Manifest;
 
 use crate::clone_guard::{CloneGuard, FEWEST_NODES_FOR_LEASES};
@@ -48,6 +48,19 @@ pub fn describe(manifest: &Manifest, guard: CloneGuard) -> Vec<String> {
     }
     lines.extend(imbalance(manifest));
     lines
+}
+
+/// What a long round trip asks of the clients, if the plan states one.
+pub(super) fn distance(manifest: &Manifest) -> Option<String> {
+    let (round_trip, deadline) = (manifest.round_trip_ms, deadline_for(manifest.round_trip_ms));
+    let timeout = (LONGEST_UNREAD + deadline + 1_000 * u64::from(round_trip)).div_ceil(1_000_000);
+    (deadline > DEADLINE).then(|| {
+        format!(
+            "With a round trip of {round_trip} ms, a request may take {:.1} s. A Redis client that \
+             writes needs a timeout of {timeout} s or more.",
+            deadline as f64 / 1e6
+        )
+    })
 }
 
 /// What a second copy of a node can do, and what that costs.

@@ -116,9 +116,9 @@ pub use stored::{RecordReader, RecordWriter, Run, StoredRecord};
 pub use table::check_table;
 pub use table::{Digest, Fingerprint, HashRange, PREFETCH_KEYS, Usage};
 pub use timing::{
-    Advice, BEAT, BRIEF_WAIT, Beat, Breadth, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat,
-    INTERVAL, LONGEST_ROUND_TRIP_MS, LONGEST_UNREAD, Load, MEMORY, Micros, Probe, Room, SLOW_ROUND,
-    TARGET, deadline_for, hot_shard,
+    Advice, BEAT, BRIEF_WAIT, Beat, Breadth, CONNECT_WAIT, Condition, DEAD_CONNECTION, DEADLINE,
+    EXIT_WAIT, GRANULE, HEALING, Heartbeat, INTERVAL, LONGEST_ROUND_TRIP_MS, LONGEST_UNREAD, Load,
+    MEMORY, MINUTE, Micros, Probe, Room, SLOW_ROUND, TARGET, TICK, deadline_for, hot_shard,
 };
 pub use turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};

@@ -20,9 +20,9 @@ use crate::round::Round;
 use crate::sizes::Sizes;
 use crate::{DiskLog, Error};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 /// How soon it sees that a recovery has ended, or that a flush will not come.
-const SHORT_INTERVAL: Duration = Duration::from_millis(50);
+const SHORT_INTERVAL: Duration = Duration::from_micros(pawl_core::INTERVAL / 2);
 const SMALLEST_PART_BYTES: u64 = 8 << 10;
 /// A rebuild shrinks segments once it has made garbage of one part in so many of the data.
 const REBUILD_GARBAGE_PART: u64 = 8;

@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 /// No client waits this long for a write, so a disk that does is of no more use than a failing one.
-const HUNG_AFTER: Duration = Duration::from_secs(2);
+const HUNG_AFTER: Duration = Duration::from_micros(2 * pawl_core::MEMORY);
 /// The loader runs at a low priority, and may have to flush a folder that has just been copied.
-const LOAD_HUNG_AFTER: Duration = Duration::from_secs(10);
+const LOAD_HUNG_AFTER: Duration = Duration::from_micros(pawl_core::HEALING);
 const IDLE: u64 = u64::MAX;
 
 /// Lets another thread see that a load has stopped making progress.

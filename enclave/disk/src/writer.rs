@@ -17,7 +17,7 @@ use crate::segment::{Buffer, OpenSegment, ZEROS_AHEAD_BYTES};
 
 /// A flush costs about the same however little it carries, so small ones start at least this far
 /// apart. The first write after a quiet spell does not wait.
-const FLUSH_SPACING: Duration = Duration::from_millis(1);
+const FLUSH_SPACING: Duration = Duration::from_micros(pawl_core::GRANULE);
 const WORTH_A_FLUSH_BYTES: u64 = 256 << 10;
 
 /// A segment is a small part of the log, since room is freed a segment at a time.
@@ -26,10 +26,10 @@ const SMALLEST_SEGMENT_BYTES: u64 = 240 << 10;
 const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 
 /// An idle disk is tried this often, so that a fault is known before a write depends on it.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 
-const FIRST_RETRY: Duration = Duration::from_millis(10);
-const SLOWEST_RETRY: Duration = Duration::from_secs(1);
+const FIRST_RETRY: Duration = Duration::from_micros(2 * pawl_core::TARGET);
+const SLOWEST_RETRY: Duration = Duration::from_micros(2 * pawl_core::TICK);
 
 pub(crate) struct Writer {
     shared: Arc<Shared>,

@@ -10,8 +10,8 @@ use crate::layout::check_format;
 use crate::state::Node;
 
 /// What could not be saved, or has been lost with the folder, is saved again after this.
-const SAVE_RETRY: Duration = Duration::from_secs(1);
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const SAVE_RETRY: Duration = Duration::from_micros(2 * pawl_core::TICK);
+const CHECK_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK / 2);
 
 /// Each message on `adopted` is something to free, such as the replicas and notaries that a new manifest took
 /// away. The disk must have been read. Returns when a manifest shuts this node out.

@@ -32,7 +32,7 @@ use crate::worker::Worker;
 use crate::write_loop::WriteLoop;
 use crate::{adoption, clients, http, loading, peers, rekeying};
 
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
 
 /// What `--version` shows.
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {

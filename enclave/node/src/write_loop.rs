@@ -28,10 +28,10 @@ use crate::state::{Node, WorkerLoad, WorkerMail, Write};
 const BEAT: Micros = 300;
 /// It is busy if it handled this many messages for each beat of the last period.
 const MESSAGES_PER_BEAT: u64 = 6;
-const PERIOD: Micros = 20_000;
+const PERIOD: Micros = 4 * pawl_core::TARGET;
 /// A turn longer than a beat holds reads up. Workers then leave the loop to its thread for this
 /// long.
-const REST_AFTER_LONG_TURN: Micros = 2_000;
+const REST_AFTER_LONG_TURN: Micros = 2 * pawl_core::GRANULE;
 /// The kernel's default of 50 µs would stretch every beat.
 const TIMER_SLACK_NS: Option<NonZero<u64>> = NonZero::new(5_000);
 

@@ -9,7 +9,7 @@ use pawl_core::Micros;
 
 use crate::session::{LONG_BYTES, Session};
 
-const PATIENCE: Micros = 10_000_000;
+const PATIENCE: Micros = pawl_core::HEALING;
 const SETTLING: Micros = PATIENCE / 20;
 
 pub struct SlowClients {

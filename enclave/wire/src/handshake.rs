@@ -13,9 +13,7 @@ use crate::frame::{body_length, encode, longest_frame_from};
 use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 use crate::{FORMAT_VERSION, Opening};
 
-/// Short, because the kernel resends a lost SYN ever more slowly, and a healed network must be
-/// noticed within seconds.
-pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Hello {

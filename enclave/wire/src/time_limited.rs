@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 /// For any one read or write.
-pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const IO_TIMEOUT: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
 
 pub(crate) struct TimeLimited<'a> {
     pub socket: &'a TcpStream,

@@ -23,14 +23,13 @@ use crate::config::Credentials;
 use crate::read_ahead::ReadAhead;
 use crate::{Config, ConnectError};
 
-/// Short, because the kernel resends a lost SYN ever more slowly.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 /// How long the first node has to itself, before the next is tried beside it. It doubles for each
 /// attempt under way, so that a slow network is not given a handshake with every node.
-const HEAD_START: Duration = Duration::from_millis(50);
+const HEAD_START: Duration = Duration::from_micros(pawl_core::INTERVAL / 2);
 /// Finds out about a machine that lost power while the connection was idle.
-const KEEPALIVE: Duration = Duration::from_secs(60);
+const KEEPALIVE: Duration = Duration::from_micros(pawl_core::MINUTE);
 const MAX_WELCOME_BYTES: usize = 16 << 20;
 
 pub(crate) trait Io: AsyncRead + AsyncWrite + Send {}

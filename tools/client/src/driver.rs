@@ -31,12 +31,12 @@ use crate::watching::{FIRST_WATCH_TICKET, Watching};
 use crate::{Config, ConnectError, Stats};
 
 /// How long `connect` waits for the nodes that it may dial at once, after one has answered.
-const GRACE: Duration = Duration::from_millis(500);
+const GRACE: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT / 3);
 /// A node that stays away may have been retired. All of its clients lost it at the same moment, so
 /// each draws its own number of failed dials after which to ask.
 const DIALS_BEFORE_REFRESH: Range<u32> = 8..24;
 const REQUESTS_PER_TURN: usize = 1_024;
-const IDLE: Duration = Duration::from_secs(3_600);
+const IDLE: Duration = Duration::from_micros(60 * pawl_core::MINUTE);
 
 pub(crate) struct Request {
     pub shard: ShardId,

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::{Config, dial};
 
 /// A welcome costs a node a handshake, and all of its clients hear of a move at once.
-const INTERVAL: Duration = Duration::from_secs(1);
-const SHORTEST_WINDOW: Duration = Duration::from_millis(250);
+const INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
+const SHORTEST_WINDOW: Duration = Duration::from_micros(pawl_core::TICK / 2);
 
 pub(crate) struct Refresh {
     /// At most one.

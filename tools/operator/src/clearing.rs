@@ -17,9 +17,9 @@ use crate::fleet::{Fleet, PACE};
 use crate::survey::{Contact, Survey};
 
 /// For the nodes to answer, and for their members to serve.
-const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 /// A write that a clearing waits for may take 2 s to be given up, and a sweep 2 s more to find it.
-const CLEARING_PATIENCE: Duration = Duration::from_secs(10);
+const CLEARING_PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING);
 
 pub(crate) struct Holdup {
     pub cause: Cause,

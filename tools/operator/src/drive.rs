@@ -17,10 +17,10 @@ use crate::output::println;
 use crate::survey::Survey;
 use crate::{leases, words};
 
-const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_secs(60);
+const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_micros(pawl_core::MINUTE);
 
 /// A node that has just started, or has been held up, counts as absent to its peers for a moment.
-pub(crate) const LINK_PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const LINK_PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
 pub(crate) type Procedures = BTreeMap<ShardId, Procedure>;
 

@@ -13,7 +13,7 @@ use crate::output::{eprintln, println};
 use crate::survey::Survey;
 use crate::words;
 
-const ADOPTION_TIMEOUT: Duration = Duration::from_secs(5);
+const ADOPTION_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
 /// Brings the ledgers up to what the nodes serve. If some shard is down, the newest copy may have
 /// a stop or a reset on record that no node can tell of, so this one is refused.

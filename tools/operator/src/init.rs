@@ -11,7 +11,7 @@ use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::{Start, words};
 
-const GRACE: Duration = Duration::from_secs(10);
+const GRACE: Duration = Duration::from_micros(pawl_core::HEALING);
 
 /// Open a new cluster for service, once in its life
 ///

@@ -15,11 +15,11 @@ use crate::survey::Survey;
 use crate::{Consent, Unread, leases, lost, words};
 
 /// Short, since a shard is to write within ten seconds of the command.
-const PATIENCE: Duration = Duration::from_secs(3);
-const GRACE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
+const GRACE: Duration = Duration::from_micros(2 * pawl_core::TICK);
 /// A member that has just read its disk takes a moment to find that too few can admit it.
-const SETTLING: Duration = Duration::from_secs(2);
-const RECOVERY: Duration = Duration::from_secs(60);
+const SETTLING: Duration = Duration::from_micros(4 * pawl_core::TICK);
+const RECOVERY: Duration = Duration::from_micros(pawl_core::MINUTE);
 
 /// Let restarted nodes back in, when too few stayed up to admit them
 ///

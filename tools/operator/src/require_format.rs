@@ -15,7 +15,7 @@ use crate::survey::Survey;
 use crate::{distrust, words};
 
 /// Lets a node that has just been upgraded recover.
-const GRACE: Duration = Duration::from_secs(2);
+const GRACE: Duration = Duration::from_micros(4 * pawl_core::TICK);
 
 /// Shut out every build that speaks only older peer formats, once an upgrade is complete
 ///

@@ -17,7 +17,7 @@ use crate::output::{eprintln, println};
 use crate::survey::Survey;
 use crate::{Start, Unread, distrust, history, lost, moves, words};
 
-const GRACE: Duration = Duration::from_secs(3);
+const GRACE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
 
 /// Put a cluster back into service after `pawl stop`
 ///

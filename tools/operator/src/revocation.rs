@@ -18,7 +18,7 @@ use crate::survey::Survey;
 use crate::words;
 
 /// For each of the two rounds.
-const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
 pub(crate) struct Confirmation {
     /// The shards on which the change may still be undone.

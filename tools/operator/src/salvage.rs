@@ -15,10 +15,10 @@ use crate::survey::Survey;
 use crate::{Consent, Unread, history, leases, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
-const PATIENCE: Duration = Duration::from_secs(3);
-const GRACE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
+const GRACE: Duration = Duration::from_micros(4 * pawl_core::TICK);
 /// A replica that has just read its disk takes a moment to find that it has no witnesses.
-const SETTLING: Duration = Duration::from_secs(1);
+const SETTLING: Duration = Duration::from_micros(2 * pawl_core::TICK);
 const LEFT_OUT: &str = "unreachable, LEFT OUT";
 
 /// Rebuild halted shards from their disks, which loses writes if too many are out of date

@@ -18,8 +18,8 @@ use crate::survey::Survey;
 use crate::words;
 
 /// Lets a node that is restarting, or is behind a slow link, take part.
-const GRACE: Duration = Duration::from_secs(2);
-const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const GRACE: Duration = Duration::from_micros(4 * pawl_core::TICK);
+const EXIT_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING);
 
 /// Stop the whole cluster, so that `pawl resume` can prove that nothing was lost
 ///

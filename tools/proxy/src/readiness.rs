@@ -9,7 +9,7 @@ use pawl_client::Client;
 use pawl_core::{Failure, NO_BUCKET, Operation, Outcome, ShardId};
 use tokio::time::sleep;
 
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 /// One shard that is down must not take every proxy out of service, so a failed probe tries others.
 const SHARDS_AT_ONCE: usize = 16;
 

@@ -24,9 +24,9 @@ use crate::pulse::{EVENTS_AT_ONCE, next_beat};
 use crate::worker::{Proxy, Worker};
 
 /// Longer than the client library lets any operation take.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT + pawl_core::MEMORY);
+const DRAIN_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TARGET);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TARGET);
 
 #[derive(clap::Args)]
 #[group(skip)]

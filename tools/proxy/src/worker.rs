@@ -19,9 +19,9 @@ use crate::meter::Meter;
 use crate::pulse::Pulse;
 use crate::readiness::Readiness;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK / 2);
 /// How long a connection that comes as the proxy starts may wait for the cluster.
-const FIRST_ATTEMPT_WAIT: Duration = Duration::from_millis(1_500);
+const FIRST_ATTEMPT_WAIT: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT);
 
 /// What all the threads share.
 pub(crate) struct Proxy {

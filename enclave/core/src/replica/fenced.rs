@@ -13,7 +13,7 @@ use crate::timing::{BRIEF_WAIT, DEADLINE};
 use crate::{Digest, Epoch, Log, Micros, NodeId, Record, ShardId, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
-const FORGOTTEN_AFTER: Micros = 5_000_000;
+const FORGOTTEN_AFTER: Micros = crate::HEALING / 2;
 
 #[derive(Clone, Hash)]
 pub(super) struct Fenced {

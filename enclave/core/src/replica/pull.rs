@@ -7,7 +7,7 @@ use crate::{Log, Message, Micros, NodeId, Page, Pull, RoundId, ShardId, Source};
 /// How long a first attempt waits for a page. Each failure doubles it, a few times.
 ///
 /// A page that is known to be on its way is not late but slow, and fails no attempt.
-const PATIENCE: Micros = 250_000;
+const PATIENCE: Micros = crate::TICK / 2;
 
 const MOST_IN_FLIGHT: usize = 64;
 

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
-const CATCH_UP_INTERVAL: Micros = 5_000_000;
+const CATCH_UP_INTERVAL: Micros = crate::HEALING / 2;
 
 /// A peer's report is up to a second old, and a member is polled twice in that time.
 const RECENT_DIGESTS: usize = 4;

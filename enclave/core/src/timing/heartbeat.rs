@@ -35,8 +35,8 @@ type Beats = u64;
 const LATE: Beats = INTERVAL / BEAT;
 /// After this long, the peer is silent. With the roll call, that takes less than [`BRIEF_WAIT`].
 const SILENT: Beats = (BRIEF_WAIT - INTERVAL * 3 / 2) / BEAT;
-/// A peer's status is out of date once it has owed a newer one for this long, which is just over two ticks.
-const STALE: Beats = (MEMORY + INTERVAL) / BEAT;
+/// A peer's status is out of date once it has owed a newer one for this long.
+const STALE: Beats = (2 * crate::TICK + INTERVAL) / BEAT;
 /// After this long, its links are given up. A stall that is shorter must not fail a request.
 const GONE: Beats = (DEADLINE - 3 * INTERVAL) / BEAT;
 /// What a handshake is given on a busy machine. Peers that are lost within this time of each other

@@ -1,6 +1,8 @@
 //! When to ask, whom, and how much. The coordinator and the client both use this, and nothing else
 //! in them judges time. The host may lie about the clock, so nothing here bears on safety.
 //!
+//! The programs' timeouts derive from the first nine figures below. The leases have their own.
+//!
 //! | Question | Answer |
 //! |---|---|
 //! | When is a reply late, and a node silent? | [`Peers`], by RFC 6298 |
@@ -40,7 +42,18 @@ pub const INTERVAL: Micros = 100_000;
 /// A queue that never drains below this within an [`INTERVAL`] is a standing one.
 pub const TARGET: Micros = 5_000;
 /// No timer is finer.
-pub(crate) const GRANULE: Micros = 1_000;
+pub const GRANULE: Micros = 1_000;
+/// How often a node does its chores, such as telling its peers of its status.
+pub const TICK: Micros = 500_000;
+/// A fault within the bounds heals by itself in this time. Whatever takes longer is not just slow.
+pub const HEALING: Micros = 10_000_000;
+/// For a machine to answer a dial. It is short, because the kernel resends a lost SYN ever more slowly, and a
+/// healed network must be noticed within seconds.
+pub const CONNECT_WAIT: Micros = 1_500_000;
+/// What a process that is stopping gives to each thing that it has to finish.
+pub const EXIT_WAIT: Micros = 2_000_000;
+/// The scale of whatever waits for a person, or is shown to one.
+pub const MINUTE: Micros = 60_000_000;
 
 /// How often a node looks at its peers and its queue.
 pub const BEAT: Micros = INTERVAL / 4;

@@ -25,9 +25,9 @@ pub(crate) use self::trail::Trail;
 /// With the longest keys, these take 40 MB.
 const MOST_QUEUED: usize = 65_536;
 /// Entries gather for this long, so that a busy node seldom wakes the thread.
-const GATHERING: Duration = Duration::from_millis(50);
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const GATHERING: Duration = Duration::from_micros(pawl_core::INTERVAL / 2);
+const SYNC_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
+const CLOSE_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
 /// Anyone who reaches the port can be refused, and must not fill the disk or the queue at the network's speed.
 const MOST_OF_STRANGERS: u32 = 10_000;
 const STRANGERS_PERIOD: Micros = 10_000_000;

@@ -27,7 +27,7 @@ use crate::state::Node;
 const LISTENER: Token = Token(usize::MAX - 1);
 /// For all handshakes together. It has room for some 7,000 honest ones.
 const BUDGET_BYTES: usize = 64 << 20;
-const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+const REVIEW_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK);
 /// How many hellos are answered before the sockets are looked at again.
 const HELLOS_PER_TURN: usize = 16;
 /// On a core that it must share with a worker, this thread then gets a quarter of the time.

@@ -9,7 +9,7 @@ use std::net::{IpAddr, Shutdown, TcpStream};
 use pawl_core::Micros;
 
 /// Time for an honest handshake, so that a burst of them from one host do not evict each other.
-const GRACE: Micros = 500_000;
+const GRACE: Micros = pawl_core::CONNECT_WAIT / 3;
 
 pub(super) struct PendingHandshakes {
     places: usize,

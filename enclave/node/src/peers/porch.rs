@@ -15,9 +15,9 @@ use pawl_wire::introduction;
 /// queue in the kernel, ahead of the members.
 const BATCHES: usize = 8;
 /// A member's first bytes are right behind its connection. One that is late is only taken for a stranger.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+const LONGEST_WAIT: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT / 3);
 /// An accept that failed for lack of files gives no second event.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+const REVIEW_INTERVAL: Duration = Duration::from_micros(pawl_core::INTERVAL);
 /// More than a member's TLS hello.
 const FIRST_BYTES: usize = 1 << 10;
 const LISTENER: Token = Token(0);

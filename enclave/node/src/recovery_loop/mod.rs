@@ -23,10 +23,10 @@ use crate::state::Node;
 
 /// How often every member is polled. While one is not serving, the status loop calls far more
 /// often.
-const ROUNDS_INTERVAL: Micros = 500_000;
+const ROUNDS_INTERVAL: Micros = pawl_core::TICK;
 /// A recovery loop asks for a few pages of a move in this time, so that the witnesses' locks and this
 /// node's cores are mostly free for clients.
-const MOVE_INTERVAL: Micros = 4_000;
+const MOVE_INTERVAL: Micros = 4 * pawl_core::GRANULE;
 /// It tries this many shards for those pages, since some have theirs in flight or lack witnesses.
 const MOVES_TRIED: usize = 4;
 /// A move adds nothing to the log while this much is waiting, since live writes queue behind it.

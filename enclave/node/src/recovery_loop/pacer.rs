@@ -20,7 +20,7 @@ const MOST_PAGES_ON_A_LINK: usize = 48;
 /// Live writes queue behind whatever recovery has put in the log.
 const MAX_BACKLOG_BYTES: u64 = 16 << 20;
 /// A page that is this late no longer holds up those from other witnesses.
-const OVERDUE: Micros = 100_000;
+const OVERDUE: Micros = pawl_core::INTERVAL;
 
 #[derive(Default)]
 pub(super) struct Pacer {

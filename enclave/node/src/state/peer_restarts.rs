@@ -7,8 +7,8 @@ use pawl_wire::Alarm;
 
 const REMEMBERED: usize = 16;
 /// A hello may still be on its way when its sender is replaced, but not for this long.
-const GRACE: Micros = 1_000_000;
-const ALARM_DURATION: Micros = 60_000_000;
+const GRACE: Micros = 2 * pawl_core::TICK;
+const ALARM_DURATION: Micros = pawl_core::MINUTE;
 /// Two restarts within `ALARM_DURATION`.
 const FLAPPING_RESTARTS: usize = 2;
 

@@ -12,15 +12,15 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use pawl_core::{Micros, ShardId};
 
 /// How long a worker measures itself before it judges.
-const PERIOD: Micros = 20_000;
+const PERIOD: Micros = 4 * pawl_core::TARGET;
 /// A worker that spends most of two periods running in turns this long calls in more.
-const LONG_TURN: Micros = 1_000;
+const LONG_TURN: Micros = pawl_core::GRANULE;
 /// Workers are stood down for as long as the rest would be no more loaded than this.
 const COMFORTABLE_PERCENT: u64 = 56;
 /// Long, because every change moves clients, and that shows in the tail.
-const REVIEW_INTERVAL: Micros = 5_000_000;
+const REVIEW_INTERVAL: Micros = 10 * pawl_core::TICK;
 /// A client moves with its next request, so newcomers take about this long to feel their share.
-const SETTLING_TIME: Micros = 150_000;
+const SETTLING_TIME: Micros = pawl_core::INTERVAL * 3 / 2;
 
 pub(crate) struct WorkerCount {
     cores: usize,

@@ -12,7 +12,7 @@ use crate::state::Node;
 
 /// A halt is told once it has lasted this long. Peers' reports are a tick old, and an operator's
 /// command passes through states that look halted, so a shorter one is no news.
-const HALT_GRACE: Micros = 1_000_000;
+const HALT_GRACE: Micros = 2 * pawl_core::TICK;
 /// A line names only the first so many of its shards.
 const MOST_NAMED: usize = 256;
 

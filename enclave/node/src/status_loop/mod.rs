@@ -29,14 +29,14 @@ use crate::peers::{Exchange, Route};
 use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan, Throttle};
 
 /// How often the status loop looks at its replicas and asks its peers how they are.
-pub(crate) const CALM_TICK: Micros = 500_000;
+pub(crate) const CALM_TICK: Micros = pawl_core::TICK;
 /// The same, while one of this node's replicas or notaries is not serving, or is copying.
-const URGENT_TICK: Micros = 100_000;
+const URGENT_TICK: Micros = pawl_core::INTERVAL;
 /// After a review, the loop leaves this many times as long to its other work, unless a calm tick falls due.
 /// Nor does it wake the recovery loops meanwhile, which would visit the same shards.
 const PAUSE_PER_REVIEW: Micros = 8;
 /// A write is abandoned once it has stayed unsettled from one sweep to the next.
-const SWEEP_INTERVAL: Micros = 1_000_000;
+const SWEEP_INTERVAL: Micros = 2 * pawl_core::TICK;
 
 pub(crate) struct StatusLoop {
     node: Arc<Node>,

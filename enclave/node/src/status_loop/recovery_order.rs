@@ -11,7 +11,7 @@ use pawl_core::{Membership, Micros, NodeId, Report, ShardId, Standing, serving_p
 
 /// A notary gives way to this node's replicas for no longer, since they may be waiting for the
 /// disk.
-const NOTARY_PATIENCE: Micros = 3_000_000;
+const NOTARY_PATIENCE: Micros = pawl_core::HEALING * 3 / 10;
 
 #[derive(Default)]
 pub(super) struct RecoveryOrder {

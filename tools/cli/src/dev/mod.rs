@@ -22,7 +22,7 @@ use self::nodes::Nodes;
 const NODES: u16 = 5;
 const SHARDS: usize = 20;
 const START_TIMEOUT_S: u32 = 20;
-const TICK: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_micros(pawl_core::INTERVAL);
 
 /// Run a five-node cluster on this machine, to try things out
 ///

@@ -14,7 +14,7 @@ use pawl_plan::{OperatorFolder, node_dir};
 
 use super::check_free;
 
-const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const EXIT_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
 /// Dropping it kills whichever nodes still run.
 pub struct Nodes<'a> {

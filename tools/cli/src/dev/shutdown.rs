@@ -12,7 +12,7 @@ use pawl_operator::{Busy, command_line, status, stop};
 use super::TICK;
 use super::nodes::Nodes;
 
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const RECOVERY_TIMEOUT: Duration = Duration::from_micros(pawl_core::MINUTE);
 const SECOND_CTRL_C: &str =
     "A second Ctrl-C kills all the nodes, and the data will then need a salvage.";
 

@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 use super::target::check;
 
 /// Long enough to sit out any fault that heals by itself.
-pub const PATIENCE: Duration = Duration::from_secs(30);
-pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+pub const PATIENCE: Duration = Duration::from_micros(3 * pawl_core::HEALING);
+pub const RETRY_PAUSE: Duration = Duration::from_micros(pawl_core::INTERVAL);
 /// The most that one attempt or wait counts for. If it seems longer, this process was suspended.
 pub const LONGEST_ATTEMPT: Duration = Duration::from_micros(DEADLINE).saturating_add(RETRY_PAUSE);
 /// Enough to keep a cluster busy, and fewer than one node takes from one connection.

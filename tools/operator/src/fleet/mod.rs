@@ -24,8 +24,8 @@ use crate::words;
 /// The pause between polls, while a command waits for something.
 pub(crate) const PACE: Duration = Duration::from_millis(30);
 /// A poll stops waiting once no node has answered for this long.
-pub(crate) const QUIET: Duration = Duration::from_secs(1);
-const LONGEST_LOAD: Duration = Duration::from_secs(600);
+pub(crate) const QUIET: Duration = Duration::from_micros(pawl_core::MEMORY);
+const LONGEST_LOAD: Duration = Duration::from_micros(10 * pawl_core::MINUTE);
 
 pub(crate) struct Fleet {
     /// The last word from each node. It stands until that node answers again or its link fails.

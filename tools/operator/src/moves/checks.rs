@@ -13,7 +13,7 @@ use crate::survey::Survey;
 use crate::words;
 
 /// Lets a node that has just been started come up.
-const GRACE: Duration = Duration::from_secs(10);
+const GRACE: Duration = Duration::from_micros(pawl_core::HEALING);
 const MIB: u64 = 1 << 20;
 
 /// The shards that are to move must take writes, their receivers must be fit, and no step on the way

@@ -30,7 +30,7 @@ use crate::{Consent, leases, words};
 
 const INTENT: &str = "moves.json";
 /// An emptied node goes on coordinating for this long, while clients reload their slot maps.
-const CLIENTS_GRACE: Duration = Duration::from_secs(2);
+const CLIENTS_GRACE: Duration = Duration::from_micros(4 * pawl_core::TICK);
 
 #[derive(clap::Args)]
 pub(crate) struct MoveArgs {

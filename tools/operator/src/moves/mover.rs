@@ -16,13 +16,13 @@ use crate::output::eprintln;
 use crate::words;
 
 /// Progress is printed no more often than this.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+const PROGRESS_INTERVAL: Duration = Duration::from_micros(4 * pawl_core::TICK);
 /// After this long with no step forward, it says why.
-const STALL: Duration = Duration::from_secs(5);
+const STALL: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
 /// Every node stops to verify and adopt each manifest. So a shard that is ready for its next step
 /// waits up to this long for the others, and they take it together.
-const LONGEST_WAIT_FOR_OTHERS: Duration = Duration::from_millis(500);
+const LONGEST_WAIT_FOR_OTHERS: Duration = Duration::from_micros(pawl_core::TICK);
 
 pub struct Pace {
     pub at_once: usize,

@@ -18,9 +18,9 @@ use crate::fleet::Fleet;
 use crate::output::println;
 use crate::words;
 
-const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+const WATCH_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK);
 /// A node that has just started counts as absent to its peers until they have dialled it again.
-const REDIAL_PATIENCE: Duration = Duration::from_secs(1);
+const REDIAL_PATIENCE: Duration = Duration::from_micros(pawl_core::MEMORY);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// Show which shards serve, and for the others why not and what to run

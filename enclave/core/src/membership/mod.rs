@@ -17,6 +17,7 @@ mod map;
 mod side;
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -57,6 +58,12 @@ pub struct Membership {
     number: MembershipNumber,
     /// How many came before it.
     step: u32,
+    /// Neighbouring shards mostly have the same, and each node holds several copies of the manifest.
+    sides: Arc<Sides>,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Sides {
     /// The side that reads and recovery use.
     side: Side,
     /// During a move, its stage and the other side.
@@ -98,11 +105,22 @@ impl Membership {
                 }
             }
         }
-        Ok(Membership { number: step.into(), step, side, moving, members })
+        Ok(Membership {
+            number: step.into(),
+            step,
+            sides: Arc::new(Sides { side, moving, members }),
+        })
     }
 
     pub fn numbered(self, number: MembershipNumber) -> Membership {
         Membership { number, ..self }
+    }
+
+    /// Saves memory, if the two have the same members.
+    pub fn share_with(&mut self, other: &Membership) {
+        if self.sides == other.sides {
+            self.sides = Arc::clone(&other.sides);
+        }
     }
 
     pub fn step(&self) -> u32 {
@@ -115,40 +133,44 @@ impl Membership {
 
     /// The side that reads and recovery use.
     pub fn side(&self) -> &Side {
-        &self.side
+        &self.sides.side
     }
 
     /// During a move, its stage and the side that reads do not use.
     pub fn moving(&self) -> Option<(MoveStage, &Side)> {
-        self.moving.as_ref().map(|(stage, other)| (*stage, other))
+        self.sides.moving.as_ref().map(|(stage, other)| (*stage, other))
     }
 
     /// Where the shard will be once the move under way, if any, has ended.
     pub fn destination(&self) -> &Side {
         match self.moving() {
             Some((MoveStage::Preparing | MoveStage::Joint, new)) => new,
-            Some((MoveStage::Handover, _)) | None => &self.side,
+            Some((MoveStage::Handover, _)) | None => &self.sides.side,
         }
     }
 
     /// The first step of a move. A move that is under way must be ended or abandoned first.
     pub fn preparing_for(&self, new: &Side) -> Result<Membership, UnsoundMembership> {
-        assert!(self.moving.is_none(), "a shard makes one move at a time");
-        Membership::of(self.step + 1, self.side.clone(), Some((MoveStage::Preparing, new.clone())))
+        assert!(self.sides.moving.is_none(), "a shard makes one move at a time");
+        Membership::of(
+            self.step + 1,
+            self.sides.side.clone(),
+            Some((MoveStage::Preparing, new.clone())),
+        )
     }
 
     /// Calls a move off. `None` unless one is under way and reads still use the old side. Until
     /// then every write quorum includes one of the old side, so there is nothing to wait for.
     pub fn abandoned(&self) -> Option<Membership> {
         let is_early = matches!(self.moving(), Some((MoveStage::Preparing | MoveStage::Joint, _)));
-        is_early.then(|| self.next(self.side.clone(), None))
+        is_early.then(|| self.next(self.sides.side.clone(), None))
     }
 
     /// Whether this is Joint, and `later` reads from another side because of this very move. If that
     /// were abandoned, the next could hand over no sooner than four steps from here.
     pub(crate) fn is_handed_over_by(&self, later: &Membership) -> bool {
-        matches!(self.moving, Some((MoveStage::Joint, _)))
-            && later.side != self.side
+        matches!(self.sides.moving, Some((MoveStage::Joint, _)))
+            && later.sides.side != self.sides.side
             && (self.step + 1..self.step + 4).contains(&later.step)
     }
 
@@ -166,7 +188,7 @@ impl Membership {
     /// The next step of a move. Only [`crate::Mover`] knows when that is safe.
     pub(crate) fn advanced(&self) -> Membership {
         let (side, (stage, other)) =
-            (self.side.clone(), self.moving.clone().expect("it is moving"));
+            (self.sides.side.clone(), self.sides.moving.clone().expect("it is moving"));
         match stage {
             MoveStage::Preparing => self.next(side, Some((MoveStage::Joint, other))),
             MoveStage::Joint => self.next(other, Some((MoveStage::Handover, side))),
@@ -176,26 +198,26 @@ impl Membership {
 
     /// Of both sides. Those of the side that reads come first, and its replicas first of all.
     pub fn members(&self) -> &[NodeId] {
-        &self.members
+        &self.sides.members
     }
 
     /// Of the side that reads.
     pub fn replicas(&self) -> &[NodeId] {
-        self.side.replicas()
+        self.sides.side.replicas()
     }
 
     /// Of the side that reads.
     pub fn notaries(&self) -> &[NodeId] {
-        self.side.notaries()
+        self.sides.side.notaries()
     }
 
     /// Of the side that reads.
     pub fn rule(&self) -> QuorumRule {
-        self.side.rule()
+        self.sides.side.rule()
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        is_among(&self.members, node)
+        is_among(&self.sides.members, node)
     }
 
     /// On either side.
@@ -209,11 +231,12 @@ impl Membership {
     }
 
     pub fn share_a_rack(&self, one: NodeId, other: NodeId) -> bool {
-        self.side.rack(one).is_some() && self.side.rack(one) == self.side.rack(other)
+        self.sides.side.rack(one).is_some()
+            && self.sides.side.rack(one) == self.sides.side.rack(other)
     }
 
     pub fn is_read_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
-        self.side.is_read_quorum(has)
+        self.sides.side.is_read_quorum(has)
     }
 
     pub fn is_write_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
@@ -232,13 +255,13 @@ impl Membership {
 
     /// The fewest of these members that would have to restart for the rest to be no read quorum.
     pub fn restarts_to_halt(&self, has: impl Fn(NodeId) -> bool) -> usize {
-        self.side.restarts_to_halt(has)
+        self.sides.side.restarts_to_halt(has)
     }
 
     /// Whether these members are a write quorum that one restart could end.
     pub fn is_barely_a_write_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
         let is_needed = |&one: &NodeId| !self.is_write_quorum(|node| node != one && has(node));
-        self.is_write_quorum(&has) && self.members.iter().any(is_needed)
+        self.is_write_quorum(&has) && self.sides.members.iter().any(is_needed)
     }
 
     /// Whom to add to `has` to make a read quorum, favouring the first of `candidates`. Each one
@@ -262,12 +285,12 @@ impl Membership {
     }
 
     fn sides(&self) -> impl Iterator<Item = &Side> {
-        std::iter::once(&self.side).chain(self.moving().map(|(_, other)| other))
+        std::iter::once(&self.sides.side).chain(self.moving().map(|(_, other)| other))
     }
 
     fn writing_sides(&self) -> impl Iterator<Item = &Side> {
         let other = self.moving().filter(|&(stage, _)| stage != MoveStage::Preparing);
-        std::iter::once(&self.side).chain(other.map(|(_, other)| other))
+        std::iter::once(&self.sides.side).chain(other.map(|(_, other)| other))
     }
 
     fn next(&self, side: Side, moving: Option<(MoveStage, Side)>) -> Membership {
@@ -283,7 +306,10 @@ fn is_among(nodes: &[NodeId], node: NodeId) -> bool {
 
 impl BorshSerialize for Membership {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(&self.side, &self.moving, self.number, self.step), writer)
+        BorshSerialize::serialize(
+            &(&self.sides.side, &self.sides.moving, self.number, self.step),
+            writer,
+        )
     }
 }
 

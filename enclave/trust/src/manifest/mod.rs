@@ -236,10 +236,13 @@ fn for_each_shard<T>(
     if !(1..=MAX_SHARDS).contains(&shards.len()) {
         return Err(format!("it has {} shards, and needs 1 to {MAX_SHARDS}", shards.len()));
     }
-    let check = |(shard, entry): (usize, &T)| {
-        membership(entry).map_err(|reason| format!("shard {shard}: {reason}"))
-    };
-    shards.iter().enumerate().map(check).collect()
+    let mut all = Vec::<Membership>::with_capacity(shards.len());
+    for (shard, entry) in shards.iter().enumerate() {
+        let mut next = membership(entry).map_err(|reason| format!("shard {shard}: {reason}"))?;
+        all.last().into_iter().for_each(|before| next.share_with(before));
+        all.push(next);
+    }
+    Ok(all)
 }
 
 impl ShardEntry {

@@ -47,18 +47,31 @@ One hinting member seemed enough, since every member gets every settle. But only
 
 The median is 0.3 to 0.4 ms, and etcd's is 0.1. The floor here is a hint's hop and a read's round trip, since no value is taken from a hint. A read's median under load is 0.23 ms.
 
+### To a thousand watchers of one key
+
+The lowest and highest p99 of three runs of 20 writes, in ms. The thousand proxies share the clients' six cores, and one Python thread reads every watcher.
+
+| At the nodes | Through a proxy each | etcd |
+|---|---|---|
+| 24 to 37 | 91 to 129 | 17 to 23 |
+
 ### A million watches
 
 A thousand connections each watch a thousand keys of their own at the nodes.
 
-| | Timeout | Cores at each node, at rest | Bytes a watch | Read p99 without and with, in ms |
+| | Timeout | Cores at each node, at rest | Bytes a watch | Read p99 in ms, without and then with, for each run |
 |---|---|---|---|---|
 | All rounds at the same moment | 30 s | 0.104 to 0.113 | 139 | 1.7, 10.2 |
-| **Rounds in batches** | 10 s | 0.065 to 0.070 | 111 to 133 | 2.0, 5.4 and 4.1, 1.7 |
+| **Rounds in batches** | 10 s | 0.048 to 0.070 | 104 to 133 | 2.0, 5.4; 4.1, 1.7; 2.8, 4.2; 2.1, 2.8; 3.1, 6.2 |
+| The same | 600 s | 0.031 to 0.064 | 113 to 132 | 1.7, 2.4; 4.1, 1.8; 19.3, 2.9; 2.0, 4.4 |
+| The same, through ten proxies | 10 s | 0.061 to 0.079 | None seen | 1.8, 4,956; 1.9, 2.3; 4.5, 0.8; 1.6, 16.4; 4,086, 3.8 |
 
 At first a thread began all its 200 rounds together, to share packets. Each named a thousand keys in 2 KB, to five replicas, and each timeout asked for all 200 again.
 Now a few rounds begin every 5 ms, long timeouts are rounded to half a second so that they share rounds, and an interest that has not changed is not merged again.
 These three came together, so what each gains alone is not known.
+
+**The aim of raising read p99 by under 10% is not shown.** It rose by more in 9 of these 14 pairs, and fell in the other 5. The runs without watches differ among themselves by far more than 10%, so this needs a quiet machine.
+Two runs had reads wait for seconds, one with watches and one without. In the second a write took 4.4 s, and the load's reads wait behind its writes, so a stall of the shared disk is the likely cause. The first failed 11,047 reads and did not record its writes.
 
 ## What is left
 

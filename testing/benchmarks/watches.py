@@ -192,8 +192,9 @@ def load(pawl: clusters.Pawl, selector: selectors.BaseSelector, *flags: object) 
             serve_for(selector, 0.1)
         assert process.returncode == 0, "the load failed, or got a wrong answer"
         output.seek(0)
-        read = json.load(output)["read"]
-        return " ".join(f"{name} {read[name]}" for name in ("p50_us", "p90_us", "p99_us", "p999_us", "failed"))
+        report = json.load(output)
+        reads = " ".join(f"{name} {report['read'][name]}" for name in ("p50_us", "p90_us", "p99_us", "p999_us", "failed"))
+        return f"{reads}; the longest write took {report['write']['max_us']} us"
 
 
 def million(pawl: clusters.Pawl, ports: list[int], count: int, turns: int, seconds: int) -> None:

@@ -4,7 +4,7 @@ These are the figures of release 0.1.0 and of the first notaries, with the targe
 
 Pawl at `2e2a297`, side by side with Redis Cluster, etcd and [its own first version](baseline.md).
 **No figure includes an enclave's overhead.** Peer TLS, sealing and flush before acknowledgement were
-on throughout. Runs across a network are in [separate machines](../docs/separate-machines.md).
+on throughout. Runs across a network are in [separate machines](twenty-machines.md).
 
 Under the customer's load, Pawl's read p99 is level with that of a Redis Cluster that has no replicas
 and no disk. It pays for that with 3.4 times the CPU, and with writes that take milliseconds.

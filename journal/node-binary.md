@@ -47,4 +47,4 @@ Now the trait supplies incarnations, round ids and segment salts, and the node n
 rustls lets a provider name its source of random numbers, and that looks like the whole answer for TLS. Its source shows that it is not:
 the provider's source fills the hello, while the key exchange calls `ring`, which takes only the operating system's. Reaching that secret
 means another implementation of X25519 and of the NIST curves. We did not want to change the cryptography for hardware that we do not have, so
-[the threat model](../docs/threat-model.md#where-a-nodes-random-numbers-come-from) named the gap. [It has since been closed](bug-secrets-from-the-host.md), with `ring`.
+[the threat model](../docs/threat-model.md#what-a-real-enclave-must-provide) named the gap. [It has since been closed](bug-secrets-from-the-host.md), with `ring`.

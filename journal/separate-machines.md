@@ -1,6 +1,6 @@
 # What separate machines showed
 
-The current figures are in [docs/separate-machines.md](../docs/separate-machines.md). This page has what we learned, and then every earlier set of runs, oldest first.
+The current figures are in [twenty-machines.md](twenty-machines.md). This page has what we learned, and then every earlier set of runs, oldest first.
 Each set used other machines, so compare ratios between them and not times.
 
 ## A cut-off node drew all the clients
@@ -498,7 +498,7 @@ That is throughput at one depth, and not a true peak. The round trip limits it, 
 
 ## Overload made reads collapse, at `cb9c287`
 
-[The current figures](../docs/separate-machines.md#peak-throughput-skew-and-overload) are of this commit. These were the first runs on 100 machines through the library, and the first to compare skews
+[The current figures](twenty-machines.md#peak-throughput-skew-and-overload) are of this commit. These were the first runs on 100 machines through the library, and the first to compare skews
 at a true peak. Hedges and relayed reads are the library's own counts over 60 s, for each 100 direct reads.
 
 | Nodes and load | Hedges | Reads relayed | Reads that failed |

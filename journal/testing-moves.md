@@ -1,7 +1,7 @@
 # Testing moves and upgrades
 
 The simulator and the scripted runs test the rules of a move. The scenarios here test the real nodes, commands and clients.
-[Fault tests](../docs/fault-tests.md#moves) says what each does, and has the results. They found no wrong answer. They did find that
+[Fault tests](fault-runs.md#moves) says what each does, and has the results. They found no wrong answer. They did find that
 [manifests stalled reads](adopting-manifests.md#at-full-size-every-step-stalled-the-cluster).
 
 ## A frozen node is not ignorant

@@ -1,10 +1,10 @@
-# Pawl on separate machines
+# Twenty machines at `cb9c287`
 
-Every figure here is of commit `cb9c287`. No run gave a wrong answer. Twenty nodes held ten times [the customer's load](glossary.md#tests-and-measurements), and through the library
+Every figure here is of commit `cb9c287`. No run gave a wrong answer. Twenty nodes held ten times [the customer's load](../docs/glossary.md#tests-and-measurements), and through the library
 or the proxy no fault or move failed a read or a `PAWL.SET`. But an overload made reads collapse, and a very hot merchant cost more than we aimed for.
 The library's handling of hot keys and busy replicas was changed afterwards, in `709e4a6`, and **these runs have not been repeated in full with that change.**
-A partial repeat on slower machines failed many writes at ten times the load, which led to [a further change](../journal/too-many-writes.md).
-[The journal](../journal/separate-machines.md) has earlier commits' runs, among them the rack event and the power loss of a whole site.
+A partial repeat on slower machines failed many writes at ten times the load, which led to [a further change](too-many-writes.md).
+[The journal](separate-machines.md) has earlier commits' runs, among them the rack event and the power loss of a whole site.
 
 | Target | Result | Verdict |
 |---|---|---|
@@ -66,7 +66,7 @@ The load is `customer-fetches.toml`: 126,000 requests a second, with half of the
 The CPU is that of the runs above, and the programs' includes making up requests and judging the answers. With 1,024 quiet instances of the library it rose to 114 µs, and reads took nearly twice as long.
 
 **Run a proxy on each machine that has many instances, whatever their language.** Link the library into services with up to a few thousand instances in all, which saves about 55 µs a request.
-An earlier commit ran [4,008 instances, and 512 proxies](../journal/separate-machines.md#many-quiet-instances). In a larger cluster each instance [keeps only some of the nodes](clients.md#in-a-crowd).
+An earlier commit ran [4,008 instances, and 512 proxies](separate-machines.md#many-quiet-instances). In a larger cluster each instance [keeps only some of the nodes](../docs/clients.md#many-clients).
 
 ## Faults, through the library and the proxy
 
@@ -138,11 +138,11 @@ The 100 nodes had 2 cores and one worker each, and lost about 20% of their time 
   and half on 100 nodes. A deeper load on the 100 served 10% more for 6 s, but began to fail writes.
 - **A hot merchant is limited by its five replicas,** however large the cluster. On 100 nodes they answered 55,000 to 72,000 peeks a second, on machines that were all but full.
   On 20, its rotation made the replicas send 64 follow-ups for every 100 direct reads, where even traffic needs almost none.
-- **Past the limit, less is served than at it.** [Hedges and relayed reads multiplied the work](../journal/separate-machines.md#overload-made-reads-collapse-at-cb9c287). The overload did not outlast its cause: ten times the load, begun seconds after fifteen times, failed nothing.
+- **Past the limit, less is served than at it.** [Hedges and relayed reads multiplied the work](separate-machines.md#overload-made-reads-collapse-at-cb9c287). The overload did not outlast its cause: ten times the load, begun seconds after fifteen times, failed nothing.
 
 ## Repeating this
 
-Set up the nodes by the [deployment guide](deployment.md), and copy the plan's `clients` folder into a folder `cluster` on each load machine. Preload from one.
+Set up the nodes by the [deployment guide](../docs/deployment.md), and copy the plan's `clients` folder into a folder `cluster` on each load machine. Preload from one.
 Then run the other two commands side by side on load machine `M` of 32, with an agreed Unix time `T`. The last one gives the bare round trip.
 
 ```sh
@@ -159,6 +159,6 @@ pawl bench --merge *.rec --clock-skew-us 3500 --each-second --history first.hist
 pawl bench --merge *.ping
 ```
 
-For stock clients, put `--connections 1250` in place of `--instances 1`, and add `--proxies 127.0.0.1:6379` to go [through a proxy](benchmarks.md#the-three-ways).
+For stock clients, put `--connections 1250` in place of `--instances 1`, and add `--proxies 127.0.0.1:6379` to go [through a proxy](../docs/benchmarks.md#the-three-ways).
 For a peak, use `--instances 2 --threads 2 --closed-loop --pipeline 512` with `even.toml`, `customer.toml` or `hot-rotation.toml`. Freeze a node with `kill -STOP`, and silence it or cut it off
-with a firewall rule that drops packets. After a fault or an overload, [check all the runs as one](benchmarks.md#after-an-overload).
+with a firewall rule that drops packets. After a fault or an overload, [check all the runs as one](../docs/benchmarks.md#after-an-overload).

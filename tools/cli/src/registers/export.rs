@@ -4,24 +4,28 @@ use std::fs::File;
 use std::io::{Write, stdout};
 use std::mem::replace;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
 use pawl_client::{Blocking, Client};
-use pawl_core::{BUCKETS, Key, Operation, Outcome, ShardId};
+use pawl_core::{BUCKETS, Key, NO_BUCKET, Operation, Outcome, ShardId};
 use pawl_operator::output::eprintln;
 use pawl_resp::{Refusal, shards_of_prefix};
 use rustix::fs::{Stat, fstat, stat};
 use tokio::time::timeout;
 
 use super::draft::Draft;
+use super::lanes::{LARGE_JOB, in_lanes};
 use super::line::Register;
-use super::lines::Writer;
-use super::target::{Target, check, locate};
+use super::lines::{Batch, Writer};
+use super::target::{Target, check, run_once};
 use super::window::{REGISTERS_AT_ONCE, RETRY_PAUSE, Window};
 
-const LISTINGS_AT_ONCE: usize = 64;
+const LISTINGS_AT_ONCE: u16 = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -74,9 +78,40 @@ fn is_standard_output(path: &Path) -> bool {
     stat(path).is_ok_and(|named| fstat(stdout()).map(id) == Ok(id(named)))
 }
 
-fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> Result<Counts> {
-    let client = target.connect_patiently()?;
-    let (mut output, mut lost) = (Writer::new(output), 0);
+fn export(args: &Args, output: impl Write + Send) -> Result<Counts> {
+    let client = args.target.connect_patiently()?;
+    let (output, lost) = (Mutex::new(Writer::new(output)), AtomicUsize::new(0));
+    let style = ProgressStyle::with_template("exporting {wide_bar} {percent}%, {eta} left")?;
+    let shards = shards_of_prefix(args.prefix.as_bytes(), client.shard_count());
+    let progress = ProgressBar::new(shards.len() as u64 * u64::from(BUCKETS)).with_style(style);
+    let work = |client: &Blocking, parts| {
+        let mut batch = Batch::to(&output);
+        lost.fetch_add(read_all(client, parts, args, &progress, &mut batch)?, Relaxed);
+        Ok(batch.flush()?)
+    };
+    let read = in_lanes(&args.target, &client, 1, work, |lanes| {
+        let size = run_once(&client, shards.start, Operation::List { bucket: NO_BUCKET });
+        if matches!(size, Ok(Outcome::Listed(it)) if it.size.registers * shards.len() as u64 >= LARGE_JOB)
+        {
+            lanes.widen()?;
+        }
+        let firsts = (0..BUCKETS).step_by(LISTINGS_AT_ONCE.into());
+        let parts = firsts.flat_map(|first| shards.clone().map(move |shard| (shard, first)));
+        (0..).zip(parts).try_for_each(|(choice, part)| lanes.send(choice, part))
+    });
+    read.context("the export is incomplete")?;
+    Ok(Counts { saved: output.into_inner().finish()?, lost: lost.into_inner() })
+}
+
+/// The work of one lane. Each part is a shard and the first of some buckets. Gives how many registers are lost.
+fn read_all(
+    client: &Blocking,
+    parts: Receiver<(ShardId, u16)>,
+    Args { prefix, skip_lost, .. }: &Args,
+    progress: &ProgressBar,
+    output: &mut Batch<impl Write>,
+) -> Result<usize> {
+    let mut lost = 0;
     let mut save = |key: &Key, outcome| {
         let register = Register::from_read(key, outcome);
         // A versioned delete is kept, since it is what holds back the versions before it.
@@ -86,7 +121,7 @@ fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> 
         anyhow::Ok(())
     };
     let mut unread = Vec::new();
-    let mut reads = Window::new(&client, REGISTERS_AT_ONCE, |key: Key, result| {
+    let mut reads = Window::new(client, REGISTERS_AT_ONCE, |key: Key, result| {
         match result {
             Err(Refusal::Lost(_)) if *skip_lost => lost += 1,
             Err(Refusal::Lost(_)) => {
@@ -99,15 +134,25 @@ fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> 
         }
         Ok(())
     });
-    let listed = each_key(&client, prefix.as_bytes(), |key| {
-        let (shard, key) = locate(&client, key)?;
-        reads.push(shard, Operation::Read { key: key.clone() }, key)
+    let mut listings = Window::new(client, LISTINGS_AT_ONCE.into(), |shard, result| {
+        let Outcome::Listed(listing) = result? else {
+            unreachable!("a listing ends as one or fails")
+        };
+        progress.inc(1);
+        let mut keys =
+            listing.into_keys().into_iter().filter(|it| it.starts_with(prefix.as_bytes()));
+        keys.try_for_each(|key| reads.push(shard, Operation::Read { key: key.clone() }, key))
     });
-    listed.and_then(|()| reads.finish()).context("the export is incomplete")?;
+    for (shard, first) in parts {
+        for bucket in first..first + LISTINGS_AT_ONCE {
+            listings.push(shard, Operation::List { bucket }, shard)?;
+        }
+    }
+    listings.finish()?;
+    reads.finish()?;
     // No node says that a register is lost while a member that may have its value is away.
     for (shard, key) in unread {
-        let read = client.wait(read_unless_unreadable(&client, shard, &key));
-        match read.context("the export is incomplete")? {
+        match client.wait(read_unless_unreadable(client, shard, &key))? {
             Some(outcome) => save(&key, outcome)?,
             None => eprintln!(
                 "Left out {}, which cannot be read though its shard can.",
@@ -115,7 +160,7 @@ fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> 
             ),
         }
     }
-    Ok(Counts { saved: output.finish()?, lost })
+    Ok(lost)
 }
 
 /// A read that times out is refused just as one of an unreadable register is. So the register is to
@@ -143,26 +188,4 @@ async fn read_unless_unreadable(
             _ => {}
         }
     }
-}
-
-fn each_key(
-    client: &Blocking,
-    prefix: &[u8],
-    mut each: impl FnMut(&Key) -> Result<()>,
-) -> Result<()> {
-    let style = ProgressStyle::with_template("exporting {wide_bar} {percent}%, {eta} left")?;
-    let shards = shards_of_prefix(prefix, client.shard_count());
-    let progress = ProgressBar::new(shards.len() as u64 * u64::from(BUCKETS)).with_style(style);
-    let mut listings = Window::new(client, LISTINGS_AT_ONCE, |(), result| {
-        let Outcome::Listed(listing) = result? else {
-            unreachable!("a listing ends as one or fails")
-        };
-        let keys = listing.into_keys();
-        progress.inc(1);
-        keys.iter().filter(|key| key.starts_with(prefix)).try_for_each(&mut each)
-    });
-    for shard in shards {
-        (0..BUCKETS).try_for_each(|bucket| listings.push(shard, Operation::List { bucket }, ()))?;
-    }
-    listings.finish()
 }

@@ -1,18 +1,22 @@
 //! `pawl import`
 
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom, stdin};
+use std::io::{Seek, SeekFrom, stdin};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use parking_lot::Mutex;
 use pawl_client::Blocking;
 use pawl_core::{Key, MAX_VERSION, Operation, Outcome};
 use pawl_operator::output::{eprintln, println};
 use pawl_resp::Refusal;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::lanes::{LARGE_JOB, in_lanes};
 use super::line::Register;
 use super::lines::each_register;
 use super::restore::{Keys, Restore};
@@ -59,26 +63,23 @@ pub fn run(args: Args) -> Result<()> {
     let size = check(&file, &args).context("nothing was imported")?;
 
     let client = args.target.connect_patiently()?;
-    let (mut counts, mut chosen) = (Counts::default(), Chosen::default());
-    let mut writes = Window::new(&client, REGISTERS_AT_ONCE, |(key, version), result| {
-        counts.note(&key, version, result)
+    let (counts, chosen) = (Mutex::default(), Mutex::default());
+    let work = |client: &Blocking, registers| write_all(client, registers, &args, &counts, &chosen);
+    let imported = in_lanes(&args.target, &client, REGISTERS_AT_ONCE, work, |lanes| {
+        let (mut keys, mut count) = (args.restore.map(|_| Keys::default()), 0);
+        // The lines before a bad one are imported all the same.
+        each_register(progress("importing", size).wrap_read(&file), args.edited, |register| {
+            keys.as_mut().map_or(Ok(()), |keys| keys.add(&register.key))?;
+            count += 1;
+            if count == LARGE_JOB {
+                lanes.widen()?;
+            }
+            lanes.send(xxh3_64(&register.key), register)
+        })
     });
-    let mut write = |register: Register| {
-        let note = (Key::new(&register.key), register.version);
-        let (shard, write) = register.into_write(&client)?;
-        if args.dry_run { Ok(()) } else { writes.push(shard, write, note) }
-    };
-    let input = progress("importing", size).wrap_read(file);
-    let read = match args.restore {
-        None => each_register(input, args.edited, write),
-        Some(restore) => each_with_current(&client, input, args.edited, |saved, now| {
-            chosen.choose(restore, saved, now, args.dry_run)?.map_or(Ok(()), &mut write)
-        }),
-    };
-    // The lines before a bad one are imported all the same.
-    let finished = writes.finish();
+    let (mut counts, chosen): (Counts, Chosen) = (counts.into_inner(), chosen.into_inner());
     let written = counts.written;
-    finished.and(read).with_context(|| format!("stopped after importing {written} registers"))?;
+    imported.with_context(|| format!("stopped after importing {written} registers"))?;
 
     let Chosen { wanted, raised, spared, failed } = chosen;
     if args.dry_run {
@@ -93,6 +94,39 @@ pub fn run(args: Args) -> Result<()> {
     }
     counts.failed += failed;
     counts.conclude()
+}
+
+/// The work of one lane. A restore first reads each register.
+fn write_all(
+    client: &Blocking,
+    registers: Receiver<Register>,
+    args: &Args,
+    counts: &Mutex<Counts>,
+    chosen: &Mutex<Chosen>,
+) -> Result<()> {
+    let mut writes = Window::new(client, REGISTERS_AT_ONCE, |(key, version), result| {
+        counts.lock().note(&key, version, result)
+    });
+    let mut write = |register: Register| {
+        let note = (Key::new(&register.key), register.version);
+        let (shard, write) = register.into_write(client)?;
+        if args.dry_run { Ok(()) } else { writes.push(shard, write, note) }
+    };
+    let pushed = match args.restore {
+        None => registers.into_iter().try_for_each(write),
+        Some(restore) => {
+            let mut reads = Window::new(client, REGISTERS_AT_ONCE, |saved, now| {
+                let register = chosen.lock().choose(restore, saved, now, args.dry_run)?;
+                register.map_or(Ok(()), &mut write)
+            });
+            let pushed = registers.into_iter().try_for_each(|saved| {
+                let (shard, key) = locate(client, &saved.key)?;
+                reads.push(shard, Operation::Read { key }, saved)
+            });
+            reads.finish().and(pushed)
+        }
+    };
+    writes.finish().and(pushed)
 }
 
 impl Counts {
@@ -191,23 +225,6 @@ impl Chosen {
         }
         Ok(Some(Register { version, ..saved }))
     }
-}
-
-/// Gives `each` the register of every line, with what a read of it has found.
-fn each_with_current(
-    client: &Blocking,
-    input: impl Read,
-    is_edited: bool,
-    each: impl FnMut(Register, Result<Outcome, Refusal>) -> Result<()>,
-) -> Result<()> {
-    let mut reads = Window::new(client, REGISTERS_AT_ONCE, each);
-    let mut keys = Keys::default();
-    let read = each_register(input, is_edited, |saved| {
-        keys.add(&saved.key)?;
-        let (shard, key) = locate(client, &saved.key)?;
-        reads.push(shard, Operation::Read { key }, saved)
-    });
-    reads.finish().and(read)
 }
 
 /// Names and counts a line that has failed, unless the others would fail in the same way.

@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 
 use super::line::{Line, Register};
 use super::tally::{FORMAT, Proof, Start, Tally};
@@ -10,11 +11,21 @@ use super::tally::{FORMAT, Proof, Start, Tally};
 /// Above any line that holds a register, even with every byte escaped.
 const MAX_LINE_BYTES: usize = 1 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
+const BATCH_BYTES: usize = 64 << 10;
 
 pub struct Writer<W: Write> {
     output: BufWriter<W>,
     /// Held back until it is known whether it is the last.
     latest: Line,
+    tally: Tally,
+}
+
+/// One thread's lines on their way to a writer that several share.
+pub struct Batch<'a, W: Write> {
+    writer: &'a Mutex<Writer<W>>,
+    /// The writer has written its first line, so others may follow in any order.
+    has_begun: bool,
+    text: String,
     tally: Tally,
 }
 
@@ -27,7 +38,7 @@ impl<W: Write> Writer<W> {
         }
     }
 
-    pub fn push(&mut self, register: Register) -> io::Result<()> {
+    fn push(&mut self, register: Register) -> io::Result<()> {
         if self.latest.register.is_some() {
             self.output.write_all(std::mem::take(&mut self.latest).to_json().as_bytes())?;
         }
@@ -42,6 +53,32 @@ impl<W: Write> Writer<W> {
         self.output.write_all(self.latest.to_json().as_bytes())?;
         self.output.flush()?;
         Ok(self.tally.registers)
+    }
+}
+
+impl<'a, W: Write> Batch<'a, W> {
+    pub fn to(writer: &'a Mutex<Writer<W>>) -> Self {
+        Batch { writer, has_begun: false, text: String::new(), tally: Tally::default() }
+    }
+
+    pub fn push(&mut self, register: Register) -> io::Result<()> {
+        if !self.has_begun {
+            let mut writer = self.writer.lock();
+            writer.push(register)?;
+            self.has_begun = writer.latest.start.is_none();
+            return Ok(());
+        }
+        self.tally.count(&register);
+        self.text += &Line { register: Some(register), ..Line::default() }.to_json();
+        if self.text.len() < BATCH_BYTES { Ok(()) } else { self.flush() }
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        writer.output.write_all(self.text.as_bytes())?;
+        writer.tally.include(std::mem::take(&mut self.tally));
+        self.text.clear();
+        Ok(())
     }
 }
 
@@ -107,6 +144,24 @@ mod tests {
     fn an_export_is_read_as_it_was_written() {
         assert_eq!(written(read(FORMAT_2, true).unwrap()), FORMAT_2);
         assert_eq!(read(&written(Vec::new()), false), Ok(Vec::new()));
+    }
+
+    #[test]
+    fn an_export_from_several_threads_has_its_marks_on_its_first_and_last_lines() {
+        let mut bytes = Vec::new();
+        let writer = Mutex::new(Writer::new(&mut bytes));
+        let mut batches = [Batch::to(&writer), Batch::to(&writer), Batch::to(&writer)];
+        for number in 0..10_000usize {
+            let register = Register { key: number.to_string().into(), version: 1, value: None };
+            batches[number % 3].push(register).unwrap();
+        }
+        batches.iter_mut().for_each(|it| it.flush().unwrap());
+        drop(batches);
+        writer.into_inner().finish().unwrap();
+        let text = String::from_utf8(bytes).unwrap();
+        assert_eq!(read(&text, false).unwrap().len(), 10_000);
+        let lines = Vec::from_iter(text.lines());
+        assert!(lines[0].contains("format") && lines[9_999].contains("checksum"));
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod export;
 mod fields;
 mod get;
 mod import;
+mod lanes;
 mod line;
 mod lines;
 mod restore;

@@ -58,6 +58,10 @@ impl Tally {
         self.add(1, checksum);
     }
 
+    pub fn include(&mut self, other: Tally) {
+        self.add(other.registers, other.checksum);
+    }
+
     pub fn end(&self) -> End {
         End { registers: self.registers, checksum: self.checksum.to_be_bytes() }
     }

@@ -40,6 +40,32 @@ fn an_import_that_names_a_key_twice_ends_with_the_later_line() {
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
 }
 
+/// Both go on in several lanes at this size.
+#[test]
+fn a_large_import_keeps_each_keys_order_and_its_export_is_whole() {
+    const KEYS: usize = 20_000;
+    let cluster = Cluster::launch(&Plan { shards: 2, ..plan(&[]) }).unwrap();
+    let path = cluster.dir().join("backup");
+    let line = |key: usize, value: usize| format!("{{\"key\":\"{key}\",\"value\":\"{value}\"}}\n");
+    let again = (1..=3).flat_map(|value| (KEYS - 200..KEYS + 200).map(move |key| line(key, value)));
+    fs::write(&path, String::from_iter((0..KEYS).map(|key| line(key, 0)).chain(again))).unwrap();
+    succeeds(&cluster, &format!("import {}", path.display()));
+    succeeds(&cluster, &format!("export {}", path.display()));
+    let parse = |line: &str| {
+        let line: serde_json::Value = serde_json::from_str(line).unwrap();
+        ["key", "value"].map(|it| line[it].as_str().unwrap().parse::<usize>().unwrap())
+    };
+    let text = fs::read_to_string(&path).unwrap();
+    assert_says(text.lines().last().unwrap(), r#""registers":20200"#);
+    let mut found = Vec::from_iter(text.lines().map(parse));
+    found.sort_unstable();
+    assert!(
+        found
+            .into_iter()
+            .eq((0..KEYS + 200).map(|key| [key, if key < KEYS - 200 { 0 } else { 3 }]))
+    );
+}
+
 #[test]
 fn an_export_does_not_replace_a_pipe() {
     let cluster = launch();

@@ -4,6 +4,7 @@
 true, old, empty    three nodes restart under load with such disks; an old one lacks 1% of the writes
 catch-up            the bytes that one node with an old disk is sent, with no load
 move                shards move one at a time to a new node, under load; it must come last
+files               imports a quarter as many registers again, and exports them all; it must come last too
 """
 
 import argparse
@@ -25,17 +26,21 @@ import clusters
 import tools
 
 CASES = ["true", "old", "empty", "catch-up", "move"]
+LAST_CASES = ["move", "files"]
 HIT = [0, 1, 2]
 HEALTHY_S = 4
-# With its key of about 24 bytes, and its tag.
-RECORD_BYTES = 147
+# A key of about 24 bytes, and a tag.
+OVERHEAD_BYTES = 83
+CUSTOMERS_MEAN_BYTES = 832
 WORKLOAD = """
 connections = 2000
 reads_per_s = {reads}
 writes_per_s = {writes}
 zipf = {zipf}
-registers = [{{ name = "key-vers", weight = 1, bytes = [64, 64], versioned = false }}]
 """
+ONE_REGISTER = 'registers = [{{ name = "key-vers", weight = 1, bytes = [{0}, {0}], versioned = false }}]'
+# The built-in workload's.
+CUSTOMERS_REGISTERS = 3
 
 
 class Large(clusters.Pawl):
@@ -61,6 +66,7 @@ class Large(clusters.Pawl):
             self.write_first(self.options.registers)
             say(f"filled in {time.time() - began:.0f} s")
         self.await_ready(*self.nodes)
+        say(f"resident: {self.memory_of(0, 'VmRSS')} B a register")
 
     def insist(self, command: str) -> None:
         """An earlier release may need several tries at this size."""
@@ -76,18 +82,29 @@ class Large(clusters.Pawl):
             return str(direct.open(f"http://{self.http(node)}{path}", timeout=5).read().decode())
         return None
 
-    def await_ready(self, *nodes: int) -> None:
-        clusters.wait_until(lambda: all(self.get(it, "/readyz") for it in nodes), "recovery", 300)
+    def await_ready(self, *nodes: int, page: str = "/readyz") -> None:
+        clusters.wait_until(lambda: all(self.get(it, page) for it in nodes), "recovery", 300)
 
     def registers(self, node: int) -> int:
         metrics = self.get(node, "/metrics") or ""
         return int(re.findall(r"^pawl_registers (\d+)", metrics, re.MULTILINE)[0])
 
+    def memory_of(self, node: int, field: str) -> int:
+        status = Path(f"/proc/{self.processes[node].pid}/status").read_text()
+        return 1024 * int(re.findall(rf"{field}:\s+(\d+)", status)[0]) // self.registers(node)
+
+    def await_true_disks(self) -> None:
+        """A recovery may leave its records to checkpoints. Earlier releases do not, and lack this page."""
+        if any(self.get(it, "/readyz/disk") for it in self.nodes):
+            self.await_ready(*self.nodes, page="/readyz/disk")
+
     def bench(self, registers: int, *flags: object) -> Any:
         workload = self.folder / "workload.toml"
-        workload.write_text(WORKLOAD.format(**vars(self.options)))
+        mix = ONE_REGISTER.format(self.options.bytes) if self.options.bytes else ""
+        workload.write_text(WORKLOAD.format(**vars(self.options)) + mix)
+        merchants = registers // (1 if mix else CUSTOMERS_REGISTERS)
         command = [self.binary, "bench", "--yes", "--json", "--workload", workload]
-        command += [*self.bench_flags(), "--merchants", registers, *flags]
+        command += [*self.bench_flags(), "--merchants", merchants, *flags]
         return clusters.spawn(  # type: ignore[attr-defined]
             command, self.site.load_cores, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
@@ -139,7 +156,7 @@ def main() -> None:
     try:
         cluster.form()
         for case in options.cases:
-            {"catch-up": catch_up, "move": move}.get(case, restart)(cluster, case)
+            {"catch-up": catch_up, "move": move, "files": files}.get(case, restart)(cluster, case)
         if options.keep:
             cluster.insist("stop")
     finally:
@@ -154,24 +171,25 @@ def restart(cluster: Large, disk: str) -> None:
     for node in HIT if disk == "empty" else []:
         cluster.spare(node).mkdir()
     report, began, ready = under_load(cluster, lambda: cluster.restart(*HIT))
-    copies = sum(map(cluster.registers, cluster.nodes))
-    if copies != 5 * cluster.options.registers:
-        raise RuntimeError(f"the nodes have {copies} copies")
+    copies = 5 * cluster.options.registers
+    # The metrics may be a moment old.
+    clusters.wait_until(lambda: sum(map(cluster.registers, cluster.nodes)) == copies, "every copy", 5)
     back = max(report["last_write_failure_s"] or 0, began)
-    status = Path(f"/proc/{cluster.pids()[0]}/status").read_text()
-    peak = 1024 * int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) // cluster.registers(0)
+    peak = cluster.memory_of(0, "VmHWM")
     over = "over " if back >= report["seconds"] else ""
     say(
         f"{disk}: writes back in {over}{back - began:.1f} s, ready in {ready - began:.1f}, "
         f"peak {peak} B a register; {reads(report, began, ready)}"
     )
+    cluster.await_true_disks()
 
 
 def catch_up(cluster: Large, _: str) -> None:
     cluster.set_aside_old_disks(0)
     before = loopback_bytes()
     cluster.restart(0)
-    sent, changed = loopback_bytes() - before, cluster.options.registers // 100 * RECORD_BYTES
+    record_bytes = OVERHEAD_BYTES + (cluster.options.bytes or CUSTOMERS_MEAN_BYTES)
+    sent, changed = loopback_bytes() - before, cluster.options.registers // 100 * record_bytes
     say(f"catch-up: {sent / 1e6:.1f} MB on loopback, {sent / changed:.1f} times what changed")
 
 
@@ -191,6 +209,30 @@ def move(cluster: Large, _: str) -> None:
     cluster.start(new)
     report, began, ended = under_load(cluster, rebalance)
     say(f"move: {moved / (ended - began):,.0f} registers/s; {reads(report, began, ended)}")
+
+
+def files(cluster: Large, _: str) -> None:
+    count, path = cluster.options.registers // 4, cluster.folder / "registers.jsonl"
+
+    def line(number: int) -> str:
+        return f'{{"key":"imported:{number:015}","version":3,"value":"{number:064}"'
+
+    def rate(command: str, registers: int) -> str:
+        began = time.time()
+        cluster.pawl(command, path)
+        return f"{registers / (time.time() - began):,.0f} registers/s"
+
+    with path.open("w") as file:
+        file.writelines(line(number) + "}\n" for number in range(count))
+    say(f"import: {rate('import', count)}")
+    say(f"export: {rate('export', cluster.options.registers + count)}")
+    lines, imported = 0, set()
+    with path.open() as file:
+        for lines, text in enumerate(file, 1):  # noqa: B007
+            if text.startswith('{"key":"imported:') and text.startswith(line(number := int(text[17:32]))):
+                imported.add(number)
+    if len(imported) != count or lines != cluster.options.registers + count:
+        raise RuntimeError(f"WRONG ANSWER: {lines} lines, with {len(imported)} of those imported")
 
 
 def under_load(cluster: Large, act: Callable[[], tuple[float, float]]) -> tuple[Any, float, float]:
@@ -239,8 +281,9 @@ def parse_options() -> argparse.Namespace:
     formatter = argparse.RawDescriptionHelpFormatter
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=formatter)
     add = parser.add_argument
-    add("--cases", nargs="*", choices=CASES, default=CASES, help="(all)")
+    add("--cases", nargs="*", choices=[*CASES, "files"], default=CASES, help="(all but files)")
     add("--registers", type=int, default=2_000_000, help="each takes 1 KB of memory (2000000)")
+    add("--bytes", type=int, default=64, help="of each value; 0 is the customer's mix (64)")
     add("--shards", type=int, default=200, help="(200)")
     add("--nodes", type=int, default=5, help="8 or more have notaries and leases (5)")
     add("--reads", type=int, default=10_000, help="a second (10000)")
@@ -253,8 +296,9 @@ def parse_options() -> argparse.Namespace:
     add("--base-port", type=int, default=23000, help="3 ports a node from here are used (23000)")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     options = parser.parse_args()
-    if "move" in (options.cases if options.keep else options.cases[:-1]):
-        parser.error("move changes the cluster, so it must come last and cannot go with --keep")
+    options.registers -= 0 if options.bytes else options.registers % CUSTOMERS_REGISTERS
+    if set(LAST_CASES) & set(options.cases if options.keep else options.cases[:-1]):
+        parser.error("move and files change the cluster, so they must come last and cannot go with --keep")
     return options
 
 

@@ -26,6 +26,7 @@ pub(crate) struct Census {
     pub needed_bytes: u64,
     /// The same by shard. `None` where the node has no replica.
     shard_bytes: Vec<Option<u64>>,
+    pub registers: u64,
     superseded: Superseded,
 }
 
@@ -52,9 +53,17 @@ impl Census {
     pub fn take(shared: &Shared, live: &dyn Live) -> Census {
         let segments = shared.catalog.lock().closed.clone();
         let size = |usage: Option<Usage>| Some(usage?.bytes + SECTION_BYTES as u64);
-        let shard_bytes = Vec::from_iter(live.usage().into_iter().map(size));
+        let usage = live.usage();
+        let registers = usage.iter().flatten().map(|it| it.registers).sum();
+        let shard_bytes = Vec::from_iter(usage.into_iter().map(size));
         let needed_bytes = FLOOR_BYTES + shard_bytes.iter().flatten().sum::<u64>();
-        Census { superseded: Superseded::by(&segments), segments, needed_bytes, shard_bytes }
+        Census {
+            superseded: Superseded::by(&segments),
+            segments,
+            needed_bytes,
+            shard_bytes,
+            registers,
+        }
     }
 
     pub fn held(&self) -> impl Iterator<Item = ShardId> {

@@ -12,6 +12,8 @@ const DOUBLING_STEP: f64 = 0.06;
 const GENTLEST_BYTES_PER_SECOND: f64 = 16e6;
 /// They also begin when the log is one part in so many of the live data, since a long log is slow to load.
 const LONG_LOG_PART: u64 = 4;
+/// But so many records load in about a second on one core, and each checkpoint slows the log's flushes.
+const SHORT_LOG_RECORDS: u64 = 2_000_000;
 
 /// Writes are held back once the log exceeds the live data by the slack, which lets it take a burst.
 const SMALLEST_SLACK_BYTES: u64 = 16 << 20;
@@ -19,13 +21,16 @@ const LARGEST_SLACK_BYTES: u64 = 80 << 20;
 /// A disk that is short of room lowers that limit, but no further than checkpoints are sure to reach.
 const TIGHTEST_RATIO: f64 = START_RATIO + 2.0 * DOUBLING_STEP;
 
-/// A round, and a segment of it, hold at most one part in so many of the live data.
+/// A round holds at most one part in so many of the live data.
 const ROUND_PART: u64 = 16;
+/// The same for a segment of it, which is in memory twice while it is written.
+const SEGMENT_PART: u64 = 64;
 const SMALLEST_PART_BYTES: u64 = 256 << 10;
 const LARGEST_PART_BYTES: u64 = 8 << 20;
 
 pub(crate) struct Sizes {
     needed_bytes: u64,
+    registers: u64,
     log_bytes: u64,
     folder_bytes: u64,
     /// Of one segment.
@@ -39,6 +44,7 @@ impl Sizes {
         let catalog = shared.catalog.lock();
         Sizes {
             needed_bytes: census.needed_bytes,
+            registers: census.registers,
             log_bytes: catalog.log_bytes() + catalog.open_bytes,
             folder_bytes: catalog.bytes(),
             largest_bytes: catalog.largest_bytes(),
@@ -48,7 +54,12 @@ impl Sizes {
 
     /// A long log without garbage is left alone on a disk that has no room for a copy of it.
     pub fn is_checkpoint_due(&self) -> bool {
-        let long_bytes = self.needed_bytes / LONG_LOG_PART + self.slack_bytes() / 2;
+        let record_bytes = self.needed_bytes / self.registers.max(1);
+        // A log that holds most of the data is written out all the same, as after an import or an upgrade.
+        let short_bytes =
+            record_bytes.saturating_mul(SHORT_LOG_RECORDS).min(self.needed_bytes / 4 * 3);
+        let long_bytes =
+            short_bytes.max(self.needed_bytes / LONG_LOG_PART + self.slack_bytes() / 2);
         let is_long = self.log_bytes > long_bytes && !self.is_tight();
         is_long || self.is_near_limit() || self.ratio() > START_RATIO
     }
@@ -82,7 +93,7 @@ impl Sizes {
     }
 
     pub fn part_bytes(&self) -> u64 {
-        (self.needed_bytes / ROUND_PART).clamp(SMALLEST_PART_BYTES, LARGEST_PART_BYTES)
+        (self.needed_bytes / SEGMENT_PART).clamp(SMALLEST_PART_BYTES, LARGEST_PART_BYTES)
     }
 
     pub fn is_near_limit(&self) -> bool {

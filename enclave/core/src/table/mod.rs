@@ -40,7 +40,7 @@ use crate::register::{Pending, Register};
 use crate::{Confirmation, Epoch, Parts, Record, Settings, Tag};
 
 /// A segment is split beyond this size, or beyond [`Settings::segment_keys`].
-const SEGMENT_BYTES: usize = 512 << 10;
+const SEGMENT_BYTES: usize = 1 << 20;
 
 /// Copies share their segments until one is changed, and most of its pages even then.
 #[derive(Clone)]

@@ -20,7 +20,7 @@ use crate::{
     Question, RangeAnswer, Record, ShardId, Usage,
 };
 
-/// Four parts at a step take the fewest bytes. A distant peer is asked for more, to save round trips.
+/// Four parts at a step take the fewest bytes. A distant peer is asked for more, and for fuller pages, to save round trips.
 const NEAR_BITS: u8 = 2;
 
 /// Where a transfer puts what it learns.
@@ -87,11 +87,10 @@ impl Transfer {
     /// `table` is the one that the target has [compared](Target::compared).
     pub fn poll(&mut self, table: &Table, context: &mut Context) -> Progress {
         let is_near = context.out.distance_to(self.puller.peer) < TARGET;
-        let most_bits = if is_near { NEAR_BITS } else { MOST_BITS };
         self.puller.poll(context, |is_idle| match self.peer_usage {
             None => is_idle.then_some(Pull::Fingerprint),
             Some(_) if self.differing.is_empty() => None,
-            Some(usage) => Some(next_pull(&mut self.differing, table, usage, most_bits)),
+            Some(usage) => Some(next_pull(&mut self.differing, table, usage, is_near)),
         })
     }
 
@@ -184,11 +183,12 @@ fn next_pull(
     differing: &mut BTreeMap<HashRange, bool>,
     table: &Table,
     peer_usage: Usage,
-    most_bits: u8,
+    is_near: bool,
 ) -> Pull {
     let settings = table.settings();
     // Sizes are only estimates, and a range that does not fit a page costs a round trip.
-    let room = settings.page_bytes as u64 / 2;
+    let (most_bits, quarters) = if is_near { (NEAR_BITS, 2) } else { (MOST_BITS, 3) };
+    let room = settings.page_bytes as u64 * quarters / 4;
     let (mut questions, mut bytes) = (Vec::new(), 0);
     while questions.len() < most_questions(settings)
         && let Some((range, is_whole)) = differing.pop_first()

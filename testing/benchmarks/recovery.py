@@ -127,12 +127,17 @@ class Large(clusters.Pawl):
     def spare(self, node: int) -> Path:
         return Path(self.folder) / f"spare-{node}"
 
+    def delete_discarded_disks(self) -> None:
+        """That can take seconds, which must not count as part of an outage."""
+        for folder in self.folder.glob("discarded-*"):
+            shutil.rmtree(folder)
+
     def restart(self, *nodes: int) -> tuple[float, float]:
         """Each gets its spare disk, if it has one. Returns when they started and were ready."""
         self.kill(*nodes)
         for node in nodes:
             if self.spare(node).exists():
-                shutil.rmtree(self.state(node))
+                self.state(node).rename(self.folder / f"discarded-{node}")
                 self.spare(node).rename(self.state(node))
             for file in filter(Path.is_file, self.state(node).iterdir()):
                 if self.options.cold:
@@ -157,6 +162,7 @@ def main() -> None:
         cluster.form()
         for case in options.cases:
             {"catch-up": catch_up, "move": move, "files": files}.get(case, restart)(cluster, case)
+            cluster.delete_discarded_disks()
         if options.keep:
             cluster.insist("stop")
     finally:

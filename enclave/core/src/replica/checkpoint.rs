@@ -1,5 +1,7 @@
 //! What a replica's disk must hold, for the thread that writes checkpoints.
 
+use std::ops::RangeInclusive;
+
 use super::logged::Logged;
 use super::{Crossing, Fenced, Recovering, Replica, State};
 use crate::table::Table;
@@ -13,16 +15,23 @@ pub struct ScanPosition(pub u64);
 const END: ScanPosition = ScanPosition(1 << 63);
 const BATCH_BYTES: usize = 48 << 10;
 
-impl Replica {
-    /// Adds the highest record of each of the next few registers to `out`. Gives the stamp once the
-    /// scan has ended. Until the shard serves, records that no witness has named are included, since
-    /// a salvage may yet want them.
-    pub fn scan(&self, next: &mut ScanPosition, out: &mut Vec<Record>) -> Option<DiskStamp> {
-        let (table, proven) = self.tables();
+/// The next few registers of a scan, as of one moment. It shares their segments with the replica, so no reader
+/// waits while they are copied.
+pub struct Scan {
+    table: Table,
+    proven: Option<Table>,
+    /// The tables have all that is before this.
+    limit: ScanPosition,
+    stamp: DiskStamp,
+}
+
+impl Scan {
+    /// As [`Replica::scan`].
+    pub fn finish(self, next: &mut ScanPosition, out: &mut Vec<Record>) -> Option<DiskStamp> {
+        let (table, proven) = (&self.table, self.proven.as_ref());
         let ends = proven.into_iter().chain([table]).filter_map(|it| end_of_batch(it, *next));
-        let end = ends.min().unwrap_or(END);
-        if *next < end {
-            let positions = next.0 << 1..=(end.0 << 1).wrapping_sub(1);
+        let end = ends.fold(self.limit, ScanPosition::min);
+        if let Some(positions) = next.up_to(end) {
             let rank_in = |table: &Table, key| table.get(key).map(|it| it.rank());
             let gained = proven.into_iter().flat_map(|it| it.between(positions.clone()));
             let gained = gained.filter(|it| Some(it.rank()) > rank_in(table, it.key()));
@@ -33,7 +42,38 @@ impl Replica {
             out.extend(gained.chain(held).map(|it| it.newest()));
             *next = end;
         }
-        (end == END).then(|| self.logged().map_or_else(DiskStamp::default, |logged| logged.stamp))
+        (end == END).then_some(self.stamp)
+    }
+}
+
+impl ScanPosition {
+    fn after(position: u64) -> ScanPosition {
+        ScanPosition((position >> 1) + 1)
+    }
+
+    /// The table's positions, if there are any.
+    fn up_to(self, end: ScanPosition) -> Option<RangeInclusive<u64>> {
+        (self < end).then(|| self.0 << 1..=(end.0 << 1).wrapping_sub(1))
+    }
+}
+
+impl Replica {
+    /// Adds the highest record of each of the next few registers to `out`. Gives the stamp once the
+    /// scan has ended. Until the shard serves, records that no witness has named are included, since
+    /// a salvage may yet want them.
+    pub fn scan(&self, next: &mut ScanPosition, out: &mut Vec<Record>) -> Option<DiskStamp> {
+        self.begin_scan(*next).finish(next, out)
+    }
+
+    /// The part of that which needs the replica.
+    pub fn begin_scan(&self, next: ScanPosition) -> Scan {
+        let (table, proven) = self.tables();
+        let end_in = |table: &Table| table.end_of_segment(next.0.checked_mul(2)?);
+        let end = proven.into_iter().chain([table]).filter_map(end_in).min();
+        let limit = end.map_or(END, ScanPosition::after);
+        let share = |table: &Table| table.share(next.up_to(limit));
+        let stamp = self.logged().map_or_else(DiskStamp::default, |logged| logged.stamp);
+        Scan { table: share(table), proven: proven.map(share), limit, stamp }
     }
 
     /// A scan has dealt with this key once it has come further than this.
@@ -76,5 +116,5 @@ fn end_of_batch(table: &Table, from: ScanPosition) -> Option<ScanPosition> {
         (keys, bytes) = (keys + 1, bytes + register.size_bytes());
         keys >= table.settings().page_keys || bytes >= BATCH_BYTES
     })?;
-    Some(ScanPosition((table.position(last.key()) >> 1) + 1))
+    Some(ScanPosition::after(table.position(last.key())))
 }

@@ -38,7 +38,7 @@ mod witnesses;
 use std::sync::Arc;
 
 pub use self::cache::Cache;
-pub use self::checkpoint::ScanPosition;
+pub use self::checkpoint::{Scan, ScanPosition};
 use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
@@ -46,6 +46,7 @@ use self::logged::Logged;
 use self::rebuild::{Abandoned, Rebuild};
 use self::recovering::Recovering;
 use self::serving::Serving;
+pub use self::source::PageDraft;
 use self::source::serve;
 use self::successors::Successors;
 use crate::log::NoDisk;
@@ -260,26 +261,8 @@ impl Replica {
                 });
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
-            Message::Pull { round, shard, source, pull } => {
-                // Only a member that serves admits another. One that recovers may yet forget it.
-                if let (
-                    &Pull::Enrol(Some(life)),
-                    State::Serving(Serving { lives: Some(lives), .. }),
-                ) = (&pull, &mut self.state)
-                    && lives.enrol(from, life)
-                {
-                    self.forget_witnesses();
-                }
-                let is_witnessed =
-                    matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
-                let is_willing = pull != Pull::Sponsor || self.can_sponsor();
-                let mut page = self.offer(source).map(|table| serve(table, self.limits(), pull));
-                page.take_if(|_| !is_willing);
-                let page = page.map(|page| match self.roll().filter(|_| is_witnessed) {
-                    Some(roll) => Page::WithRoll(roll, Box::new(page)),
-                    None => page,
-                });
-                Some(Response { message: Message::Page { round, shard, page }, after: 0 })
+            Message::Pull { round, source, pull, .. } => {
+                Some(self.draft_page(from, round, source, pull).finish())
             }
             Message::Page { round, page, shard } => {
                 if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
@@ -321,6 +304,29 @@ impl Replica {
             }
             Message::Reply { .. } | Message::Hint { .. } => None,
         }
+    }
+
+    /// What [`Replica::receive`] does with a pull. The rest of the work needs no lock on the replica.
+    pub fn draft_page(
+        &mut self,
+        from: NodeId,
+        round: RoundId,
+        source: Source,
+        pull: Pull,
+    ) -> PageDraft {
+        // Only a member that serves admits another. One that recovers may yet forget it.
+        if let (&Pull::Enrol(Some(life)), State::Serving(Serving { lives: Some(lives), .. })) =
+            (&pull, &mut self.state)
+            && lives.enrol(from, life)
+        {
+            self.forget_witnesses();
+        }
+        let is_witnessed =
+            matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
+        let is_willing = pull != Pull::Sponsor || self.can_sponsor();
+        let mut page = self.offer(source).map(|table| serve(table, self.limits(), pull));
+        page.take_if(|_| !is_willing);
+        PageDraft { round, shard: self.me.shard, page, roll: self.roll().filter(|_| is_witnessed) }
     }
 
     /// The reply to a direct client's peek. `None` unless this is a serving replica.

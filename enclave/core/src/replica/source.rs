@@ -1,10 +1,11 @@
 //! The peer's side of a [transfer](super::transfer). It keeps no state, and does a bounded amount of work for a pull.
 
+use super::Response;
 use crate::register::Register;
 use crate::table::Table;
 use crate::{
-    Checksum, Difference, HashRange, Limits, Page, Pull, Question, RangeAnswer, RecordWriter, Run,
-    Settings,
+    Checksum, Difference, HashRange, Limits, Message, Page, Pull, Question, RangeAnswer,
+    RecordWriter, Roll, RoundId, Run, Settings, ShardId,
 };
 
 /// One answer divides a range by at most so many bits.
@@ -15,19 +16,53 @@ pub(super) fn most_questions(settings: &Settings) -> usize {
     settings.page_keys.min(32)
 }
 
-pub(super) fn serve(table: &Table, limits: Limits, pull: Pull) -> Page {
+/// A page as of the moment at which it was asked for. It shares the segments that it needs with the
+/// member's table, so no reader waits while their records are gone through.
+pub struct PageDraft {
+    pub(super) round: RoundId,
+    pub(super) shard: ShardId,
+    pub(super) page: Option<Draft>,
+    pub(super) roll: Option<Roll>,
+}
+
+pub(super) enum Draft {
+    Done(Page),
+    Ranges(Table, Vec<(HashRange, Question)>),
+}
+
+impl PageDraft {
+    pub fn finish(self) -> Response {
+        let PageDraft { round, shard, page, roll } = self;
+        let page = page.map(|draft| match draft {
+            Draft::Done(page) => page,
+            Draft::Ranges(table, questions) => Page::Ranges(answer(&table, questions)),
+        });
+        let page = page.map(|page| match roll {
+            Some(roll) => Page::WithRoll(roll, Box::new(page)),
+            None => page,
+        });
+        Response { message: Message::Page { round, shard, page }, after: 0 }
+    }
+}
+
+pub(super) fn serve(table: &Table, limits: Limits, pull: Pull) -> Draft {
     match pull {
-        Pull::Fingerprint => {
-            Page::Fingerprint { fingerprint: table.fingerprint(), usage: table.usage(), limits }
+        Pull::Fingerprint => Draft::Done(Page::Fingerprint {
+            fingerprint: table.fingerprint(),
+            usage: table.usage(),
+            limits,
+        }),
+        Pull::Ranges(mut questions) => {
+            questions.truncate(most_questions(table.settings()));
+            Draft::Ranges(table.share(questions.iter().map(|it| it.0.positions())), questions)
         }
-        Pull::Ranges(questions) => Page::Ranges(answer(table, questions)),
-        Pull::Enrol(_) | Pull::Sponsor => Page::Enrolled,
+        Pull::Enrol(_) | Pull::Sponsor => Draft::Done(Page::Enrolled),
     }
 }
 
 fn answer(table: &Table, questions: Vec<(HashRange, Question)>) -> Vec<RangeAnswer> {
     let (mut answers, mut room) = (Vec::new(), table.settings().page_bytes);
-    for (range, question) in questions.into_iter().take(most_questions(table.settings())) {
+    for (range, question) in questions {
         answers.push(match question {
             Question::Parts { bits } => parts(table, range, bits),
             Question::Records { held } => match difference(table, range, held, &mut room) {

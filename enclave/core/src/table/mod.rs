@@ -69,9 +69,14 @@ impl Table {
 
     /// Moves the registers out, and leaves this table empty.
     pub fn take(&mut self) -> Table {
+        std::mem::replace(self, self.emptied())
+    }
+
+    /// As [`Table::new`], which takes longer.
+    fn emptied(&self) -> Table {
         let (segments, highest_epoch, written_epoch) = Default::default();
         let (settings, secrets) = (Arc::clone(&self.settings), self.secrets.clone());
-        std::mem::replace(self, Table { settings, secrets, segments, highest_epoch, written_epoch })
+        Table { settings, secrets, segments, highest_epoch, written_epoch }
     }
 
     /// Where a key comes in hash order, on every member.

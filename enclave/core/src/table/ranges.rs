@@ -82,6 +82,23 @@ impl Table {
         self.bare_tags(range).next().is_some()
     }
 
+    /// A table with just the segments that overlap these positions, which it shares with this one.
+    pub fn share(&self, positions: impl IntoIterator<Item = RangeInclusive<u64>>) -> Table {
+        let mut part = self.emptied();
+        for segment in positions.into_iter().flat_map(|it| self.segments.overlapping(it)) {
+            if part.segments.get(segment.range.first()).is_none() {
+                part.segments.put(Arc::clone(segment));
+            }
+        }
+        part
+    }
+
+    /// Where the first segment from this position on ends, unless it is the last.
+    pub fn end_of_segment(&self, position: u64) -> Option<u64> {
+        let mut segments = self.segments.overlapping(position..=u64::MAX);
+        segments.next().filter(|_| segments.next().is_some()).map(|it| it.range.last())
+    }
+
     pub fn clear_range(&mut self, range: HashRange) {
         let ranges = self.overlapping(range).map(|segment| segment.range);
         for whole in Vec::from_iter(ranges.filter(|&it| range.covers(it))) {

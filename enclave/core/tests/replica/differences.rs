@@ -1,6 +1,6 @@
 //! What it costs to bring a large shard up to date, and that nothing is missed.
 
-use pawl_core::{MAX_HASH_BYTES, Page, Question, RangeAnswer};
+use pawl_core::{HashRange, MAX_HASH_BYTES, Page, Question, RangeAnswer, Run, Source};
 
 use super::*;
 
@@ -111,6 +111,25 @@ fn the_cache_drops_what_a_recovery_replaces_and_keeps_what_a_salvage_may_want() 
     let expected = Rig::recovering(ME, &[&shard(1, 6)[..], &only_on_disk].concat());
     assert!(!rig.replica.is_serving());
     assert_eq!(rig.report().fingerprint, expected.report().fingerprint);
+}
+
+#[test]
+fn a_page_and_a_scan_are_of_the_moment_at_which_they_began() {
+    let (mut rig, mut next) = (Rig::serving(ME, &[record(1)]), Default::default());
+    let pull = Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: Vec::new() })]);
+    let (draft, scan) =
+        (rig.replica.draft_page(1, 0, Source::Any, pull), rig.replica.begin_scan(next));
+    rig.store(&record(2));
+
+    let Message::Page { page: Some(Page::Ranges(answers)), .. } = draft.finish().message else {
+        panic!("no page")
+    };
+    let [RangeAnswer::Records(found)] = &answers[..] else { panic!("no records") };
+    assert_eq!((&found.settled, &found.unsettled[..]), (&Run::of(&[record(1)]), &[][..]));
+    let mut scanned = Vec::new();
+    assert!(scan.finish(&mut next, &mut scanned).is_some());
+    rig.replica.scan(&mut Default::default(), &mut scanned);
+    assert_eq!(scanned, [record(1), record(2)]);
 }
 
 #[test]

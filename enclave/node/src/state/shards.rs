@@ -270,6 +270,9 @@ impl Shards {
         message: Message,
         is_revoked: impl FnOnce(PasswordId) -> bool,
     ) -> Option<Response> {
+        if let Message::Pull { round, source, pull, .. } = message {
+            return Some(self.with(shard, |it| it.draft_page(from, round, source, pull))?.finish());
+        }
         let slot = self.slot(shard)?;
         // Recovery holds the lock for long, and a worker must not wait to be refused.
         let can_wait = slot.is_serving.load(Relaxed);
@@ -411,8 +414,11 @@ impl Live for Shards {
         next: &mut ScanPosition,
         out: &mut Vec<Record>,
     ) -> Option<DiskStamp> {
-        let scan = |replica: &mut Replica| (!replica.is_notary()).then(|| replica.scan(next, out));
-        self.with(shard, scan).flatten().unwrap_or(Some(DiskStamp::default()))
+        let scan =
+            |replica: &mut Replica| (!replica.is_notary()).then(|| replica.begin_scan(*next));
+        self.with(shard, scan)
+            .flatten()
+            .map_or(Some(DiskStamp::default()), |it| it.finish(next, out))
     }
 
     fn is_recovering(&self, shard: ShardId) -> bool {

@@ -153,8 +153,8 @@ class Large(clusters.Pawl):
 def main() -> None:
     options = parse_options()
     cores = sorted(os.sched_getaffinity(0))
-    cut = len(cores) - (len(cores) % options.nodes or options.nodes)
-    servers, load = (cores[:cut], cores[cut:]) if cut > 0 else (cores, cores)
+    cut = len(cores) - len(cores) % options.nodes
+    servers, load = cores[:cut] or cores, cores[cut:] or cores
     folder = options.keep or Path(tempfile.mkdtemp(dir=options.under))
     folder.mkdir(exist_ok=True)
     cluster = Large(clusters.Site(folder.resolve(), options.base_port, servers, load), options)

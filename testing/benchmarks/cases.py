@@ -1,5 +1,6 @@
 """The named cases. Each changes one thing about the customer's load on five nodes."""
 
+import math
 import shutil
 import signal
 import time
@@ -14,6 +15,9 @@ from tools import ROOT
 
 FAULT_AT_S = 3
 POWER_OFF_S = 10
+P99_LIMIT_US = 2000
+RATE_PRECISION = 1.2
+LOWEST_RATE_FACTOR = 1 / 512
 
 
 def steady(run):
@@ -39,6 +43,24 @@ def saturated(pipeline):
 
 def light(run):
     return run.bench(rate_factor=0.1, connections=2000)
+
+
+def highest_rate(run):
+    """Raises or lowers the customer's rate until read p99 crosses the limit, and then narrows that down.
+
+    Gives the run at the highest rate that held, or at the lowest if none did."""
+    held, missed, factor, best = 0, math.inf, 1 / 8 / run.options.scale, None
+    while missed > held * RATE_PRECISION and factor * run.options.scale >= LOWEST_RATE_FACTOR:
+        report = run.bench("--warmup", 1, rate_factor=factor, connections=2000, pings=0)
+        if is_wrong(report):
+            return report
+        failed = report["read"]["failed"] + report["write"]["failed"]
+        if failed == 0 and report["read"]["p99_us"] < P99_LIMIT_US:
+            held, best = factor, report
+        else:
+            missed = factor
+        factor = min(4 * held or missed / 4, math.sqrt(held * missed) or math.inf)
+    return (best or report) | {"figures": {"highest k/s": best["served_per_s"] / 1000 if best else 0}}
 
 
 def storm(run):
@@ -164,7 +186,7 @@ class Case:
     fresh: bool = False
 
 
-CACHES = ("pawl", "redis", "valkey")
+CACHES = ("pawl", "redis", "valkey", "replicated-valkey")
 ALL = (*CACHES, "etcd")
 ONE_CORE = Shape(cores_each=1)
 
@@ -181,6 +203,7 @@ CASES = {
     ),
     "light": Case("a tenth of the rate, which etcd can hold too", light, ALL),
     "saturated": Case("2,000 connections that never rest", saturated(1), ALL),
+    "highest-rate": Case("the most that keeps read p99 under 2 ms", highest_rate, ALL, Shape(tls=True)),
     "one-core": Case("the customer's load, with one core a node", systems=CACHES, shape=ONE_CORE),
     "one-core-saturated": Case("saturated, with one core a node", saturated(1), CACHES, ONE_CORE),
     "pipelined": Case("the same, 16 requests deep", saturated(16), CACHES),

@@ -168,9 +168,86 @@ class Valkey(Redis):
         return tools.valkey(f"valkey-{kind}")
 
     def command(self, node: int) -> list[object]:
-        # They spin, so nodes that share their cores get none to spare.
+        return [*super().command(node), "--io-threads", self.io_threads(node)]
+
+    def io_threads(self, node: int) -> int:
+        """They spin, so nodes that share their cores get none to spare."""
         share = max(1, len(self.site.server_cores) // len(self.nodes))
-        return [*super().command(node), "--io-threads", min(share, len(self.cores(node)))]
+        return min(share, len(self.cores(node)))
+
+
+class ReplicatedValkey(Valkey):
+    """As near to Pawl as Valkey comes. Each node leads one shard and has a replica of every other, each in a
+    process of its own. Every link has TLS, every copy flushes every write, and a write waits for all but one."""
+
+    def command(self, node: int) -> list[object]:
+        return self._server(node, node)
+
+    def form(self) -> None:
+        self._make_certificate()
+        replicas = [(node, shard) for node in self.nodes for shard in self.nodes if node != shard]
+        self.start(*self.nodes)
+        for node, shard in replicas:
+            self.launch(f"{node}-{shard}", self._server(node, shard), self.cores(node))
+        everyone = [*replicas, *zip(self.nodes, self.nodes)]
+
+        def all_say(servers: list[tuple[int, int]], word: str, *command: str) -> bool:
+            return all(word in self._ask(*server, *command) for server in servers)
+
+        wait_until(lambda: all_say(everyone, "PONG", "PING"), "Valkey to start")
+        create = [*self._cli(), "--cluster", "create", *self.addresses(), "--cluster-yes"]
+        subprocess.run(create, check=True, stdout=subprocess.DEVNULL)
+        for node, shard in replicas:
+            ports = [self._port(shard, shard) + offset for offset in (0, 1)]
+            self._ask(node, shard, "CLUSTER", "MEET", "127.0.0.1", *ports)
+        for node, shard in replicas:
+            command = ["CLUSTER", "REPLICATE", self._ask(shard, shard, "CLUSTER", "MYID").strip()]
+            wait_until(lambda: all_say([(node, shard)], "OK", *command), "its primary")  # noqa: B023
+        wait_until(lambda: all_say(replicas, "master_link_status:up", "INFO"), "the replicas")
+        wait_until(lambda: all_say(everyone, "aof_rewrite_in_progress:0", "INFO"), "their logs")
+        wait_until(lambda: all_say(everyone, "cluster_state:ok", "CLUSTER", "INFO"), "the cluster")
+
+    def pids(self) -> list[int]:
+        return [process.pid for process in self.processes.values()]
+
+    def bench_flags(self) -> list[object]:
+        # WAITAOF would wait for a report that each replica sends only once a second.
+        wait = ["--after-write", f"WAIT {len(self.nodes) - 2} 0"]
+        return [*super().bench_flags(), "--tls-ca", self.folder / "ca.pem", *wait]
+
+    def _port(self, node: int, shard: int) -> int:
+        return self.port(shard + len(self.nodes) * ((node - shard) % len(self.nodes)))
+
+    def _server(self, node: int, shard: int) -> list[object]:
+        folder, port = self.folder / f"{node}-{shard}", self._port(node, shard)
+        folder.mkdir(exist_ok=True)
+        return [
+            *(self.program("server"), "--bind", "127.0.0.1", "--port", 0, "--tls-port", port),
+            *("--tls-cert-file", self.folder / "server.pem", "--tls-key-file", self.folder / "server.key"),
+            *("--tls-ca-cert-file", self.folder / "ca.pem", "--tls-auth-clients", "no"),
+            *("--tls-replication", "yes", "--tls-cluster", "yes", "--repl-diskless-sync-delay", 0),
+            *("--cluster-enabled", "yes", "--cluster-port", port + 1, "--dir", folder),
+            *("--save", "", "--appendonly", "yes", "--appendfsync", "always"),
+            *("--maxclients", 19_000, "--tcp-backlog", 4096),
+            *("--io-threads", self.io_threads(node) if node == shard else 1),
+        ]
+
+    def _cli(self) -> list[str]:
+        return [str(self.program("cli")), "--tls", "--cacert", str(self.folder / "ca.pem")]
+
+    def _ask(self, node: int, shard: int, *command: object) -> str:
+        return output_of(*self._cli(), "-p", self._port(node, shard), *command) or ""
+
+    def _make_certificate(self) -> None:
+        def make(name: str, *flags: str) -> None:
+            key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
+            files = ["-keyout", f"{name}.key", "-out", f"{name}.pem", "-subj", f"/CN={name}"]
+            command = ["openssl", "req", "-x509", *key, *files, *flags]
+            subprocess.run(command, cwd=self.folder, check=True, capture_output=True)
+
+        make("ca")
+        extensions = ["basicConstraints=CA:FALSE", "subjectAltName=IP:127.0.0.1"]
+        make("server", "-CA", "ca.pem", "-CAkey", "ca.key", *(word for it in extensions for word in ("-addext", it)))
 
 
 class Etcd(Cluster):

@@ -154,6 +154,8 @@ def new_cluster(options, system, shape):
         return clusters.Redis(site, shape)
     if system == "valkey":
         return clusters.Valkey(site, shape)
+    if system == "replicated-valkey":
+        return clusters.ReplicatedValkey(site, shape)
     if system == "etcd":
         return clusters.EtcdWithGateways(site, shape)
     if system == "baseline":
@@ -171,7 +173,10 @@ def parse_options():
     add = parser.add_argument
     add("cases", nargs="+", choices=[*CASES, "all"], metavar="CASE", help="see below, or `all`")
     add(
-        "--systems", type=lambda text: text.split(","), default="pawl,redis,etcd", help="pawl,redis,etcd; add valkey, which needs micromamba"
+        "--systems",
+        type=lambda text: text.split(","),
+        default="pawl,redis,etcd",
+        help="pawl,redis,etcd; add valkey or replicated-valkey, which need micromamba",
     )
     add("--repeats", type=int, default=3, help="runs of each case on each system (3)")
     add("--seconds", type=int, default=10, help="measured in each run (10)")
@@ -182,7 +187,7 @@ def parse_options():
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     add("--baseline", type=Path, help="another Pawl binary, which takes turns too")
     add("--baseline-workers", type=int, help="for each of its nodes (its own choice)")
-    add("--base-port", type=int, default=11000, help="500 ports from here are used (11000)")
+    add("--base-port", type=int, default=11000, help="600 ports from here are used (11000)")
     add(
         "--results",
         type=Path,

@@ -7,7 +7,7 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-SYSTEMS = ["pawl", "baseline", "redis", "etcd", "valkey"]
+SYSTEMS = ["pawl", "baseline", "redis", "etcd", "valkey", "replicated-valkey"]
 
 COLUMNS = ["k/s", "failed", "p50", "p99", "p99.9"]
 COLUMNS += ["write p50", "write p99", "ping p99", "late p99", "CPU"]
@@ -18,8 +18,8 @@ HEALTHY_P99 = ("customer", "pawl", "p99")
 # Pawl's figure in a case, the most that it may be, and what that is a multiple of.
 TARGETS = [
     ("customer", "failed", 0, None),
-    ("customer", "p99", 1.5, REDIS_P99),
-    ("customer", "CPU", 2, ("customer", "redis", "CPU")),
+    ("customer", "p99", 1.3, REDIS_P99),
+    ("customer", "CPU", 1.5, ("customer", "redis", "CPU")),
     ("customer", "p99.9", 12, REDIS_P99),
     ("customer", "write p99", 6, REDIS_P99),
     ("one-core", "p99", 2.5, ("one-core", "redis", "p99")),
@@ -48,6 +48,9 @@ TARGETS = [
 FLOORS = [
     ("saturated", "k/s", 10, ("saturated", "etcd", "k/s")),
     ("one-core-saturated", "k/s", 1, ("one-core-saturated", "redis", "k/s")),
+    ("pipelined", "k/s", 1.5, ("pipelined", "redis", "k/s")),
+    ("highest-rate", "highest k/s", 2, ("highest-rate", "replicated-valkey", "highest k/s")),
+    ("highest-rate", "highest k/s", 10, ("highest-rate", "etcd", "highest k/s")),
 ]
 
 

@@ -25,6 +25,8 @@ pub struct Options {
     /// How many requests one connection may have unanswered. In a closed loop through the library,
     /// how many each instance has.
     pub pipeline: usize,
+    /// The words of a command that follows each write on its connection. The write ends with its reply.
+    pub after_write: Vec<String>,
     /// Keep every connection busy, and take only the mix from the workload's rates.
     pub closed_loop: bool,
     /// Bare `PING`s, sent like any other request, that show the cost of a round trip.
@@ -66,6 +68,7 @@ impl Options {
             number: 0,
             threads: threads.clamp(1, cores.min(Self::MAX_THREADS)),
             pipeline: 1,
+            after_write: Vec::new(),
             closed_loop: false,
             pings_per_s: 0.0,
             timeout: Duration::from_secs(5),

@@ -31,6 +31,18 @@ fn an_honest_server_gives_a_clean_history() {
 }
 
 #[test]
+fn a_write_fails_if_the_command_that_follows_it_does() {
+    let (_, options) = start_server();
+    for (command, is_refused) in [("PING", false), ("WAIT", true)] {
+        let options = Options { after_write: vec![command.into()], pipeline: 8, ..options.clone() };
+        let run = run(&options, || ());
+        let [reads, writes] = [false, true].map(|kind| run.stats(|it| it.class.is_write() == kind));
+        assert!(reads.served > 0 && reads.failed == 0, "{reads:?}");
+        assert_eq!((writes.served == 0, writes.failed > 0), (is_refused, is_refused));
+    }
+}
+
+#[test]
 fn reading_back_finds_a_rollback_that_the_load_did_not_see() {
     let (server, options) = start_server();
     let mut history = preload(&options).unwrap().history;
@@ -142,6 +154,7 @@ impl Server {
             [b"MGET", a, b, c] => {
                 return Some([b"*3\r\n".to_vec(), get(a), get(b), get(c)].concat());
             }
+            [b"WAIT"] => return Some(b"-UNBLOCKED\r\n".to_vec()),
             [b"SET", key, value] => self.registers.insert(key.to_vec(), value.to_vec()),
             [b"DEL", key] => self.registers.remove(*key),
             _ => return Some(b"+PONG\r\n".to_vec()),

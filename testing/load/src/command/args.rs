@@ -80,6 +80,10 @@ pub struct Args {
     /// Use SET in place of PAWL.SET, for servers that lack it
     #[arg(long, help_heading = "Load")]
     pub plain_writes: bool,
+    /// Follow each write with this command, such as 'WAIT 3 0', and count the write when that is answered
+    #[arg(long, value_name = "COMMAND", value_delimiter = ' ', help_heading = "Load")]
+    #[arg(conflicts_with = "instances")]
+    pub after_write: Vec<String>,
     /// How many requests a connection may have unanswered, or an instance in a closed loop
     #[arg(long, default_value_t = 1, help_heading = "Load")]
     pub pipeline: usize,
@@ -162,6 +166,7 @@ impl Args {
             number: self.machine,
             threads: self.threads.unwrap_or(defaults.threads),
             pipeline: self.pipeline,
+            after_write: self.after_write.clone(),
             closed_loop: self.closed_loop,
             pings_per_s: self.pings.into(),
             timeout: self.timeout,

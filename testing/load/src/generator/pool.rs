@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use pawl_resp::client::{Reply, parse_reply};
+use pawl_resp::client::{Reply, encode_command, parse_reply};
 
 use super::link::Link;
 use super::recorder::Recorder;
@@ -19,6 +19,8 @@ pub struct Pool<'a> {
     nodes: Vec<Node>,
     dialer: &'a Dialer,
     pipeline: usize,
+    /// See [`Options::after_write`]. It is encoded, or empty.
+    after_write: Vec<u8>,
     timeout_ns: u64,
     /// Connections with requests held back for [`Pool::flush`].
     unflushed: Vec<usize>,
@@ -71,7 +73,13 @@ impl<'a> Pool<'a> {
             nodes[node].broken.push_back(index);
             Connection::new(node, options.pipeline)
         });
+        let mut after_write = Vec::new();
+        if !options.after_write.is_empty() {
+            let words = Vec::from_iter(options.after_write.iter().map(String::as_bytes));
+            encode_command(&mut after_write, &words);
+        }
         Self {
+            after_write,
             connections: connections.collect(),
             share: share.max(1),
             nodes,
@@ -152,6 +160,9 @@ impl<'a> Pool<'a> {
             };
             let sent_ns = clock::now_ns();
             let id = encoder.encode(request, sent_ns, &mut link.outbox);
+            if request.action.is_write() {
+                link.outbox.extend(&self.after_write);
+            }
             connection.unanswered.push_back(Sent { request: *request, node, sent_ns, id });
             if connection.unanswered.len() == self.pipeline {
                 connection.listed_free = false;
@@ -240,7 +251,17 @@ impl<'a> Pool<'a> {
         let received = connection.link.as_mut()?.receive(&mut connection.inbox, &mut self.chunk);
         let now_ns = clock::now_ns();
         let mut used = 0;
-        while let Some((reply, length)) = parse_reply(&connection.inbox[used..]).ok()? {
+        while let Some((mut reply, mut length)) = parse_reply(&connection.inbox[used..]).ok()? {
+            if !self.after_write.is_empty()
+                && connection.unanswered.front().is_some_and(|it| it.request.action.is_write())
+            {
+                let rest = &connection.inbox[used + length..];
+                let Some((second, more)) = parse_reply(rest).ok()? else { break };
+                length += more;
+                if let Reply::Error(_) = second {
+                    reply = second;
+                }
+            }
             used += length;
             if connection.state == State::Open {
                 recorder.answered(&connection.unanswered.pop_front()?, reply, now_ns);

@@ -64,7 +64,7 @@ def is_listening(port: int) -> bool:
 
 def bench(cluster: clusters.Pawl, workload: str, *flags: object) -> str:
     words = [
-        *("taskset", "-c", clusters.joined(cluster.site.load_cores)),
+        *("taskset", "-c", ",".join(map(str, cluster.site.load_cores))),
         *(cluster.binary, "bench", "--yes", "--dir", cluster.dir, *flags),
         *("--workload", tools.ROOT / "testing/workloads" / f"{workload}.toml"),
         *("--merchants", MERCHANTS, "--threads", 1),

@@ -40,11 +40,11 @@ fn requests_on_five_replicas() {
     let mut cluster = Cluster::filled(Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap());
     assert_eq!(
         cluster.measure(read),
-        Cost { messages: 4, bytes: 568, allocations: 4, lookups: 2, digests: 0 }
+        Cost { messages: 4, bytes: 568, allocations: 2, lookups: 2, digests: 0 }
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 29, bytes: 3325, allocations: 32, lookups: 19, digests: 10 }
+        Cost { messages: 29, bytes: 3325, allocations: 30, lookups: 19, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
@@ -58,11 +58,11 @@ fn requests_on_three_racks_with_notaries() {
     let mut cluster = Cluster::filled(racks.unwrap());
     assert_eq!(
         cluster.measure(read),
-        Cost { messages: 4, bytes: 568, allocations: 4, lookups: 2, digests: 0 }
+        Cost { messages: 4, bytes: 568, allocations: 2, lookups: 2, digests: 0 }
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 42, bytes: 4792, allocations: 42, lookups: 27, digests: 16 }
+        Cost { messages: 42, bytes: 4792, allocations: 40, lookups: 27, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),
@@ -162,8 +162,10 @@ impl Cluster {
         let (coordinator, replica, out) = &mut self.nodes[usize::from(node)];
         match ask {
             Ask::Peek { key, wants_value } => {
-                let reply = CallReply::Peeked(replica.peek(&key, wants_value));
-                self.reply(node, id, &reply);
+                let wire = &mut self.wire;
+                let peeked =
+                    replica.peek_in_place(&key, wants_value, |it| wire.carry(&(0u8, Some(&*it))));
+                self.client.on_reply(node, id, peeked.unwrap(), self.now, &mut self.calls);
             }
             Ask::Announce(write) => coordinator.prepare((0, id), 0, write, self.now, out),
             Ask::Run(write) => coordinator.submit_named(id, (0, id), 0, write, self.now, out),
@@ -219,7 +221,7 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
 }
 
 impl Wire {
-    fn carry<T: BorshSerialize + BorshDeserialize>(&mut self, message: &T) -> T {
+    fn carry<T: BorshDeserialize>(&mut self, message: &impl BorshSerialize) -> T {
         self.buffer.clear();
         message.serialize(&mut self.buffer).unwrap();
         self.messages += 1;

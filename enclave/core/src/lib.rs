@@ -32,6 +32,7 @@ mod era;
 mod exposure;
 mod fields;
 mod forwarder;
+mod held;
 mod lease;
 pub mod legacy;
 mod listing;
@@ -75,6 +76,7 @@ pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
 pub use fields::{FIELD_OVERHEAD_BYTES, Fields};
 pub use forwarder::{Forward, Forwarder};
+pub use held::Held;
 pub use lease::{
     Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
     LeaseState, ProcessId, Processes, Screened, Term, Voter,

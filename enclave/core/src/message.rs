@@ -262,14 +262,20 @@ impl Message {
         }
     }
 
-    /// The key that a replica will look up for it, unless an earlier round has just had it do so.
+    /// The key that a replica will look up for it.
     pub fn key_to_prefetch(&self) -> Option<(ShardId, &[u8])> {
-        let Message::Request { shard, request, .. } = self else { return None };
-        match request {
-            Request::Read { key, .. } | Request::Query { key, .. } => Some((*shard, key)),
-            Request::Store { record, .. } => Some((*shard, record.key())),
-            _ => None,
-        }
+        let key: &[u8] = match self {
+            Message::Settle { key, .. } => key,
+            Message::Request { request, .. } => match request {
+                Request::Read { key, .. }
+                | Request::Query { key, .. }
+                | Request::Confirm { key, .. } => key,
+                Request::Store { record, .. } => record.key(),
+                _ => return None,
+            },
+            _ => return None,
+        };
+        Some((self.shard()?, key))
     }
 
     pub fn may_hold_up_a_read(&self) -> bool {

@@ -11,12 +11,12 @@ use smallvec::SmallVec;
 use crate::{Epoch, Exposure, Membership, NodeId, Record, Tag};
 
 /// One member's reply to a read. Neither record is ever a bare tag.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Reading {
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Reading<R = Record> {
     pub exposed: Exposure,
-    pub settled: Option<Record>,
+    pub settled: Option<R>,
     /// A record at least as high as all of `exposed`, if `settled` is not.
-    pub unsettled: Option<Record>,
+    pub unsettled: Option<R>,
     /// The member's newest record is a bare tag.
     pub lacks_value: bool,
 }
@@ -47,6 +47,26 @@ pub enum Verdict<'a> {
     Unsettled(&'a Record),
     /// No record in hand reaches this floor.
     Missing(Tag),
+}
+
+impl Default for Reading {
+    fn default() -> Reading {
+        Reading::of_nothing()
+    }
+}
+
+impl<R> Reading<R> {
+    /// Of a register that has never been written.
+    pub(crate) fn of_nothing() -> Reading<R> {
+        Reading { exposed: Exposure::default(), settled: None, unsettled: None, lacks_value: false }
+    }
+
+    #[inline]
+    pub(crate) fn map<'a, T>(&'a self, convert: impl Fn(&'a R) -> T) -> Reading<T> {
+        let Reading { exposed, ref settled, ref unsettled, lacks_value } = *self;
+        let [settled, unsettled] = [settled, unsettled].map(|it| it.as_ref().map(&convert));
+        Reading { exposed, settled, unsettled, lacks_value }
+    }
 }
 
 impl Readings {

@@ -274,6 +274,11 @@ impl Record {
         self.0.len()
     }
 
+    /// Loads its header and the start of its key.
+    pub(crate) fn touch(&self) {
+        std::hint::black_box([0, HEADER_BYTES, 2 * 64].map(|at| self.0[at.min(self.0.len() - 1)]));
+    }
+
     pub(crate) fn size_for(key: &[u8], value: Option<&[u8]>) -> usize {
         HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len)
     }
@@ -377,6 +382,14 @@ impl<'a> Parts<'a> {
     /// If the key or the value is over its limit.
     pub fn assemble(&self) -> Record {
         assert!(self.is_well_formed(), "a key or a value is over its limit");
+        let mut bytes: Arc<[u8]> = repeat_n(0, self.size_bytes()).collect();
+        let mut rest = Arc::get_mut(&mut bytes).expect("not shared yet");
+        self.lay_out(&mut rest).expect("the size is exact");
+        Record(bytes)
+    }
+
+    #[inline]
+    fn lay_out(&self, writer: &mut impl Write) -> io::Result<()> {
         let Parts { key, tag, authorship, content, kind, body, ref origins } = *self;
         let content = match content {
             Content::Value => 0,
@@ -385,20 +398,21 @@ impl<'a> Parts<'a> {
         };
         let lifts = [0, LIFTED, LIFTED | LIFTED_AGAIN][origins.len()];
         let flags = content | lifts | if kind == Kind::Hash { HASH } else { 0 };
-        let mut bytes: Arc<[u8]> = repeat_n(0, self.size_bytes()).collect();
-        let mut rest = Arc::get_mut(&mut bytes).expect("not shared yet");
-        let mut put = |part: &[u8]| {
-            rest.split_off_mut(..part.len()).expect("the size is exact").copy_from_slice(part)
-        };
         let words = [authorship.password, authorship.time, tag.epoch, tag.version, tag.counter];
-        put(words.map(u64::to_le_bytes).as_flattened());
-        put(&tag.writer.to_le_bytes());
-        put(&[flags]);
-        put(&(key.len() as u16).to_le_bytes());
-        put(key);
-        put(body);
-        origins.iter().for_each(|origin| put(&origin.to_le_bytes()));
-        Record(bytes)
+        writer.write_all(words.map(u64::to_le_bytes).as_flattened())?;
+        writer.write_all(&tag.writer.to_le_bytes())?;
+        writer.write_all(&[flags])?;
+        write_bytes(key, writer)?;
+        writer.write_all(body)?;
+        origins.iter().try_for_each(|origin| writer.write_all(&origin.to_le_bytes()))
+    }
+}
+
+/// As its record is.
+impl BorshSerialize for Parts<'_> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.size_bytes() as u16).serialize(writer)?;
+        self.lay_out(writer)
     }
 }
 

@@ -1,10 +1,12 @@
 //! One replica's view of one register: `newest`, `exposed` and `settled`.
 
+use std::hint::black_box;
+
 use smallvec::{SmallVec, smallvec};
 
 use crate::exposure::Confirmations;
 use crate::table::Packed;
-use crate::{Content, Exposure, Record, Tag};
+use crate::{Content, Exposure, Held, Record, Tag};
 
 /// Overlapping writes kept beside the newest, so that each can be settled as it completes and
 /// readers of a hot register need not wait for the last of them.
@@ -80,7 +82,11 @@ impl<'a> Register<'a> {
 
     /// The highest record known to be complete.
     pub fn settled(&self) -> Option<Record> {
-        self.pending.map_or_else(|| Some(self.newest.unpack()), |pending| pending.settled.clone())
+        self.settled_in_place().map(Held::to_record)
+    }
+
+    pub fn settled_in_place(&self) -> Option<Held<'_>> {
+        self.pending.map_or(Some((&self.newest).into()), |it| it.settled().map(Held::from))
     }
 
     pub fn settled_tag(&self) -> Tag {
@@ -138,6 +144,12 @@ impl Pending {
 
     pub fn settled(&self) -> Option<&Record> {
         self.settled.as_ref()
+    }
+
+    /// Loads itself, and gives the records that a confirm or a settle will read.
+    pub fn touch(&self) -> [Option<&Record>; 2] {
+        black_box(self.confirmations.touch());
+        [self.records.last(), self.settled()]
     }
 
     /// Whether the register has come to rest.

@@ -6,6 +6,7 @@
 //! in it. So a hot key costs its replicas a few rounds from each sender in each round trip, at most.
 
 use hashbrown::HashMap;
+use hashbrown::hash_map::EntryRef;
 
 use crate::Key;
 
@@ -71,13 +72,14 @@ impl Rounds {
 
     /// Gives the round that has been waiting for this one to end, if there is one.
     pub fn on_ended(&mut self, key: &Key, id: Id, had_begun: bool) -> Option<Id> {
-        let of_key = self.of_keys.get_mut(key)?;
+        let EntryRef::Occupied(mut entry) = self.of_keys.entry_ref(key) else { return None };
+        let of_key = entry.get_mut();
         of_key.under_way -= u32::from(had_begun);
         of_key.newest.take_if(|(newest, _)| *newest == id);
         of_key.held.take_if(|held| *held == id);
         let held = of_key.held.filter(|_| had_begun);
         if of_key.under_way == 0 && of_key.held.is_none() {
-            self.of_keys.remove(key);
+            entry.remove();
         }
         held
     }

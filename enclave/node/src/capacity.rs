@@ -72,14 +72,14 @@ pub(crate) fn default_quota_bytes(folder: &NodeFolder) -> Option<u64> {
 /// The allocator gives free pages back to the kernel only seconds later, and only while the node stays busy.
 /// This has a thread to itself, since it takes long after a shard has left.
 ///
-/// Near the quota, pages go back as soon as they are free. That costs CPU: see journal/packed-table.md.
+/// Only near the quota do pages go back as soon as they are free, since most are soon wanted again. That costs CPU: see journal/packed-table.md.
 pub(crate) fn return_free_memory(quota_bytes: u64) -> ! {
     let usual_delay = mimalloc::option_get(mi_option_purge_delay);
     loop {
         let is_near = resident_bytes().is_some_and(|bytes| bytes + RESERVED_BYTES > quota_bytes);
         mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { usual_delay });
         thread::sleep(Duration::from_millis(500));
-        mimalloc::collect(true);
+        mimalloc::collect(is_near);
     }
 }
 

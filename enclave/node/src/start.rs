@@ -59,6 +59,9 @@ pub struct Args {
     // Turn it on where a node has cores to itself. See journal/cheaper-writes.md.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub dedicated_cores: usize,
+    /// Always divide the writes among this many threads, so that a test need not overload the first
+    #[arg(long, hide = true)]
+    write_loops: Option<NonZero<u8>>,
     /// Refuse writes once replicas and notaries would hold more than this [default: about three quarters
     /// of the container's limit, or of this node's share of the machine]
     #[arg(long, value_name = "MIB")]
@@ -138,7 +141,8 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let cores = Cores::of(&folder);
     let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
     let worker_count = WorkerCount::new(cores.share, args.dedicated_cores, workers);
-    let files = Files::claim(&folder, workers, cores.write_loops())?;
+    let fixed_loops = args.write_loops.map(|count| usize::from(count.get()));
+    let files = Files::claim(&folder, workers, fixed_loops.unwrap_or(cores.write_loops()))?;
     let most_asked = args.max_clients.unwrap_or(usize::MAX);
     let max_clients =
         most_asked.min(files.clients_among(folder.manifest.active_node_ids().count()));
@@ -147,7 +151,9 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
     let write_polls = new_polls(files.write_loops)?;
     let write_queues = write_polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
-    let write_loops = (write_queues, WorkerCount::new(cores.share, 0, files.write_loops));
+    let write_loop_count =
+        WorkerCount::of_write_loops(cores.share, fixed_loops.unwrap_or(0), files.write_loops);
+    let write_loops = (write_queues, write_loop_count);
     let (status_poll, lease_poll) = (Poll::new()?, Poll::new()?);
     let mailboxes = [Mailbox::new(&status_poll)?, Mailbox::new(&lease_poll)?];
     let recovery_polls = new_polls(cores.recovery_loops(workers))?;

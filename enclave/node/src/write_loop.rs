@@ -26,8 +26,13 @@ use crate::state::{Node, WorkerLoad, WorkerMail, Write};
 /// When busy, the thread takes a turn only if none has begun for this long, and is not woken in
 /// between. Its peers then pay nothing to wake it, and several messages share each packet.
 const BEAT: Micros = 300;
+const LONGEST_BEAT: Micros = pawl_core::GRANULE;
+/// Once workers have taken so many turns in a row, the thread wakes only once in the longest beat.
+const TURNS_TO_RELIEVE: u64 = 3;
 /// It is busy if it handled this many messages for each beat of the last period.
 const MESSAGES_PER_BEAT: u64 = 6;
+/// A worker leaves this long between turns, for the same reason. It then gets in ahead of the thread.
+const SPARE_GAP: Micros = BEAT * 2 / 3;
 const PERIOD: Micros = 4 * pawl_core::TARGET;
 /// A turn longer than a beat holds reads up. Workers then leave the loop to its thread for this
 /// long.
@@ -47,6 +52,8 @@ struct Loop {
     load: WorkerLoad,
     period_began: Micros,
     is_busy: bool,
+    /// Those that workers have taken since the thread last took one.
+    spare_turns: u64,
     workers_rest_until: Micros,
 }
 
@@ -61,6 +68,7 @@ impl WriteLoop {
             outcomes: Vec::new(),
             period_began: 0,
             is_busy: false,
+            spare_turns: 0,
             workers_rest_until: 0,
         })))
     }
@@ -71,10 +79,15 @@ impl WriteLoop {
         rustix::thread::set_current_timer_slack(TIMER_SLACK_NS)?;
         loop {
             let mut held = self.0.lock();
+            let is_relieved = held.spare_turns >= TURNS_TO_RELIEVE;
             match held.until_next_beat() {
-                0 => held.take_turn(None)?,
+                0 => {
+                    held.spare_turns = 0;
+                    held.take_turn(None)?
+                }
                 pause => {
                     drop(held);
+                    let pause = if is_relieved { LONGEST_BEAT } else { pause };
                     thread::sleep(Duration::from_micros(pause));
                 }
             }
@@ -83,9 +96,11 @@ impl WriteLoop {
 
     /// For a worker with time to spare. It never waits.
     pub fn take_spare_turn(&self, now: Micros) -> io::Result<()> {
-        let Some(mut held) = self.0.try_lock().filter(|held| now >= held.workers_rest_until) else {
+        let due_at = |held: &Loop| held.workers_rest_until.max(held.exchange.links.now + SPARE_GAP);
+        let Some(mut held) = self.0.try_lock().filter(|held| now >= due_at(held)) else {
             return Ok(());
         };
+        held.spare_turns += 1;
         held.take_turn(Some(0))?;
         let ended = held.node.now();
         if ended - now > BEAT {
@@ -129,12 +144,14 @@ impl Loop {
 
     fn until_next_beat(&mut self) -> Micros {
         let (turn_began, now) = (self.exchange.links.now, self.node.now());
+        // Several loops have no more messages between them than one would, and must not send more packets.
+        let beat = (BEAT * self.node.write_loop_count.active() as Micros).min(LONGEST_BEAT);
         if now - self.period_began >= PERIOD {
             let messages = std::mem::take(&mut self.exchange.handled);
-            self.is_busy = messages * BEAT >= MESSAGES_PER_BEAT * (now - self.period_began);
+            self.is_busy = messages * beat >= MESSAGES_PER_BEAT * (now - self.period_began);
             self.period_began = now;
         }
-        if self.is_busy { (turn_began + BEAT).saturating_sub(now) } else { 0 }
+        if self.is_busy { (turn_began + beat).saturating_sub(now) } else { 0 }
     }
 
     fn return_outcomes(&mut self) {

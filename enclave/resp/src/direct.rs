@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_HASH_BYTES, MAX_KEY_BYTES,
-    MAX_LISTINGS, MAX_VERSION, NodeId, Operation, Outcome, PREFETCH_KEYS, Peeked, Period, ShardId,
-    ShardMap, Tag, Write, WriteName,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Held, Key, MAX_HASH_BYTES,
+    MAX_KEY_BYTES, MAX_LISTINGS, MAX_VERSION, NodeId, Operation, Outcome, PREFETCH_KEYS, Peeked,
+    Period, ShardId, ShardMap, Tag, Write, WriteName,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -32,6 +32,9 @@ const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (1 << 10);
 const MAX_CALLS: usize = 4_096;
 /// A client has one at a time, unless it has given up on some. Each may take the replicas long.
 const MAX_FOLLOWS_PER_SHARD: u8 = 4;
+
+/// How a [`CallReply::Peeked`] begins.
+const PEEKED: u8 = 0;
 
 /// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,8 +73,14 @@ pub trait Replicas {
     /// A hint that peeks of these keys will follow.
     fn prefetch(&self, _keys: &[(ShardId, Key)]) {}
 
-    /// What this node's replica says of a register, if it has one that serves.
-    fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked>;
+    /// Gives `reply` what this node's replica says of a register, if it has one that serves.
+    fn peek(
+        &mut self,
+        shard: ShardId,
+        key: &[u8],
+        wants_value: bool,
+        reply: &mut dyn FnMut(&mut Peeked<Held>),
+    );
 
     fn advice(&self) -> &Arc<Advice>;
 
@@ -280,7 +289,9 @@ impl Direct {
                 CallReply::Peeked(None)
             }
             Ask::Peek { key, wants_value } if self.is_checked(server) => {
-                self.peek(id, shard, key, wants_value, login, server)
+                self.advise(login, server, out);
+                self.peek((id, shard, key), wants_value, login, server, out);
+                return Ok(Some(length));
             }
             Ask::Peek { .. } if !has_room => CallReply::Peeked(None),
             // A peek asks no quorum, so it would not bring this node the news of a revocation.
@@ -368,12 +379,11 @@ impl Direct {
             return self.complete(ticket, Some(CallReply::Ran(outcome)), login, out);
         };
         self.calls.remove(ticket as usize);
-        let reply = if self.is_checked(server) && login.require().is_ok() && login.covers(&key) {
-            self.peek(id, shard, key, wants_value, login, server)
+        if self.is_checked(server) && login.require().is_ok() && login.covers(&key) {
+            self.peek((id, shard, key), wants_value, login, server, out);
         } else {
-            CallReply::Peeked(None)
-        };
-        encode_frame(out, &(id, reply));
+            encode_frame(out, &(id, CallReply::Peeked(None)));
+        }
     }
 
     /// `login` must be fresh here too.
@@ -420,23 +430,25 @@ impl Direct {
 
     fn peek(
         &mut self,
-        id: CallId,
-        shard: ShardId,
-        key: Key,
+        (id, shard, key): (CallId, ShardId, Key),
         wants_value: bool,
         login: &Login,
         server: &mut impl Server,
-    ) -> CallReply {
-        let mut peeked = replicas(server).peek(shard, &key, wants_value);
-        if let Some(Peeked { reading, is_settling, is_read_only, .. }) = &mut peeked {
-            *is_read_only = !login.may_write();
-            *is_settling &= self.has_room();
-            if *is_settling {
-                let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
-                replicas(server).watch(ticket, shard, key, reading.exposed.highest());
-            }
+        out: &mut Vec<u8>,
+    ) {
+        let (unsent, mut settling) = (out.len(), None);
+        replicas(server).peek(shard, &key, wants_value, &mut |peeked| {
+            peeked.is_read_only = !login.may_write();
+            peeked.is_settling &= self.has_room();
+            settling = peeked.is_settling.then(|| peeked.reading.exposed.highest());
+            encode_frame(out, &(id, PEEKED, Some(&*peeked)));
+        });
+        if let Some(tag) = settling {
+            let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
+            replicas(server).watch(ticket, shard, key, tag);
+        } else if out.len() == unsent {
+            encode_frame(out, &(id, CallReply::Peeked(None)));
         }
-        CallReply::Peeked(peeked)
     }
 }
 

@@ -115,10 +115,18 @@ impl Replicas for Node {
         0
     }
 
-    fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+    fn peek(
+        &mut self,
+        shard: ShardId,
+        key: &[u8],
+        wants_value: bool,
+        reply: &mut dyn FnMut(&mut Peeked<pawl_core::Held>),
+    ) {
         self.assert_exists(shard);
         self.assert_may_read(key);
-        (shard != 2).then(|| peeked(wants_value))
+        if shard != 2 {
+            reply(&mut peeked(wants_value).map(Into::into));
+        }
     }
 
     fn advice(&self) -> &Arc<Advice> {

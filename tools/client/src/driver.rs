@@ -12,9 +12,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Advice, Ask, BRIEF_WAIT, Call, CallId, CallReply, Calls, DEAD_CONNECTION, DirectClient,
-    Failure, LinkChange, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, ShardId,
-    Ticket,
+    Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, DirectClient, Failure,
+    LinkChange, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
@@ -36,6 +35,8 @@ const GRACE: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT / 3);
 /// each draws its own number of failed dials after which to ask.
 const DIALS_BEFORE_REFRESH: Range<u32> = 8..24;
 const REQUESTS_PER_TURN: usize = 1_024;
+/// So few stay in the processor's cache between their queue and the core.
+const REQUESTS_AT_ONCE: usize = 32;
 const IDLE: Duration = Duration::from_micros(60 * pawl_core::MINUTE);
 
 pub(crate) struct Request {
@@ -76,7 +77,6 @@ pub(crate) struct Driver {
     pub epochs: watch::Sender<Epochs>,
     pub watching: Watching,
     requests: Vec<Request>,
-    replies: Vec<(NodeId, CallId, CallReply)>,
     outcomes: Vec<(Ticket, Outcome)>,
 }
 
@@ -111,7 +111,6 @@ impl Driver {
             epochs: watch::Sender::default(),
             watching: Watching::new(),
             requests: Vec::new(),
-            replies: Vec::new(),
             outcomes: Vec::new(),
         };
         driver.core.deadline = pawl_core::deadline_for(welcome.round_trip_ms);
@@ -157,12 +156,10 @@ impl Driver {
         // now was not overtaken by any reply that is still unread.
         let is_timer_due = self.timer.is_elapsed();
         let mut failed = Vec::new();
-        self.links.receive(context, &mut self.replies, &mut failed);
+        self.links.receive(context, &mut failed);
         let (now, mut has_moved, mut revoked) = (self.now(), false, None);
-        if !self.replies.is_empty() {
+        while let Some((node, id, reply)) = self.links.next_reply(&mut failed) {
             self.heard_at = now;
-        }
-        for (node, id, reply) in self.replies.drain(..) {
             match &reply {
                 CallReply::Moved(..) => has_moved = true,
                 CallReply::Hint(shard, keys) => self.watching.watches.on_hint(*shard, keys),
@@ -219,7 +216,8 @@ impl Driver {
     fn take_requests(&mut self, now: Micros, context: &mut Context) -> bool {
         let mut room = REQUESTS_PER_TURN;
         while room > 0 {
-            match self.inbox.poll_recv_many(context, &mut self.requests, room) {
+            match self.inbox.poll_recv_many(context, &mut self.requests, room.min(REQUESTS_AT_ONCE))
+            {
                 Poll::Pending => return true,
                 Poll::Ready(0) => return false,
                 Poll::Ready(count) => room -= count,

@@ -1,6 +1,6 @@
 //! The connections to the nodes. One task serves them all, and looks only at those that are ready.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -25,6 +25,8 @@ const READS_PER_TURN: usize = 16;
 pub(crate) struct Links {
     /// Indexed by node.
     all: Vec<Option<Link>>,
+    /// Those that have been read, and may have replies that have not been given out.
+    undecoded: VecDeque<NodeId>,
     unflushed: Vec<NodeId>,
     ready: Arc<Ready>,
 }
@@ -35,8 +37,9 @@ struct Link {
     /// Those that have no outcome yet.
     writes: HashSet<CallId>,
     waker: Waker,
-    /// The start of a frame whose end has not come.
     input: Vec<u8>,
+    /// How much of that has been given out.
+    decoded_bytes: usize,
     output: Vec<u8>,
 }
 
@@ -58,6 +61,7 @@ impl Links {
             writes: HashSet::new(),
             waker,
             input: Vec::new(),
+            decoded_bytes: 0,
             output: Vec::new(),
         });
     }
@@ -83,13 +87,9 @@ impl Links {
         self.all[usize::from(node)].as_ref().is_some_and(|link| !link.writes.is_empty())
     }
 
-    /// Adds what has come to `replies`, and the connections that have failed to `failed`.
-    pub fn receive(
-        &mut self,
-        context: &Context,
-        replies: &mut Vec<(NodeId, CallId, CallReply)>,
-        failed: &mut Vec<(NodeId, io::Error)>,
-    ) {
+    /// Reads what has come, and adds the connections that have failed to `failed`. [`Links::next_reply`]
+    /// must then be called until it gives `None`.
+    pub fn receive(&mut self, context: &Context, failed: &mut Vec<(NodeId, io::Error)>) {
         let ready = {
             let (nodes, task) = &mut *self.ready.0.lock();
             task.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
@@ -97,10 +97,27 @@ impl Links {
         };
         for node in ready {
             let Some(link) = &mut self.all[usize::from(node)] else { continue };
-            let received = link.receive(|id, reply| replies.push((node, id, reply)));
-            failed.extend(received.err().map(|error| (node, error)));
+            failed.extend(link.receive().err().map(|error| (node, error)));
+            self.undecoded.push_back(node);
             // The event may have been that there is room to write again.
             self.unflushed.push(node);
+        }
+    }
+
+    /// A reply takes several times the room of its bytes, so each is decoded only when its turn comes.
+    #[inline]
+    pub fn next_reply(
+        &mut self,
+        failed: &mut Vec<(NodeId, io::Error)>,
+    ) -> Option<(NodeId, CallId, CallReply)> {
+        loop {
+            let node = *self.undecoded.front()?;
+            match self.all[usize::from(node)].as_mut().map(Link::next_reply) {
+                Some(Ok(Some((id, reply)))) => return Some((node, id, reply)),
+                Some(Err(error)) => failed.push((node, error)),
+                Some(Ok(None)) | None => {}
+            }
+            self.undecoded.pop_front();
         }
     }
 
@@ -126,7 +143,7 @@ impl Calls for Links {
 }
 
 impl Link {
-    fn receive(&mut self, mut deliver: impl FnMut(CallId, CallReply)) -> io::Result<()> {
+    fn receive(&mut self) -> io::Result<()> {
         let mut space = [const { std::mem::MaybeUninit::uninit() }; READ_BYTES];
         for _ in 0..READS_PER_TURN {
             let (context, mut buffer) =
@@ -138,20 +155,23 @@ impl Link {
                 }
                 Poll::Ready(()) => self.input.extend_from_slice(buffer.filled()),
             }
-            let mut used = 0;
-            while let Some(((id, reply), length)) =
-                decode_frame(&self.input[used..], MAX_REPLY_BYTES)?
-            {
-                if matches!(reply, CallReply::Ran(_)) {
-                    self.writes.remove(&id);
-                }
-                deliver(id, reply);
-                used += length;
-            }
-            self.input.drain(..used);
         }
         self.waker.wake_by_ref();
         Ok(())
+    }
+
+    #[inline]
+    fn next_reply(&mut self) -> io::Result<Option<(CallId, CallReply)>> {
+        let rest = &self.input[self.decoded_bytes..];
+        let Some(((id, reply), length)) = decode_frame(rest, MAX_REPLY_BYTES)? else {
+            self.input.drain(..std::mem::take(&mut self.decoded_bytes));
+            return Ok(None);
+        };
+        self.decoded_bytes += length;
+        if matches!(reply, CallReply::Ran(_)) {
+            self.writes.remove(&id);
+        }
+        Ok(Some((id, reply)))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -210,7 +230,8 @@ mod tests {
             let mut frame = Vec::new();
             encode_frame(&mut frame, &(id as CallId, reply));
             node.write_all(&frame).await.unwrap();
-            links.receive(&Context::from_waker(Waker::noop()), &mut Vec::new(), &mut Vec::new());
+            links.receive(&Context::from_waker(Waker::noop()), &mut Vec::new());
+            while links.next_reply(&mut Vec::new()).is_some() {}
         }
         assert!(!links.has_writes(0));
     }

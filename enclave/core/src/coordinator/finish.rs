@@ -11,6 +11,8 @@
 //! confirmation, and reads that include it never wait for this node's writes, even in an outage.
 //! Any coordinator that gives up also says so, which frees the readers of the replicas that are left.
 
+use std::hint::black_box;
+
 use smallvec::SmallVec;
 
 use super::round::{Context, Reply};
@@ -97,6 +99,13 @@ impl Finish {
 
     pub fn of_limits(epoch: Epoch, limits: Limits, context: &mut Context) -> Finish {
         Finish::begin(epoch, Record::new(b"", Tag::NONE, None), Parent::None, limits, context)
+    }
+
+    /// Loads what the next reply will need.
+    pub fn touch(&self) {
+        let confirm = self.confirm.as_ref().map(|it| (it.round, it.members.len()));
+        black_box((self.store_round, self.stored.len(), self.awaited.is_empty(), confirm));
+        black_box((self.stored.last().copied(), self.decider));
     }
 
     pub fn outbid_by(&self) -> u64 {

@@ -16,10 +16,12 @@ mod work;
 mod write;
 
 use std::hash::{Hash, Hasher};
+use std::hint::black_box;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use self::choice::Choice;
 use self::listings::{Listings, Turn};
@@ -32,8 +34,8 @@ use crate::timing::{Admission, BRIEF_WAIT, GRANULE, INTERVAL, SLOW_ROUND, is_due
 use crate::unique::Unique;
 use crate::voters::Voters;
 use crate::{
-    Advice, Answer, Epoch, Failure, Limits, Membership, Micros, NodeId, Operation, Outbox, Outcome,
-    Record, Refusal, Roll, RoundId, Settings, ShardId,
+    Advice, Answer, Epoch, Failure, Limits, Membership, Message, Micros, NodeId, Operation, Outbox,
+    Outcome, PREFETCH_KEYS, Record, Refusal, Roll, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
@@ -176,6 +178,20 @@ impl Coordinator {
                 Work::Abandoned(Box::new(Writing::of_unsettled(epoch, record, context)))
             });
         }
+    }
+
+    /// Makes the calls of [`Coordinator::on_reply`] for these messages quicker, and has no other effect.
+    pub fn prefetch<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
+        let mut writes = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        for message in messages {
+            if let &Message::Reply { round, .. } = message
+                && let Some(task) = self.tasks.get(self.shared.unique.label(round) as usize)
+            {
+                black_box((task.started, task.retry.at, task.shard, task.roll.is_some()));
+                writes.extend(task.work.writing());
+            }
+        }
+        writes.into_iter().for_each(Writing::touch);
     }
 
     pub fn on_reply(

@@ -113,6 +113,13 @@ impl Work {
         }
     }
 
+    pub fn writing(&self) -> Option<&Writing> {
+        match self {
+            Work::Write(write) | Work::Abandoned(write) | Work::Prepared(_, write) => Some(write),
+            _ => None,
+        }
+    }
+
     pub fn is_write(&self) -> bool {
         matches!(self, Work::Write(_)) || matches!(self, Work::Held(held, _) if held.is_write())
     }

@@ -3,6 +3,8 @@
 //! A blind write needs only the newest tag. A [change](crate::proposal) needs the record, and promises with it.
 //! Whoever is outbid pauses and goes on as a change, even a reader that was only finishing another's record.
 
+use std::hint::black_box;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::{Batch, Each, Effect};
@@ -129,6 +131,14 @@ impl Writing {
             Stage::Querying(query) => query.awaits(round),
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.awaits(round),
             Stage::Pausing | Stage::Ended(_) => false,
+        }
+    }
+
+    /// Loads what the next reply will need.
+    pub fn touch(&self) {
+        black_box((self.key.len(), self.version, self.attempts.len()));
+        if let Stage::Finishing(finish, _) = &self.stage {
+            finish.touch();
         }
     }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Advice, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Period, Processes,
-    Reading, Roll, ShardId,
+    Reading, Record, Roll, ShardId,
 };
 
 /// Never used for two operations by one client. Replies repeat it, and may come in any order.
@@ -72,10 +72,10 @@ pub enum CallReply {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Peeked {
+pub struct Peeked<R = Record> {
     pub epoch: Period,
     pub membership: MembershipNumber,
-    pub reading: Reading,
+    pub reading: Reading<R>,
     /// The replica has exposed a record that it does not know to be complete, and will follow up.
     pub is_settling: bool,
     /// The client's user may not write, so its writes must go to a node to be refused.
@@ -83,4 +83,12 @@ pub struct Peeked {
     pub processes: Processes,
     /// If the shard is safe against clones.
     pub roll: Option<Roll>,
+}
+
+impl<R> Peeked<R> {
+    pub fn map<'a, T>(&'a self, convert: impl Fn(&'a R) -> T) -> Peeked<T> {
+        let Peeked { epoch, membership, is_settling, is_read_only, processes, .. } = *self;
+        let (reading, roll) = (self.reading.map(convert), self.roll.clone());
+        Peeked { epoch, membership, reading, is_settling, is_read_only, processes, roll }
+    }
 }

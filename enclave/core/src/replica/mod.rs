@@ -55,7 +55,7 @@ use crate::table::Table;
 use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
-    Action, Answer, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Key, Limits, Log,
+    Action, Answer, Entry, Epoch, Finding, HashRange, Held, Incarnation, Inquiry, Key, Limits, Log,
     Membership, Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Position, Pull,
     Record, Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag,
     serving_peers,
@@ -331,13 +331,24 @@ impl Replica {
 
     /// The reply to a direct client's peek. `None` unless this is a serving replica.
     pub fn peek(&self, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        self.peek_in_place(key, wants_value, |peeked| peeked.map(|it| it.to_record()))
+    }
+
+    /// The same, without a copy of the record.
+    #[inline]
+    pub fn peek_in_place<T>(
+        &self,
+        key: &[u8],
+        wants_value: bool,
+        take: impl FnOnce(&mut Peeked<Held>) -> T,
+    ) -> Option<T> {
         let (State::Serving(serving), false) = (&self.state, self.me.is_notary) else {
             return None;
         };
-        Some(Peeked {
-            roll: self.roll(),
-            ..serving.peek(key, wants_value, self.membership.number())
-        })
+        let register = serving.table().get(key);
+        let mut peeked = serving.peek(register.as_ref(), wants_value, self.membership.number());
+        peeked.roll = self.roll();
+        Some(take(&mut peeked))
     }
 
     /// The follow-up to a peek that found `tag` exposed, once that is settled or retracted. It is

@@ -5,7 +5,8 @@
 
 use std::hash::{Hash, Hasher};
 
-use hashbrown::HashMap;
+use hashbrown::DefaultHashBuilder;
+use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 use crate::timing::MEMORY;
@@ -33,11 +34,14 @@ pub(super) struct Promises {
     /// In a move, the highest [`Limits::of_earlier_memberships`] of its witnesses.
     pub copied: u64,
     pub has_copied_all: bool,
-    recent: HashMap<(Key, u64), Entry>,
+    recent: Entries,
     /// Those that have not been used since `aged_at`.
-    older: HashMap<(Key, u64), Entry>,
+    older: Entries,
     aged_at: Micros,
 }
+
+/// In the order in which they came, so that a new one is written next to the last, where the cache is warm.
+type Entries = IndexMap<(Key, u64), Entry, DefaultHashBuilder>;
 
 /// Of one version of one register.
 #[derive(Clone, Hash)]
@@ -155,12 +159,12 @@ impl Promises {
 
     fn forget_older(&mut self) {
         let mut forgotten = std::mem::take(&mut self.older);
-        for ((_, version), entry) in forgotten.drain() {
+        for ((_, version), entry) in forgotten.drain(..) {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
             let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
             self.forgotten = self.forgotten.max(above);
         }
-        forgotten.shrink_to(self.recent.len());
+        forgotten.shrink_to(2 * self.recent.len());
         self.older = std::mem::replace(&mut self.recent, forgotten);
     }
 
@@ -180,7 +184,9 @@ impl Promises {
         let (promised, forgotten) = (self.minimum(version), self.forgotten);
         let new = || Entry { promised, trail: SmallVec::new(), aged: 0, accepted: None, forgotten };
         let entry = self.recent.entry((Key::new(key), version));
-        entry.or_insert_with_key(|name| self.older.remove(name).map_or_else(new, Entry::renewed))
+        entry.or_insert_with_key(|name| {
+            self.older.swap_remove(name).map_or_else(new, Entry::renewed)
+        })
     }
 }
 

@@ -17,9 +17,9 @@ use crate::timing::is_due;
 use crate::unique::Unique;
 use crate::watch::feed::Feed;
 use crate::{
-    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Limits, Log, MembershipNumber, Micros,
-    Newest, NodeId, Peeked, Period, Position, Prepare, Reading, Record, Refusal, Report, Request,
-    RoundId, ShardId, Tag,
+    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Held, Limits, Log, MembershipNumber,
+    Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Reading, Record, Refusal, Report,
+    Request, RoundId, ShardId, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -274,9 +274,15 @@ impl Serving {
     }
 
     /// A direct client finishes no write, so it is sent no unsettled record.
-    pub fn peek(&self, key: &[u8], wants_value: bool, membership: MembershipNumber) -> Peeked {
-        let Reading { exposed, settled, lacks_value, .. } = read(self.table.get(key), Tag::NONE);
-        let is_settling = exposed.highest() > Tag::of(settled.as_ref()) && !lacks_value;
+    #[inline]
+    pub fn peek<'a>(
+        &self,
+        register: Option<&'a Register>,
+        wants_value: bool,
+        membership: MembershipNumber,
+    ) -> Peeked<Held<'a>> {
+        let Reading { exposed, settled, lacks_value, .. } = read_in_place(register, Tag::NONE);
+        let is_settling = exposed.highest() > settled.map_or(Tag::NONE, Held::tag) && !lacks_value;
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
         let reading = Reading { exposed, settled, unsettled: None, lacks_value };
         Peeked {
@@ -424,9 +430,14 @@ impl Target for Serving {
     }
 }
 
-/// Records at or below `have` are left out.
 fn read(register: Option<Register>, have: Tag) -> Reading {
-    let Some(register) = register else { return Reading::default() };
+    read_in_place(register.as_ref(), have).map(|it| it.to_record())
+}
+
+/// Records at or below `have` are left out.
+#[inline]
+fn read_in_place<'a>(register: Option<&'a Register>, have: Tag) -> Reading<Held<'a>> {
+    let Some(register) = register else { return Reading::of_nothing() };
     let exposed = register.exposed();
     let is_whole = register.settled_content() != Some(Content::Bare);
     let (highest, settled) =
@@ -435,8 +446,8 @@ fn read(register: Option<Register>, have: Tag) -> Reading {
     let unsettled = register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
     Reading {
         exposed,
-        settled: if settled > have { register.settled() } else { None },
-        unsettled: unsettled.cloned(),
+        settled: if settled > have { register.settled_in_place() } else { None },
+        unsettled: unsettled.map(Held::from),
         lacks_value: register.content() == Content::Bare,
     }
 }

@@ -8,6 +8,7 @@ use std::hint::black_box;
 use smallvec::SmallVec;
 
 use super::Table;
+use crate::Record;
 
 /// About as many misses as a core can have under way.
 pub const PREFETCH_KEYS: usize = 16;
@@ -19,8 +20,15 @@ pub(crate) fn prefetch<'a>(keys: impl Iterator<Item = (&'a Table, &'a [u8])>) {
 pub(super) fn prefetch_positions<'a>(positions: impl IntoIterator<Item = (&'a Table, u64)>) {
     let segments =
         step(positions, |(table, position)| Some((table.segments.candidate(position)?, position)));
-    let prefixes =
-        step(&segments, |&(segment, position)| Some((segment, segment.prefix(position))));
+    let found = step(&segments, |&(segment, position)| {
+        Some((segment, position, segment.unsettled_with(position).next()))
+    });
+    // While a write is under way, the register's records are outside the pages.
+    let pending = step(&found, |it| it.2.map(|(_, it)| it.touch()));
+    pending.into_iter().flatten().flatten().for_each(Record::touch);
+    let prefixes = step(&found, |&(segment, position, pending)| {
+        pending.is_none().then(|| (segment, segment.prefix(position)))
+    });
     black_box(step(&prefixes, |(segment, prefix)| {
         Some(segment.index.touch(*prefix) ^ segment.records.touch())
     }));

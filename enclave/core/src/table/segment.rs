@@ -3,6 +3,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use smallvec::SmallVec;
+
 use super::digest::{Digest, Digests, Secrets, Totals};
 use super::index::{CELL_BITS, CELLS, Index, Prefix};
 use super::packed::{Packed, Records};
@@ -21,8 +23,8 @@ pub(super) struct Segment {
     pub range: HashRange,
     /// No register is beyond this position. So those that come in hash order need no search.
     last: u64,
-    /// The registers that have a write under way, in the order of their slots.
-    unsettled: Vec<(usize, Box<Unsettled>)>,
+    /// The registers that have a write under way, in the order of their slots. Each also has its position.
+    unsettled: SmallVec<[(usize, Box<Unsettled>, u64); 1]>,
     pub index: Index,
     /// The newest of each register, settled or not.
     pub records: Records,
@@ -110,12 +112,16 @@ impl Segment {
         }
     }
 
-    /// Finds a register that has a write under way, and reads no page.
+    /// Finds a register that has a write under way, and reads neither the index nor a page.
     pub fn find_unsettled(&self, position: u64, key: &[u8]) -> Option<usize> {
-        self.index.slots(self.prefix(position)).find(|&slot| {
-            self.unsettled_at(slot)
-                .is_ok_and(|at| self.unsettled[at].1.pending.newest().key() == key)
-        })
+        self.unsettled_with(position).find(|it| it.1.newest().key() == key).map(|it| it.0)
+    }
+
+    /// The slots at this position that have a write under way.
+    #[inline]
+    pub fn unsettled_with(&self, position: u64) -> impl Iterator<Item = (usize, &Pending)> {
+        let from = &self.unsettled[self.unsettled.partition_point(|it| it.2 < position)..];
+        from.iter().take_while(move |it| it.2 == position).map(|it| (it.0, &it.1.pending))
     }
 
     pub fn pending_mut(&mut self, slot: usize) -> Option<&mut Pending> {
@@ -123,7 +129,7 @@ impl Segment {
     }
 
     pub fn all_pending_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
-        self.unsettled.iter_mut().map(|(_, it)| &mut it.pending)
+        self.unsettled.iter_mut().map(|(_, it, _)| &mut it.pending)
     }
 
     /// Adds a record that outranks its register's newest.
@@ -140,7 +146,7 @@ impl Segment {
         let digests = secrets.digests_of(Some(record));
         let (change, unsettled) = match slot.ok().and_then(|slot| self.unsettled_at(slot).ok()) {
             Some(at) => {
-                let (_, mut unsettled) = self.unsettled.remove(at);
+                let (_, mut unsettled, _) = self.unsettled.remove(at);
                 unsettled.pending.store(record.clone());
                 let replaced = std::mem::replace(&mut unsettled.digests, digests);
                 ((replaced ^ digests).unsettled(), Some(unsettled))
@@ -221,7 +227,7 @@ impl Segment {
             (Totals::counts_of(&register), secrets.digests_of_register(&register));
         self.account(position, before, Totals::default(), change);
         self.forget_unsettled(slot);
-        self.unsettled.iter_mut().for_each(|(it, _)| *it -= usize::from(*it > slot));
+        self.unsettled.iter_mut().for_each(|(it, ..)| *it -= usize::from(*it > slot));
         self.records.discard(self.index.address(slot));
         self.index.remove(slot, self.prefix(position));
     }
@@ -272,13 +278,13 @@ impl Segment {
             Err(slot) => {
                 self.index.insert(slot, self.prefix(position), address);
                 self.last = self.last.max(position);
-                self.unsettled.iter_mut().for_each(|(it, _)| *it += usize::from(*it >= slot));
+                self.unsettled.iter_mut().for_each(|(it, ..)| *it += usize::from(*it >= slot));
             }
         }
         let (Ok(slot) | Err(slot)) = slot;
         if let Some(unsettled) = unsettled {
             let at = self.unsettled_at(slot).expect_err("the caller has taken it out");
-            self.unsettled.insert(at, (slot, unsettled));
+            self.unsettled.insert(at, (slot, unsettled, position));
         }
         slot
     }
@@ -294,12 +300,12 @@ impl Segment {
             self.unsettled.remove(at);
         }
         if self.unsettled.is_empty() {
-            self.unsettled = Vec::new();
+            self.unsettled = SmallVec::new();
         }
     }
 
     fn unsettled_at(&self, slot: usize) -> Result<usize, usize> {
-        self.unsettled.binary_search_by_key(&slot, |&(slot, _)| slot)
+        self.unsettled.binary_search_by_key(&slot, |&(slot, ..)| slot)
     }
 
     #[inline]

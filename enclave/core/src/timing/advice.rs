@@ -55,6 +55,13 @@ impl Advice {
         self.conditions.get(usize::from(node)).copied().unwrap_or_default()
     }
 
+    /// As `==`, which would call `memcmp` for an empty list. With AVX-512 that takes as long as a cache miss.
+    pub(crate) fn is_same_as(&self, other: &Advice) -> bool {
+        let Advice { conditions, hot_shards, crowd, room } = self;
+        (conditions, *crowd, *room) == (&other.conditions, other.crowd, other.room)
+            && hot_shards.iter().eq(&other.hot_shards)
+    }
+
     pub fn is_all_well(&self) -> bool {
         self.conditions.is_empty()
     }

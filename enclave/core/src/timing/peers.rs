@@ -61,7 +61,7 @@ impl Peers {
 
     /// A node that is well again is timed afresh. Otherwise a quiet client would shun it for minutes.
     pub fn heed(&mut self, advice: &Advice) {
-        if self.advice == *advice {
+        if self.advice.is_same_as(advice) {
             return;
         }
         let is_well = |advice: &Advice, node| advice.of(node) == Condition::default();

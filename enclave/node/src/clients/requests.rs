@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, BRIEF_WAIT, Failure, Gate, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
-    Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
+    Advice, BRIEF_WAIT, Failure, Gate, Held, Key, Membership, Micros, NodeId, Operation, Outcome,
+    Peeked, Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
 };
 use pawl_resp::{Binding, ClientMap, Isolation, check_of_logins};
 use pawl_trust::{Access, VerifiedAccess};
@@ -196,7 +196,7 @@ impl Serving<'_> {
             }
         }
         let (worker, access_version) = (self.requests.worker, self.requests.access.version);
-        if operation.is_write() && self.requests.node.worker_count.has_spare_core() {
+        if operation.is_write() && self.requests.node.write_loop_count.is_worth_a_thread() {
             let write_loop = self.requests.node.write_loop_count.place_of(shard);
             self.requests.writes[write_loop].push(Write {
                 worker,
@@ -235,13 +235,19 @@ impl pawl_resp::Replicas for Serving<'_> {
         self.requests.node.shards.prefetch(keys.iter().map(|(shard, key)| (*shard, &**key)));
     }
 
-    fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+    fn peek(
+        &mut self,
+        shard: ShardId,
+        key: &[u8],
+        wants_value: bool,
+        reply: &mut dyn FnMut(&mut Peeked<Held>),
+    ) {
         self.requests.taken_on += 1;
         // Its copy is falling behind, and so may be its list of users. After any other loss of its
         // peers, a client that still reaches a read quorum may have no other way to read.
         let reach = &self.requests.node.reach;
         if reach.is_cut_off_from(shard) && reach.is_silenced() {
-            return None;
+            return;
         }
         self.requests.meter().peeks.add(1);
         let now = self.exchange.links.now;
@@ -250,11 +256,14 @@ impl pawl_resp::Replicas for Serving<'_> {
             self.hand_over(Some(ticket), None, shard, check_of_logins());
         }
         let Requests { node, access, .. } = &*self.requests;
-        // The login was checked before the peek. Since then another thread may have learnt of its
-        // revocation, and stored a later write.
-        node.shards
-            .peek(*self.gate.get_or_init(|| node.leasing.gate()), shard, key, wants_value)
-            .filter(|_| node.access_version() == access.version)
+        let gate = *self.gate.get_or_init(|| node.leasing.gate());
+        node.shards.peek(gate, shard, key, wants_value, |peeked| {
+            // The login was checked before the peek. Since then another thread may have learnt of its
+            // revocation, and stored a later write.
+            if node.access_version() == access.version {
+                reply(peeked);
+            }
+        });
     }
 
     fn advice(&self) -> &Arc<Advice> {

@@ -38,8 +38,10 @@ pub(crate) struct Link {
     known_serial: u64,
     /// Its manifest is to go ahead of the next frame.
     unannounced: Option<Arc<Layout>>,
-    /// The start of a frame whose end has not come.
-    partial: Vec<u8>,
+    input: Vec<u8>,
+    /// How much of the input has been given out.
+    decoded_bytes: usize,
+    decoded_frames: usize,
 }
 
 impl Link {
@@ -68,7 +70,9 @@ impl Link {
             later_keys: [None; 2],
             known_serial,
             unannounced: None,
-            partial: Vec::new(),
+            input: Vec::new(),
+            decoded_bytes: 0,
+            decoded_frames: 0,
         })
     }
 
@@ -120,42 +124,43 @@ impl Link {
         }
     }
 
-    pub fn receive(
-        &mut self,
-        scratch: &mut [u8],
-        mut deliver: impl FnMut(Frame),
-    ) -> io::Result<()> {
+    /// Reads once. [`Link::next_frame`] then gives what has come.
+    pub fn receive(&mut self, scratch: &mut [u8]) -> io::Result<()> {
         self.stream.read(scratch, |plain, _| {
-            self.partial.extend_from_slice(plain);
+            self.input.extend_from_slice(plain);
             self.owed_since = None;
         })?;
-        self.limit_observer(self.partial.len(), SHORT_FRAME_BYTES)?;
-        self.limit_observer(self.output.len(), MAX_FRAME_BYTES)?;
-        let (mut input, mut frames) = (&self.partial[..], 0);
-        while let Some(frame) = pawl_wire::decode(&mut input)? {
-            frames += 1;
-            self.limit_observer(frames, OBSERVER_FRAMES_AT_ONCE)?;
-            self.known_serial = self.known_serial.max(match &frame {
-                Frame::Manifest(manifest) => manifest.claimed_serial(),
-                Frame::Amendment(amendment) => amendment.serial,
-                _ => 0,
-            });
-            match frame {
-                Frame::KeyProof(proof) if matches!(self.peer, Identity::Node(_)) => {
-                    let key = self.stream.tls().and_then(|tls| proof.verify(tls));
-                    self.later_keys = [self.later_keys[1], key];
-                }
-                frame => deliver(frame),
-            }
+        self.limit_observer(self.input.len(), SHORT_FRAME_BYTES)?;
+        self.limit_observer(self.output.len(), MAX_FRAME_BYTES)
+    }
+
+    #[inline]
+    pub fn next_frame(&mut self) -> io::Result<Option<Frame>> {
+        let mut rest = &self.input[self.decoded_bytes..];
+        let Some(frame) = pawl_wire::decode(&mut rest)? else {
+            self.input.drain(..self.decoded_bytes);
+            (self.decoded_bytes, self.decoded_frames) = (0, 0);
+            shrink_if_empty(&mut self.input);
+            return Ok(None);
+        };
+        self.decoded_bytes = self.input.len() - rest.len();
+        self.decoded_frames += 1;
+        self.limit_observer(self.decoded_frames, OBSERVER_FRAMES_AT_ONCE)?;
+        self.known_serial = self.known_serial.max(match &frame {
+            Frame::Manifest(manifest) => manifest.claimed_serial(),
+            Frame::Amendment(amendment) => amendment.serial,
+            _ => 0,
+        });
+        if let (Frame::KeyProof(proof), Identity::Node(_)) = (&frame, self.peer) {
+            let key = self.stream.tls().and_then(|tls| proof.verify(tls));
+            self.later_keys = [self.later_keys[1], key];
         }
-        self.partial.drain(..self.partial.len() - input.len());
-        rest(&mut self.partial);
-        Ok(())
+        Ok(Some(frame))
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
         self.stream.write(&mut self.output)?;
-        rest(&mut self.output);
+        shrink_if_empty(&mut self.output);
         Ok(())
     }
 
@@ -167,7 +172,7 @@ impl Link {
     }
 }
 
-fn rest(buffer: &mut Vec<u8>) {
+fn shrink_if_empty(buffer: &mut Vec<u8>) {
     if buffer.is_empty() {
         buffer.shrink_to(RESTING_BYTES);
     }

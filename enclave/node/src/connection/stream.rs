@@ -1,6 +1,6 @@
 //! A socket that never blocks, with or without TLS, under edge-triggered polling.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -175,7 +175,9 @@ impl Stream {
         let result = loop {
             let rest = &output[sent..];
             let step = match &mut self.tls {
-                Some(tls) if tls.wants_write() => tls.write_tls(&mut self.socket).map(|_| 0),
+                Some(tls) if tls.wants_write() => {
+                    tls.write_tls(&mut Sender(&self.socket)).map(|_| 0)
+                }
                 _ if rest.is_empty() => break Ok(true),
                 Some(tls) => tls.writer().write(&rest[..rest.len().min(TLS_CHUNK_BYTES)]),
                 None => self.socket.write(rest),
@@ -188,5 +190,25 @@ impl Stream {
         };
         output.drain(..sent);
         result
+    }
+}
+
+/// Sends a lone record with `send`, which skips the kernel's layer for files. `writev` does not.
+struct Sender<'a>(&'a TcpStream);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice]) -> io::Result<usize> {
+        match records {
+            [record] => self.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -252,14 +252,12 @@ impl Exchange {
     pub fn deliver(&mut self) {
         // Nothing is read from a socket meanwhile, so one look at the clock does for every frame.
         let mut gate = None;
-        for count in 0.. {
-            if count % PREFETCH_KEYS == 0 {
-                let frames = self.links.inbox.iter().take(PREFETCH_KEYS);
-                self.node.shards.prefetch(frames.filter_map(|(_, frame)| match frame {
-                    Frame::Message(message) => message.key_to_prefetch(),
-                    _ => None,
-                }));
+        let mut prefetched = 0;
+        while prefetched > 0 || self.links.fill_inbox(PREFETCH_KEYS) {
+            if prefetched == 0 {
+                prefetched = self.prefetch();
             }
+            prefetched -= 1;
             let Some((route, mut frame)) = self.links.inbox.pop_front() else { break };
             self.follow_access();
             self.follow_manifest();
@@ -322,8 +320,20 @@ impl Exchange {
                 (_, frame) => self.others.push((route, frame)),
             }
         }
-        // This rewinds the ring, so that the next frames go where the processor's cache is warm.
-        self.links.inbox.clear();
+    }
+
+    /// Has the processor fetch together what the next few frames will need. Says how many those are.
+    fn prefetch(&self) -> usize {
+        let frames = self.links.inbox.iter().take(PREFETCH_KEYS);
+        let messages = frames.clone().filter_map(|(_, frame)| match frame {
+            Frame::Message(message) => Some(message),
+            _ => None,
+        });
+        if frames.len() > 1 {
+            self.node.shards.prefetch(messages.clone().filter_map(Message::key_to_prefetch));
+            self.coordinator.prefetch(messages);
+        }
+        frames.len()
     }
 
     /// Whether the lease allows the frame to be handled. A frame is large, so it stays where it is.

@@ -43,6 +43,7 @@ impl LeaseLoop {
             self.read_mail();
             self.links.follow_manifest();
             self.links.read();
+            self.links.fill_inbox(usize::MAX);
             // Before the renewal too, or a pause of this process would leave no trace.
             self.note_state();
             let links = &mut self.links;

@@ -42,6 +42,8 @@ pub(crate) struct Links {
     /// Indexed by node: the slot of a link that it has dialled, and that this loop sends on too.
     shared: Vec<Option<usize>>,
     readable: Vec<usize>,
+    /// Those that have been read, and may have frames that are not in the inbox yet.
+    undecoded: VecDeque<usize>,
     unflushed: Vec<usize>,
     /// The links that hold frames back, each with when they must leave.
     holding: BTreeSet<(Micros, usize)>,
@@ -102,6 +104,7 @@ impl Links {
             shared: vec![None; layout.roster.addresses.len()],
             layout,
             readable: Vec::new(),
+            undecoded: VecDeque::new(),
             unflushed: Vec::new(),
             holding: BTreeSet::new(),
             advice: Arc::default(),
@@ -370,17 +373,17 @@ impl Links {
         self.holding.extend(until.map(|until| (until, slot)));
     }
 
-    /// Reads each link once, into the inbox.
+    /// Reads each link once. [`Links::fill_inbox`] must then be called until it gives false.
     pub(super) fn read(&mut self) {
         self.follow_manifest();
         let mut readable = std::mem::take(&mut self.readable);
         readable.retain(|&slot| {
-            let Some(Open { link, serial, .. }) = self.open.get_mut(slot) else { return false };
-            let route =
-                Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
-            let deliver = |frame| self.inbox.push_back((route, frame));
-            match link.receive(&mut self.scratch, deliver) {
-                Ok(()) => link.stream.is_readable(),
+            let Some(Open { link, .. }) = self.open.get_mut(slot) else { return false };
+            match link.receive(&mut self.scratch) {
+                Ok(()) => {
+                    self.undecoded.push_back(slot);
+                    link.stream.is_readable()
+                }
                 Err(error) => {
                     self.close(slot, &error);
                     false
@@ -388,6 +391,28 @@ impl Links {
             }
         });
         self.readable = readable;
+    }
+
+    /// Decodes until the inbox has so many frames, and says whether it has any. A frame takes several times
+    /// the room of its bytes, so all those of a busy turn would not fit in the processor's cache.
+    pub(super) fn fill_inbox(&mut self, frames: usize) -> bool {
+        if self.inbox.is_empty() {
+            // This rewinds the ring, so that the next frames go where the last ones were.
+            self.inbox.clear();
+        }
+        while self.inbox.len() < frames
+            && let Some(&slot) = self.undecoded.front()
+        {
+            let Open { link, serial, .. } = &mut self.open[slot];
+            let route =
+                Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
+            match link.next_frame() {
+                Ok(Some(frame)) => self.inbox.push_back((route, frame)),
+                Ok(None) => _ = self.undecoded.pop_front(),
+                Err(error) => self.close(slot, &error),
+            }
+        }
+        !self.inbox.is_empty()
     }
 
     /// When the first of the frames that are held back must leave.
@@ -493,6 +518,7 @@ impl Links {
 
     fn close(&mut self, slot: usize, why: &dyn std::fmt::Display) {
         self.hold(slot, None);
+        self.undecoded.retain(|&it| it != slot);
         let Open { link, is_dialled, .. } = self.open.remove(slot);
         tracing::debug!(peer = ?link.peer, %why, "closed a link");
         let Identity::Node(peer) = link.peer else { return };

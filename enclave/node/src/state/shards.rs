@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, DiskStamp, Entry, Gate, Log, Membership, Message, NodeId, PREFETCH_KEYS, PasswordId,
-    Peeked, Position, Processes, Record, Refusal, Replica, Report, Request, Response, ScanPosition,
-    Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, DiskStamp, Entry, Gate, Held, Log, Membership, Message, NodeId, PREFETCH_KEYS,
+    PasswordId, Peeked, Position, Processes, Record, Refusal, Replica, Report, Request, Response,
+    ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -317,10 +317,16 @@ impl Shards {
         shard: ShardId,
         key: &[u8],
         wants_value: bool,
-    ) -> Option<Peeked> {
-        let slot = self.serving(shard).filter(|_| gate.is_open())?;
+        reply: impl FnOnce(&mut Peeked<Held>),
+    ) {
+        let Some(slot) = self.serving(shard).filter(|_| gate.is_open()) else { return };
         self.count_read(shard, slot);
-        self.show(slot.replica.lock().as_ref()?, |replica| replica.peek(key, wants_value))
+        let Some(replica) = &*slot.replica.lock() else { return };
+        let processes = self.processes(replica);
+        replica.peek_in_place(key, wants_value, |peeked| {
+            peeked.processes = processes;
+            reply(peeked)
+        });
     }
 
     fn count_read(&self, shard: ShardId, slot: &Slot) {
@@ -328,9 +334,8 @@ impl Shards {
         self.read.set(shard, true);
     }
 
-    fn show(&self, replica: &Replica, peek: impl Fn(&Replica) -> Option<Peeked>) -> Option<Peeked> {
-        let processes = Processes::of(replica.membership(), |node| self.leasing.latest(node));
-        Some(Peeked { processes, ..peek(replica)? })
+    fn processes(&self, replica: &Replica) -> Processes {
+        Processes::of(replica.membership(), |node| self.leasing.latest(node))
     }
 
     /// By the reads since the last call.
@@ -345,7 +350,8 @@ impl Shards {
     pub fn follow_up(&self, shard: ShardId, key: &[u8], tag: Tag, worker: usize) -> Option<Peeked> {
         let slot = self.serving(shard)?;
         let replica = slot.replica.lock();
-        let peeked = self.show(replica.as_ref()?, |replica| replica.follow_up(key, tag));
+        let processes = self.processes(replica.as_ref()?);
+        let peeked = replica.as_ref()?.follow_up(key, tag).map(|it| Peeked { processes, ..it });
         if peeked.is_none() {
             slot.watchers.fetch_or(1 << (worker % 64), Relaxed);
         }

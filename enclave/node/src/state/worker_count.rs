@@ -18,7 +18,9 @@ const LONG_TURN: Micros = pawl_core::GRANULE;
 /// Workers are stood down for as long as the rest would be no more loaded than this.
 const COMFORTABLE_PERCENT: u64 = 56;
 /// Long, because every change moves clients, and that shows in the tail.
-const REVIEW_INTERVAL: Micros = 10 * pawl_core::TICK;
+const WORKERS_REVIEW: Micros = 10 * pawl_core::TICK;
+/// Nothing moves when a write loop is stood down, and one too many costs each write more packets.
+const WRITE_LOOPS_REVIEW: Micros = 2 * pawl_core::INTERVAL;
 /// A client moves with its next request, so newcomers take about this long to feel their share.
 const SETTLING_TIME: Micros = pawl_core::INTERVAL * 3 / 2;
 
@@ -27,6 +29,7 @@ pub(crate) struct WorkerCount {
     /// These always take clients, and never sleep.
     dedicated: usize,
     most: usize,
+    is_of_write_loops: bool,
     active: AtomicUsize,
     /// Of all workers together, since the last review.
     load: AtomicU64,
@@ -51,11 +54,17 @@ impl WorkerCount {
             cores,
             dedicated,
             most,
+            is_of_write_loops: false,
             active,
             load: zero(),
             changed_at: zero(),
             reviewed_at: zero(),
         }
+    }
+
+    /// The `fixed` ones always have shards.
+    pub fn of_write_loops(cores: usize, fixed: usize, most: usize) -> WorkerCount {
+        WorkerCount { is_of_write_loops: true, ..WorkerCount::new(cores, fixed, most) }
     }
 
     /// Workers with an index below this take clients. The others still answer peers.
@@ -75,14 +84,15 @@ impl WorkerCount {
     }
 
     /// Whether writes are worth a thread of their own.
-    pub fn has_spare_core(&self) -> bool {
-        self.cores > 1
+    pub fn is_worth_a_thread(&self) -> bool {
+        self.cores > 1 || self.most > 1
     }
 
     /// Stands down the workers that can be spared. Call it regularly, from one thread.
     pub fn review(&self, now: Micros) {
         let last_review = self.reviewed_at.load(Relaxed);
-        if now - last_review < REVIEW_INTERVAL {
+        let interval = if self.is_of_write_loops { WRITE_LOOPS_REVIEW } else { WORKERS_REVIEW };
+        if now - last_review < interval {
             return;
         }
         self.reviewed_at.store(now, Relaxed);
@@ -91,6 +101,9 @@ impl WorkerCount {
         let needed = (load.div_ceil(capacity) as usize).max(self.dedicated).max(1);
         if needed < self.active() && self.changed_at.load(Relaxed) <= last_review {
             self.resize(needed, now);
+        } else if self.is_of_write_loops && needed > self.active() {
+            // A peer's loops get their work as its senders divide it, and the peer may be the slower.
+            self.grow(now);
         }
     }
 
@@ -151,6 +164,17 @@ mod tests {
             (0..100).for_each(|shard| shards[count.place_of(shard * stride)] += 1);
             assert!(shards.iter().all(|it| (15..=25).contains(it)), "{shards:?}");
         }
+    }
+
+    #[test]
+    fn write_loops_follow_their_load_within_a_second() {
+        let count = WorkerCount::of_write_loops(9, 0, 3);
+        work(&count, 2_000, 1..2);
+        assert_eq!(count.active(), 3);
+        work(&count, 40, 2..3);
+        assert_eq!(count.active(), 1);
+        work(&count, 90, 3..4);
+        assert_eq!(count.active(), 2);
     }
 
     #[test]

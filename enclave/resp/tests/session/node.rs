@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Contents, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period,
+    Advice, Contents, Held, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period,
     Presence, Record, ShardId, Tag, Write, WriteName,
 };
 use pawl_resp::client::encode_command;
@@ -179,8 +179,8 @@ impl Replicas for Node {
         0
     }
 
-    fn peek(&mut self, _: ShardId, _: &[u8], _: bool) -> Option<Peeked> {
-        self.peeked.clone()
+    fn peek(&mut self, _: ShardId, _: &[u8], _: bool, reply: &mut dyn FnMut(&mut Peeked<Held>)) {
+        self.peeked.iter().for_each(|peeked| reply(&mut peeked.map(Held::from)));
     }
 
     fn advice(&self) -> &Arc<Advice> {

@@ -50,3 +50,5 @@ mod stored;
 mod support;
 mod two_folders;
 mod upgrade;
+#[cfg(target_os = "linux")]
+mod write_loops;

@@ -66,8 +66,9 @@ struct Wait {
     began: (Moment, Micros),
     /// `None` once that time has come.
     timeout_at: Option<Micros>,
-    /// When it began, if a shard had gone unconfirmed for too long even then.
-    excused_at: Micros,
+    /// If a shard had gone unconfirmed for too long even when it began, it fails no sooner than this. That keeps
+    /// a client from spinning. It is brief, since the client may have had only answers until then.
+    excused_until: Micros,
     /// The places of the watches that may differ, and await a read.
     unread: BTreeSet<u32>,
     /// The moment of its entries in [`Watches::unconfirmed`], and how many there are.
@@ -147,7 +148,7 @@ impl Watches {
             self.tracker.confirmed_at(shard).is_some_and(|at| now < at + DEADLINE)
         };
         let are_recent = watcher.shards.iter().all(is_recent);
-        wait.excused_at = if are_recent { 0 } else { now };
+        wait.excused_until = if are_recent { 0 } else { now + INTERVAL };
         assert!(watcher.wait.replace(wait).is_none(), "a watcher waits once at a time");
         if !are_recent {
             self.await_rounds(id);
@@ -262,13 +263,12 @@ impl Watches {
         }
         let Watcher { watches, shards, wait } = &mut self.watchers[id as usize];
         let wait = wait.as_mut().expect("it is waiting");
-        let confirmed = |&shard: &ShardId| {
-            (self.tracker.confirmed_at(shard).unwrap_or(0).max(wait.excused_at), shard)
-        };
+        let confirmed =
+            |&shard: &ShardId| (self.tracker.confirmed_at(shard).unwrap_or(wait.began.1), shard);
         let unread = wait.unread.first().map(|&place| watches[place as usize].register);
         let unread = unread.map(|register| (wait.began.1, self.tracker.shard_of(register)));
         let oldest = shards.iter().map(confirmed).chain(unread).min();
-        let lapses_at = oldest.map_or(Micros::MAX, |(at, _)| at + DEADLINE);
+        let lapses_at = oldest.map_or(Micros::MAX, |(at, _)| at + DEADLINE).max(wait.excused_until);
         if let Some((_, shard)) = oldest.filter(|_| lapses_at <= now) {
             return self.fail(id, shard, self.tracker.failure(shard).unwrap_or(Failure::NoQuorum));
         }

@@ -104,6 +104,33 @@ fn a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced() {
     assert_eq!(rig.outcomes(), [found(1), Outcome::Failed(Failure::Overloaded)]);
 }
 
+#[test]
+fn a_replica_that_is_called_away_is_peeked_at_only_if_it_has_answered_since() {
+    for has_answered in [true, false] {
+        let mut rig = Rig::connected_to(&[0, 2]);
+        rig.submit(read());
+        if !has_answered {
+            rig.show(2, settled(1));
+            rig.pass(MILLISECOND);
+        }
+        let away = Advice::from_iter([(2, Condition { is_away: true, ..Condition::default() })]);
+        for node in rig.peeked_at() {
+            rig.client.on_reply(node, 0, CallReply::Advice(away.clone()), rig.now, &mut rig.asked);
+        }
+        rig.client.on_welcome(0, away, rig.now);
+        rig.show_all(&settled(1));
+        assert_eq!(rig.outcomes(), [found(1)]);
+        rig.asked.clear();
+
+        rig.submit(read());
+        if has_answered {
+            assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![0, 2], vec![]));
+        } else {
+            assert_eq!(rig.coordinators(), [0]);
+        }
+    }
+}
+
 /// The library replaces a connection by this measure.
 #[test]
 fn a_connection_that_carries_only_relayed_calls_is_found_silent() {

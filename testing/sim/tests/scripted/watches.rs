@@ -2,8 +2,8 @@
 //! unless a test gives it.
 
 use pawl_core::{
-    Cursor, DEADLINE, Failure, Key, MEMORY, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
-    WatcherId, Watches,
+    Cursor, DEADLINE, Failure, INTERVAL, Key, MEMORY, Micros, NodeId, Operation, Outcome, ShardId,
+    Ticket, WatcherId, Watches,
 };
 use pawl_sim::script::Round::{Confirm, Follow, Store};
 use pawl_sim::script::*;
@@ -279,6 +279,18 @@ fn a_watch_that_no_round_confirms_fails_in_time() {
     site.now += DEADLINE - 1;
     assert_eq!((site.operations().len(), site.answer()), (1, None));
     site.now += 1;
+    assert_eq!((site.operations().len(), site.answer()), (0, Some(Err(Failure::NoQuorum))));
+}
+
+#[test]
+fn so_does_one_whose_time_runs_out_between_two_commands() {
+    let shard = &mut holding_old();
+    let (mut site, watcher) = Site::watching(shard);
+    site.watches.remove(watcher);
+    site.now += DEADLINE;
+    site.add(&[(0, KEY, cursor_now(shard))], None);
+    assert_eq!((site.operations().len(), site.answer()), (1, None));
+    site.now += INTERVAL;
     assert_eq!((site.operations().len(), site.answer()), (0, Some(Err(Failure::NoQuorum))));
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use pawl_disk::SealingKeys;
 use pawl_trust::folder::{CERTIFICATE, ENCLAVE, NEXT_CERTIFICATE};
-use pawl_trust::{Enclave, KeyReport, NodeFolder};
+use pawl_trust::{Enclave, KeyReport, NodeFolder, Roster};
 
 use crate::state::Node;
 
@@ -45,7 +45,8 @@ pub(crate) fn follow_folder(node: &Node, disk: Option<Arc<SealingKeys>>) -> ! {
 /// on once it is told, and the disk is sealed with what it holds.
 fn take_up(node: &Node, disk: Option<&SealingKeys>) -> anyhow::Result<Arc<dyn Enclave>> {
     let later = node.folder.reopen()?;
-    if later.authority != node.layout().roster.authority {
+    let keys_of = |roster: &Roster| (roster.authority, roster.peer_tls.newest());
+    if keys_of(&later) != keys_of(&node.layout().roster) {
         if let Some(error) = NodeFolder::flush_keys(&later.dir).pop() {
             return Err(error).context("they cannot be flushed");
         }
@@ -68,6 +69,7 @@ fn report(node: &Node, enclave: &dyn Enclave, refusal: Option<String>) -> KeyRep
     KeyReport {
         operator: authority.operator,
         next_operator: authority.next_operator,
+        peer_key: node.layout().roster.peer_tls.newest(),
         has_former_disk_keys: !enclave.other_sealing_keys().is_empty(),
         needs_former_disk_keys: !node.folder.is_notary_only()
             && log.is_none_or(|log| log.needs_other_keys()),

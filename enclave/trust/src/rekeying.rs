@@ -13,6 +13,8 @@ pub struct KeyReport {
     /// The operator's keys that it trusts.
     pub operator: PublicKey,
     pub next_operator: Option<PublicKey>,
+    /// The newest of its own keys for peers.
+    pub peer_key: Option<PublicKey>,
     /// Its enclave can still open what was sealed before a rotation.
     pub has_former_disk_keys: bool,
     /// Some of its state folder may still need them.
@@ -30,8 +32,11 @@ pub struct KeyProof {
 }
 
 impl KeyReport {
-    pub fn trusted(&self) -> TrustedKeys<PublicKey> {
-        TrustedKeys { current: self.operator, next: self.next_operator }
+    /// `issued` is the node's newest key in the operator's folder. If that folder was put back, the node
+    /// may have an earlier draw of its next key, which no manifest will name.
+    pub fn trusted(&self, issued: PublicKey) -> TrustedKeys<PublicKey> {
+        let next = self.next_operator.filter(|_| self.peer_key == Some(issued));
+        TrustedKeys { current: self.operator, next }
     }
 }
 

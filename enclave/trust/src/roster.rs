@@ -68,13 +68,21 @@ impl Roster {
     pub fn rekeyed(&self, later: &Roster) -> Result<Roster, Error> {
         let refuse = |reason: &str| Error::Request(reason.into());
         if !self.authority.trusted().may_become(&later.authority.trusted()) {
-            return Err(refuse("these keys do not follow those in use"));
+            return Err(refuse(
+                "these keys do not follow those in use. If they are the newest, restart the node",
+            ));
         }
         let manifest = self.manifest.signed().clone().verify(&later.authority);
         let manifest =
             manifest.map_err(|_| refuse("a key that they drop has signed its manifest"))?;
         let (listed, keys) = (self.listed.clone(), later.own_keys.clone());
-        Roster::with_keys(&self.dir, later.authority, manifest, listed, keys, self.provider.clone())
+        let provider = self.provider.clone();
+        let rekeyed =
+            Roster::with_keys(&self.dir, later.authority, manifest, listed, keys, provider)?;
+        if !self.manifest.nodes.iter().any(|it| Some(it.key) == rekeyed.peer_tls.shown) {
+            return Err(refuse("they lack the key that its manifest has in use"));
+        }
+        Ok(rekeyed)
     }
 
     /// `None` unless the offer is newer and genuine. Only a newer one costs a signature check.

@@ -125,6 +125,7 @@ fn frames() -> Vec<Frame> {
         Frame::Keys(Some(Box::new(pawl_trust::KeyReport {
             operator: pawl_trust::PublicKey([1; 32]),
             next_operator: Some(pawl_trust::PublicKey([2; 32])),
+            peer_key: Some(pawl_trust::PublicKey([3; 32])),
             has_former_disk_keys: true,
             needs_former_disk_keys: false,
             refusal: Some("why".into()),

@@ -80,9 +80,14 @@ impl Caller {
             Err(Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => {
                 Contact::Failed("it does not answer".to_owned())
             }
-            Err(Error::Io(error)) if is_denial(&error) => {
+            Err(Error::Io(error)) if is_from_tls(&error, DENIAL) => {
                 Contact::Failed("it runs, but does not accept the key in this folder".to_owned())
             }
+            Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => Contact::Failed(
+                "it runs, but with a key that this folder does not know. After `pawl rotate-keys`, use the \
+                 newest copy of the folder"
+                    .to_owned(),
+            ),
             Err(Error::Io(error)) if is_closure(&error) => Contact::Closed(error.to_string()),
             Err(error) => Contact::Failed(error.to_string()),
         }
@@ -224,7 +229,10 @@ fn is_closure(error: &io::Error) -> bool {
     matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset | UnexpectedEof)
 }
 
-fn is_denial(error: &io::Error) -> bool {
-    let denial = rustls::Error::AlertReceived(rustls::AlertDescription::AccessDenied);
-    error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&denial)
+const DENIAL: rustls::Error = rustls::Error::AlertReceived(rustls::AlertDescription::AccessDenied);
+const UNKNOWN_KEY: rustls::Error =
+    rustls::Error::InvalidCertificate(rustls::CertificateError::ApplicationVerificationFailure);
+
+fn is_from_tls(error: &io::Error, wanted: rustls::Error) -> bool {
+    error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&wanted)
 }

@@ -115,6 +115,8 @@ fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
         if args.consent.without_asking() {
             folder.publish_addresses()?;
         }
+        // This copy of the folder may be behind, and a node may have been given its earlier files again.
+        Command::connect(&args.dir)?.confirm_end()?;
         println!("The last rotation has finished, and no other has begun.");
         return Ok(());
     }
@@ -167,7 +169,7 @@ fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> 
     }
     let mut command = Command::connect(&args.dir)?;
     let busy =
-        command.await_reports(|it| !it.needs_former_disk_keys || !it.has_former_disk_keys)?;
+        command.await_reports(|_, it| !it.needs_former_disk_keys || !it.has_former_disk_keys)?;
     if !busy.is_empty() {
         bail!(Unconcluded(format!(
             "Nothing was changed, since the disk of {} is still being sealed with its new key. Run this \
@@ -177,7 +179,7 @@ fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> 
         )));
     }
     command.fleet.folder().forget_disk_keys()?;
-    command.await_delivery(|it| !it.has_former_disk_keys)?;
+    command.await_delivery(|_, it| !it.has_former_disk_keys)?;
     println!("Every node has dropped its old disk keys. Back up this folder and the nodes' disks.");
     Ok(())
 }
@@ -190,7 +192,7 @@ impl Command {
         let older = Vec::from_iter(older.map(|(node, _)| node));
         ensure!(older.is_empty(), "first upgrade {}", words::list("node", older));
         let mut command = Command { fleet, callers: BTreeMap::new() };
-        command.await_reports(|_| true)?;
+        command.await_reports(|_, _| true)?;
         Ok(command)
     }
 
@@ -212,8 +214,9 @@ impl Command {
                         == (folder.manifest.serial, folder.access.serial)
                 })
             };
-            let nodes = Vec::from_iter(reports.iter().map(|(&node, report)| KeyHolder {
-                trusted: report.trusted(),
+            let issued = folder.check_node_keys()?;
+            let nodes = Vec::from_iter(issued.iter().map(|(&node, &key)| KeyHolder {
+                trusted: reports[&node].trusted(key),
                 is_up_to_date: is_up_to_date(node),
             }));
             match rotation.step(folder.listed_keys(), &nodes, finish) {
@@ -228,11 +231,12 @@ impl Command {
                 RotationStep::Sign(listed) => self.fleet.sign(|it| it.list_keys(listed))?,
                 RotationStep::Deliver(trusted) if trusted.next.is_some() => {
                     folder.add_next_keys()?;
-                    self.await_delivery(|it| it.trusted().trusts(rotation.new))?;
+                    let issued = folder.check_node_keys()?;
+                    self.await_delivery(|node, it| it.trusted(issued[&node]).trusts(rotation.new))?;
                 }
                 RotationStep::Deliver(trusted) => {
                     folder.drop_old_keys()?;
-                    self.await_delivery(|it| it.trusted() == trusted)?;
+                    self.await_delivery(|node, it| it.trusted(issued[&node]) == trusted)?;
                 }
                 RotationStep::Done => {
                     folder.renew_observer()?;
@@ -243,8 +247,24 @@ impl Command {
         }
     }
 
+    /// Fails unless every node trusts this folder's keys and no others.
+    fn confirm_end(&mut self) -> anyhow::Result<()> {
+        let own = self.fleet.folder().authority.operator;
+        let ahead = self.await_reports(|_, it| it.operator != own || it.next_operator.is_none())?;
+        ensure!(
+            ahead.is_empty(),
+            "another copy of the operator's folder has begun a rotation, and its keys have reached {}: \
+             finish it from that copy",
+            words::list("node", ahead.into_keys())
+        );
+        self.await_delivery(|_, it| (it.operator, it.next_operator) == (own, None))
+    }
+
     /// Fails, with what the operator must do, unless the nodes come to have the files that were written here.
-    fn await_delivery(&mut self, has_them: impl Fn(&KeyReport) -> bool) -> anyhow::Result<()> {
+    fn await_delivery(
+        &mut self,
+        has_them: impl Fn(NodeId, &KeyReport) -> bool,
+    ) -> anyhow::Result<()> {
         let lacking = self.await_reports(has_them)?;
         if lacking.is_empty() {
             return Ok(());
@@ -268,11 +288,14 @@ impl Command {
     }
 
     /// Returns the reports that are still not as wanted when the time is up.
-    fn await_reports(&mut self, is_wanted: impl Fn(&KeyReport) -> bool) -> anyhow::Result<Reports> {
+    fn await_reports(
+        &mut self,
+        is_wanted: impl Fn(NodeId, &KeyReport) -> bool,
+    ) -> anyhow::Result<Reports> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let mut reports = self.reports()?;
-            reports.retain(|_, report| !is_wanted(report));
+            reports.retain(|&node, report| !is_wanted(node, report));
             if reports.is_empty() || Instant::now() >= deadline {
                 return Ok(reports);
             }

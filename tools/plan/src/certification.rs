@@ -209,7 +209,9 @@ fn read_given(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     if Certificate::from_der(&bytes).is_ok() {
         return Ok(vec![bytes.into()]);
     }
-    parse_certificates(path, &String::from_utf8_lossy(&bytes))
+    // PEM is ASCII, so this is all that it takes to read the UTF-16 that PowerShell saves.
+    let text = String::from_utf8_lossy(&bytes).replace('\0', "");
+    parse_certificates(path, &text)
 }
 
 fn is_for(certificate: &CertificateDer, key: &PrivateKey) -> bool {

@@ -31,6 +31,7 @@ use crate::vault::{self, Passphrase};
 use crate::{CloneGuard, succession, users};
 
 const ADDED_NODES: &str = "added-nodes.json";
+const RETIRED_KEYS: &str = "retired-keys.json";
 /// Tells the end of a rotation that is run again from one that no rotation came before.
 const UNCONFIRMED_ROTATIONS: &str = "unconfirmed-rotations.json";
 /// A new password waits here until the nodes have been sent the list that has it.
@@ -56,6 +57,11 @@ pub struct OperatorFolder {
 #[derive(Default, Serialize, Deserialize)]
 struct AddedNodes {
     certified_keys: BTreeMap<String, SubjectKey>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct RetiredKeys {
+    keys: Vec<SubjectKey>,
 }
 
 /// These are not in the manifest, since a host can hand a node an old one. A vouch carries them.
@@ -446,11 +452,8 @@ impl OperatorFolder {
         let mut retired_keys = Vec::from_iter(replaced.map(SubjectKey::to_string));
         for &node in &retired {
             retired_keys.extend(self.certified_key(node)?.map(|key| key.to_string()));
-            // It has another if it was retired during a rotation.
-            let enclave = files::read_json::<EnclaveFile>(&node_dir(&self.dir, node).join(ENCLAVE));
-            let next = enclave.ok().and_then(|it| SubjectKey::of(&it.next?.client_key));
-            retired_keys.extend(next.map(|key| key.to_string()));
         }
+        retired_keys.extend(self.record_later_keys(&retired)?.iter().map(SubjectKey::to_string));
         // A backup may have been made without it.
         files::create_dir(&self.dir.join(CLIENTS), Visibility::Public)?;
         // Or have taken a step of a rotation.
@@ -466,6 +469,24 @@ impl OperatorFolder {
             retired_keys,
         };
         file.save(&self.dir)
+    }
+
+    /// A node that was retired during a rotation has a second key for clients, which only its own folder
+    /// knows of. That folder may be deleted at any time. Gives all such keys.
+    fn record_later_keys(&self, retired: &[NodeId]) -> Result<Vec<SubjectKey>, Error> {
+        let mut record: RetiredKeys = self.read_record(RETIRED_KEYS)?.unwrap_or_default();
+        for &node in retired {
+            let enclave = files::read_json::<EnclaveFile>(&node_dir(&self.dir, node).join(ENCLAVE));
+            let newest = enclave.ok().map(|it| it.next.map_or(it.client_key, |it| it.client_key));
+            if let Some(key) = newest.and_then(|it| SubjectKey::of(&it))
+                && self.certified_key(node)?.as_ref() != Some(&key)
+                && !record.keys.contains(&key)
+            {
+                record.keys.push(key);
+                self.write_record(RETIRED_KEYS, &record)?;
+            }
+        }
+        Ok(record.keys)
     }
 
     /// Whether release 0.2 planned this cluster, and so issued certificates that name no node.

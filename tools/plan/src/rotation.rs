@@ -1,6 +1,7 @@
 //! The changes that a rotation makes in a plan's folder. [`pawl_core::Rotation`] chooses their order.
 //! Each can be cut short anywhere, and repeated.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -49,8 +50,10 @@ impl OperatorFolder {
     }
 
     /// Refuses a folder that lacks some node's keys, which a rotation has to add to.
-    pub fn check_node_keys(&self) -> Result<(), Error> {
-        self.manifest.active_node_ids().try_for_each(|node| self.enclave_of(node).map(drop))
+    /// Gives the newest for peers, of each node that is not retired.
+    pub fn check_node_keys(&self) -> Result<BTreeMap<NodeId, PublicKey>, Error> {
+        let key_of = |node| Ok((node, newest_peer_key(&self.enclave_of(node)?)?));
+        self.manifest.active_node_ids().map(key_of).collect()
     }
 
     /// Makes the operator's next keys, unless it has them, and has clients trust both authorities.

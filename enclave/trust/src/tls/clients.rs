@@ -6,7 +6,10 @@ use std::sync::{Arc, RwLock};
 use rustls::{
     ServerConfig,
     crypto::CryptoProvider,
-    pki_types::{CertificateDer, pem::PemObject},
+    pki_types::{
+        CertificateDer,
+        pem::{self, PemObject},
+    },
     server::{ClientHello, NoServerSessionStorage, ResolvesServerCert},
     sign::{CertifiedKey, SigningKey},
 };
@@ -77,9 +80,15 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Er
 }
 
 pub fn parse_certificates(path: &Path, text: &str) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let text = text.trim_start_matches('\u{feff}');
+    // The parser passes over a marker that shares its line, as it may after `cat` or a paste.
+    let markers = ["-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----"];
+    let text =
+        markers.iter().fold(text.to_owned(), |text, it| text.replace(it, &format!("\n{it}\n")));
     let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
-    let found = found.map_err(|cause| Error::malformed(path, cause))?;
+    let found = found.map_err(|cause| match cause {
+        pem::Error::MissingSectionEnd { .. } => Error::malformed(path, "it is cut short"),
+        other => Error::malformed(path, other),
+    })?;
     if found.is_empty() {
         return Err(Error::malformed(path, "it has no certificate in PEM form"));
     }

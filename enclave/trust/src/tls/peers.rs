@@ -121,9 +121,13 @@ impl PeerTls {
         self.members.owner(&key.spki())
     }
 
+    pub fn newest(&self) -> Option<PublicKey> {
+        PublicKey::of(&*self.newest_key)
+    }
+
     /// `proved` is the last key that this end has proved on the link. Gives a proof if it has a later one.
     pub fn prove(&self, link: &Connection, proved: &mut Option<PublicKey>) -> Option<KeyProof> {
-        let newest = PublicKey::of(&*self.newest_key);
+        let newest = self.newest();
         (std::mem::replace(proved, newest) != newest).then_some(())?;
         KeyProof::new(&*self.newest_key, link)
     }

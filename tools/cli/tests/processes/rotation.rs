@@ -137,7 +137,9 @@ fn old_keys_stay_shut_out_after_a_rollback() {
     cluster.restart(1, &early[1]).unwrap();
     heals(&mut connect(&cluster, 1), "GET key", "new");
     thieves.iter().for_each(|thief| assert!(link_to(thief, 1).is_err()));
-    assert!(!operate_in(before.path(), "status").status.success());
+    let refused = operate_in(before.path(), "status");
+    assert!(!refused.status.success());
+    assert_says(&String::from_utf8(refused.stdout).unwrap(), "use the newest copy");
 }
 
 #[test]
@@ -198,13 +200,7 @@ fn a_rotation_waits_for_nodes_that_run_from_copies_of_their_folders() {
         let Output { status, stderr, .. } = operate_in(desk.path(), command);
         (status.code().unwrap(), String::from_utf8(stderr).unwrap())
     };
-    let deliver = |node: usize, only: Option<&str>| {
-        for file in fs::read_dir(desk.path().join(format!("node-{node}"))).unwrap().flatten() {
-            if file.path().is_file() && only.is_none_or(|it| file.file_name() == it) {
-                fs::copy(file.path(), cluster.node_dir(node).join(file.file_name())).unwrap();
-            }
-        }
-    };
+    let deliver = |node, only| copy_node_files(desk.path(), &cluster.dir(), node, only);
     assert_says(&run(FINISH).1, "without --finish");
     assert_eq!(run("rotate-keys").0, 2);
     assert_eq!(run(BEGIN).0, 3);
@@ -223,6 +219,55 @@ fn a_rotation_waits_for_nodes_that_run_from_copies_of_their_folders() {
     write_and_read(&mut log_in(&cluster, 4, "writer"), 4, 1);
     deliver(4, None);
     assert_eq!(run(FINISH), (0, String::new()));
+}
+
+/// The command then draws the nodes' next keys again, under the same key of the operator's.
+#[test]
+fn a_rotation_names_no_key_that_its_node_lacks_after_older_folders_are_put_back() {
+    let cluster = launch_secure();
+    let (desk, backup) = (copy_of(&cluster.dir()), copy_of(&cluster.dir()));
+    let run = || operate_in(desk.path(), BEGIN).status.code().unwrap();
+    let copy = |from: &Path, to: &Path| ALL.map(|node| copy_node_files(from, to, node, None));
+    assert_eq!(run(), 3);
+    copy(desk.path(), &cluster.dir());
+    for node in ALL {
+        eventually("the first draw", || cluster.log(node).contains("took up new keys"));
+    }
+    copy(backup.path(), desk.path());
+    assert_eq!(run(), 3);
+    copy(desk.path(), &cluster.dir());
+    assert_eq!(run(), 0);
+    cluster.restart(0, &Disk::Honest).unwrap();
+    eventually("node 0 to serve", || {
+        operate_in(desk.path(), "status --can-stop 1").status.success()
+    });
+}
+
+#[test]
+fn a_repeated_finish_succeeds_only_if_no_node_trusts_an_old_key() {
+    let cluster = launch();
+    succeeds(&cluster, BEGIN);
+    let halfway = copy_of(&cluster.dir());
+    succeeds(&cluster, FINISH);
+    let desk = copy_of(&cluster.dir());
+    let finish = || {
+        let Output { status, stderr, .. } = operate_in(desk.path(), FINISH);
+        (status.code().unwrap(), String::from_utf8(stderr).unwrap())
+    };
+
+    // With these files it serves among the rest, and obeys the old operator too.
+    cluster.kill(&[0]);
+    copy_node_files(halfway.path(), &cluster.dir(), 0, None);
+    cluster.restart(0, &Disk::Honest).unwrap();
+    cluster.wait_until_whole().unwrap();
+    let (code, said) = finish();
+    assert_eq!(code, 3);
+    assert_says(&said, "to reach node 0");
+    copy_node_files(desk.path(), &cluster.dir(), 0, None);
+    assert_eq!(finish().0, 0);
+
+    succeeds(&cluster, BEGIN);
+    assert_eq!(finish().0, 1);
 }
 
 #[test]
@@ -248,6 +293,15 @@ fn write_and_read(client: &mut Connection, key: usize, value: u64) {
 
 fn operate_in(dir: &Path, command: &str) -> Output {
     Command::new(PAWL).args(command.split(' ')).arg("--dir").arg(dir).output().unwrap()
+}
+
+fn copy_node_files(from: &Path, to: &Path, node: usize, only: Option<&str>) {
+    let [from, to] = [from, to].map(|it| it.join(format!("node-{node}")));
+    for file in fs::read_dir(from).unwrap().flatten() {
+        if file.path().is_file() && only.is_none_or(|it| file.file_name() == it) {
+            fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        }
+    }
 }
 
 /// Without the state folders.

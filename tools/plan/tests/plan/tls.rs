@@ -428,3 +428,59 @@ fn dates_bind_the_library_only_under_a_companys_authority() {
     assert_eq!(library_overlooks_dates_of("Pawl cluster 01"), [true, true]);
     assert_eq!(library_overlooks_dates_of("Example Corp"), [false, false]);
 }
+
+#[test]
+fn a_file_of_certificates_is_read_whole_however_it_was_saved() {
+    let (dir, mut root) = (tempfile::tempdir().unwrap(), rcgen::CertificateParams::default());
+    root.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let new_root = || root.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
+    let (first, second, path) = (new_root(), new_root(), dir.path().join("roots.pem"));
+    let read = |bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        pawl_plan::read_authority(&path).map_err(|it| it.to_string())
+    };
+    let clean = format!("{first}{second}");
+    for text in [
+        format!("{}{}", first.trim(), second.trim()),
+        format!("\u{feff}{first}\u{feff}{second}"),
+        clean.replace('\n', "\r\n    "),
+        clean.replace('\n', " "),
+    ] {
+        assert_eq!(read(text.as_bytes()).as_ref(), Ok(&clean), "{text}");
+    }
+    let wide = Vec::from_iter(format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes));
+    assert_eq!(read(&wide).as_ref(), Ok(&clean));
+    assert!(read(&clean.as_bytes()[..clean.len() - 99]).unwrap_err().contains("cut short"));
+}
+
+/// A company's certificate has no name by which to refuse it.
+#[test]
+fn the_library_refuses_both_keys_of_a_node_that_is_retired_during_a_rotation() {
+    for has_dropped_old_keys in [false, true] {
+        let cluster = Cluster::new();
+        cluster.operator().add_node(&NewNode::default()).unwrap();
+        cluster.operator().begin_rotation(pawl_plan::Certifier::AsBefore).unwrap();
+        let pawl_core::Rotation { old, new } = cluster.operator().rotation().unwrap();
+        for (in_use, spare) in [(old, Some(new)), (new, Some(old)), (new, None)] {
+            cluster.operator().list_keys(pawl_core::ListedKeys { in_use, spare }).unwrap();
+        }
+        cluster.operator().endorse_access().unwrap();
+        let enclave: pawl_trust::EnclaveFile =
+            pawl_trust::files::read_json(&cluster.dir().join("node-5/enclave.json")).unwrap();
+        if has_dropped_old_keys {
+            cluster.operator().drop_old_keys().unwrap();
+        }
+        let operator = cluster.operator().change_manifest(|manifest| {
+            manifest.nodes[5].retired = true;
+            Ok(())
+        });
+        operator.unwrap().publish_addresses().unwrap();
+        std::fs::remove_dir_all(cluster.dir().join("node-5")).unwrap();
+        cluster.operator().end_rotation().unwrap();
+
+        for key in [enclave.client_key, enclave.next.unwrap().client_key] {
+            let key = rcgen::KeyPair::try_from(key.0.as_slice()).unwrap();
+            assert!(cluster.read(CLUSTER).contains(&hex::encode(key.public_key_raw())));
+        }
+    }
+}

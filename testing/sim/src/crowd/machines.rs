@@ -72,8 +72,10 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
             let reports = Vec::from_iter(membership.members().iter().filter_map(report));
             let Step::Send(orders) = init.step(&mut ledger, &reports) else { break };
             for (id, order) in orders {
-                nodes[usize::from(id)].obey(&order, 0);
-                nodes[usize::from(id)].poll(shard, 0, &[], &mut Sent::new());
+                let node = &mut nodes[usize::from(id)];
+                node.obey(&order, 0);
+                node.poll(shard, 0, &[], &mut Sent::new());
+                node.flush(node.disk.unflushed(), &mut Sent::new());
             }
         }
     }

@@ -1,12 +1,14 @@
 //! The authorities in `clients/ca.pem`. The file is read for each connection, so that a rotation needs
 //! no restart.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pawl_trust::files;
 use pawl_trust::tls::{PROVIDER, parse_certificates};
+use ring::digest::{SHA256, digest};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -26,6 +28,9 @@ struct Loaded {
     all: Arc<WebPkiServerVerifier>,
     /// Those that are the cluster's own, and not a company's.
     own: Option<Arc<WebPkiServerVerifier>>,
+    /// The digests of the certificates that those have vouched for, each with the name that was checked. No
+    /// date changes that, so a second dial to a node checks one signature and not two.
+    proven: Mutex<HashSet<(Vec<u8>, ServerName<'static>)>>,
 }
 
 impl Authorities {
@@ -49,16 +54,19 @@ impl Authorities {
         let verify = |by: &WebPkiServerVerifier, time| {
             by.verify_server_cert(certificate, intermediates, name, &[], time)
         };
-        verify(&loaded.all, now).or_else(|error| match (&error, &loaded.own) {
-            (
-                Error::InvalidCertificate(
-                    ExpiredContext { not_after: time, .. }
-                    | NotValidYetContext { not_before: time, .. },
-                ),
-                Some(own),
-            ) => verify(own, *time).map_err(|_| error.clone()),
-            _ => Err(error),
-        })
+        let shown = (digest(&SHA256, certificate).as_ref().to_vec(), name.to_owned());
+        let by_own = |own: &Arc<WebPkiServerVerifier>| match verify(own, now) {
+            Err(Error::InvalidCertificate(
+                ExpiredContext { not_after: time, .. }
+                | NotValidYetContext { not_before: time, .. },
+            )) => verify(own, time).is_ok(),
+            verdict => verdict.is_ok(),
+        };
+        if loaded.proven.lock().contains(&shown) || loaded.own.as_ref().is_some_and(by_own) {
+            loaded.proven.lock().insert(shown);
+            return Ok(ServerCertVerified::assertion());
+        }
+        verify(&loaded.all, now)
     }
 
     /// A file that is missing or half copied changes nothing.
@@ -91,6 +99,6 @@ impl Loaded {
             WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone()).build()
         };
         let all = build(all).map_err(|cause| pawl_trust::Error::malformed(path, cause))?;
-        Ok(Loaded { text, all, own: build(own).ok() })
+        Ok(Loaded { text, all, own: build(own).ok(), proven: Mutex::default() })
     }
 }

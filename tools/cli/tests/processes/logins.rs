@@ -271,3 +271,22 @@ pub fn log_in(cluster: &Cluster, node: usize, user: &str) -> Connection {
     assert_eq!(ask(&mut connection, &format!("AUTH {user} {}", password(cluster, user))), "OK");
     connection
 }
+
+#[test]
+fn no_handshake_is_made_for_a_client_that_gave_up_while_it_waited() {
+    let cluster = launch_secure();
+    let settings = ClientSettings::load(&cluster.dir()).unwrap();
+    let say_hello = || {
+        let mut socket = TcpStream::connect(cluster.client_address(0)).unwrap();
+        let mut tls = settings.start_tls(&settings.addresses[0]).unwrap().unwrap();
+        tls.write_tls(&mut socket).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket
+    };
+    cluster.pause(0);
+    let [mut gone, mut waiting] = [say_hello(), say_hello()];
+    gone.shutdown(std::net::Shutdown::Write).unwrap();
+    cluster.unpause(0);
+    assert_eq!(waiting.read(&mut [0]).unwrap(), 1);
+    assert_eq!(gone.read(&mut [0]).unwrap_or(0), 0);
+}

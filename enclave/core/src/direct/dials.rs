@@ -133,7 +133,7 @@ impl Dials {
         if self.review_at.is_none_or(|at| now < at) {
             return;
         }
-        self.has_asked = !self.has_asked && nodes.ask_for_room(now, out);
+        self.has_asked = !self.has_asked && nodes.ask_for_room(self.breadth, now, out);
         if self.has_asked {
             self.review_at = Some(now + BRIEF_WAIT);
             return;

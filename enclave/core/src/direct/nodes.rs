@@ -9,7 +9,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Ask, Call, CallId, Calls, MAX_LISTINGS, SOUNDING, ShardMap, cover};
 use crate::timing::{DEADLINE, Draw, INTERVAL, MEMORY, Peers, Welcome, is_due};
-use crate::{Advice, Key, Membership, MembershipNumber, Micros, NodeId, RackId, Room, ShardId};
+use crate::{
+    Advice, Breadth, Key, Membership, MembershipNumber, Micros, NodeId, RackId, Room, ShardId,
+};
 
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
@@ -136,15 +138,23 @@ impl Nodes {
         rooms.get(rooms.len() / 2).copied()
     }
 
-    /// Sounds as many nodes as [`Nodes::usual_room`] needs to be up to date. False if that is none.
-    pub fn ask_for_room(&mut self, now: Micros, out: &mut dyn Calls) -> bool {
+    /// Sounds as many nodes as [`Nodes::usual_room`] needs to be up to date. If that has room for more than
+    /// `breadth`, it also sounds those whose old word still holds the client back. False if it sounds none.
+    pub fn ask_for_room(&mut self, breadth: Breadth, now: Micros, out: &mut dyn Calls) -> bool {
         let is_recent = |it: &NodeId| now.abs_diff(self.all[usize::from(*it)].heard_at) < DEADLINE;
         let (recent, mut old): (Vec<_>, Vec<_>) =
             self.last_heard().into_iter().partition(is_recent);
         old.retain(|&node| !self.peers.owes_a_reply(node));
-        let count = ROOM_SAMPLE.saturating_sub(recent.len()).min(old.len());
-        old.iter().rev().take(count).for_each(|&node| self.sound(node, now, out));
-        count > 0
+        let mut asked =
+            old.split_off(old.len().saturating_sub(ROOM_SAMPLE.saturating_sub(recent.len())));
+        let calls_for_more = |room: Room| room.breadths().0 > breadth;
+        if self.usual_room().is_some_and(calls_for_more) {
+            asked.extend(
+                old.iter().filter(|&&it| !calls_for_more(self.all[usize::from(it)].advice.room)),
+            );
+        }
+        asked.iter().rev().for_each(|&node| self.sound(node, now, out));
+        !asked.is_empty()
     }
 
     /// The connected nodes, the latest first.

@@ -159,7 +159,7 @@ fn grow_and_shrink(scale: usize) -> usize {
     let refused = sizes.map(|(nodes, limit, clients, breadth)| {
         let mut crowd = Crowd::new(nodes, limit / scale);
         crowd.run(120, clients / scale);
-        crowd.run(400, 0);
+        crowd.run(150, 0);
         let (dials, refusals) = (crowd.dials, crowd.refusals);
         crowd.run(30, 0);
         let shares = [Breadth::Members, Breadth::Quorums].map(|it| crowd.percent_with(it));
@@ -169,7 +169,7 @@ fn grow_and_shrink(scale: usize) -> usize {
         assert!(crowd.percent_with(breadth) >= 95);
 
         crowd.shrink_to(80);
-        crowd.run(300, 0);
+        crowd.run(120, 0);
         assert_eq!(crowd.percent_with(Breadth::All), 100);
         100 * refusals / dials
     });

@@ -46,11 +46,28 @@ A third of that time went to cache misses in a binary search of 192-byte reports
 With 512, each of 100 nodes holds 25 or 26 replicas, and each shard has 32 slots. Nine nodes with 512 shards take under a second to `init`, `stop` or `resume`.
 More would balance little better, and would slow those commands and the metrics.
 
+## Hundreds of nodes, and 16,384 shards
+
+300 nodes failed with `EAGAIN` as they started, since each peer handshake had a thread. [The steps of a handshake](../enclave/wire/src/opening.rs) now never wait, and one thread drives them all.
+A `stop` of 16,384 shards took 96 s, since every page made a recovery loop poll its list from the front. A shard is now polled again for its own page, and whole passes are spaced by what they cost.
+
+These are single runs of `at_rest.py` on 16 quiet cores, with under a fifth of a core stolen.
+
+| Nodes, shards | At rest: of a core, KB a second | MiB a node | `plan` | Start and `init` | `status` | `stop` | Start and `resume` |
+|---|---|---|---|---|---|---|---|
+| 20, 16,384 | 1.9%, 29 | 76 | 0.3 s | 4.4 s | 0.7 s | 4.6 s | 6.9 s |
+| The same, with shared memberships | 1.9%, not counted alone | 65 | 1.5 s | 6.0 s | 0.6 s | 5.5 s | 7.5 s |
+| 300, 1,500 | 1.6%, 40 | 32 | 0.6 s | 20 s | 0.3 s | 4.8 s | **Failed** |
+| 300, 16,384 | 1.8%, 41 | 59 | 1.7 s | **71 s** | 1.1 s | **46 s** | Cut off by the run's time limit |
+
+The metrics and the status page took 30 ms at most. With two of 12 nodes down and 8,192 shards, `status` prints five lines.
+
 ## What is still slow or large
 
-- With 16,384 shards on 20 nodes, `stop` took 96 s. In a profile of nine nodes, half of the CPU went to the recovery loop, which begins its list again for every page.
-  Most of the rest went to the status loop, which sends the operator every report at every poll.
-- With 16,384 shards on 140 nodes, `init` had not ended after 140 s on eight cores. The cause was not found.
-- 300 nodes were not measured. With 1,500 shards they swamped eight cores as they started, and `init` failed with `EAGAIN`, probably for want of threads.
-- A node with 6,554 empty shards has 90 MiB, which is about 12 KB for each beyond an empty node. The members' reports are 1.5 KB of that. The rest was not broken down.
-- Its metrics are 2.9 MB, and take 40 ms.
+- **300 nodes that start together swamp 16 cores.** With 1,500 shards the status loops had 56% of the CPU, and handshakes 23%. Each node dials every other, and each change in a node's health or outline makes it poll all 299, who poll back.
+  That is 180,000 exchanges in a tick, and each node has a twentieth of a core. The nodes logged 180,000 lost peers. The run with 16,384 shards was not profiled. Spreading such news over several ticks was not tried, since eras would spread as slowly.
+- **The failed `resume`** found no write quorum of some shards at one step, though every node answered a moment later. It is safe to run again. We take it that the operator's polls had timed out.
+- **An empty shard costs a member 7 KB, and the aim was 4.** That is 5,461 shards on each of 12 nodes, beyond a node with 11. It was about 12 KB on 20 nodes, and is 9 there now.
+  By the sizes of the types, 1.5 KB is the replica, and 1.5 the eight members' reports. Each event loop's coordinator has about 140 bytes for every shard of the cluster, held or not, which is 1 KB more.
+  Links kept up to 1 KB a shard of the room that a whole status had taken, and now give it back. That was not measured. The rest was not traced. An empty table allocates nothing.
+- A node with 6,554 shards has 2.9 MB of metrics, since each shard has nine series. The alerts count shards by those series, so they were left.

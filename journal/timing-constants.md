@@ -76,3 +76,21 @@ One that the coordinator and the client share counts once. Where one mechanism e
 | Which requests share a round? | **1.** The client's rule | **1.** One rule, for both |
 | How does a node use its threads and sockets? | **5.** Busy polling; the number of workers; the write loop's pace; the spacing of flushes; dropping slow clients | **5.** The same |
 | In all | **28** | **29** |
+
+## Nine figures, and three detectors
+
+A later count took every named duration in `enclave` and `tools`, of which there were about 160. 86 literals became multiples of nine figures in `timing/mod.rs`, and no value changed.
+Five of the nine are new: `TICK`, `HEALING`, `CONNECT_WAIT`, `EXIT_WAIT` and `MINUTE`. The names remain, and each factor is still somebody's choice. What is gained is that timeouts of one kind move together.
+About 20 stay apart. The leases do, since safety rests on them. So do the metrics crate's, which has no core, and a few that follow the hardware or the calendar.
+
+| Who found a silent peer | Now |
+|---|---|
+| The heartbeat | Its table. Other threads read a copy, with one row for each peer |
+| The status polls | That table. A pause of the node itself no longer counts against a peer |
+| A link that owes a reply | The same |
+| Recovery's awaited pages | The link. A page is lost when its link closes, which a silent one now does without waiting for the next request |
+| The coordinator's and the client's timed requests | `Peers`, as before |
+| A library's silent connection | `Peers`, as before |
+
+So there are three, and the aim of one was missed. `Peers` times each request on the thread that made it, and a client has no heartbeat. A link can die while the heartbeat's link to the same peer works.
+The lease has its own rule for a silent life, which is part of its safety argument.

@@ -35,18 +35,60 @@ In the simulated crowd a frozen zone fails no read under any cover. The read p99
 
 A first version avoided, as a coordinator, the rack of any late node, replica or not. On a slow network that left one write of 6,000 uncertain, probably because clients no longer agreed on a key's coordinator. Only late replicas and awaited nodes count now.
 
+The full-size test of that had never been run to its end, and failed: five minutes after the crowd had shrunk, 13% of the clients were still narrow. A review refreshed three of a client's 41 nodes, and it widens only when all have room.
+Now, once the three have room, it asks the rest, and all widen within two minutes. The 100,000 come to rest in 150 s, to the test's bound of a thousandth of their dials in 30 s. After 120 s they make half as many again as that.
+
 ## Real instances
 
-We tried 20 real nodes and the instances together on three cores of a busy machine. No run of the full size was completed, so none of their answers was checked.
+Our first tries had three cores of a busy machine for the nodes and the instances together. 40,000 never started, and 6,600 had 701 reads fail when a zone returned. We suspected the handshakes.
 
-- Started all at once, 40,000 instances stalled at 700 to 5,200 connections a node, and their handshakes timed out. The dial window assumes that a node can take 500 logins a second.
-- Started over six minutes, they twice reached 13,700 to 14,500 connections at each node, evenly and with none refused, in 13 GB. Then dials timed out, and the loads failed.
-  We first blamed the kernel's search for a local port, but a range twice as wide ended at the same point. The cores had probably run out.
-- 20,000 did not start in time, while other work shared the cores.
+### What a dial costs
 
-One run of 6,600 instances, at 1,000 requests a second, was completed, and its 56,682 operations were linearizable. While all was well, the read p99 was 1.6 to 5.3 ms.
-A zone then froze for 7 s. No read failed, and the p99 was 125 to 150 ms for five seconds, since an instance that is this quiet has no fresh advice. It then rose to 1.8 s.
-**In the 7 s after the zone returned, 701 reads failed,** and the p99 reached 4.8 s. We suspect that the handshakes for stand-ins and for the returning nodes used up the cores, but did not profile it.
+A profile of 19,600 dials gave these microseconds for each.
+
+| | In all | Kernel | X25519 | P-256 | The rest |
+|---|---|---|---|---|---|
+| The library | 481 | 174 | 58 | 109 | 140 |
+| The node's handshake thread | 250 | 91 | 57 | 20 | 82 |
+
+So with TLS over TCP the floor is about 170 at the node and 290 at the client, and **a dial did not become much cheaper.** These were changed, and none was timed alone.
+
+- A node made its map and the digest at each login, on a worker, in time that grew with the shards. It now makes them once for each manifest.
+- A second dial to a node checks one signature and not two.
+- An idle connection of the library kept a read buffer of 32 KB, and now keeps none.
+- The handshake thread gives way to the workers. It answers no hello whose client has hung up, and the newest first once the queue is 0.4 s long.
+
+Resuming sessions would save the signatures, but not the key exchange, and a session could outlast its node's retirement. Another library for X25519 would save at most 57 µs, for more code in the enclave.
+
+Five nodes of one core each served 30,000 requests a second while 60,000 more stock connections were opened. In three alternate runs that took 11.1, 11.3 and 10.3 s before, and 10.2, 10.1 and 9.6 s after.
+The worst second's read p99 was 20, 5 and 17 ms before, and 27, 26 and 5 after. No read failed in either. So a storm did not starve a node before, and we could not show a gain in its reads.
+
+### Whole runs
+
+`testing/benchmarks/instances.py` starts the instances with no ramp, four at a time on each thread. They share the cores with the nodes, and send 20,000 requests a second. A node dies and returns, and then a zone freezes for 7 s and restarts with its disks.
+Every history that was completed was linearizable. Times are the read p99 of the median second and of the worst, in ms.
+
+| Instances, nodes, cores | Build | Start | All well | Zone frozen | Zone returns | Failed reads |
+|---|---|---|---|---|---|---|
+| 40,000, 20, 16 | Before | 38 s | 0.6, 53 | 909, 931 | 104, 2,061 | **261** |
+| | Cheaper logins | 41 s | 1.4, 240 | 902, 954 | 68, 640 | 0 |
+| | And a first way of heeding advice | 38 s | 1.4, 211 | 18, 902 | 66, 670 | 0 |
+| 40,000, 20, 32 | After | 27 s | 1.2, 248 | 2.0, 132 | 1.8, 211 | 0 |
+| 40,000, 25, 32 | After | 48 s | 1.6, 136 | 132, 133 | 1.8, 375 | 0 |
+| 100,000, 100, 32 | After | 184 s | 550, 594 | 403, 405 | 4,047, 4,809 | **12,273** |
+
+Each is one run. The first had longer phases, and up to 1.6 cores stolen, so its failures may not be the build's. The last had up to 1.9 stolen, and the others 0.3. With the zone frozen, 10 to 21 of some 7,000 writes failed.
+The runs on 32 cores had a wider range of local ports.
+
+**The 900 ms** were a read that waited for a frozen replica, though the other's reply had called that one away. One stall of the client's thread had left it with a long mean, which a quiet client keeps for minutes.
+A read is now relayed as soon as advice puts its quorum out of reach. The first way shortened the wait for any node that was called away, and the simulated crowd then refused too many reads after a stall.
+
+**40,000 on 25 nodes sit at the limit.** The nodes had 13,685 to 18,526 clients, and the crowd was still dialling, so some read in two round trips. Those wait 130 ms for a frozen coordinator.
+
+**100,000 start and serve, but one machine cannot bring a zone back to them.** They made 4.1 million dials in 42 GiB, and then used 21 of the 32 cores. One read failed just after the start, and none while a node was dead or the zone frozen.
+The return added 362,000 dials in 20 s, the machine averaged 27 cores, and reads took over twice their deadline. So the instances' threads, which each run 900 clients and their handshakes, were not keeping up. That phase was not profiled.
+On 16 cores, 100,000 did not start in four minutes. 50,000 on 100 nodes did, and the load gave up after the zone's return, with 15.7 cores busy. The dial window protects the nodes, and knows nothing of the clients' CPU.
+Whether reads fail when the clients have machines of their own is still to be shown.
 
 ## Cost for each shard
 

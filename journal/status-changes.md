@@ -69,5 +69,5 @@ The metrics and the status page took 30 ms at most. With two of 12 nodes down an
 - **The failed `resume`** found no write quorum of some shards at one step, though every node answered a moment later. It is safe to run again. We take it that the operator's polls had timed out.
 - **An empty shard costs a member 7 KB, and the aim was 4.** That is 5,461 shards on each of 12 nodes, beyond a node with 11. It was about 12 KB on 20 nodes, and is 9 there now.
   By the sizes of the types, 1.5 KB is the replica, and 1.5 the eight members' reports. Each event loop's coordinator has about 140 bytes for every shard of the cluster, held or not, which is 1 KB more.
-  Links kept up to 1 KB a shard of the room that a whole status had taken, and now give it back. That was not measured. The rest was not traced. An empty table allocates nothing.
+  Links may keep 1 KB a shard of the room that a whole status took. The rest was not traced. An empty table allocates nothing.
 - A node with 6,554 shards has 2.9 MB of metrics, since each shard has nine series. The alerts count shards by those series, so they were left.

@@ -102,7 +102,12 @@ def _watch(nodes, hit, interval_s):
 
 
 def _copy_disk(state, copy):
-    shutil.copytree(state, copy, dirs_exist_ok=True)
+    # The node is running, and may delete a file before its turn comes.
+    def copy_unless_gone(source, destination):
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copy2(source, destination)
+
+    shutil.copytree(state, copy, copy_function=copy_unless_gone, dirs_exist_ok=True)
     # Or the node would have to flush the copy as it starts.
     for path in copy.rglob("*"):
         if path.is_file():

@@ -10,6 +10,7 @@ import time
 import tomllib
 from pathlib import Path
 
+import cores
 import size
 from launcher import joined, spawn
 from servers import PATIENCE_S, TIED, Nodes, Proxies
@@ -116,7 +117,7 @@ class Rig:
             *("--json", "--no-check", "--history", self.histories[-1], *flags),
         ]
         pipe = subprocess.PIPE
-        with spawn(command, None, stdout=pipe, stderr=pipe, text=True) as load:
+        with spawn(command, cores.LOAD, stdout=pipe, stderr=pipe, text=True) as load:
             try:
                 yield load
             finally:

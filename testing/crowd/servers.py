@@ -7,6 +7,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import cores
 import size
 from launcher import PawlNodes, Servers, joined, spawn
 from network import gid
@@ -14,14 +15,11 @@ from network import gid
 # So that nothing outlives a harness that is killed. The signal comes when the *thread* that
 # started the process ends, so only the main thread may start one.
 TIED = ["setpriv", "--pdeathsig", "KILL"]
-# The load stands for a thousand programs. With one process's share of busy cores it would fall behind,
-# and a flood would wait in it and never reach the proxies. So the servers yield to it.
-YIELDING = ["nice", "-n", "19"]
 PATIENCE_S = 90
 
 
 def zone(node):
-    return f"zone-{node % 3}"
+    return f"zone-{node % cores.ZONE_COUNT}"
 
 
 class Nodes(PawlNodes):
@@ -36,6 +34,9 @@ class Nodes(PawlNodes):
 
     def command(self, node):
         return [*TIED, "--regid", gid(node), "--clear-groups", *super().command(node)]
+
+    def cores(self, node):
+        return cores.of_node(node)
 
     def page(self, node, path):
         """None unless the node answers 200. Each call costs it packets."""
@@ -72,11 +73,14 @@ class Proxies(Servers):
         address = f"127.0.0.1:{self.port(proxy)}"
         return [self.binary, "proxy", "--dir", self.plan, "--listen", address]
 
+    def cores(self, proxy):
+        return cores.PROXIES
+
     @contextlib.contextmanager
     def held(self, proxies):
         """Making many processes takes time, so this does it first, and yields what starts them."""
         waiting = {}
-        wait = [*TIED, *YIELDING, "sh", "-c", 'read _; exec "$@"', "sh"]
+        wait = [*TIED, "sh", "-c", 'read _; exec "$@"', "sh"]
         reading, writing = os.pipe()
 
         def release():
@@ -88,8 +92,8 @@ class Proxies(Servers):
             try:
                 with open(self.folder / "proxies.log", "a") as log:
                     for proxy in proxies:
-                        command = [*wait, *self.command(proxy)]
-                        waiting[proxy] = spawn(command, None, stdin=stdin, stdout=log, stderr=log)
+                        command, own = [*wait, *self.command(proxy)], self.cores(proxy)
+                        waiting[proxy] = spawn(command, own, stdin=stdin, stdout=log, stderr=log)
                 yield release
             finally:
                 for process in waiting.values():

@@ -3,8 +3,9 @@
 import contextlib
 import os
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 
+import cores
 from meter import Meter, sleep_until
 from rig import Rig
 from trial import MainPhase
@@ -14,32 +15,31 @@ Found = dict[str, dict[str, float]]
 
 @contextlib.contextmanager
 def half_the_cores(rig: Rig, groups: tuple[str, ...]) -> Iterator[Callable[[MainPhase], Found]]:
-    """`groups` has "nodes", "proxies" or both. Each gets whole cores of its own, and at least one."""
-    everyone = {"nodes": rig.nodes, "proxies": rig.proxies}
-    all_cores = sorted(os.sched_getaffinity(0))
+    """`groups` has "nodes", "proxies" or both. Each keeps whole cores, and at least one."""
+    everyone = {"nodes": (rig.nodes, cores.NODES), "proxies": (rig.proxies, cores.PROXIES)}
 
-    def confine(group: str, cores: Iterable[int]) -> None:
-        for process in everyone[group].processes.values():
+    def confine(group: str, count: int | None) -> None:
+        servers, own = everyone[group]
+        for number, process in servers.processes.items():
+            allowed = own[:count] if count else servers.cores(number)
             for thread in os.listdir(f"/proc/{process.pid}/task"):
                 with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread), cores)
+                    os.sched_setaffinity(int(thread), allowed)
 
     def act(main: MainPhase) -> Found:
         meter, began = Meter(rig), time.monotonic()
         sleep_until(main.start)
         spent, seconds = meter.take(), time.monotonic() - began
         used_s = {"nodes": sum(spent["node_cpu_s"]), "proxies": spent["proxy_cpu_s"]}
-        found, left = {}, all_cores
+        found = {}
         for group in groups:
             used = used_s[group] / seconds
             given = max(1, round(used / 2))
-            confine(group, left[:given])
-            found[group], left = {"cores_used": used, "cores_given": given}, left[given:]
-        for group in everyone.keys() - groups:
-            confine(group, left)
+            confine(group, given)
+            found[group] = {"cores_used": used, "cores_given": given}
         sleep_until(main.start + main.seconds)
-        for group in everyone:
-            confine(group, all_cores)
+        for group in groups:
+            confine(group, None)
         return found
 
     yield act

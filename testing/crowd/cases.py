@@ -144,6 +144,8 @@ _ALL = [
         "One node has a quarter of its packets, until 15 s before the end",
         partial(outages.slow, packets=size.packets(8000)),
     ),
+    outage("node-flapping", "One node loses its packets in every other second", outages.flapping),
+    Case("move", "Shards move to a new node", targets.calm, event=deploys.move),
     deploy(
         "deploy",
         "A fifth of the proxies restart at once, and later all of them",

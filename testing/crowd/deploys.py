@@ -37,6 +37,23 @@ def restarts(rig, during_moves):
     _end_rebalance(rig)
 
 
+@contextlib.contextmanager
+def move(rig):
+    """Only the rebalance."""
+
+    def act(main):
+        sleep_until(main.start)
+        _keep_moving(rig)
+        moving_s = 0
+        while moving_s < main.seconds and _is_moving(rig):
+            moving_s += 1
+            sleep_until(main.start + moving_s)
+        return {"moving_s": moving_s}
+
+    yield act
+    _end_rebalance(rig)
+
+
 def _keep_moving(rig):
     """Adds a node and rebalances, unless the last rebalance is still under way."""
     if not _is_moving(rig):

@@ -67,6 +67,27 @@ def slow(rig, packets):
     yield lambda main: _outage(rig, main, [0], begin, main.seconds - RETURN_S, end)
 
 
+@contextlib.contextmanager
+def flapping(rig):
+    """The node loses all its packets in every other second."""
+
+    def silence():
+        rig.network.silence([0], [rig.nodes.port(0, offset) for offset in range(3)])
+
+    def act(main):
+        def flap():
+            for second in range(0, OUTAGE_S, 2):
+                silence()
+                sleep_until(main.start + second + 1)
+                rig.network.heal()
+                sleep_until(main.start + second + 2)
+            silence()
+
+        return _outage(rig, main, [0], flap, OUTAGE_S + 1, rig.network.heal)
+
+    yield act
+
+
 def _outage(rig, main, hit, begin, seconds, end):
     """A node that is ready may still be shunned, so it *serves* once it has half its reads back."""
     _, usual_peeks_per_s = next(_watch(rig.nodes, hit, 1))

@@ -10,6 +10,10 @@ HEAD = struct.Struct("<QQI")
 SAMPLE = struct.Struct("<QI10xBB")
 KIND_OF_CLASS = ("read", "write", "write")
 SERVED_ENDINGS = (0, 1)
+# As a `History` in testing/check/src/history.rs is saved.
+HISTORY_HEAD_BYTES = 16
+OP = struct.Struct("<IBBQ8xQQ")
+WRITE, UNCERTAIN = 2, 3
 
 
 def served_p99_ms(path, report, seconds):
@@ -26,6 +30,17 @@ def served_p99_ms(path, report, seconds):
         if len(times) != sum(report[f"{kind}_timeline"][second]["served"] for second in seconds):
             raise RuntimeError("the recording disagrees with the report; has its layout changed?")
     return {kind: _p99(times) / 1000 for kind, times in times_us.items()}
+
+
+def overtaken_in_doubt(history):
+    """How many versioned writes ended uncertain after a higher version had been sent."""
+    ops = OP.iter_unpack(history.read_bytes()[HISTORY_HEAD_BYTES:])
+    writes = [(key, *rest) for key, kind, *rest in ops if kind == WRITE and rest[1] > 0]
+    return sum(
+        any(it == key and higher > version and sent < ended for it, _, higher, sent, _ in writes)
+        for key, outcome, version, _, ended in writes
+        if outcome == UNCERTAIN
+    )
 
 
 def _p99(times):

@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from statistics import fmean
 
 from figures import KINDS
 
@@ -44,6 +45,7 @@ def _run(result):
         ("µs", "node", round(summary["node_cpu_us_per_request"])),
         ("", "proxy", round(summary["proxy_cpu_us_per_request"])),
         ("", "packets", f"{summary['packets_per_request']:.2f}"),
+        ("cores", "stolen", fmean(second["stolen_s"] for second in result["seconds"])),
     ]
 
 

@@ -3,8 +3,8 @@
 import json
 from collections.abc import Iterator
 from pathlib import Path
-from statistics import median
 
+import size
 from figures import KINDS
 
 
@@ -26,8 +26,11 @@ def flash_sale(result):
 
 def overload(result):
     summary, main = result["summary"], _span(result, 0, result["main_s"])
-    for kind in KINDS:
-        yield _as_many_as_at_the_brink(result, kind)
+    least, served = size.load({"reads_per_s": 27_000})["reads_per_s"], summary["read"]["completed_per_s"]
+    yield _line(f"At least {least:,} reads a second are served", served >= least, f"{served:,.0f}")
+    usual, served = result["load"]["workload"]["writes_per_s"], summary["write"]["completed_per_s"]
+    target = "At least 1.4 times the usual writes are served"
+    yield _line(target, served >= 1.4 * usual, f"{served:,.0f} a second")
     for kind in KINDS:
         target = f"{kind.capitalize()} p99 is under 250 ms over the whole overload"
         served, p99_ms = summary[kind]["served"], summary[kind]["p99_ms"]
@@ -61,12 +64,14 @@ def shortage(result: dict) -> Iterator[dict]:
 def cheap_writes(result):
     yield from nothing_fails(result)
     packets = result["summary"]["packets_per_request"]
-    yield _line("The nodes send at most 32 packets a write", packets <= 32, f"{packets:.1f}")
+    yield _line("The nodes send at most 28 packets a write", packets <= 28, f"{packets:.1f}")
 
 
 def outage(result):
     yield _none_failed("No read fails", result["load"]["read"])
-    yield _none_failed("No PAWL.SET fails", result["load"]["versioned_write"])
+    failed, overtaken = result["load"]["versioned_write"]["failed"], result["overtaken_in_doubt"]
+    target = "No PAWL.SET fails, unless a higher version overtook it while it was in doubt"
+    yield _line(target, failed == overtaken, f"{failed:,} failed, and {overtaken:,} were overtaken")
     yield _p99_under(50, "read", _undisturbed(result), "in every second")
     ready_s, serving_s = map(result["event"].get, ("ready_after_s", "serving_after_s"))
     found = f"ready {_after(ready_s)}, and half of its reads back {_after(serving_s)}"
@@ -119,16 +124,6 @@ def _runs_beside(result, case):
 
 def _after(seconds):
     return "not by the end" if seconds is None else f"after {seconds:.1f} s"
-
-
-def _as_many_as_at_the_brink(result, kind):
-    target = f"At least 95% as many {kind}s are served as in load-1.4"
-    served = result["summary"][kind]["completed_per_s"]
-    runs = [run for run in _runs_beside(result, "load-1.4") if run["builds"] == result["builds"]]
-    if not runs:
-        return _line(target, None, f"{served:,.0f} a second; run load-1.4 first, to the same --out")
-    share = served / median(run["summary"][kind]["completed_per_s"] for run in runs)
-    return _line(target, share >= 0.95, f"{share:.0%}, which is {served:,.0f} a second")
 
 
 def _no_lease_lapses(result: dict) -> dict:

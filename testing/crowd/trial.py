@@ -69,6 +69,7 @@ def under_load(rig, case, main_s, *flags):
         "main_s": main_s,
         "summary": figures.summary(main, p99_ms, idle, IDLE_S),
         "event": found,
+        "overtaken_in_doubt": samples.overtaken_in_doubt(rig.histories[-1]),
         "seconds": seconds,
         "load": figures.whole_run(report),
     }

@@ -17,6 +17,7 @@ use std::collections::BinaryHeap;
 
 use hashbrown::{HashMap, HashSet};
 use slab::Slab;
+use smallvec::SmallVec;
 
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
 use self::dials::Dials;
@@ -24,7 +25,7 @@ use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
 use crate::rank::Ranks;
 use crate::rounds::{Place, Rounds};
-use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
+use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL, Peers};
 use crate::voters::Voters;
 use crate::{
     Advice, Breadth, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period, ShardId,
@@ -483,7 +484,7 @@ impl DirectClient {
         while let Some(slot) =
             self.admissions[kind].admit(shard, now).and_then(|it| self.slot_of(it.0))
         {
-            self.apply(slot, now, out, Task::begin);
+            self.begin(slot, now, out);
         }
     }
 
@@ -491,11 +492,31 @@ impl DirectClient {
         let task = &mut self.tasks[slot].0;
         let admission = &mut self.admissions[task.kind()];
         if admission.admit_at_once(task.shard, now) {
-            return self.apply(slot, now, out, Task::begin);
+            return self.begin(slot, now, out);
         }
         task.stage = Stage::Queued(admission.push(task.shard, task.id, now));
         task.read_key().into_iter().for_each(|key| self.rounds.on_held(key, task.id));
         self.apply(slot, now, out, |_, _| None);
+    }
+
+    fn begin(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
+        let is_behind = self.is_behind(self.tasks[slot].0.kind(), now);
+        self.apply(slot, now, out, |task, context| task.begin(is_behind, context));
+    }
+
+    /// Whether the ages of its requests of this kind add up to its allowance. That takes fewer of them as the queues
+    /// grow, including the one for this process's own core. Operations that came together count as one request.
+    fn is_behind(&self, kind: usize, now: Micros) -> bool {
+        let Peers { advice, is_quiet, .. } = &self.nodes.peers;
+        advice.allowance().filter(|_| *is_quiet && advice.is_any_shedding()).is_some_and(|most| {
+            let tasks = self.tasks.iter().map(|(_, (task, _))| task);
+            let mut ages = SmallVec::<[Micros; 16]>::from_iter(
+                tasks.filter(|it| it.kind() == kind && it.is_brief()).map(|it| it.age(now)),
+            );
+            ages.sort_unstable();
+            ages.dedup();
+            ages.iter().sum::<Micros>() >= most
+        })
     }
 
     /// Runs `event`, and then either ends the task or sees that it will be woken.

@@ -327,17 +327,23 @@ impl Nodes {
     }
 
     /// Only pressure turns a read aside. Any other fault is for the read itself to find.
+    ///
+    /// A share alone bounds no queue until the nodes have found the right one, and never if the caller has a
+    /// backlog, since each refusal then brings the next request at once. So a client that `is_behind` sends
+    /// nothing to flooded nodes.
     pub fn choose_way(
         &self,
         shard: ShardId,
         membership: &Membership,
         is_write: bool,
+        is_behind: bool,
         now: Micros,
     ) -> Way {
         if self.peers.advice.is_all_well() || !self.peers.is_quiet {
             return Way::Direct;
         }
         let draw = if is_write { self.draw().for_a_write() } else { self.draw() };
+        let draw = if is_behind { draw.when_behind() } else { draw };
         let welcome = |node| self.peers.advice.of(node).welcome(draw);
         let is_up = |node| membership.is_replica(node) && self.is_promising(node, now);
         // If too few replicas seem to be up, the read will try the others too.

@@ -94,7 +94,7 @@ impl Task {
     }
 
     /// Makes its first calls, unless the nodes have asked that it be held back.
-    pub fn begin(&mut self, context: &mut Context) -> Option<Outcome> {
+    pub fn begin(&mut self, is_behind: bool, context: &mut Context) -> Option<Outcome> {
         self.stage = Stage::Begun;
         self.read_key().into_iter().for_each(|key| context.rounds.on_begun(key, self.id));
         match (
@@ -103,6 +103,7 @@ impl Task {
                 self.shard,
                 context.membership,
                 self.operation.is_write(),
+                is_behind,
                 context.now,
             ),
         ) {
@@ -269,6 +270,11 @@ impl Task {
             relay.on_uncertain(context);
         }
         outcome
+    }
+
+    /// Listings and watches take long by nature, so their age shows no queue.
+    pub fn is_brief(&self) -> bool {
+        self.read_key().is_some() || self.operation.is_write()
     }
 
     pub fn read_key(&self) -> Option<&Key> {

@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::pressure::BEARABLE;
-use super::{GRANULE, Micros, Room, TARGET};
+use super::{GRANULE, INTERVAL, Micros, Room, TARGET};
 use crate::{NodeId, ShardId};
 
 /// Fewer clients may all dial at once. Counting in steps also keeps the advice from changing with each.
@@ -66,6 +66,10 @@ impl Advice {
         self.conditions.is_empty()
     }
 
+    pub(crate) fn is_any_shedding(&self) -> bool {
+        self.conditions.iter().any(|it| it.shed_percent() > 0)
+    }
+
     pub fn with_hot_shards(self, hot_shards: Vec<ShardId>) -> Advice {
         Advice { hot_shards, ..self }
     }
@@ -85,6 +89,12 @@ impl Advice {
     /// The time over which the crowd is to spread its dials to any one node.
     pub(crate) fn dial_window(&self) -> Micros {
         Micros::from(self.crowd) * CROWD_STEP * LOGIN_PACE
+    }
+
+    /// For how long in all a client's requests of one kind may have been under way, before it must hold back the
+    /// next from flooded nodes. The larger the crowd, the smaller each one's part. A few clients have no limit.
+    pub(crate) fn allowance(&self) -> Option<Micros> {
+        INTERVAL.checked_div(self.crowd.into())
     }
 
     /// The least time between two packets on a link between these nodes. What is written meanwhile
@@ -130,7 +140,7 @@ impl Condition {
     /// that has slowed, and waiting as long again at each hop would use up a write's time.
     pub(super) fn pace(self) -> Micros {
         if self.shed_percent() > 0 {
-            return self.queue().max(3 * TARGET);
+            return self.queue().max(BEARABLE);
         }
         let full = self.queue().clamp(TARGET, BEARABLE);
         full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
@@ -146,13 +156,21 @@ impl Condition {
 }
 
 impl Draw {
+    /// Only a node that sheds over a third turns this away. The hedges after a stall seldom bring that about.
+    const FLOODED: u8 = Condition::FULL / 3;
+
     pub fn of(random: u64) -> Draw {
         Draw((random % u64::from(Condition::FULL)) as u8)
     }
 
-    /// Rotations are shed last: none until half of the reads are.
+    /// Rotations are shed last: none until a third of the reads are.
     pub fn for_a_write(self) -> Draw {
-        Draw(self.0.midpoint(Condition::FULL))
+        Draw(self.0 + (Condition::FULL - self.0) / 3)
+    }
+
+    /// For a client that has used its [allowance](Advice::allowance).
+    pub fn when_behind(self) -> Draw {
+        Draw(self.0.min(Draw::FLOODED))
     }
 }
 

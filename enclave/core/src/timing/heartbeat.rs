@@ -46,6 +46,8 @@ const A_WHILE: Beats = MEMORY / BEAT;
 const PATH_MEMORY: Beats = 10 * A_WHILE;
 /// How many peers a node that is not well probes in an interval, or in a beat at which it has grown busier.
 const FANOUT: usize = 24;
+/// A smaller rise in pressure waits for the next round. It comes at most beats of a flood, when packets are scarcest.
+const NEWSWORTHY: u8 = Condition::FULL / 5;
 
 pub struct Heartbeat {
     me: NodeId,
@@ -404,7 +406,7 @@ impl Heartbeat {
         (self.is_unready, self.is_silenced) = (load.is_unready, self.judge_silenced());
         let Condition { pressure, is_away, .. } = self.condition();
         // A queue grows for as long as its news is on the way.
-        let has_grown_busier = pressure > before.pressure;
+        let has_grown_busier = pressure.saturating_sub(before.pressure) >= NEWSWORTHY;
         let has_left_or_returned = std::mem::replace(&mut self.was_away, is_away) != is_away;
         if now.is_multiple_of(PATH_MEMORY) {
             self.peers.iter_mut().for_each(|it| it.quickest = [Micros::MAX, it.quickest[0]]);
@@ -432,6 +434,8 @@ impl Heartbeat {
             let is_told = (index + count - first_told % count) % count < FANOUT;
             let has_news = has_left_or_returned || (has_grown_busier && is_told);
             beat.newly_gone.extend((peer.owed(now) == GONE).then_some(peer.id));
+            // A busy peer probes this node too, and hears of it in the echo.
+            let round = if peer.last_word(now).condition.pressure > 0 { 2 * round } else { round };
             let has_turn =
                 Some(index) == next || (is_unwell && (now + index as Beats).is_multiple_of(round));
             // Probes do not wait for one another, so that a long queue is not taken for a silence.

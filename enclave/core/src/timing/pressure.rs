@@ -77,7 +77,7 @@ impl Pressure {
         // meanwhile. A stall looks the same, so that lasts only until the echo has told which it is.
         // A leap that comes long after the last echo is not the cause of the silence, but its hedges.
         let is_foreseen = is_onset && self.shed == 0.0 && (TARGET..INTERVAL).contains(&unechoed);
-        self.foreseen = if is_foreseen { self.surge_in(sustained).max(0.0) } else { 0.0 };
+        self.foreseen = if is_foreseen { self.share_over(FLOOD, sustained) } else { 0.0 };
         let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
 
         self.leasts.rotate_right(1);
@@ -164,8 +164,9 @@ impl Pressure {
         self.arrivals = self.arrivals.max(flood.unwrap_or(0.0));
         // A queue that has grown to this length is fed by about so much too much.
         let excess = self.standing as f32 / (self.standing + ADVICE_LAG / 2) as f32;
-        // The delay is known a queue late, by when a flood has made the queue far longer.
-        let cut = if flood.is_some() && self.shed == 0.0 { 2.0 * FLOOD * excess } else { excess };
+        // The delay is known a queue late, so a flood's first cut goes by its size.
+        let first = flood.filter(|_| self.shed == 0.0);
+        let cut = first.map_or(excess, |flood| excess.max(self.share_over(FLOOD, flood)));
         // Most of a hot shard's load comes through other nodes, and so is not among the arrivals.
         let most = if is_hot && self.shed > 0.0 { 1.0 } else { self.surge() };
         if most > 0.0 {
@@ -186,11 +187,12 @@ impl Pressure {
 
     /// As a share of the arrivals. It is negative if the node has carried more than it now gets.
     fn surge(&self) -> f32 {
-        self.surge_in(self.arrivals)
+        self.share_over(HEADROOM, self.arrivals)
     }
 
-    fn surge_in(&self, arrivals: f32) -> f32 {
-        1.0 - HEADROOM * self.carried.max(FEW) / arrivals.max(1.0)
+    /// The share of `arrivals` that is beyond so many `times` what the node has carried.
+    fn share_over(&self, times: f32, arrivals: f32) -> f32 {
+        1.0 - times * self.carried.max(FEW) / arrivals.max(1.0)
     }
 }
 

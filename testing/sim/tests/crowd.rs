@@ -100,6 +100,17 @@ fn ten_times_the_load_leaves_no_backlog_behind_pools_of_connections() {
     assert_eq!(run.over(seconds(5..7)).failed(), 0);
 }
 
+/// Their requests reach the nodes in bursts, and their advice is late.
+#[test]
+fn nor_does_a_flood_of_clients_that_are_short_of_cores() {
+    let trial = Trial { load: 4.0, connections: 8, client_cores: 7, ..Trial::of(Case::Steady, 3) };
+    let run = play(trial);
+    assert!(run.worst_read_p99(seconds(1..3)) < 250 * MILLISECOND);
+    assert!(run.over(seconds(1..3)).reads.served.len() > 2 * 27_000);
+    assert_eq!(run.over(seconds(0..8)).writes.uncertain, 0);
+    assert!(run.worst_read_p99(seconds(6..8)) < 10 * MILLISECOND);
+}
+
 /// An open bug: see `journal/bug-flood-outlasts-its-load.md`.
 #[test]
 #[should_panic(expected = "requests failed 3 s after the flood")]

@@ -58,6 +58,9 @@ pub struct Trial {
     /// How many requests a client is given at once, or 0 for no limit. The rest wait their turn
     #[arg(long, default_value_t = 0)]
     pub connections: usize,
+    /// How many cores the clients share, or 0 for no limit
+    #[arg(long, default_value_t = 0)]
+    pub client_cores: u64,
     /// How many packets a node may send in a second, or 0 for no limit
     #[arg(long, default_value_t = 6_000)]
     pub packets: u64,
@@ -76,6 +79,7 @@ impl Trial {
             seconds,
             clients: 1_000,
             connections: 0,
+            client_cores: 0,
             packets: 6_000,
             full_percent: 0,
             seed: 1,
@@ -88,6 +92,9 @@ impl Trial {
             Crowd::with_room(Room::of(self.full_percent, 100), self.clients, packets, self.seed);
         if self.connections > 0 {
             crowd.limit_connections(self.connections);
+        }
+        if self.client_cores > 0 {
+            crowd.limit_client_cores(self.client_cores);
         }
         let before = if matches!(self.case, Case::HotFromIdle | Case::Noisy) { 0.05 } else { 1.0 };
         crowd.run(LEAD_IN as u64, Traffic::usual(before));

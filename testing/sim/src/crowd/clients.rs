@@ -1,8 +1,11 @@
 //! The crowd itself: real clients, their requests, and the history of every answer.
 
+use std::collections::BTreeSet;
+
 use pawl_check::{Kind, NIL, Op};
 use pawl_core::{Call, Failure, Key, Micros, NodeId, Operation, Outcome, Record, ShardId, Ticket};
 
+use super::cores::Input;
 use super::network::{End, Lane, Payload, Way};
 use super::traffic::{REGISTERS, Wish};
 use super::{Crowd, Event, SHARDS};
@@ -32,12 +35,35 @@ impl Crowd {
         {
             let free = self.free_connections.as_mut();
             let connection = free.map(|free| free.swap_remove(self.dice.below(free.len())));
-            self.make_request(due_at, connection);
+            let client =
+                connection.map_or_else(|| self.dice.pick(&self.places), |it| self.places[it]);
+            self.give_client(client, Input::Request { due_at, connection });
         }
     }
 
-    fn make_request(&mut self, due_at: Micros, connection: Option<usize>) {
-        let client = connection.map_or_else(|| self.dice.pick(&self.places), |it| self.places[it]);
+    /// Gives how many packets it has sent, to nodes and to its own callers.
+    pub(super) fn take_client_turn(&mut self, client: usize, inputs: Vec<Input>) -> usize {
+        let mut out = Out::new();
+        for input in inputs {
+            match input {
+                Input::Request { due_at, connection } => {
+                    self.make_request(client, due_at, connection, &mut out)
+                }
+                Input::Packet(from, payloads) => self.receive(client, from, payloads, &mut out),
+            }
+        }
+        let (open, nodes) = (self.open.len(), BTreeSet::from_iter(out.iter().map(|it| it.0)));
+        self.end_client_turn(client, out);
+        nodes.len() + open - self.open.len()
+    }
+
+    fn make_request(
+        &mut self,
+        client: usize,
+        due_at: Micros,
+        connection: Option<usize>,
+        out: &mut Out,
+    ) {
         let now = self.now();
         let (registers, is_write) = match self.traffic.draw(&mut self.dice) {
             Wish::Read(registers) => (registers, false),
@@ -49,7 +75,6 @@ impl Crowd {
             operations: registers.len() as u32,
             failure: None,
         });
-        let mut out = Out::new();
         self.clients[client].0.on_clock(now);
         for register in registers {
             let ticket = self.history.len() as Ticket;
@@ -64,23 +89,21 @@ impl Crowd {
             let op =
                 Op { key: register, kind, outcome, version, value, invoked_ns, completed_ns: now };
             self.history.push((op, request));
-            self.clients[client].0.submit(ticket, shard_of(register), operation, now, &mut out);
+            self.clients[client].0.submit(ticket, shard_of(register), operation, now, out);
         }
-        self.end_client_turn(client, out);
     }
 
-    pub(super) fn client_receives(&mut self, client: usize, from: NodeId, payloads: Vec<Payload>) {
-        let (now, mut out) = (self.now(), Out::new());
+    fn receive(&mut self, client: usize, from: NodeId, payloads: Vec<Payload>, out: &mut Out) {
+        let now = self.now();
         for payload in payloads {
             match payload {
                 Payload::Reply(id, reply) => {
-                    self.clients[client].0.on_reply(from, id, reply, now, &mut out)
+                    self.clients[client].0.on_reply(from, id, reply, now, out)
                 }
                 Payload::Handshake(left, advice) => self.on_handshake(client, from, left, advice),
                 _ => unreachable!("clients get nothing else"),
             }
         }
-        self.end_client_turn(client, out);
     }
 
     pub(super) fn tick_client(&mut self, client: usize) {

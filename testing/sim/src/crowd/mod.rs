@@ -5,6 +5,7 @@
 
 mod cases;
 mod clients;
+mod cores;
 mod dials;
 mod machines;
 mod network;
@@ -24,6 +25,7 @@ use slab::Slab;
 
 pub use self::cases::{Case, LEAD_IN, Trial};
 use self::clients::Open;
+use self::cores::{Cores, Input};
 use self::machines::Machine;
 pub use self::network::Link;
 use self::network::{End, Network, Payload, Way};
@@ -58,6 +60,7 @@ pub struct Crowd {
     backlog: VecDeque<Micros>,
     /// By their clients' places. `None` if there is no limit.
     free_connections: Option<Vec<usize>>,
+    cores: Option<Cores>,
     open: Slab<Open>,
     /// Each operation with its request's place in `open`.
     history: Vec<(Op, usize)>,
@@ -76,6 +79,7 @@ enum Event {
     Beat(NodeId, u64),
     DiskFlushed(NodeId, usize),
     ClientTick(usize),
+    ClientTurn,
 }
 
 /// What a run came to, second by second.
@@ -125,6 +129,7 @@ impl Crowd {
             ends_at: 0,
             backlog: VecDeque::new(),
             free_connections: None,
+            cores: None,
             open: Slab::new(),
             history: Vec::new(),
             tallies: Vec::new(),
@@ -199,7 +204,7 @@ impl Crowd {
                 match (way.from, way.to) {
                     (_, End::Node(id)) => self.node_receives(id, way, payloads),
                     (End::Node(from), End::Client(to)) => {
-                        self.client_receives(to as usize, from, payloads)
+                        self.give_client(to as usize, Input::Packet(from, payloads))
                     }
                     (End::Client(_), End::Client(_)) => unreachable!("clients call only nodes"),
                 }
@@ -213,6 +218,7 @@ impl Crowd {
             Event::Beat(id, count) => self.beat(id, count),
             Event::DiskFlushed(id, entries) => self.flush_disk(id, entries),
             Event::ClientTick(client) => self.tick_client(client),
+            Event::ClientTurn => self.run_next_client(),
         }
         self.make_requests();
         self.end_turn();

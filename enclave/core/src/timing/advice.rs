@@ -7,13 +7,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::pressure::BEARABLE;
-use super::{GRANULE, INTERVAL, Micros, Room, TARGET};
+use super::{GRANULE, INTERVAL, MEMORY, Micros, Room, TARGET};
 use crate::{NodeId, ShardId};
 
 /// Fewer clients may all dial at once. Counting in steps also keeps the advice from changing with each.
 const CROWD_STEP: u64 = 256;
 /// A crowd that dials a node gives it a login this often.
 const LOGIN_PACE: Micros = 2 * GRANULE;
+/// Logins at that pace take most of a narrow link, and a small crowd loses little by taking longer.
+const SHORTEST_WINDOW: Micros = 3 * MEMORY;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Advice {
@@ -88,7 +90,8 @@ impl Advice {
 
     /// The time over which the crowd is to spread its dials to any one node.
     pub(crate) fn dial_window(&self) -> Micros {
-        Micros::from(self.crowd) * CROWD_STEP * LOGIN_PACE
+        let window = Micros::from(self.crowd) * CROWD_STEP * LOGIN_PACE;
+        if window > 0 { window.max(SHORTEST_WINDOW) } else { 0 }
     }
 
     /// For how long in all a client's requests of one kind may have been under way, before it must hold back the

@@ -73,17 +73,20 @@ Every history that was completed was linearizable. Times are the read p99 of the
 | 40,000, 20, 16 | Before | 38 s | 0.6, 53 | 909, 931 | 104, 2,061 | **261** |
 | | Cheaper logins | 41 s | 1.4, 240 | 902, 954 | 68, 640 | 0 |
 | | And a first way of heeding advice | 38 s | 1.4, 211 | 18, 902 | 66, 670 | 0 |
+| | And the way that was kept | 41 s | 1.0, 238 | 9.5, 902 | 103, 733 | 0 |
+| | The same | 66 s | 27, 219 | 11, 902 | 28, 573 | 0 |
 | 40,000, 20, 32 | After | 27 s | 1.2, 248 | 2.0, 132 | 1.8, 211 | 0 |
 | 40,000, 25, 32 | After | 48 s | 1.6, 136 | 132, 133 | 1.8, 375 | 0 |
 | 100,000, 100, 32 | After | 184 s | 550, 594 | 403, 405 | 4,047, 4,809 | **12,273** |
 
-Each is one run. The first had longer phases, and up to 1.6 cores stolen, so its failures may not be the build's. The last had up to 1.9 stolen, and the others 0.3. With the zone frozen, 10 to 21 of some 7,000 writes failed.
+Each is one run. The first had longer phases, and up to 1.6 cores stolen, so its failures may not be the build's. The last had up to 1.9 stolen, and the others up to 0.7. With the zone frozen, 10 to 21 of some 7,000 writes failed.
 The runs on 32 cores had a wider range of local ports.
 
 **The 900 ms** were a read that waited for a frozen replica, though the other's reply had called that one away. One stall of the client's thread had left it with a long mean, which a quiet client keeps for minutes.
 A read is now relayed as soon as advice puts its quorum out of reach. The first way shortened the wait for any node that was called away, and the simulated crowd then refused too many reads after a stall.
+In the first quarter of a second there is no advice yet, so such a client still waits 900 ms.
 
-**40,000 on 25 nodes sit at the limit.** The nodes had 13,685 to 18,526 clients, and the crowd was still dialling, so some read in two round trips. Those wait 130 ms for a frozen coordinator.
+**40,000 on 25 nodes sit at the limit.** The nodes had 13,685 to 18,526 clients, and the crowd was still dialling, so some probably read in two round trips. Those would wait 130 ms for a frozen coordinator.
 
 **100,000 start and serve, but one machine cannot bring a zone back to them.** They made 4.1 million dials in 42 GiB, and then used 21 of the 32 cores. One read failed just after the start, and none while a node was dead or the zone frozen.
 The return added 362,000 dials in 20 s, the machine averaged 27 cores, and reads took over twice their deadline. So the instances' threads, which each run 900 clients and their handshakes, were not keeping up. That phase was not profiled.

@@ -65,6 +65,8 @@ Five nodes had six cores each of a 32-core AMD EPYC machine that ran nothing els
 - One node that lacked 1% of the writes caught up with 115 MB on loopback, which is 2.4 times the change.
 - A restarted node's memory peaked at 133 to 140 bytes a register. A stop took 0.8 s, and a resume 7.8 to 10.0 s. The cluster took up to 27 GB of disk.
 
+[A later page](large-recoveries.md) has the cause of those failures, and the figures since.
+
 ## Rooflines
 
 - **Catch-up.** With one change in *n* keys, a tree of four parts costs about 73 bytes for each of log4(*n*/50) levels, and the leaf 140. For *n* = 1,000 that is 3.1 times the record, against 3.2 measured.

@@ -48,6 +48,8 @@ class Large(clusters.Pawl):
         binary = options.pawl or tools.pawl()
         super().__init__(site, clusters.Shape(nodes=options.nodes), binary, None)
         self.options = options
+        # Of the loads since the last writes that were not recorded.
+        self.histories: list[Path] = []
         self.node_cores = [super(Large, self).cores(node) for node in self.nodes]
 
     def cores(self, node: int) -> Any:
@@ -109,8 +111,25 @@ class Large(clusters.Pawl):
             command, self.site.load_cores, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
 
+    def report_of(self, load: Any) -> Any:
+        output, errors = load.communicate()
+        if not output:
+            raise RuntimeError(f"the load failed: {errors.decode()}")
+        report = json.loads(output)
+        if load.returncode != 0 and (report["corrupt_replies"] or not self.are_linearizable()):
+            raise RuntimeError(f"WRONG ANSWER: {report['corrupt_replies']} corrupt; {report['check']}")
+        if report.get("read_back_error"):
+            raise RuntimeError(f"cannot read back what was written: {report['read_back_error']}")
+        return report
+
+    def are_linearizable(self) -> bool:
+        """An uncertain write of one load may take effect in the next, whose own check knows nothing of it."""
+        command = [self.binary, "check", *self.histories]
+        return len(self.histories) > 1 and clusters.output_of(*command) is not None  # type: ignore[attr-defined]
+
     def write_first(self, registers: int) -> None:
-        report_of(self.bench(registers, "--preload", "--duration", 0, "--no-check", "--threads", 2))
+        self.histories.clear()
+        self.report_of(self.bench(registers, "--preload", "--duration", 0, "--no-check", "--threads", 2))
 
     def set_aside_old_disks(self, *nodes: int) -> None:
         """Only the newest files can still grow, so the rest need no copy."""
@@ -245,25 +264,15 @@ def under_load(cluster: Large, act: Callable[[], tuple[float, float]]) -> tuple[
     """Returns the load's report, and the times from `act` as seconds of that load."""
     start, duration = int(time.time()) + 5, HEALTHY_S + cluster.options.seconds
     flags = ["--start-at", start, "--warmup", 0, "--duration", duration, "--threads", 2]
+    cluster.histories.append(cluster.folder / f"{len(cluster.histories)}.history")
+    flags += ["--history", cluster.histories[-1]]
     load = cluster.bench(cluster.options.registers, "--instances", 2, *flags)
     try:
         time.sleep(start + HEALTHY_S - time.time())
         began, ended = act()
-        return report_of(load), began - start, ended - start
+        return cluster.report_of(load), began - start, ended - start
     finally:
         load.kill()
-
-
-def report_of(load: Any) -> Any:
-    output, errors = load.communicate()
-    if not output:
-        raise RuntimeError(f"the load failed: {errors.decode()}")
-    report = json.loads(output)
-    if load.returncode != 0:
-        raise RuntimeError(f"WRONG ANSWER: {report['corrupt_replies']} corrupt; {report['check']}")
-    if report.get("read_back_error"):
-        raise RuntimeError(f"cannot read back what was written: {report['read_back_error']}")
-    return report
 
 
 def reads(report: Any, began: float, ended: float) -> str:

@@ -238,3 +238,68 @@ The confirm round and the workers' handling of overload have changed. Three alte
 
 Only write p99 has moved by more than the noise. Pipelined clients gain most: one core now serves 2,000 connections of 16 requests each
 at 180,000 to 218,000 a second, against 38,000 to 45,000. [The journal](hardening.md#the-node-was-swamping-itself) says why.
+
+## At `5f6b8d2`
+
+These are of commit `5f6b8d2`, beside a Redis Cluster that has no replicas and no disk, and beside [Pawl's first version](baseline.md).
+Peer TLS, sealing and flushes were on throughout. **No figure includes an enclave's overhead.** No run gave a wrong answer.
+Runs across a network are in [separate machines](twenty-machines.md), and [the journal](earlier-benchmarks.md) has those of earlier commits, etcd's among them.
+
+Under the customer's load, Pawl's read p99 is 1.2 times Redis's. It pays for that with 3.2 times the CPU, and with writes that take 2 to 3 ms.
+
+### The targets
+
+Each verdict holds the median of three runs against the target. "Redis's p99" is its read p99 under the customer's load, which was 404 µs.
+
+| Case | Target | Result | Verdict |
+|---|---|---|---|
+| The customer's load | Read p99 within 1.5 times Redis's | 1.2 times. One turn was 1.7 | Met |
+| | CPU a request within 2 times Redis's | 3.2 times | **Missed** |
+| | Write p99 within 6 times Redis's p99 | 7.6 times | **Missed** |
+| With `--workers 1` | The same three | 1.6, 2.0 and 9.0 times | CPU met, the others **missed** |
+| During compaction | Write p99 within 12 times Redis's p99 | 11.2 times. One run was 13.9 | Met, barely |
+| Mass rotation of large values | The same | 130 to 760 ms, or about 1,000 times | **Missed** |
+| Notaries | At most 15% more CPU a request | 8% less | Met |
+| One core a node, at `58d4926` | Saturated throughput at least Redis's | 0.61 to 0.71 times | **Missed** |
+| | Read p99 within 2.5 times Redis's | 5, 42 and 138 ms against 0.5 | **Missed** |
+| Memory, at `58d4926` | No more than at `1f44aee` | 0.3% more | Level |
+
+The last three rows [are in the journal](less-work.md#the-long-runs-at-58d4926), and have not been repeated.
+
+### How it was measured
+
+One virtual machine had 32 AMD EPYC cores. Five nodes got four cores each, or nine nodes two each, and the load got the other twelve. The load used stock cluster clients, in an open loop over 40,000 unpipelined connections.
+[`testing/benchmarks/README.md`](../testing/benchmarks/README.md) says how each system is set up.
+
+The cases took three turns, each on newly loaded clusters. Every run lasted 60 s, and none was thrown away. In the runs marked * the hypervisor took 1.5 to 2 cores, and in the rest at most 0.33.
+
+### The runs
+
+Times are in µs. `PING` is a bare round trip under the same load. The only requests that failed were 154 writes, in the first mass rotation.
+
+| | Read p50 | Read p99 | `PING` p99 | Write p50 | Write p99 | CPU a request |
+|---|---|---|---|---|---|---|
+| **The customer's load** | 177, 165, 176 | **535, 460, 502** | 291, 247, 271 | 1,863, 1,780, 1,850 | 3,167, 2,887, 3,089 | 82, 80, 79 |
+| on Redis Cluster | 72, 81, 75 | **324, 429, 404** | 323, 418, 393 | 76, 85, 79 | 329, 439, 415 | 25, 26, 25 |
+| on the first version, `f9151f9` | 357*, 227, 234 | 4,327*, 802, 868 | 3,203*, 425, 474 | 2,619*, 1,825, 1,851 | 10,543*, 2,821, 2,931 | 100*, 101, 102 |
+| with `--workers 1` | 283, 194, 218 | 855, 571, 637 | 403, 287, 322 | 2,563, 2,038, 2,181 | 4,179, 3,449, 3,641 | 51, 48, 49 |
+| during compaction | 185, 167, 173 | 518, 579, 841 | 269, 298, 429 | 1,952, 1,782, 1,817 | 3,665, 4,543, 5,619 | 71, 87, 87 |
+| with 36,000 large writes a second | 228, 240, 230 | 2,049, 1,706, 1,855 | 1,192, 1,036, 1,080 | 8,719, 6,843, 6,667 | 759,295, 129,663, 395,519 | 90, 92, 92 |
+| on nine nodes, without notaries | 189, 196, 199 | 684, 744, 795 | 354, 379, 402 | 2,211, 2,259, 2,287 | 4,339, 4,607, 4,651 | 94, 95, 95 |
+| on nine nodes, with notaries | 228, 263, 269 | 701, 815, 860 | 345, 401, 415 | 2,281, 2,547, 2,595 | 4,311, 4,927, 5,303 | 85, 88, 88 |
+
+The five nodes held 11.4 GB of memory between them, and Redis 2.7 for its one copy. Notaries raised the nine nodes' memory from 11.3 GB to 12.5. They then kept no values, and [now cost more](bug-values-without-a-disk.md).
+
+| Saturated, by 2,000 connections that never rest | Thousands a second | CPU a request, µs |
+|---|---|---|
+| Pawl | 658, 642, 490* | 28, 28, 34* |
+| Redis Cluster | 275, 282, 262 | 17, 17, 18 |
+| The first version | 592, 649, 677 | 32, 30, 29 |
+
+Pawl serves more than Redis there only because it uses nearly all of its 20 cores, and Redis one for each node.
+
+### What limits the misses
+
+- **CPU.** The default spends CPU to shorten the tail. The nodes used ten cores, which fits two workers on each that poll for their next request. With `--workers 1` they used six. [The journal](less-work.md#the-floor) has profiles of one worker.
+- **One core a node.** Every node stores every write, and the busiest has more than a quarter of the requests. So the customer's load leaves it almost nothing to spare.
+- **The writes' tail,** at the customer's load and in the mass rotation, has not been profiled. In the mass rotation the five nodes write about 400 MB a second to one disk.

@@ -159,6 +159,6 @@ pawl bench --merge *.rec --clock-skew-us 3500 --each-second --history first.hist
 pawl bench --merge *.ping
 ```
 
-For stock clients, put `--connections 1250` in place of `--instances 1`, and add `--proxies 127.0.0.1:6379` to go [through a proxy](../docs/benchmarks.md#the-three-ways).
+For stock clients, put `--connections 1250` in place of `--instances 1`, and add `--proxies 127.0.0.1:6379` to go [through a proxy](../testing/benchmarks/README.md#the-three-ways).
 For a peak, use `--instances 2 --threads 2 --closed-loop --pipeline 512` with `even.toml`, `customer.toml` or `hot-rotation.toml`. Freeze a node with `kill -STOP`, and silence it or cut it off
-with a firewall rule that drops packets. After a fault or an overload, [check all the runs as one](../docs/benchmarks.md#after-an-overload).
+with a firewall rule that drops packets. After a fault or an overload, [check all the runs as one](../testing/benchmarks/README.md#after-an-overload).

@@ -2,41 +2,103 @@
 
 ## The problem
 
-With deep pipelines, a read cost the servers six times Valkey's CPU, and a versioned write on nine nodes cost 150 µs. One thread did all of a node's writes.
-The targets were twice Valkey's for a read, a third of the library's 4.4 µs, a quarter of the write's cost, and 300,000 writes a second. **None of them is met.**
+At `3fe51b93` a pipelined read cost the servers six times Valkey's CPU, a versioned write on nine nodes cost 150 µs, and one thread did all of a node's writes.
+Leases, promises and the packed table then made a write a third dearer, and the main job seemed to have regressed.
 
-The changes since `3fe51b93` had also made requests dearer. This is `testing/benchmarks/cost.py` on 32 cores of an AMD EPYC: nine nodes of three cores with notaries,
-200,000 keys, and three runs of 2 s, in turn. Times are µs of CPU for a request. The hypervisor stole up to 6 cores during the writes, and 12 to 15 in the last run of the two new builds.
+Unless a figure says otherwise, it is from a quiet virtual machine with 32 AMD EPYC cores, with the builds in turn and every history checked. *The main job* is nine default nodes in three racks, with 90 shards,
+under `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000`. Times are in µs.
 
-| | `3fe51b93` | With leases, promises and the packed table | The same, with two write loops |
-|---|---|---|---|
-| A read: the servers | 2.7, 3.6, 3.7 | 4.2, 4.0, 6.4 | 3.7, 4.2, 3.4 |
-| The library and the load generator | 3.6, 4.9, 4.9 | 5.1, 4.9, 7.6 | 4.5, 5.3, 4.2 |
-| A versioned write: the servers | 115, 125, 122 | 187, 164, 220 | 158, 160, 219 |
-| Thousands of writes a second | 128, 109, 113 | 64, 77, 44 | 118, 110, 58 |
+## Where each target stands
+
+**No target is met in full.** Each range is of three runs, unless it says otherwise.
+
+| Row | Target | Measured |
+|---|---|---|
+| Servers' CPU for a read through the library | 2 times Valkey's | 3.0 to 3.3, from 4.5 to 4.7 at `3fe51b93`. Valkey took 3.4 to 3.7, but its I/O threads spin, so that proves nothing. On 13 shared cores, without those: 2.0 to 2.6 against 1.2 to 1.4, or **about 1.8 times** |
+| The library's CPU for it, with the load generator | 1.5 | 3.6 to 4.6, from 4.9 to 5.7 in the same run |
+| Servers' CPU for a versioned write | 38 | 113 to 140, against 109 to 119 at `3fe51b93`, before the last change to the loops |
+| Writes a second | 300,000 | 126 to 203 thousand, against 116 to 135, before the last change to the loops |
+| `pipelined` | 1.5 times Redis Cluster's | 0.48 times: 901 to 919 thousand a second against 1,628 to 1,953. It was 0.52 to 0.58 on another day |
+| `one-core-saturated` | Level | Not measured again. It was 0.65 to 0.74 |
+| `customer`: read p99; CPU | 1.3; 1.5 times Redis's | 2.75 and 2.9 times, in runs of 3 s straight after the preload. It was 1.6 to 1.9 and 2.1 to 2.6, in long runs |
+| The highest rate with read p99 under 2 ms | Twice replicated Valkey's, and ten times etcd's | Two runs of 1 s steps: 212 and 75 thousand a second, against 27 and 31. etcd, through its gateway, held no rate down to 250. That is over the target, but it is two short runs |
+| Packets for a write, in the crowd | 28 | Not measured again. No message was removed |
+| The main job: CPU; read p99 | Well below `3fe51b93` | 116, 120 and 98 against 114, 107 and 90; 3,301, 3,847 and 1,365 against 2,149, 1,932 and 889. The host took up to 0.9 cores from the new build's runs, and 0.3 from the old |
 
 ## The rooflines
 
-These are estimates, from the counts that [the cost test](../enclave/core/src/cost.rs) pins. They assume 0.1 µs for a cache miss or a BLAKE3 block, 0.2 µs to encode, decode and
+The first two are estimates, from the counts that [the cost test](../enclave/core/src/cost.rs) pins. They assume 0.1 µs for a cache miss or a BLAKE3 block, 0.2 µs to encode, decode and
 dispatch a message, and 0.5 ns to encrypt, copy and decrypt a byte.
 
 | | Work | Floor |
 |---|---|---|
-| A read | 2 prefetched lookups, 4 messages, 568 bytes | 0.8 µs for the servers, and 0.6 for the library |
-| A versioned write, with notaries | 8 cold lookups of 4 misses, 16 digests of 2 blocks, 42 messages, 4,792 bytes | 17 µs, before any system call or flush |
+| A pipelined read | 2 prefetched lookups, 4 messages, 568 bytes | 0.8 µs for the servers, and 0.6 for the library |
+| A pipelined versioned write, with notaries | 8 cold lookups of 4 misses, 16 digests of 2 blocks, 42 messages, 4,792 bytes | 17 µs, before any system call or flush |
+| A stock client's request, unpipelined | The nodes send 2.2 to 2.4 segments to each other and one to the client, and switch threads 0.7 times. Redis sends one segment | Over twice Redis's CPU, until the load is so high that reads share packets |
 
-So a quarter of 150 µs is about twice the floor of this protocol.
+The third row was counted in the main job. A stock read is two round trips where Redis's is one, and nothing may spare the second that rests on a clock.
+So `customer` and `one-core-saturated` cannot be met by stock clients at these rates. The library makes one round trip, and costs the nodes a quarter less.
 
-## Several write loops
+## The profiles
 
-A node now has a write loop for each core but one, up to eight. Each has its own coordinator, and its own links to the peers' loops of the same number.
-A fixed division would spread a light load's messages over more packets. So the first loop has every shard until its turns grow long, by the rule that already calls in workers.
-The rate rose by a third to four fifths with the second loop. Each loop takes files for its links: among 100 nodes, a node of four cores has room for 400 fewer clients.
+These were taken on 12 to 16 cores of a busy machine, and only their shares count.
 
-## Each change alone
+| | Kernel | Waiting for memory in the table and the promises | Copying | Allocator | The rest |
+|---|---|---|---|---|---|
+| The main job | 61%: sending 32, of which waking the receiver is 10, switching threads 13, receiving 6 | About 2% | 3% | 3% | No function over 2% |
+| A pipelined write | About 30% | About 17% | 7% | 6% | BLAKE3 2%, TLS 1% |
+| A pipelined read, at the servers | 29% | 22% | 7% | 4% | The peek itself 12%, TLS 5% |
+| The same, in the client | 14% | | 8% | 8% | The load generator about a fifth. No function of the library over 6% |
 
-The machine was too busy for times. These are instructions for a request, counted by callgrind in the cost test's cluster with notaries, built for release.
-They cover the library's core, the coordinator, the members and the codecs, and leave out sockets, TLS, threads and the disk.
+In the main job, writes are 5% of the requests and over a third of the CPU. The log's writer alone has a tenth, since each flush is about four switches of thread.
+
+## The main job's regression
+
+It was real, and had two causes. Both follow a burst of writes, such as the preload.
+
+| Three runs of 6 s | `3fe51b93` | Extra write loops stay for 5 to 10 s | They leave within a second |
+|---|---|---|---|
+| CPU for a request | 104, 97, 85 and 94, 106, 105 | 144, 142, 141 | 111, 115, 99 |
+| Switches of thread for a request | 0.65 to 0.84 | 1.26 to 1.34 | 0.63 to 0.78 |
+| Read p99 | 1,224, 902, 859 and 1,095, 1,373, 1,295 | 7,015, 3,747, 4,987 | 2,383, 2,633, 1,481 |
+| Write p99 | 5,500 to 6,900 | 15,900 to 17,500 | 16,900 to 21,000 |
+
+- **The preload called in extra write loops.** A third of the messages no longer made a loop count as busy, so each was woken for every packet. With 22 of the 32 cores in use, the kernel then stacked threads on one core,
+  and even the load generator ran 1 to 3 ms late. Loops now follow their load within a second, and a loop's beat is multiplied by the number of loops.
+- **The preload makes a checkpoint due,** which runs for about 8 s. It took 4.6 µs for each request, and its flushes share the one disk with nine logs. This remains.
+  With 30,000 merchants and the checkpoint over, the builds were level in CPU: 98 to 102 against 87 to 101.
+
+Shard locks and leases were not causes. On 13 cores at 63,000 requests a second, a request cost 117.8, 118.8 and 119.6 µs with leases, and 118.1, 120.1 and 119.3 with `--trust-single-copies`. The lease's thread had 0.1.
+On 32 cores read p99 was 1,083, 2,225 and 1,709 with leases, and 1,275, 2,493 and 1,169 without. Runs differ far too much to show 3% of that.
+
+## Who takes the write loop's turns
+
+The main job with 30,000 merchants, after its checkpoint. Six clusters were up, and took turns for three runs of 4 s.
+
+| | CPU | Read p50 | Read p99 | Write p50 |
+|---|---|---|---|---|
+| A worker, after every turn of under 50 µs, as before | 99, 98, 102 | 434 to 481 | 1,083, 2,225, 1,709 | 3,300 to 3,600 |
+| Only its own thread | 104, 96, 102 | 400 to 406 | 1,855, 1,187, 1,643 | 4,000 to 4,200 |
+| The same, and a second worker sooner | 94, 109, 111 | 385 to 412 | 914, 2,863, 2,020 | 3,900 to 4,200 |
+| **A worker, after a turn of under 100 µs and 200 µs apart, while the thread sleeps** | 94, 92, 79 | 475 to 520 | 1,287, 1,914, 1,296 | 3,800 to 4,000 |
+
+We kept the last. It saves about a tenth of the CPU, for 40 µs of read p50 and 0.5 ms of a write. No row is shown to have the best p99.
+The last three rows also counted a loop as busy from a third of the load. That makes no difference at this rate, and we left it out, since it would slow a few writers who wait for each reply.
+`--dedicated-cores 1` gave a p50 of 229 to 259 and a p99 of 701 to 1,087, for 107 to 109 µs.
+
+## What each change gains
+
+| Change | Measured |
+|---|---|
+| A second write loop | 118, 110 and 58 thousand writes a second, from 64, 77 and 44, on a noisy host |
+| Frames are decoded 16 at a time, as they are handled. Confirms, settles and the coordinator's replies are prefetched, and a confirm reads no index | Together, 114 to 119 µs a write and 192 to 203 thousand a second. An earlier run without them had 158 and 118 thousand, on a noisier host. On 14 shared cores they showed no gain |
+| Loops share one beat, of up to 1 ms | On 14 shared cores, with no worker taking turns, 139 and 152 µs a write against 225 and 247. No change where each node has its own cores |
+| The library decodes replies one at a time, and no longer compares two empty lists with `memcmp`, which had 4% of its time | 2.9 to 3.1 µs a read with the load generator, against 3.4 to 3.7 at `3fe51b93`. That includes the changes in the next table |
+| A peek's reply is encoded from the pages | No allocation at the servers. 2.5 to 2.6 µs a read, from 2.5 to 2.8, which is within the noise |
+| Promises are kept in the order of their coming, and free memory is purged only when the allocator's delay is over | Page faults for a write fell from 0.4 to between 0.1 and 0.2. No time was measured alone |
+| A lone TLS record leaves by `send`, not `writev` | Not measured alone. The difference was 1% of the main job's profile |
+
+The earlier changes were counted in instructions, by callgrind in the cost test's cluster with notaries. That leaves out sockets, TLS, threads and the disk.
 
 | Change | A read | A versioned write |
 |---|---|---|
@@ -51,42 +113,29 @@ They cover the library's core, the coordinator, the members and the codecs, and 
 Four changes to the node were not measured alone. It reads the lease's clocks once for the peeks that came together, keeps the buffer that a deep pipeline has grown,
 screens a frame without moving it, and posts a turn's outcomes to a worker together.
 
-With all of them, `cost.py` gave these ranges over three runs of 2 s. Five nodes with 100,000 keys shared four cores of a very busy machine, with under 0.2 cores stolen.
-A read is cheaper than in the release. A write is not shown to be, and this build has not been timed on a quiet machine.
-
-| µs of CPU | `3fe51b93` | Now |
-|---|---|---|
-| A read: the servers | 5.0 to 6.7 | 4.4 to 4.7 |
-| The library and the load generator | 4.8 to 7.7 | 5.2 to 6.3 |
-| A versioned write: the servers | 133 to 163 | 137 to 210 |
+An uncontended `PAWL.SET` through the library took 1,526, 1,399 and 1,423 µs, against 1,288, 1,296 and 1,307 at `3fe51b93`, which is 10% more by the medians. From a stock client it took 1,686, 1,739 and 1,745 against 1,497, 1,639 and 1,671, or 6%.
+On 16 cores of a busy machine, the final build took 1,352, 1,289 and 1,112 against 1,500, 1,259 and 1,264.
 
 ## What failed
 
+- **Standing write loops down quickly, and adding them only after long turns,** gave 201, 154 and 126 thousand writes a second. The slow runs had a low median and a long tail, so one node was behind. A message goes to the loop that its *sender* chose.
+  We think that the slowest node held its peers to a rate at which they never divided their writes. Loops are now also added when they are over half busy.
+- **Huge pages** slowed writes from 192 to 203 thousand a second to 135 to 144, and did nothing for the main job.
+- **Spreading the partners of reads.** Among nine nodes, one is the partner of three others, and four are nobody's. [A patch](patches/even-partners.patch) gives each node one. Read p99 was 1,083, 2,225 and 1,709 with it, and 2,101, 1,294 and 1,365 without.
+  A test of the simulated crowd also failed with it, by 1%.
+- **Comparing variants beside a cluster with `--dedicated-cores`.** It spun nine cores while the others took their turns, and their p99 was 4 to 24 ms.
+- **`WAITAOF` for the replicated Valkey** made a write take 455 ms, apparently because a replica reports its flushes once a second. With `WAIT` it took 2.7 ms.
 - **Hashing a stamp's input in one call** added 431 instructions to a write. The copy cost more than the streaming hasher.
 - **Fat LTO** gained 11% on a read and 8% on a write, where one codegen unit with thin LTO gained 10% and 7%. It was not worth a link on one core.
 - **Keeping the client's quorum until its calls left** let it ask a node that had since fallen silent, which a test caught. It is now kept only while the time is the same.
 - **Giving Valkey an I/O thread for each core that it may use** made a read cost it 13 to 62 µs where nodes shared cores. It now gets one for each core of its own.
-- **We expected a few hot spots, and there are none.** In a write's instructions, copying is a seventh, BLAKE3 about an eighth, and nothing else over 4%.
 
 ## What is left
 
-In a profile of real nodes on the busy machine, the kernel had 29% of a write and 22% of a read, copying 8% and 7%, and the allocator 7% and 8%. We did not try these:
+There is no hot spot. A write is 42 messages at about 2.7 µs each, so a quarter of its cost needs a quarter of the messages.
 
-- **One frame for each step of many writes.** Frames already share packets and TLS records. A message is 240 bytes in memory and is moved several times, so short ids would help. But a confirm
-  that names only its store needs a table of stores at each member, which changes the protocol.
-- **Encoding a peek's reply straight from the page,** which would save its only allocation and a copy.
-- **Sending a small value from one replica only.** That saves a quarter of a read's bytes, but costs a round trip whenever that replica is behind.
-- **One digest for a write in place of two.** A member hashes the old record again to take it out of the digest, since keeping that would take 48 bytes a register.
-
-## The customer's load, beside the last release
-
-Nine nodes with 90 shards and default settings took `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000 --duration 15`, on 32 cores, with the two builds in turn.
-The host held the cores back for much of the time, so the latencies settle nothing. The first pair of runs could not send all their load. Every history was linearizable.
-
-| Runs 1 to 4 | `3fe51b93` | `d5b9548e` |
-|---|---|---|
-| Read p99, in ms | 5,140; 39; 3.1; 1.7 | 4,772; 140; 69; 43 |
-| The nodes' CPU for a request, in µs | 141; 107; 110; 102 | 112; 122; 131; 132 |
-| CPU-seconds lost to the host | 628; 122; 26; 3 | 332; 115; 47; 23 |
-
-At a like loss to the host, the new build had the higher p99 and used about a fifth more CPU. That is probably a regression, and it has not been profiled.
+- **One frame for each step of many writes,** with short ids. Frames already share packets, and at the peak a write takes under two segments. What would go is the decoding, dispatch and lookup of each confirm and settle.
+  With 90 or more shards a turn has few writes of one shard, so a frame would have to span shards, each with its own quorums and lock. That is a new protocol, and we did not build it.
+- **An allocator that hands back the block that was freed last.** Most of the allocator's time is the cache miss on its free list. The memory quota and the table's pages are fitted to mimalloc, so we did not change it.
+- **Fewer switches of thread for a flush,** and a checkpoint that disturbs the log less.
+- **The command line** is the worst gap among [the ways in](../docs/benchmarks.md#the-ways-in), at 9 ms for a read. It starts a process and logs in to the nodes before it asks. Nobody who types a command notices that, so we left it.

@@ -20,6 +20,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Sending a plain write again](plain-write-copies.md): why its copies are one record.
 - [Inert bare tags](inert-bare-tags.md): why the record stays and the search for its value went.
 - [The dates of restores](dates-of-restores.md): outranking a lost history when an operator's clock is wrong.
+- [Watches](watches.md): how a watch knows that nothing has changed, and what a million cost.
+- [The protocol's corner cases](protocol-corner-cases.md): the longer arguments and timing details behind the rules.
 
 ## The server
 
@@ -52,6 +54,9 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Sending only changes of status](status-changes.md): what an idle cluster costs.
 - [What a request costs](request-cost.md): the rooflines, several write loops, and each change's gain.
 - [Where a flood waits](where-a-flood-waits.md): a longer pace, and a client's window that was not kept.
+- [Large recoveries](large-recoveries.md): why reads failed, how loading and copying got faster, and each target for 32 million registers a node.
+- [Floods at full size](floods-at-full-size.md): floods, a zone's return and deploys in the whole crowd, and a proxy's CPU.
+- [A stated round trip](stated-round-trip.md): giving requests more time between distant sites.
 
 ## Using and running it
 
@@ -73,6 +78,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Whole exports](whole-exports.md): where the proof goes, and how a restore outranks a delete.
 - [Hang-ups, IPv6 and core dumps](hosts-signals-and-names.md).
 - [Packages and the Helm chart](packages.md): a static resolver, and a StatefulSet for each node.
+- [Replacing keys](keys.md): a rotation while the cluster serves, a company's own authority, and encrypted keys.
+- [The audit log and the operator's history](audit-trail.md): when a write is logged, what that costs, and where the history is kept.
 
 ## Looking for bugs
 
@@ -93,6 +100,12 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Testing leases and checkpoints](testing-leases-and-checkpoints.md): no wrong answer, and four outages.
 - [Testing changes and one history](testing-changes-and-one-history.md): no second winner, and four faults of wrong clocks and dead commands.
 - [Testing transfers and covers](testing-transfers-and-covers.md): a checksum that hid a value, and a slow second salvage.
+- [Fault runs](fault-runs.md): the scenarios of `pawl chaos`, and their runs at full size.
+- [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
+- [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.
+- [Testing key rotation](keys-independent-test.md): what independent testing found, and what held.
+- [Testing watches, salvages and large recoveries](testing-watches-and-salvages.md): the same for those.
+- [A test that raced its own pipeline](flaky-pipeline-test.md): why it failed once in CI, and what replaced it.
 
 ## Bugs
 

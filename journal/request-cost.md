@@ -16,8 +16,8 @@ under `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000`
 |---|---|---|
 | Servers' CPU for a read through the library | 2 times Valkey's | 3.0 to 3.3, from 4.5 to 4.7 at `3fe51b93`. Valkey took 3.4 to 3.7, but its I/O threads spin, so that proves nothing. On 13 shared cores, without those: 2.0 to 2.6 against 1.2 to 1.4, or **about 1.8 times**. That run put `3fe51b93` at 3.4 times, not 6 |
 | The library's CPU for it, with the load generator | 1.5 | 3.6 to 4.6, from 4.9 to 5.7 in the same run |
-| Servers' CPU for a versioned write | 38 | 113 to 140, against 109 to 119 at `3fe51b93`, before the last change to the loops |
-| Writes a second | 300,000 | 126 to 203 thousand, against 116 to 135, before the last change to the loops |
+| Servers' CPU for a versioned write | 38 | 113 to 140, against 109 to 119 at `3fe51b93`, before the last change to the loops. The final build, on 13 shared cores: 120 to 128 against 110 to 116 |
+| Writes a second | 300,000 | 126 to 203 thousand, against 116 to 135, before the last change to the loops. The final build, on 13 shared cores: 94 to 98 against 89 to 92 |
 | `pipelined` | 1.5 times Redis Cluster's | 0.48 times: 901 to 919 thousand a second against 1,628 to 1,953. It was 0.52 to 0.58 on another day. On 16 cores of a busy machine it was 0.23 |
 | `one-core-saturated` | Level | 0.51 times, on 16 cores of a busy machine with `--scale 0.1`: 81 to 145 thousand a second against 239 to 274. The host took up to 6 cores. It was 0.65 to 0.74 |
 | `customer`: read p99; CPU | 1.3; 1.5 times Redis's | 2.75 and 2.9 times, in runs of 3 s straight after the preload. It was 1.6 to 1.9 and 2.1 to 2.6, in long runs |

@@ -61,7 +61,8 @@ Recovery is what slows it. The survivors already send about 5,700 of their 8,000
 Queues reach 300 to 430 packets, writes take 200 ms, and the reads that meet them take 100. The dials come later, and cost the proxies two or three cores but no slow second.
 
 Resting after each page, for three or eight times the witness's queue, left the worst p99 at 99 and 107 ms. **Two of those three runs failed reads, 14 and 741,** and the second had a p99 of 1.5 s.
-They also had the longer dial window. We did not find the cause, and it may be chance and not the rest.
+They also had the longer dial window. The rest is not the whole cause: without it, six returns failed 3 reads in one run, and another had a p99 of 704 ms.
+Our guess, untested, is the pacer. It starts at full speed, and once a page is 100 ms late it asks for more, which lengthens the queue that made it late.
 
 ## A deploy
 
@@ -73,6 +74,10 @@ A thousand proxies make 20,000 logins. Over 1.5 s that is more packets and CPU t
 | 3 s | 473, 300, 46, 8 | 0 |
 
 On 16 cores, putting off dials to nodes with a queue did little. The first two seconds remain, in which a thousand processes start on 14 cores and read through coordinators.
+
+## Nodes short of cores
+
+They serve 60 to 77% of the reads, but about a quarter of the writes end uncertain. Bare acknowledgements to clients rise to 30,000 a second, and little is shed, since the load is no more than the nodes have carried. No lease lapsed. Nothing was tried.
 
 ## A proxy's CPU
 

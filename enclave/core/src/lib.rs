@@ -33,6 +33,7 @@ mod exposure;
 mod fields;
 mod forwarder;
 mod held;
+mod horizon;
 mod lease;
 pub mod legacy;
 mod listing;
@@ -42,6 +43,7 @@ mod membership;
 mod message;
 mod operation;
 mod operator;
+mod prefixes;
 mod proposal;
 mod rank;
 mod read_rule;
@@ -77,6 +79,7 @@ pub use exposure::{Confirmation, Exposure};
 pub use fields::{FIELD_OVERHEAD_BYTES, Fields};
 pub use forwarder::{Forward, Forwarder};
 pub use held::Held;
+pub use horizon::Removals;
 pub use lease::{
     Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
     LeaseState, ProcessId, Processes, Screened, Term, Voter,
@@ -97,8 +100,9 @@ pub use operator::{
     Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order, Procedure,
     Step, date_of,
 };
+pub use prefixes::Prefixes;
 pub use proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal};
-pub use read_rule::{Reading, Readings, Verdict};
+pub use read_rule::{Lack, Reading, Readings, Verdict};
 pub use record::{
     Authorship, Epoch, Key, Kind, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
     Parts, PasswordId, Record, Tag,

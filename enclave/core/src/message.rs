@@ -192,17 +192,16 @@ pub enum Pull {
     Enrol(Option<Life>),
     /// Asks for the roll, if that has every life which the shard's earlier sides admitted.
     Sponsor,
+    /// As `Fingerprint`, from a replica that first promises to store no plain record up to this counter.
+    Promise(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Page {
     /// Only a member that serves has limits.
-    Fingerprint {
-        fingerprint: Fingerprint,
-        usage: Usage,
-        limits: Limits,
-    },
-    Ranges(Vec<RangeAnswer>),
+    Fingerprint { fingerprint: Fingerprint, usage: Usage, limits: Limits, horizon: Tag },
+    /// With the sender's horizon.
+    Ranges(Vec<RangeAnswer>, Tag),
     /// The reply to an `Enrol` or a `Sponsor`, which says nothing but for its roll.
     Enrolled,
     /// Any other, from a shard that is safe against clones.

@@ -53,7 +53,7 @@ pub struct Stamp {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
-    /// The current record, which may be a tombstone; `None` if there has never been one.
+    /// The current record, which may be a tombstone; `None` if there has never been one, or it has been forgotten.
     Read(Option<Record>),
     /// The write took effect, now or before. `existed` is whether it saw a value there.
     Written {
@@ -63,7 +63,7 @@ pub enum Outcome {
     Stale {
         version: u64,
     },
-    /// It includes every key written before the listing began, even if deleted since.
+    /// It includes every key written before the listing began, unless its tombstone has been forgotten.
     Listed(crate::Listing),
     Failed(Failure),
     /// This copy stored nothing, since it is a wrong guess, or a delete that met its own tombstone. These are

@@ -17,8 +17,17 @@ pub struct Reading<R = Record> {
     pub settled: Option<R>,
     /// A record at least as high as all of `exposed`, if `settled` is not.
     pub unsettled: Option<R>,
+    pub lacks: Lack,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Lack {
+    #[default]
+    Nothing,
     /// The member's newest record is a bare tag.
-    pub lacks_value: bool,
+    Value,
+    /// It has no settled record, and what it exposes firmly is a tombstone at its [horizon](crate::horizon).
+    Record,
 }
 
 /// The replies to one read. Each must have been made after the read began.
@@ -28,6 +37,8 @@ pub struct Readings {
     heard: SmallVec<[Heard; 2]>,
     settled: Option<Record>,
     unsettled: Option<Record>,
+    /// The highest horizon of a member that has no settled record.
+    absent_at: Tag,
 }
 
 #[derive(Clone, Copy, Hash)]
@@ -41,7 +52,7 @@ struct Heard {
 pub enum Verdict<'a> {
     /// The replies hold no read quorum.
     TooFew,
-    /// The answer. `None` if the register has never been written.
+    /// The answer. `None` if the register has never been written, or its tombstone has been forgotten.
     Current(Option<&'a Record>),
     /// No settled record reaches the floor. This one does, and is the answer once it is complete.
     Unsettled(&'a Record),
@@ -58,14 +69,19 @@ impl Default for Reading {
 impl<R> Reading<R> {
     /// Of a register that has never been written.
     pub(crate) fn of_nothing() -> Reading<R> {
-        Reading { exposed: Exposure::default(), settled: None, unsettled: None, lacks_value: false }
+        Reading {
+            exposed: Exposure::default(),
+            settled: None,
+            unsettled: None,
+            lacks: Lack::Nothing,
+        }
     }
 
     #[inline]
     pub(crate) fn map<'a, T>(&'a self, convert: impl Fn(&'a R) -> T) -> Reading<T> {
-        let Reading { exposed, ref settled, ref unsettled, lacks_value } = *self;
+        let Reading { exposed, ref settled, ref unsettled, lacks } = *self;
         let [settled, unsettled] = [settled, unsettled].map(|it| it.as_ref().map(&convert));
-        Reading { exposed, settled, unsettled, lacks_value }
+        Reading { exposed, settled, unsettled, lacks }
     }
 }
 
@@ -80,7 +96,11 @@ impl Readings {
         if epoch > self.epoch {
             *self = Readings { epoch, ..Readings::default() };
         }
-        let Reading { exposed, settled, unsettled, lacks_value } = reading;
+        let Reading { exposed, settled, unsettled, lacks } = reading;
+        let lacks_value = lacks == Lack::Value;
+        if lacks == Lack::Record {
+            self.absent_at = self.absent_at.max(exposed.firm);
+        }
         // Any reply that was made after the read began will do, so the lowest is kept.
         let height = |exposed: Exposure| (exposed.firm, exposed.highest());
         match self.heard.iter_mut().find(|heard| heard.node == node) {
@@ -100,7 +120,9 @@ impl Readings {
     pub fn verdict(&self, membership: &Membership) -> Verdict<'_> {
         let Some(floor) = self.floor(membership) else { return Verdict::TooFew };
         match &self.unsettled {
-            _ if self.settled_tag() >= floor => Verdict::Current(self.settled.as_ref()),
+            _ if self.settled_tag() >= floor => {
+                Verdict::Current(self.settled.as_ref().filter(|it| it.tag() > self.absent_at))
+            }
             Some(record) if record.tag() >= floor => Verdict::Unsettled(record),
             _ => Verdict::Missing(floor),
         }
@@ -122,7 +144,7 @@ impl Readings {
 
     /// Records at or below this need not be sent again.
     pub fn settled_tag(&self) -> Tag {
-        Tag::of(self.settled.as_ref())
+        Tag::of(self.settled.as_ref()).max(self.absent_at)
     }
 
     /// The bare tag that this node has in place of its newest record, if any.

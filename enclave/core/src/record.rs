@@ -84,6 +84,11 @@ impl Tag {
     pub const MAX: Tag =
         Tag { epoch: Epoch::MAX, version: u64::MAX, counter: u64::MAX, writer: u128::MAX };
 
+    /// A lift changes the epoch, so the rest of the tag must name the record by itself.
+    pub(crate) fn of_reset(ballot: Epoch, version: u64) -> Tag {
+        Tag { epoch: ballot, version, counter: 0, writer: ballot.into() }
+    }
+
     pub fn of(record: Option<&Record>) -> Tag {
         record.map_or(Tag::NONE, Record::tag)
     }

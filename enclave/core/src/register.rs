@@ -36,6 +36,8 @@ pub(crate) struct Pending {
     pub confirmations: Confirmations,
     /// A sweep has passed since the newest record came.
     swept: bool,
+    /// The member's horizon when a store brought the key. It stands for the settled record until there is one.
+    pub absent_at: Tag,
 }
 
 impl<'a> Register<'a> {
@@ -103,7 +105,8 @@ impl<'a> Register<'a> {
 
     pub fn exposed(&self) -> Exposure {
         let settled = self.settled_tag();
-        self.pending.map_or(Exposure::firm(settled), |it| it.confirmations.exposure(settled))
+        let pending = self.pending.map(|it| it.confirmations.exposure(settled.max(it.absent_at)));
+        pending.unwrap_or(Exposure::firm(settled))
     }
 
     pub fn unsettled(&self) -> &'a [Record] {
@@ -116,6 +119,15 @@ impl<'a> Register<'a> {
 
     pub fn is_settled(&self) -> bool {
         self.pending.is_none()
+    }
+
+    /// An unsettled tombstone may never be complete, and a versioned one blocks late writes.
+    pub fn is_forgettable(&self, horizon: Tag) -> bool {
+        let tag = self.newest.tag;
+        self.content() == Content::Tombstone
+            && self.is_settled()
+            && tag.version == 0
+            && tag <= horizon
     }
 
     pub fn find(&self, tag: Tag) -> Option<Record> {
@@ -135,7 +147,7 @@ impl Pending {
     /// `record` is above `settled`.
     pub fn new(settled: Option<Record>, record: Record) -> Pending {
         let (records, confirmations) = (smallvec![record], Confirmations::default());
-        Pending { settled, records, confirmations, swept: false }
+        Pending { settled, records, confirmations, swept: false, absent_at: Tag::NONE }
     }
 
     pub fn newest(&self) -> &Record {
@@ -158,6 +170,9 @@ impl Pending {
     }
 
     pub fn store(&mut self, record: Record) {
+        if record.tag() < self.absent_at {
+            return;
+        }
         if self.settled().is_some_and(|settled| record.tag() <= settled.tag()) {
             if record.outranks(self.settled()) {
                 self.settled = Some(record);

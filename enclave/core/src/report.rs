@@ -34,7 +34,7 @@ pub struct Report {
     pub roll: u64,
     /// The highest epoch of the records that clients wrote. It is 0 if the member serves, which says more.
     pub written_epoch: Epoch,
-    /// Of what `digest` covers.
+    /// Of what `digest` covers, and of its horizon.
     pub fingerprint: Fingerprint,
     /// Of the epoch that it serves in, or 0.
     pub era: Era,

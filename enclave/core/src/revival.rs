@@ -152,7 +152,11 @@ impl Inquiry {
         match self {
             Inquiry::Fingerprints => Finding::Fingerprints(table.fingerprints().collect()),
             Inquiry::Records(keys) => {
-                let held = keys.iter().take(PAGE).filter_map(|key| table.newest(key));
+                let horizon = Some(table.horizon()).filter(|&it| it != Tag::NONE);
+                let find = |key: &Key| {
+                    table.newest(key).or_else(|| Some(Record::tombstone(key, horizon?)))
+                };
+                let held = keys.iter().take(PAGE).filter_map(find);
                 Finding::Records(held.map(|it| header(&it)).collect(), None)
             }
             Inquiry::Revoked { mut buckets, mut after } => {

@@ -5,6 +5,8 @@ use crate::{DEADLINE, Membership, Micros, ShardId};
 /// How many parts a shard is cut into for listing.
 pub const BUCKETS: u16 = 256;
 const PAGE_KEYS: usize = 512;
+/// A write whose counter is older than this may have to be ranked again, so it allows for clocks that differ.
+const COLLECTION_PERIOD: Micros = crate::timing::MINUTE / 2;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Settings {
@@ -22,6 +24,8 @@ pub struct Settings {
     pub page_bytes: usize,
     /// See [`crate::deadline_for`].
     pub deadline: Micros,
+    /// Members forget plain tombstones this often, once those are this old.
+    pub collection_period: Micros,
 }
 
 impl Settings {
@@ -36,6 +40,7 @@ impl Settings {
             page_keys: PAGE_KEYS,
             page_bytes: 256 << 10,
             deadline: DEADLINE,
+            collection_period: COLLECTION_PERIOD,
         }
     }
 

@@ -57,7 +57,7 @@ fn page() -> impl Strategy<Value = Vec<u8>> {
         let (settled, unsettled) = (Run::of(&records), records);
         let answer =
             RangeAnswer::Records(Difference { settled, unsettled, lacked: vec![3], rest: 4 });
-        let (page, mut bytes) = (Some(Page::Ranges(vec![answer])), Vec::new());
+        let (page, mut bytes) = (Some(Page::Ranges(vec![answer], pawl_core::Tag::MAX)), Vec::new());
         encode(&Frame::Message(Message::Page { round: 1, shard: 2, page }), &mut bytes);
         bytes
     })

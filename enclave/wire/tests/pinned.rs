@@ -177,6 +177,7 @@ fn messages() -> impl Iterator<Item = Message> {
             Pull::Ranges(vec![(HashRange::new(1 << 63, 6), Question::Parts { bits: 2 })]),
         ),
         (Source::Any, Pull::Sponsor),
+        (Source::Any, Pull::Promise(5)),
         (Source::Any, Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: vec![7] })])),
     ];
     let notices = [
@@ -218,7 +219,12 @@ fn requests() -> [Request; 8] {
 
 fn answers() -> [Answer; 8] {
     let exposed = Exposure { firm: TAG, conditional: Some((Tag::MAX, 5)) };
-    let reading = Reading { exposed, settled: Some(record()), unsettled: None, lacks_value: true };
+    let reading = Reading {
+        exposed,
+        settled: Some(record()),
+        unsettled: None,
+        lacks: pawl_core::Lack::Value,
+    };
     let blocker = Some(record());
     [
         Answer::Read(reading.clone()),
@@ -250,8 +256,16 @@ fn pages() -> [Page; 2] {
     };
     let usage = Usage { registers: 6, bytes: 7 };
     [
-        Page::Fingerprint { fingerprint: 5, usage, limits: Limits::default() },
-        Page::Ranges(vec![RangeAnswer::Parts(vec![5]), RangeAnswer::Records(difference)]),
+        Page::Fingerprint {
+            fingerprint: 5,
+            usage,
+            limits: Limits::default(),
+            horizon: pawl_core::Tag::MAX,
+        },
+        Page::Ranges(
+            vec![RangeAnswer::Parts(vec![5]), RangeAnswer::Records(difference)],
+            pawl_core::Tag::MAX,
+        ),
     ]
 }
 
@@ -326,6 +340,11 @@ fn orders() -> Orders {
             sources: vec![5],
             lift_below: Some(6),
             resets: vec![record()],
+            removals: pawl_core::Removals {
+                erased: ["m:"].into_iter().collect(),
+                last_reset: 7,
+                doubted_after: Some(8),
+            },
             outdated: Some((7, vec![8])),
             may_open: true,
         },

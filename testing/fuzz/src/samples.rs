@@ -49,7 +49,7 @@ pub fn amendment() -> Amendment {
 pub fn orders() -> Orders {
     let actions = [
         Action::Fence { opened: 9, abandoned: vec![3], skipped: vec![1..6, 7..8] },
-        Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], outdated: None, may_open: true },
+        Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], removals: Default::default(), outdated: None, may_open: true },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
         Action::Vouch { digest: 1, lives: Some(vec![(0, 1)]), era: 1 },
@@ -95,7 +95,7 @@ pub fn frames() -> Vec<Frame> {
         Message::Request { round, shard, membership: 0, request: Request::Follow { since: None, interest: follow().interest, wants_hints: true } },
         Message::Hint { shard, keys: vec![key()] },
         Message::Reply { round, reply: Ok((1, Answer::Read(reading()))) },
-        page(Page::Ranges(vec![RangeAnswer::Parts(vec![1, 2]), RangeAnswer::Records(difference)])),
+        page(Page::Ranges(vec![RangeAnswer::Parts(vec![1, 2]), RangeAnswer::Records(difference)], pawl_core::Tag::MAX)),
     ];
     let report = Report {
         shard,

@@ -90,6 +90,11 @@ marks! {
     /// A reset that had been cut short was put in force by a later command.
     ResetTurnedUp,
     ResetInAMove,
+    Erased,
+    /// A read found no record of a register that had been written.
+    ReadForgotten,
+    /// A salvage within the bound had a disk with a horizon.
+    SalvagedWithAHorizon,
     OrderReplayed,
     Moved,
     MoveAbandoned,

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pawl_core::{Cache, Entry, Log, Position, Record, Settings, ShardId};
+use pawl_core::{Cache, Entry, Log, Position, Record, Settings, ShardId, Tag};
 
 /// What a state folder holds, and what the host may hand back at a start.
 pub type Image = Vec<(ShardId, Entry)>;
@@ -50,6 +50,15 @@ impl Disk {
         let mut cache = Cache::new(settings);
         cache.load(entries.map(|(_, entry)| entry.parts()));
         cache
+    }
+
+    /// By the last stamp that has been flushed.
+    pub fn horizon(&self, shard: ShardId) -> Tag {
+        let stamp = self.flushed.iter().rev().find_map(|(of, entry)| match entry {
+            Entry::Stamp(stamp) if *of == shard => Some(stamp),
+            _ => None,
+        });
+        stamp.map_or(Tag::NONE, |stamp| stamp.horizon)
     }
 
     /// What a start from the flushed entries would find. This reads the log independently of the

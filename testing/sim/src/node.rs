@@ -207,6 +207,9 @@ impl Node {
                 self.coordinator.finish_abandoned(shard, epoch, record, now, out);
                 count += 1;
             }
+            if let Some(limits) = replica.as_ref().and_then(Replica::wanted_limits) {
+                self.coordinator.raise_limits(shard, limits, now, out);
+            }
         }
         count
     }

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use pawl_operator::output::{self, eprintln};
 use pawl_operator::{
-    NoConsent, add, certificate, command_log, encrypt_keys, init, lost, observer, readmit,
+    NoConsent, add, certificate, command_log, encrypt_keys, erase, init, lost, observer, readmit,
     rebalance, require_format, reset, resume, retire, rotate_keys, salvage, status, stop, user,
 };
 
@@ -42,6 +42,7 @@ enum Command {
     Rebalance(rebalance::Args),
     Retire(retire::Args),
     Reset(reset::Args),
+    Erase(erase::Args),
     RequireFormat(require_format::Args),
     #[command(subcommand)]
     User(user::Command),
@@ -102,6 +103,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Add(args) => add::run(&args)?,
         Command::Rebalance(args) => rebalance::run(&args)?,
         Command::Retire(args) => retire::run(&args)?,
+        Command::Erase(args) => erase::run(&args)?,
         Command::Reset(args) => reset::run(&args)?,
         Command::RequireFormat(args) => require_format::run(&args)?,
         Command::User(command) => user::run(command)?,

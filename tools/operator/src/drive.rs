@@ -327,7 +327,7 @@ fn refuse_if_blocked(
         Goal::Stop => "stop",
         Goal::Resume => "resume",
         Goal::Salvage => "salvage",
-        Goal::Reset => "reset a register of",
+        Goal::Reset => "reset or erase registers of",
         Goal::Readmit => "readmit enough members of",
     };
     let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {

@@ -14,6 +14,7 @@ mod consent;
 mod distrust;
 mod drive;
 pub mod encrypt_keys;
+pub mod erase;
 mod fleet;
 mod headroom;
 mod history;

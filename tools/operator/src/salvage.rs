@@ -308,7 +308,8 @@ fn show_older_disks(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     }
     if !groups.is_empty() {
         println!(
-            "  Their hashes and conditional writes will be passed over, and then erased. If the last salvage\n  \
+            "  Their hashes and conditional writes will be passed over, and then erased. Registers that the\n  \
+             other disks lack may be taken for deleted, and erased too. If the last salvage\n  \
              was made from the wrong disks, and these are the right ones, run this with --redo."
         );
     }

@@ -194,6 +194,21 @@ impl Coordinator {
         writes.into_iter().for_each(Writing::touch);
     }
 
+    /// For [`Replica::wanted_limits`](crate::Replica::wanted_limits). No outcome follows.
+    pub fn raise_limits(
+        &mut self,
+        shard: ShardId,
+        (epoch, limits): (Epoch, crate::Limits),
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        if self.tasks.len() < MAX_ABANDONED && self.make_room(shard) {
+            self.begin(None, shard, now, now, out, |context| {
+                Work::Abandoned(Box::new(Writing::of_limits(epoch, limits, context)))
+            });
+        }
+    }
+
     pub fn on_reply(
         &mut self,
         from: NodeId,

@@ -93,6 +93,12 @@ impl Writing {
         writing
     }
 
+    /// Only makes these limits complete.
+    pub fn of_limits(epoch: Epoch, limits: Limits, context: &mut Context) -> Writing {
+        let stage = Stage::Finishing(Finish::of_limits(epoch, limits, context), Each::new());
+        Writing { stage, ..Writing::new(Key::new(b""), Batch::default(), context) }
+    }
+
     fn new(key: Key, batch: Batch, context: &Context) -> Writing {
         Writing {
             key,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Goal, Issuer, Reports};
 use crate::{
     Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, Micros,
-    NodeId, Record, Report, Roll, ShardId, Standing, StoredRecord, Tag,
+    NodeId, Prefixes, Record, Removals, Report, Roll, ShardId, Standing, StoredRecord, Tag,
 };
 
 /// A salvage's order carries every reset that is kept, and must fit in a frame. Past this, the oldest go.
@@ -35,6 +35,7 @@ pub enum Action {
         sources: Vec<NodeId>,
         lift_below: Option<Epoch>,
         resets: Vec<Record>,
+        removals: Removals,
         /// In a salvage, the latest epoch that a source has served in, and the sources that have not.
         outdated: Option<(Epoch, Vec<NodeId>)>,
         /// A vouch may follow, so the disk must name this ballot. A stop has none, and may need no write at all.
@@ -82,6 +83,12 @@ pub struct Ledger {
     /// A reset whose record may be on some disk. Every gathering adds it, until one is vouched for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) reset: Option<StoredRecord>,
+    /// The same for an erasure.
+    #[serde(default, skip_serializing_if = "Prefixes::is_empty")]
+    pub(super) erasure: Prefixes,
+    /// The epoch that the last reset or erasure opened, unless only the era shows that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_reset: Option<Epoch>,
     /// The last reset of each key that has been put in force, oldest first. Every salvage adds them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     past_resets: Vec<StoredRecord>,
@@ -138,7 +145,7 @@ impl Ledger {
         let may_have_written = |epoch| {
             epoch <= self.last_epoch()
                 || self.unvouched.contains(&epoch)
-                || (self.reset.is_some() && epoch <= self.ballot)
+                || (self.is_resetting() && epoch <= self.ballot)
         };
         report.opened_epoch() > self.last_epoch()
             || report.written_epoch > self.last_epoch()
@@ -257,9 +264,9 @@ impl Ledger {
         self.ballot
     }
 
-    /// Whether a reset has been decided, and has yet to be put in force.
+    /// Whether a reset or an erasure has been decided, and has yet to be put in force.
     pub fn is_resetting(&self) -> bool {
-        self.reset.is_some()
+        self.reset.is_some() || !self.erasure.is_empty()
     }
 
     /// No epoch above this has been vouched for.
@@ -288,10 +295,27 @@ impl Ledger {
         past.map(|it| it.0.clone()).chain(self.pending_reset(ballot)).collect()
     }
 
+    pub(super) fn removals(&self, doubted_after: Option<Epoch>) -> Removals {
+        Removals { erased: self.erasure.clone(), last_reset: self.last_reset(), doubted_after }
+    }
+
+    fn last_reset(&self) -> Epoch {
+        self.last_reset.unwrap_or(self.era_began())
+    }
+
+    fn era_began(&self) -> Epoch {
+        self.vouch.as_ref().map_or(0, |it| if it.era == 0 { it.epoch } else { it.era })
+    }
+
+    /// The last epoch before the present era that one of these disks has served in, or 0.
+    pub(super) fn last_epoch_before_era(&self, reports: Reports) -> Epoch {
+        let epochs = reports.iter().map(|it| it.1.disk_epoch);
+        epochs.filter(|&epoch| epoch < self.era_began()).max().unwrap_or(0)
+    }
+
     fn pending_reset(&self, epoch: Epoch) -> Option<Record> {
         let StoredRecord(record) = self.reset.as_ref()?;
-        // A lift changes the epoch, so the rest of a tag must name the record by itself.
-        let tag = Tag { epoch, version: record.tag().version, counter: 0, writer: epoch.into() };
+        let tag = Tag::of_reset(epoch, record.tag().version);
         Some(Contents::of(Some(record)).to_record(record.key(), tag, record.authorship()))
     }
 
@@ -300,7 +324,7 @@ impl Ledger {
     pub(super) fn next_era(&self, goal: Goal, ballot: Epoch) -> Era {
         match &self.vouch {
             None => FIRST_ERA,
-            Some(last) if self.reset.is_none() && last.era != 0 && goal != Goal::Salvage => {
+            Some(last) if !self.is_resetting() && last.era != 0 && goal != Goal::Salvage => {
                 last.era
             }
             Some(_) => ballot,
@@ -310,6 +334,9 @@ impl Ledger {
     pub(super) fn record_vouch(&mut self, vouch: Vouch) {
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         (self.stopped, self.readmitted) = (None, Roll::default());
+        self.last_reset = Some(if self.is_resetting() { vouch.epoch } else { self.last_reset() });
+        let erased = std::mem::take(&mut self.erasure);
+        self.past_resets.retain(|it| !erased.matches(it.0.key()));
         if let Some(reset) = self.pending_reset(vouch.epoch) {
             self.reset = None;
             self.past_resets.retain(|it| it.0.key() != reset.key());

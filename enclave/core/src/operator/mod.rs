@@ -30,8 +30,8 @@ use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
 use crate::StoredRecord;
 use crate::report::commonest_roll;
 use crate::{
-    Digest, Epoch, Incarnation, Membership, Micros, NodeId, Record, Report, ShardId, Standing,
-    is_partly_frozen, latest_lives, serving_peers,
+    Digest, Epoch, Incarnation, Membership, Micros, NodeId, Prefixes, Record, Report, ShardId,
+    Standing, is_partly_frozen, latest_lives, serving_peers,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,8 +45,8 @@ pub enum Goal {
     Resume,
     /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
     Salvage,
-    /// Gathers as a stop does, then again with one register replaced, and vouches.
-    /// See [`Procedure::reset`].
+    /// Gathers as a stop does, then again with some registers replaced, and vouches.
+    /// See [`Procedure::reset`] and [`Procedure::erase`].
     Reset,
     /// Lets in the new lives of nodes that have no other. If a stop has frozen the shard, resumes it as
     /// well. See [`Procedure::readmit`].
@@ -85,7 +85,7 @@ pub enum Obstacle {
     Interrupted,
     #[error("a member shows an epoch or an order that the ledger does not know")]
     OldLedger,
-    #[error("a reset was cut short, and has yet to be put in force")]
+    #[error("a reset or an erasure was cut short, and has yet to be put in force")]
     Resetting,
 }
 
@@ -97,6 +97,8 @@ pub struct Procedure {
     issuer: Issuer,
     /// What a reset is to put in force.
     reset: Option<Record>,
+    /// What an erasure is to remove.
+    erased: Prefixes,
     /// A reset first gathers without its record, which shows that the old epoch has ended. If that
     /// epoch could go on, a record left on some disk would outrank the writes that came after it.
     /// The record then goes into the ledger.
@@ -131,6 +133,7 @@ struct Attempt {
     /// The members that gather from a replica that is equal to the source, each with that replica.
     stand_ins: Vec<(NodeId, NodeId)>,
     outdated: Option<(Epoch, Vec<NodeId>)>,
+    doubted_after: Option<Epoch>,
     /// How many of the lossy links were known when it began.
     earlier_losses: usize,
     silent: Stopwatch,
@@ -157,6 +160,7 @@ impl Procedure {
             goal,
             issuer: Issuer::default(),
             reset: None,
+            erased: Prefixes::default(),
             has_ended_epoch: false,
             is_clone_safe: false,
             alone: Vec::new(),
@@ -176,6 +180,11 @@ impl Procedure {
     /// and the value of `record` are used. If it is cut short, it takes effect with the next vouch or never.
     pub fn reset(membership: &Membership, shard: ShardId, record: Record) -> Procedure {
         Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
+    }
+
+    /// Resets every register that matches to a plain tombstone, which the members then forget.
+    pub fn erase(membership: &Membership, shard: ShardId, erased: Prefixes) -> Procedure {
+        Procedure { erased, ..Procedure::new(membership, shard, Goal::Reset) }
     }
 
     /// On the operator's word that, from now until it ends, each of `alone` is running only once.
@@ -296,7 +305,7 @@ impl Procedure {
             let is_sure = self.membership.is_write_quorum(is_present);
             return is_sure.then_some(Step::Done).ok_or(Obstacle::NoWriteQuorum);
         }
-        if ledger.reset.as_ref().is_some_and(|StoredRecord(decided)| !self.can_follow(decided)) {
+        if ledger.is_resetting() && !self.can_follow(ledger) {
             return Err(Obstacle::Resetting);
         }
         // A reset that was cut short would leave no disk that matches the stop's digest.
@@ -354,6 +363,7 @@ impl Procedure {
             sources: None,
             stand_ins: Vec::new(),
             outdated: None,
+            doubted_after: None,
             earlier_losses: self.lossy_links.len(),
             silent: Stopwatch::default(),
             late: Stopwatch::default(),
@@ -428,6 +438,7 @@ impl Procedure {
             }
             attempt.outdated =
                 ledger.outdated(&present).filter(|_| self.goal == Goal::Salvage && !self.is_redone);
+            attempt.doubted_after = self.is_redone.then(|| ledger.last_epoch_before_era(&present));
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
@@ -436,6 +447,7 @@ impl Procedure {
             sources,
             lift_below,
             resets: resets.clone(),
+            removals: ledger.removals(attempt.doubted_after),
             outdated: attempt.outdated.clone(),
             may_open: self.goal != Goal::Stop,
         };
@@ -475,6 +487,7 @@ impl Procedure {
         }
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
             ledger.reset = self.reset.clone().map(StoredRecord);
+            ledger.erasure = self.erased.clone();
             return Ok(Step::Send(Vec::new()));
         }
         let era = ledger.next_era(self.goal, attempt.ballot);
@@ -505,8 +518,11 @@ impl Procedure {
 
     /// Whether this command ends by putting in force a reset that has been decided, or one that
     /// outranks it. A stop ends in no vouch, and a gathering adds only one record.
-    fn can_follow(&self, decided: &Record) -> bool {
-        self.goal != Goal::Stop && self.reset.as_ref().is_none_or(|own| own.key() == decided.key())
+    fn can_follow(&self, ledger: &Ledger) -> bool {
+        let is_same = self.reset.as_ref().map(Record::key)
+            == ledger.reset.as_ref().map(|it| it.0.key())
+            && self.erased == ledger.erasure;
+        self.goal != Goal::Stop && (self.goal != Goal::Reset || is_same)
     }
 
     /// Fencing a shard that could not then gather would halt it.

@@ -55,10 +55,11 @@ impl Cache {
     }
 
     /// A disk that is not whole has no horizon, and epoch 0.
-    pub(super) fn finish(self, position: Position) -> (Table, Logged) {
+    pub(super) fn finish(mut self, position: Position) -> (Table, Logged) {
         let stamp = if self.is_whole() { self.last_stamp } else { self.logged.stamp };
         let mut logged = self.logged;
         (logged.position, logged.stamp) = (position, stamp);
+        self.table.set_horizon(stamp.horizon);
         (self.table, logged)
     }
 

@@ -10,7 +10,9 @@ use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
 use crate::timing::{BRIEF_WAIT, DEADLINE};
-use crate::{Digest, Epoch, Log, Micros, NodeId, Record, ShardId, Source, Standing};
+use crate::{
+    Digest, Epoch, Log, Micros, NodeId, Prefixes, Record, Removals, ShardId, Source, Standing,
+};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
 const FORGOTTEN_AFTER: Micros = crate::HEALING / 2;
@@ -29,6 +31,8 @@ pub(super) struct Fenced {
     pub may_be_brief: bool,
     /// Its gathering may be vouched for.
     pub may_open: bool,
+    /// Its gathering erases some keys.
+    pub is_erasing: bool,
     stage: Stage,
     /// Counts the pages that have brought something or have got further through a source, and the turns at its own tables.
     pub progress: u64,
@@ -39,6 +43,7 @@ pub(super) struct Fenced {
 }
 
 #[derive(Clone, Hash)]
+#[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
     /// Undoing what these epochs have left, from this position on.
     Lowering(Abandoned, u64),
@@ -47,6 +52,7 @@ enum Stage {
         sources: Vec<NodeId>,
         lift_below: Option<Epoch>,
         resets: Vec<Record>,
+        erased: Prefixes,
         transfer: Option<Transfer>,
         failures: u32,
         /// How often it has put off a slow source for another.
@@ -58,6 +64,8 @@ enum Stage {
         /// Only a salvage has these.
         rivals: Option<Box<Rivals>>,
     },
+    /// From this position on. A salvage then lifts the records of the epochs below the last figure.
+    Erasing(Prefixes, u64, Option<Epoch>),
     /// The records of the epochs below this, from this position on.
     Lifting(Epoch, u64),
     Flushing,
@@ -81,6 +89,7 @@ impl Fenced {
             ordered_at: intact.map(|_| now),
             may_be_brief: intact.is_some(),
             may_open: false,
+            is_erasing: false,
             stage: Stage::Idle,
             progress: 0,
             lost_page_from: None,
@@ -116,7 +125,7 @@ impl Fenced {
 
     pub fn wants_another_turn(&self) -> bool {
         match &self.stage {
-            Stage::Lowering(..) | Stage::Lifting(..) => true,
+            Stage::Lowering(..) | Stage::Erasing(..) | Stage::Lifting(..) => true,
             Stage::Gathering { sources, .. } => sources.is_empty(),
             Stage::Idle | Stage::Flushing | Stage::Gathered => false,
         }
@@ -133,7 +142,10 @@ impl Fenced {
 
     pub fn dismantle(&mut self) -> Rebuild {
         match self.before_gathering.take() {
-            Some(table) => Rebuild::new(table, self.rebuild.logged),
+            Some(table) => {
+                self.rebuild.logged.stamp.horizon = table.horizon();
+                Rebuild::new(table, self.rebuild.logged)
+            }
             None => self.rebuild.take(),
         }
     }
@@ -174,6 +186,7 @@ impl Fenced {
         sources: &[NodeId],
         lift_below: Option<Epoch>,
         resets: Vec<Record>,
+        removals: &Removals,
         outdated: Option<&(Epoch, Vec<NodeId>)>,
     ) {
         if !matches!(self.stage, Stage::Idle) {
@@ -184,6 +197,11 @@ impl Fenced {
         }
         let is_source = sources.contains(&me.node);
         let is_current = |node: &NodeId| outdated.is_none_or(|(_, nodes)| !nodes.contains(node));
+        self.is_erasing = !removals.erased.is_empty();
+        let is_doubted = |after| self.rebuild.cached().horizon().epoch > after;
+        if !is_current(&me.node) || removals.doubted_after.is_some_and(is_doubted) {
+            self.rebuild.doubt_horizon();
+        }
         if is_source && is_current(&me.node) {
             self.rebuild.trust_cache();
         }
@@ -194,13 +212,15 @@ impl Fenced {
         }
         let mut sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
         let latest = outdated.map(|&(latest, _)| latest);
-        let rivals = lift_below.map(|_| Rivals::new(sources.clone(), latest, &self.rebuild).into());
+        let rivals = lift_below
+            .map(|_| Rivals::new(sources.clone(), latest, removals, &self.rebuild).into());
         sources.retain(is_current);
         let (transfer, failures, departures, fewest_left) = (None, 0, 0, u128::MAX);
         self.stage = Stage::Gathering {
             sources,
             lift_below,
             resets,
+            erased: removals.erased.clone(),
             transfer,
             failures,
             departures,
@@ -242,6 +262,7 @@ impl Fenced {
             sources,
             lift_below,
             resets,
+            erased,
             transfer,
             failures,
             departures,
@@ -309,10 +330,16 @@ impl Fenced {
             for record in resets {
                 self.rebuild.learn(record, true, context.me.shard, context.log);
             }
-            self.stage = match *lift_below {
-                Some(below) => Stage::Lifting(below, 0),
-                None => self.begin_flush(shard, log),
-            };
+            self.stage = Stage::Erasing(std::mem::take(erased), 0, *lift_below);
+        }
+        if let Stage::Erasing(erased, from, lift_below) = &mut self.stage
+            && (erased.is_empty() || !context.must_wait)
+        {
+            match (self.rebuild.erase(erased, self.ballot, *from, shard, log), *lift_below) {
+                (Some(next), _) => (*from, self.progress) = (next, self.progress.saturating_add(1)),
+                (None, Some(below)) => self.stage = Stage::Lifting(below, 0),
+                (None, None) => self.stage = self.begin_flush(shard, log),
+            }
         }
         if let (&Stage::Lifting(below, next), false) = (&self.stage, context.must_wait) {
             self.stage = match self.rebuild.lift_versions(below, self.ballot, next, shard, log) {

@@ -61,6 +61,13 @@ impl Logged {
         }
     }
 
+    pub fn set_horizon(&mut self, horizon: Tag, shard: ShardId, log: &dyn Log) {
+        let stamp = DiskStamp { horizon, ..self.stamp };
+        if std::mem::replace(&mut self.stamp, stamp) != stamp {
+            self.position = log.append(shard, Entry::Stamp(stamp));
+        }
+    }
+
     pub fn append(&mut self, entry: Entry, shard: ShardId, log: &dyn Log) {
         self.position = log.append_stamped(shard, entry, self.stamp);
     }

@@ -15,6 +15,7 @@
 
 mod cache;
 mod checkpoint;
+mod collector;
 mod crossing;
 mod fenced;
 mod followed;
@@ -321,6 +322,11 @@ impl Replica {
         {
             self.forget_witnesses();
         }
+        if let (&Pull::Promise(counter), true, State::Serving(serving)) =
+            (&pull, self.offer(source).is_some(), &mut self.state)
+        {
+            serving.promises.promise_plain(counter);
+        }
         let is_witnessed =
             matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
         let is_willing = pull != Pull::Sponsor || self.can_sponsor();
@@ -356,7 +362,10 @@ impl Replica {
     pub fn follow_up(&self, key: &[u8], tag: Tag) -> Option<Peeked> {
         let peeked = self.peek(key, true)?;
         let Peeked { reading, .. } = &peeked;
-        let has_ended = Tag::of(reading.settled.as_ref()) >= tag || reading.exposed.highest() < tag;
+        let is_absent = reading.lacks == crate::Lack::Record;
+        let settled =
+            if is_absent { reading.exposed.firm } else { Tag::of(reading.settled.as_ref()) };
+        let has_ended = settled >= tag || reading.exposed.highest() < tag;
         has_ended.then_some(Peeked { is_settling: false, ..peeked })
     }
 
@@ -455,11 +464,18 @@ impl Replica {
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
             (
-                Action::Gather { sources, lift_below, resets, outdated, may_open },
+                Action::Gather { sources, lift_below, resets, removals, outdated, may_open },
                 State::Fenced(fenced),
             ) if fenced.ballot() == order.ballot => {
                 fenced.may_open = *may_open;
-                fenced.gather(self.me, sources, *lift_below, resets.clone(), outdated.as_ref());
+                fenced.gather(
+                    self.me,
+                    sources,
+                    *lift_below,
+                    resets.clone(),
+                    removals,
+                    outdated.as_ref(),
+                );
             }
             (Action::Vouch { digest, lives, era }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
@@ -470,6 +486,10 @@ impl Replica {
                 if let Some(mut serving) = fenced.vouch(*digest, lives) {
                     serving.era = *era;
                     serving.logged.serve_in(order.ballot, self.me.shard, log);
+                    // Every member begins with the same keys, and a client's counters begin at 1.
+                    if fenced.is_erasing {
+                        serving.raise_horizon(Tag::horizon(order.ballot, 0), self.me.shard, log);
+                    }
                     let left = std::mem::replace(&mut self.state, State::Serving(serving));
                     return Some(Box::new(left));
                 }
@@ -500,7 +520,8 @@ impl Replica {
             && match &self.state {
                 State::Recovering(recovering) => recovering.wants_another_turn(),
                 State::Fenced(fenced) => fenced.wants_another_turn(),
-                State::Loading(_) | State::Serving(_) | State::Crossing(_) => false,
+                State::Serving(serving) => serving.collector.is_scanning(),
+                State::Loading(_) | State::Crossing(_) => false,
             }
     }
 
@@ -542,7 +563,7 @@ impl Replica {
             highest_epoch: table.highest_epoch(),
             written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
             roll: self.roll().map_or(0, |roll| roll.digest()),
-            fingerprint: table.fingerprint(),
+            fingerprint: table.state_fingerprint(),
             disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
             is_disk_behind: self.own(log).is_behind(self.me.shard)
                 || self.logged().is_some_and(|it| it.named_at > self.own(log).durable()),
@@ -607,6 +628,12 @@ impl Replica {
             State::Serving(serving) => serving.abandoned(),
             _ => Vec::new(),
         }
+    }
+
+    /// The limits that must be complete before it can forget its tombstones, for a coordinator to raise.
+    pub fn wanted_limits(&self) -> Option<(Epoch, Limits)> {
+        let State::Serving(serving) = &self.state else { return None };
+        Some((serving.epoch(), serving.collector.wanted_limits()?))
     }
 
     /// The newest record of each register that has a write under way, if this member serves.

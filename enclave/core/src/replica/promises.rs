@@ -84,6 +84,25 @@ impl Promises {
         }
     }
 
+    pub fn plain_minimum(&self) -> u64 {
+        self.minimum(0).counter
+    }
+
+    pub fn may_promise_plain(&self, counter: u64) -> bool {
+        counter < self.complete_limits.of(0)
+    }
+
+    /// For all registers at once: to store no plain record up to this counter. Some member must know that
+    /// a limit above it is complete.
+    pub fn promise_plain(&mut self, counter: u64) {
+        let above = Proposal { counter: counter.saturating_add(1), writer: 0 };
+        self.minimums[0] = self.minimums[0].max(above);
+        let entries = self.recent.iter_mut().chain(&mut self.older);
+        for (_, entry) in entries.filter(|((_, version), _)| *version == 0) {
+            entry.promised = entry.promised.max(above);
+        }
+    }
+
     pub fn on_new_membership(&mut self) {
         self.limits.of_earlier_memberships = self.above_accepted.max(self.forgotten);
         self.has_copied_all = false;

@@ -85,6 +85,11 @@ impl Puller {
         Progress::Running
     }
 
+    /// The pages in flight will be ignored.
+    pub fn begin_again(&mut self) {
+        (self.in_flight, self.window) = (Vec::new(), 1);
+    }
+
     fn has_room(&self, context: &Context) -> bool {
         self.in_flight.is_empty()
             || (self.in_flight.len() < self.window && context.out.has_room_for_page(self.peer))

@@ -2,9 +2,9 @@
 //!
 //! Such a member is then merely one that misses writes, which the protocol allows of any.
 
-use crate::Record;
 use crate::register::Register;
 use crate::table::Table;
+use crate::{Record, Size, Usage};
 
 /// Writes that were promised room may still be on their way, and should not be left in doubt. So a
 /// member may grow by one part in so many, and by some 15 of the largest hashes.
@@ -31,6 +31,15 @@ impl Quota {
 
     pub fn is_spent(self, table: &Table) -> bool {
         self.ceiling_bytes.is_some_and(|ceiling| table.usage().memory_bytes() >= ceiling)
+    }
+
+    /// A member that is full of tombstones must copy a little more before it can forget them.
+    pub fn is_spent_on_values(self, table: &Table) -> bool {
+        let Size { registers, live } = table.size();
+        let tombstones =
+            Usage::of_one(Record::size_for(&[], None)).memory_bytes() * (registers - live);
+        self.ceiling_bytes
+            .is_some_and(|ceiling| table.usage().memory_bytes() >= ceiling + tombstones)
     }
 
     pub fn refuses(self, record: &Record, table: &Table) -> bool {

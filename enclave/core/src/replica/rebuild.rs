@@ -10,7 +10,8 @@ use super::transfer::Target;
 use crate::register::Summary;
 use crate::table::Table;
 use crate::{
-    Content, Epoch, HashRange, Key, Limits, Log, Parts, Record, Settings, ShardId, Tag, Usage,
+    Content, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record, Settings, ShardId, Tag,
+    Usage,
 };
 
 /// To share a segment, and free the one that it replaces, is work for each page, which holds about this many records.
@@ -97,6 +98,7 @@ impl Rebuild {
         });
         let is_done = rest.is_none();
         if is_done {
+            self.cached.set_horizon(self.logged.stamp.horizon);
             *self = Rebuild {
                 may_defer: self.may_defer,
                 ..Rebuild::new(self.cached.take(), self.logged)
@@ -129,7 +131,44 @@ impl Rebuild {
     /// Accepts the whole disk, on the operator's word.
     pub fn trust_cache(&mut self) {
         self.proven.adopt(&self.cached);
+        self.proven.set_horizon(self.cached.horizon());
         self.unconfirmed = Some(RangeSet::default());
+    }
+
+    /// For a salvage that does not go by this disk's horizon. The disk keeps it until that concludes.
+    pub fn doubt_horizon(&mut self) {
+        self.cached.set_horizon(Tag::NONE);
+    }
+
+    /// For a key that the cache has, while its record is kept elsewhere. If `proven` lacks it, it gets a tombstone that
+    /// no horizon will stand for, and this gives the one that the present horizon did.
+    pub fn hold_place(&mut self, key: &[u8]) -> Option<Record> {
+        self.proven.get(key).is_none().then(|| {
+            self.proven.insert(&Record::tombstone(key, Tag::LOWEST), true);
+            Record::tombstone(key, self.proven.horizon().max(Tag::LOWEST))
+        })
+    }
+
+    /// Replaces each proven register that matches by a plain tombstone in `ballot`, as a reset would. It takes
+    /// turns as a lift does.
+    pub fn erase(
+        &mut self,
+        prefixes: &Prefixes,
+        ballot: Epoch,
+        from: u64,
+        shard: ShardId,
+        log: &dyn Log,
+    ) -> Option<u64> {
+        (!prefixes.is_empty()).then_some(())?;
+        take_turn(self.settings(), from, |from| {
+            let (range, work) = next_step(from, &self.proven, &[]);
+            let erased = self.proven.range(range).filter(|it| prefixes.matches(it.key()));
+            let tombstones = erased.map(|it| Record::tombstone(it.key(), Tag::of_reset(ballot, 0)));
+            for tombstone in Vec::from_iter(tombstones) {
+                self.learn(&tombstone, true, shard, log);
+            }
+            (range, work)
+        })
     }
 
     /// Moves the proven versioned records of epochs before `below` up into `ballot`.
@@ -179,6 +218,11 @@ impl Rebuild {
             (is_lifted && abandoned.salvages.contains(&epoch))
                 || abandoned.epochs.iter().any(|it| it.contains(&epoch))
         };
+        if is_abandoned(self.cached.horizon(), false) {
+            self.cached.set_horizon(Tag::NONE);
+            self.logged.set_horizon(Tag::NONE, shard, log);
+        }
+        let has_horizon = self.cached.horizon() != Tag::NONE;
         take_turn(self.settings(), from, |from| {
             let (range, work) = next_step(from, &self.cached, &[]);
             let registers = self
@@ -188,6 +232,9 @@ impl Rebuild {
             for record in Vec::from_iter(registers.map(|it| it.newest())) {
                 let lowered = successors(record.lowered(), Record::lowered)
                     .find(|it| !is_abandoned(it.tag(), it.is_lifted()));
+                // The record that it replaced may be live, so the horizon must not stand for this key.
+                let lowered = lowered
+                    .or_else(|| has_horizon.then(|| Record::tombstone(record.key(), Tag::LOWEST)));
                 self.cached.remove(record.key());
                 if let Some(lowered) = &lowered {
                     self.cached.insert(lowered, true);
@@ -203,6 +250,9 @@ impl Rebuild {
     pub fn conclude(&mut self, shard: ShardId, log: &dyn Log) -> bool {
         assert!(!self.has_unconfirmed(), "a transfer covers every range");
         self.on_disk = Some(self.usage_on_disk());
+        // Before any tombstone leaves the disk. The cache keeps its own, since it may lack keys that the disk has.
+        let horizon = self.proven.horizon();
+        self.logged.set_horizon(horizon.max(self.logged.stamp.horizon), shard, log);
         let rest = take_turn(self.settings(), self.concluded_to, |from| {
             let (range, work) = next_step(from, &self.proven, &[&self.cached]);
             let differs =
@@ -216,6 +266,7 @@ impl Rebuild {
         self.concluded_to = rest.unwrap_or(0);
         if rest.is_none() {
             (self.cached, self.on_disk) = (self.proven.clone(), None);
+            self.logged.set_horizon(horizon, shard, log);
         }
         rest.is_none()
     }
@@ -233,6 +284,24 @@ impl Rebuild {
                 self.logged.keep(&record.assemble(), Summary::tag_of(on_disk), shard, log);
             }
         }
+    }
+
+    /// A peer that missed a delete must not bring the value back, in memory or on the disk. So a key that is
+    /// absent above `record` first gets its tombstone again. False if that leaves nothing to learn.
+    fn put_back(&mut self, record: &Record, shard: ShardId, log: &dyn Log) -> bool {
+        let key = record.key();
+        let is_absent = |table: &Table| record.tag() < table.horizon() && table.get(key).is_none();
+        if is_absent(&self.proven) {
+            self.learn(&Record::tombstone(key, self.proven.horizon()), true, shard, log);
+            return false;
+        }
+        if is_absent(&self.cached) && self.proven.get(key).is_none() {
+            let tombstone = Record::tombstone(key, self.cached.horizon());
+            self.on_disk = Some(self.usage_on_disk() + Usage::of_one(tombstone.size_bytes()));
+            self.cached.insert(&tombstone, true);
+            self.logged.keep(&tombstone, Tag::NONE, shard, log);
+        }
+        true
     }
 
     fn take_unproven_off_disk(&mut self, range: HashRange, shard: ShardId, log: &dyn Log) {
@@ -303,6 +372,7 @@ impl Target for Rebuild {
         self.limits.raise_to(limits);
         if self.unconfirmed.is_none() {
             (self.proven, self.unconfirmed) = (self.cached.clone(), Some(RangeSet::all()));
+            self.proven.set_horizon(Tag::NONE);
         }
     }
 
@@ -330,7 +400,14 @@ impl Target for Rebuild {
         unconfirmed.remove(range);
     }
 
+    fn take_horizon(&mut self, horizon: Tag, _: ShardId, _: &dyn Log) {
+        self.proven.set_horizon(horizon.max(self.proven.horizon()));
+    }
+
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
+        if !self.put_back(record, shard, log) {
+            return;
+        }
         let whole = record.is_bare().then(|| self.cached.whole_record(record.key(), record.tag()));
         let record = whole.as_ref().and_then(Option::as_ref).unwrap_or(record);
         let held = self.proven.get(record.key()).map(|it| it.summary());
@@ -340,7 +417,8 @@ impl Target for Rebuild {
     }
 
     fn learn_settled(&mut self, records: &[Parts], shard: ShardId, log: &dyn Log) {
-        if records.iter().any(|it| it.content == Content::Bare) {
+        let horizon = self.proven.horizon().max(self.cached.horizon());
+        if records.iter().any(|it| it.content == Content::Bare || it.tag < horizon) {
             return records.iter().for_each(|it| self.learn(&it.assemble(), true, shard, log));
         }
         let mut proven = self.proven.take();

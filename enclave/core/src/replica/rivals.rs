@@ -12,18 +12,22 @@
 //!
 //! Sources from before the latest epoch in sight stay out of the union, and supply only rivals. A vouch has
 //! chosen among the changes that they have, and one that it did not see must not replace the winner.
+//! A horizon buries no version either, unless a reset or an erasure may have removed that.
 
 use super::rebuild::{Rebuild, next_step, take_turn};
 use super::transfer::Target;
 use crate::register::Register;
 use crate::table::Table;
-use crate::{Epoch, HashRange, Key, Limits, Log, NodeId, Proposal, Record, ShardId, Tag};
+use crate::{Epoch, HashRange, Key, Limits, Log, NodeId, Proposal, Record, Removals, ShardId, Tag};
 
 #[derive(Clone, Hash)]
 pub(super) struct Rivals {
     sources: Vec<NodeId>,
     /// The latest epoch that a source has served in, unless they all have.
     latest: Option<Epoch>,
+    /// As in [`Removals`].
+    last_reset: Epoch,
+    doubted_after: Option<Epoch>,
     /// The part of the union that stays off the disk until the last look has ended. It would take the
     /// place of a higher version there, which a salvage that was cut short would then have destroyed.
     held_back: Table,
@@ -50,10 +54,17 @@ pub(super) struct Look<'a> {
 }
 
 impl Rivals {
-    pub fn new(sources: Vec<NodeId>, latest: Option<Epoch>, rebuild: &Rebuild) -> Rivals {
+    pub fn new(
+        sources: Vec<NodeId>,
+        latest: Option<Epoch>,
+        removals: &Removals,
+        rebuild: &Rebuild,
+    ) -> Rivals {
         Rivals {
             sources,
             latest,
+            last_reset: removals.last_reset,
+            doubted_after: removals.doubted_after,
             held_back: Table::new(rebuild.proven().settings()),
             found: None,
             judging: Some(0),
@@ -119,12 +130,16 @@ impl Look<'_> {
             found.insert(&register.newest(), true);
         }
         for rival in found.range(range).map(|it| it.newest()) {
-            let epoch = self.best(rival.key()).map_or(0, |it| it.newest_tag().epoch);
+            let epoch = self.best(rival.key()).map_or(self.horizon(), |it| it.newest_tag()).epoch;
             let is_lifted = rival.tag().epoch >= epoch;
             let lifted = if is_lifted { rival } else { rival.lifted(epoch) };
             self.rivals.held_back.insert(&lifted, true);
         }
         found.range_len(range) > 0
+    }
+
+    fn horizon(&self) -> Tag {
+        self.rebuild.proven().horizon()
     }
 
     fn best(&self, key: &[u8]) -> Option<Register<'_>> {
@@ -134,13 +149,16 @@ impl Look<'_> {
 
     fn is_rival(&self, key: &[u8], rank @ (tag, _): (Tag, bool)) -> bool {
         let best = self.best(key);
-        let held @ (in_force, _) = best.as_ref().map_or((Tag::NONE, true), |it| it.rank());
+        let held @ (in_force, _) = best.as_ref().map_or((self.horizon(), true), |it| it.rank());
         if let Some(latest) = self.rivals.latest.filter(|_| rank > held) {
             let is_blind = !Proposal::of(tag, 0).is_of_a_change();
             return is_blind
                 || tag.epoch >= latest
                 || tag.version > in_force.version
                 || tag == in_force;
+        }
+        if self.rivals.latest.is_some() && in_force.is_horizon() {
+            return tag.version > 0 && tag.epoch >= self.rivals.last_reset;
         }
         let best =
             best.filter(|it| it.packed().is_lifted() && it.newest_tag().version < tag.version);
@@ -168,6 +186,15 @@ impl Target for Look<'_> {
         self.rebuild.confirm(range, except);
     }
 
+    fn believes(&self, horizon: Tag) -> bool {
+        self.rivals.found.is_none()
+            && self.rivals.doubted_after.is_none_or(|it| horizon.epoch <= it)
+    }
+
+    fn take_horizon(&mut self, horizon: Tag, shard: ShardId, log: &dyn Log) {
+        self.rebuild.take_horizon(horizon, shard, log);
+    }
+
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
         let (key, tag) = (record.key(), record.tag());
         let is_rival = self.is_rival(key, record.rank());
@@ -176,7 +203,8 @@ impl Target for Look<'_> {
                 found.insert(record, true);
             }
         } else if tag.version < self.rebuild.cached().newest_tag(key).version {
-            self.rivals.held_back.insert(record, true);
+            let absent = self.rebuild.hold_place(key);
+            absent.iter().chain([record]).for_each(|it| _ = self.rivals.held_back.insert(it, true));
         } else {
             self.rebuild.learn(record, is_settled, shard, log);
         }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::collector::Collector;
 use super::lives::Lives;
 use super::logged::Logged;
 use super::promises::Promises;
@@ -17,9 +18,9 @@ use crate::timing::is_due;
 use crate::unique::Unique;
 use crate::watch::feed::Feed;
 use crate::{
-    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Held, Limits, Log, MembershipNumber,
-    Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Reading, Record, Refusal, Report,
-    Request, RoundId, ShardId, Tag,
+    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Held, Lack, Limits, Log,
+    MembershipNumber, Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Reading, Record,
+    Refusal, Report, Request, RoundId, ShardId, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -37,7 +38,8 @@ pub(super) struct Serving {
     epoch: Epoch,
     /// As the vouch gave it, or the members that this one recovered among.
     pub era: Era,
-    table: Table,
+    pub table: Table,
+    pub collector: Collector,
     pub logged: Logged,
     pub promises: Promises,
     pub quota: Quota,
@@ -48,6 +50,8 @@ pub(super) struct Serving {
     catch_ups: usize,
     /// The last few that a poll has found. A peer that reports one of them had nothing that this member lacks.
     recent_digests: VecDeque<Digest>,
+    /// When a catch-up was last due.
+    digest_at_catch_up: Option<Digest>,
     /// How often this catch-up has left a slow peer.
     catch_up_departures: u32,
     /// The ballot of the last order of a move that has been carried out.
@@ -70,9 +74,12 @@ struct Copying {
 impl Serving {
     /// `logged` is of `table`.
     pub fn new(epoch: Epoch, table: Table, logged: Logged, lives: Option<Lives>) -> Serving {
+        let mut collector = Collector::default();
+        collector.has_tombstones = table.size().live < table.size().registers;
         Serving {
             epoch,
             era: 0,
+            collector,
             table,
             logged,
             promises: Promises::new(epoch),
@@ -82,6 +89,7 @@ impl Serving {
             catch_up_with: None,
             catch_ups: 0,
             recent_digests: VecDeque::new(),
+            digest_at_catch_up: None,
             catch_up_departures: 0,
             obeyed: 0,
             copy: None,
@@ -137,16 +145,22 @@ impl Serving {
             }
             Request::Read { key, have } => match self.table.get(&key) {
                 register if from == me.node && register.is_none_or(|it| it.is_settled()) => {
-                    Answer::AtRest(read(register, have), self.table.secret_digest())
+                    Answer::AtRest(self.read(register, have), self.table.secret_digest())
                 }
-                register => Answer::Read(read(register, have)),
+                register => Answer::Read(self.read(register, have)),
             },
             // The digest covers every register's newest and settled tags. So this one is at rest
             // here too, and at rest only the settled record is exposed.
-            Request::Compare { have, digest, .. } if digest == self.table.secret_digest() => {
+            // But a key that both lack may have been written and forgotten here since the other's horizon.
+            Request::Compare { have, digest, .. }
+                if digest == self.table.secret_digest()
+                    && !(have.is_horizon() && have < self.table.horizon()) =>
+            {
                 Answer::Read(Reading { exposed: Exposure::firm(have), ..Reading::default() })
             }
-            Request::Compare { key, have, .. } => Answer::Read(read(self.table.get(&key), have)),
+            Request::Compare { key, have, .. } => {
+                Answer::Read(self.read(self.table.get(&key), have))
+            }
             Request::Query { key, version, size_bytes, prepare } => {
                 // Only replicas' promises count, and every write quorum has one of each read quorum of those.
                 let prepare = prepare.filter(|_| !me.is_notary);
@@ -209,7 +223,8 @@ impl Serving {
     }
 
     pub fn has_settled(&self, record: &Record) -> bool {
-        self.table.get(record.key()).map_or(Tag::NONE, |it| it.settled_tag()) >= record.tag()
+        self.table.get(record.key()).map_or(self.table.horizon(), |it| it.settled_tag())
+            >= record.tag()
     }
 
     pub fn begin_copy(&mut self, ballot: Epoch, me: NodeId) {
@@ -228,10 +243,12 @@ impl Serving {
 
     pub fn on_new_membership(&mut self) {
         self.promises.on_new_membership();
+        self.collector.forget_witnesses();
         self.copy = None;
     }
 
     pub fn forget_witnesses(&mut self, me: NodeId) {
+        self.collector.forget_witnesses();
         if let Some(copy) = self.copy.as_mut().filter(|copy| copy.logged.is_none()) {
             copy.witnesses = Witnesses::including(me);
         }
@@ -245,6 +262,7 @@ impl Serving {
         self.catch_up.is_none()
             && self.catch_up_with.is_none()
             && self.copy.is_none()
+            && self.collector.is_idle()
             && self.promises.is_empty()
             && self.table.totals().unsettled == 0
     }
@@ -256,6 +274,7 @@ impl Serving {
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
+        self.collect(peers, context);
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
@@ -267,6 +286,7 @@ impl Serving {
             copy.witnesses.on_page(arrival, self);
             self.copy = Some(copy);
         }
+        self.on_collector_page(arrival);
     }
 
     pub fn dismantle(&mut self) -> Rebuild {
@@ -281,10 +301,15 @@ impl Serving {
         wants_value: bool,
         membership: MembershipNumber,
     ) -> Peeked<Held<'a>> {
-        let Reading { exposed, settled, lacks_value, .. } = read_in_place(register, Tag::NONE);
-        let is_settling = exposed.highest() > settled.map_or(Tag::NONE, Held::tag) && !lacks_value;
+        let Reading { exposed, settled, lacks, .. } =
+            read_in_place(register, Tag::NONE, self.table.horizon());
+        let is_settling = match lacks {
+            Lack::Nothing => exposed.highest() > settled.map_or(Tag::NONE, Held::tag),
+            Lack::Value => false,
+            Lack::Record => exposed.conditional.is_some(),
+        };
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
-        let reading = Reading { exposed, settled, unsettled: None, lacks_value };
+        let reading = Reading { exposed, settled, unsettled: None, lacks };
         Peeked {
             epoch: Period { epoch: self.epoch, era: self.era },
             membership,
@@ -294,6 +319,10 @@ impl Serving {
             processes: Default::default(),
             roll: None,
         }
+    }
+
+    fn read(&self, register: Option<Register>, have: Tag) -> Reading {
+        read_in_place(register.as_ref(), have, self.table.horizon()).map(|it| it.to_record())
     }
 
     fn store_limits(&mut self, limits: Limits, me: Me) -> Answer {
@@ -312,7 +341,8 @@ impl Serving {
         let mut is_settled = register.is_none_or(|it| it.is_settled());
         let grows = register.is_none_or(|it| size_bytes > it.size_bytes());
         let is_needed = |tag: Tag| tag.version >= version.max(prepare.is_none().into());
-        let mut newest = register.map(|it| (it.newest_tag(), it.content()));
+        let absent = (self.table.horizon(), Content::Tombstone);
+        let mut newest = Some(register.map_or(absent, |it| (it.newest_tag(), it.content())));
         let mut record = register.filter(|it| is_needed(it.newest_tag())).map(|it| it.newest());
         // The contest for a version goes on beneath a higher one, so that each contender learns who won.
         if let Some(&since) = prepare.and_then(|prepare| prepare.attempts.first())
@@ -370,6 +400,10 @@ impl Serving {
         let due = *self.catch_up_at.get_or_insert(context.now.saturating_add(stagger));
         if self.catch_up.is_none() && is_due(due, CATCH_UP_INTERVAL, context.now) {
             self.catch_up_at = Some(context.now.saturating_add(CATCH_UP_INTERVAL));
+            // A peer that has forgotten a key can come back to a digest from before that was written.
+            if self.digest_at_catch_up.replace(self.table.digest()) == Some(self.table.digest()) {
+                self.recent_digests.truncate(1);
+            }
             let differing = self.differing(peers, context);
             (self.catch_ups, self.catch_up_departures) = (self.catch_ups + 1, 0);
             let turn = self.catch_ups.checked_rem(differing.len());
@@ -420,7 +454,16 @@ impl Target for Serving {
         self.promises.copied = self.promises.copied.max(limits.of_earlier_memberships);
     }
 
+    fn take_horizon(&mut self, horizon: Tag, shard: ShardId, log: &dyn Log) {
+        self.raise_horizon(horizon, shard, log);
+    }
+
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
+        if self.is_below_horizon(record) {
+            return;
+        }
+        self.collector.has_tombstones |=
+            record.content() == Content::Tombstone && record.tag().version == 0;
         if is_settled {
             self.on_settled(record.key());
         }
@@ -430,24 +473,32 @@ impl Target for Serving {
     }
 }
 
-fn read(register: Option<Register>, have: Tag) -> Reading {
-    read_in_place(register.as_ref(), have).map(|it| it.to_record())
-}
-
 /// Records at or below `have` are left out.
 #[inline]
-fn read_in_place<'a>(register: Option<&'a Register>, have: Tag) -> Reading<Held<'a>> {
-    let Some(register) = register else { return Reading::of_nothing() };
+fn read_in_place<'a>(register: Option<&'a Register>, have: Tag, horizon: Tag) -> Reading<Held<'a>> {
+    let Some(register) = register else {
+        return Reading {
+            exposed: Exposure::firm(horizon),
+            lacks: Lack::Record,
+            ..Reading::of_nothing()
+        };
+    };
     let exposed = register.exposed();
     let is_whole = register.settled_content() != Some(Content::Bare);
     let (highest, settled) =
         (exposed.highest(), if is_whole { register.settled_tag() } else { Tag::NONE });
-    let is_needed = highest > have && highest > settled;
+    let is_absent =
+        settled == Tag::NONE && register.pending().is_some_and(|it| it.absent_at == exposed.firm);
+    let is_needed = highest > have && highest > if is_absent { exposed.firm } else { settled };
     let unsettled = register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
     Reading {
         exposed,
         settled: if settled > have { register.settled_in_place() } else { None },
         unsettled: unsettled.map(Held::from),
-        lacks_value: register.content() == Content::Bare,
+        lacks: match register.content() {
+            Content::Bare => Lack::Value,
+            _ if is_absent => Lack::Record,
+            _ => Lack::Nothing,
+        },
     }
 }

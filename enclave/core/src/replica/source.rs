@@ -35,7 +35,9 @@ impl PageDraft {
         let PageDraft { round, shard, page, roll } = self;
         let page = page.map(|draft| match draft {
             Draft::Done(page) => page,
-            Draft::Ranges(table, questions) => Page::Ranges(answer(&table, questions)),
+            Draft::Ranges(table, questions) => {
+                Page::Ranges(answer(&table, questions), table.horizon())
+            }
         });
         let page = page.map(|page| match roll {
             Some(roll) => Page::WithRoll(roll, Box::new(page)),
@@ -47,10 +49,11 @@ impl PageDraft {
 
 pub(super) fn serve(table: &Table, limits: Limits, pull: Pull) -> Draft {
     match pull {
-        Pull::Fingerprint => Draft::Done(Page::Fingerprint {
+        Pull::Fingerprint | Pull::Promise(_) => Draft::Done(Page::Fingerprint {
             fingerprint: table.fingerprint(),
             usage: table.usage(),
             limits,
+            horizon: table.horizon(),
         }),
         Pull::Ranges(mut questions) => {
             questions.truncate(most_questions(table.settings()));

@@ -6,9 +6,10 @@
 //!
 //! There is no snapshot. When a transfer is done, then for each register there was a moment after
 //! it began at which the peer was the `Source` asked for and held no tag that the target lacks,
-//! nor the value of a tag that the target has bare.
+//! nor the value of a tag that the target has bare. A key that the peer lacks counts as a tombstone at its
+//! [horizon](crate::horizon), so a transfer begins again if that moves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
@@ -17,7 +18,7 @@ use crate::table::Table;
 use crate::timing::TARGET;
 use crate::{
     Checksum, Difference, Fingerprint, HashRange, Key, Limits, Log, NodeId, Page, Parts, Pull,
-    Question, RangeAnswer, Record, ShardId, Usage,
+    Question, RangeAnswer, Record, ShardId, Tag, Usage,
 };
 
 /// Four parts at a step take the fewest bytes. A distant peer is asked for more, and for fuller pages, to save round trips.
@@ -44,6 +45,14 @@ pub(super) trait Target {
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log);
 
+    /// Whether a peer's horizon counts.
+    fn believes(&self, _horizon: Tag) -> bool {
+        true
+    }
+
+    /// It has all that a peer with this horizon had.
+    fn take_horizon(&mut self, horizon: Tag, shard: ShardId, log: &dyn Log);
+
     /// As [`Target::learn`] of each.
     fn learn_settled(&mut self, records: &[Parts], shard: ShardId, log: &dyn Log) {
         records.iter().for_each(|record| self.learn(&record.assemble(), true, shard, log));
@@ -55,6 +64,9 @@ pub(super) struct Transfer {
     puller: Puller,
     /// `None` until the peer has answered.
     peer_usage: Option<Usage>,
+    peer_horizon: Tag,
+    /// What it asks first.
+    opening: Pull,
     /// The ranges that differ and that no pull in flight asks about, each with whether to fetch all of it.
     differing: BTreeMap<HashRange, bool>,
     positions_left: u128,
@@ -62,8 +74,18 @@ pub(super) struct Transfer {
 
 impl Transfer {
     pub fn new(puller: Puller) -> Transfer {
-        let positions_left = HashRange::ALL.width();
-        Transfer { puller, peer_usage: None, differing: BTreeMap::new(), positions_left }
+        Transfer::opening_with(Pull::Fingerprint, puller)
+    }
+
+    pub fn opening_with(opening: Pull, puller: Puller) -> Transfer {
+        Transfer {
+            puller,
+            peer_usage: None,
+            peer_horizon: Tag::NONE,
+            opening,
+            differing: BTreeMap::new(),
+            positions_left: HashRange::ALL.width(),
+        }
     }
 
     pub fn peer(&self) -> NodeId {
@@ -88,7 +110,7 @@ impl Transfer {
     pub fn poll(&mut self, table: &Table, context: &mut Context) -> Progress {
         let is_near = context.out.distance_to(self.puller.peer) < TARGET;
         self.puller.poll(context, |is_idle| match self.peer_usage {
-            None => is_idle.then_some(Pull::Fingerprint),
+            None => is_idle.then(|| self.opening.clone()),
             Some(_) if self.differing.is_empty() => None,
             Some(usage) => Some(next_pull(&mut self.differing, table, usage, is_near)),
         })
@@ -96,14 +118,22 @@ impl Transfer {
 
     pub fn on_page(&mut self, arrival: &mut Arrival, target: &mut impl Target) {
         match self.puller.accept(arrival) {
-            None => {}
-            Some((Pull::Fingerprint, Page::Fingerprint { fingerprint, usage, limits })) => {
+            None => return,
+            Some((
+                Pull::Fingerprint | Pull::Promise(_),
+                Page::Fingerprint { fingerprint, usage, limits, horizon },
+            )) => {
+                self.peer_horizon = horizon;
                 target.begin(limits);
                 target.expect(usage, arrival.shard, arrival.log);
                 self.peer_usage = Some(usage);
                 self.compare(HashRange::ALL, fingerprint, target);
             }
-            Some((Pull::Ranges(questions), Page::Ranges(answers))) => {
+            Some((Pull::Ranges(_), Page::Ranges(_, horizon))) if horizon != self.peer_horizon => {
+                self.puller.begin_again();
+                *self = Transfer::opening_with(self.opening.clone(), self.puller.clone());
+            }
+            Some((Pull::Ranges(questions), Page::Ranges(answers, _))) => {
                 let mut answers = answers.into_iter();
                 for (range, question) in questions {
                     match (question, answers.next()) {
@@ -123,6 +153,14 @@ impl Transfer {
             }
             Some(_) => self.puller.is_refused = true,
         }
+        if let (0, Some(horizon)) = (self.positions_left, self.horizon(target)) {
+            target.take_horizon(horizon, arrival.shard, arrival.log);
+        }
+    }
+
+    /// The peer's, if it has one that counts.
+    fn horizon(&self, target: &impl Target) -> Option<Tag> {
+        Some(self.peer_horizon).filter(|&it| it != Tag::NONE && target.believes(it))
     }
 
     fn compare_parts(
@@ -142,7 +180,8 @@ impl Transfer {
         let table = target.compared();
         // A fingerprint says nothing of values.
         let is_same = theirs == table.range_fingerprint(range) && !table.has_bare_tags(range);
-        if is_same || (theirs == table.empty_fingerprint() && !target.has_unconfirmed()) {
+        let does_absence_count = target.has_unconfirmed() || self.horizon(target).is_some();
+        if is_same || (theirs == table.empty_fingerprint() && !does_absence_count) {
             target.confirm(range, &[]);
             self.positions_left -= range.width();
         } else {
@@ -172,6 +211,21 @@ impl Transfer {
         }
         let others = Vec::from_iter(others.iter().map(|it| Key::new(it.key())));
         target.confirm(range, &others);
+        if let Some(horizon) = self.horizon(target).filter(|_| !others.is_empty()) {
+            let sent = BTreeSet::from_iter(
+                settled.iter().map(|it| it.key).chain(unsettled.iter().map(Record::key)),
+            );
+            for key in others.iter().filter(|key| !sent.contains(&key[..])) {
+                if target.compared().get(key).is_some_and(|it| it.newest_tag() < horizon) {
+                    target.learn(
+                        &Record::tombstone(key, horizon),
+                        true,
+                        arrival.shard,
+                        arrival.log,
+                    );
+                }
+            }
+        }
         target.learn_settled(&settled, arrival.shard, arrival.log);
         unsettled.iter().for_each(|record| target.learn(record, false, arrival.shard, arrival.log));
         self.positions_left -= range.width();

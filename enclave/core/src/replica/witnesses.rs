@@ -5,7 +5,7 @@ use super::pull::{Arrival, Progress, Puller};
 use super::transfer::{Target, Transfer};
 use crate::table::Table;
 use crate::voters::Voters;
-use crate::{Epoch, HashRange, NodeId, Report};
+use crate::{Epoch, HashRange, NodeId, Pull, Report};
 
 /// After this many failed passes, a member tries witnesses of the other kind, and so on in turn.
 const FAILURES_WITH_ONE_KIND: u32 = 4;
@@ -22,6 +22,8 @@ pub(super) struct Witnesses {
     departures: u32,
     found_slow: Voters,
     are_too_few: bool,
+    /// Each must first promise to store no plain record up to this counter.
+    promise: Option<u64>,
 }
 
 impl Witnesses {
@@ -30,6 +32,15 @@ impl Witnesses {
         let mut given = Voters::default();
         given.insert(me);
         Witnesses { heard: given.clone(), given, ..Witnesses::default() }
+    }
+
+    /// `me` is a replica, which promises once it has copied the rest.
+    pub fn promising(counter: u64, me: Option<NodeId>) -> Witnesses {
+        Witnesses { promise: Some(counter), ..me.map(Witnesses::including).unwrap_or_default() }
+    }
+
+    pub fn failures(&self) -> u32 {
+        self.failures
     }
 
     pub fn are_too_few(&self) -> bool {
@@ -69,7 +80,11 @@ impl Witnesses {
         while !context.membership.is_read_quorum(|node| self.heard.contains(node)) {
             if self.transfer.is_none() {
                 self.transfer = self.choose(epoch, peers, left.take(), context).map(|peer| {
-                    Transfer::new(Puller::new(peer, context.serving_in(epoch), self.failures))
+                    let puller = Puller::new(peer, context.serving_in(epoch), self.failures);
+                    Transfer::opening_with(
+                        self.promise.map_or(Pull::Fingerprint, Pull::Promise),
+                        puller,
+                    )
                 });
             }
             let Some(transfer) = &mut self.transfer else { return false };

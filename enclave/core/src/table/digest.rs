@@ -94,6 +94,12 @@ impl Secrets {
         Fingerprint::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
     }
 
+    pub fn fingerprint_with(&self, hidden: Digest, horizon: Tag) -> Fingerprint {
+        let mut hasher = blake3::Hasher::new_keyed(&self.fingerprint);
+        borsh::to_writer(&mut hasher, &(hidden, horizon)).expect("in memory");
+        Fingerprint::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))
+    }
+
     /// Of a register that is settled at this tag.
     pub fn digests(&self, key: &[u8], tag: Tag) -> Digests {
         #[cfg(test)]

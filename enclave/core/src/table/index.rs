@@ -98,6 +98,9 @@ impl Index {
 
     pub fn remove(&mut self, slot: usize, prefix: Prefix) {
         self.entries.remove(slot);
+        if self.entries.capacity() > self.len() + self.len() / 8 + 16 {
+            self.entries.shrink_to_fit();
+        }
         self.starts[prefix.cell + 1..].iter_mut().for_each(|start| *start -= 1);
     }
 }

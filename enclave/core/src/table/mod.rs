@@ -50,6 +50,8 @@ pub(crate) struct Table {
     segments: Directory,
     highest_epoch: Epoch,
     written_epoch: Epoch,
+    /// See [`crate::horizon`]. Whoever inserts a record below it must first see to the key's absence.
+    horizon: Tag,
 }
 
 impl Table {
@@ -60,6 +62,7 @@ impl Table {
             segments: Directory::default(),
             highest_epoch: 0,
             written_epoch: 0,
+            horizon: Tag::NONE,
         }
     }
 
@@ -76,7 +79,7 @@ impl Table {
     fn emptied(&self) -> Table {
         let (segments, highest_epoch, written_epoch) = Default::default();
         let (settings, secrets) = (Arc::clone(&self.settings), self.secrets.clone());
-        Table { settings, secrets, segments, highest_epoch, written_epoch }
+        Table { settings, secrets, segments, highest_epoch, written_epoch, horizon: Tag::NONE }
     }
 
     /// Where a key comes in hash order, on every member.
@@ -104,6 +107,14 @@ impl Table {
 
     pub fn fingerprint(&self) -> Fingerprint {
         self.secrets.fingerprint(self.totals().digests.hidden)
+    }
+
+    /// Covers the horizon too. Without one it is the fingerprint, which older releases recorded at a stop.
+    pub fn state_fingerprint(&self) -> Fingerprint {
+        match self.horizon {
+            Tag::NONE => self.fingerprint(),
+            horizon => self.secrets.fingerprint_with(self.totals().digests.hidden, horizon),
+        }
     }
 
     pub fn digest(&self) -> Digest {
@@ -135,6 +146,17 @@ impl Table {
         self.written_epoch
     }
 
+    pub fn horizon(&self) -> Tag {
+        self.horizon
+    }
+
+    /// It shows that its epoch has served, as the tombstones that it stands for did.
+    pub fn set_horizon(&mut self, horizon: Tag) {
+        self.horizon = horizon;
+        self.highest_epoch = self.highest_epoch.max(horizon.epoch);
+        self.written_epoch = self.written_epoch.max(horizon.epoch);
+    }
+
     /// Adds a record. If it became its register's newest, returns the tag that was, or [`Tag::NONE`].
     pub fn insert(&mut self, record: &Record, is_settled: bool) -> Option<Tag> {
         let (tag, position) = (record.tag(), self.position(record.key()));
@@ -146,8 +168,12 @@ impl Table {
         let slot = found.map_or(Err(0), |(_, slot)| slot);
         if held.is_none_or(|held| record.rank() > held.rank()) {
             let replaced = held.map_or(Tag::NONE, |held| held.newest_tag());
+            let horizon = self.horizon;
             self.update(position, |it, secrets| {
-                it.store_newest(slot, position, record, is_settled, secrets)
+                it.store_newest(slot, position, record, is_settled, secrets);
+                if let Some(pending) = slot.err().and_then(|new| it.pending_mut(new)) {
+                    pending.absent_at = horizon;
+                }
             });
             return Some(replaced);
         }
@@ -177,7 +203,9 @@ impl Table {
             let is_held = pending.newest().tag() >= confirmation.tag;
             is_held.then(|| pending.confirmations.add(confirmation)).is_some()
         });
-        confirmed.unwrap_or_else(|| self.newest_tag(key) >= confirmation.tag)
+        confirmed.unwrap_or_else(|| {
+            self.get(key).map_or(self.horizon, |it| it.newest_tag()) >= confirmation.tag
+        })
     }
 
     /// `None` unless a write is under way. `update` must leave the register's records as they are.
@@ -309,7 +337,7 @@ fn exceeds_limits(segment: &Segment, times: usize, settings: &Settings) -> bool 
 /// For the model checker, which must tell states apart.
 impl Hash for Table {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.totals().registers.hash(state);
+        (self.totals().registers, self.horizon).hash(state);
         self.range(HashRange::ALL).for_each(|it| (it.newest(), it.pending()).hash(state));
     }
 }

@@ -78,13 +78,23 @@ impl Table {
         parts.flat_map(|part| self.range(part)).filter(|it| it.content() == Content::Bare)
     }
 
+    /// The first range from this position on that may have a tombstone. It has at most a page of registers,
+    /// and comes within as many segments.
+    pub fn next_with_tombstones(&self, position: u64) -> Option<HashRange> {
+        let mut segments = self.segments.overlapping(position..=u64::MAX).enumerate();
+        let (_, segment) = segments.find(|(passed, it)| {
+            it.totals.live < it.totals.registers || *passed >= self.settings.page_keys
+        })?;
+        Some(self.range_at(position.max(segment.range.first()), self.settings.page_keys))
+    }
+
     pub fn has_bare_tags(&self, range: HashRange) -> bool {
         self.bare_tags(range).next().is_some()
     }
 
     /// A table with just the segments that overlap these positions, which it shares with this one.
     pub fn share(&self, positions: impl IntoIterator<Item = RangeInclusive<u64>>) -> Table {
-        let mut part = self.emptied();
+        let mut part = Table { horizon: self.horizon, ..self.emptied() };
         for segment in positions.into_iter().flat_map(|it| self.segments.overlapping(it)) {
             if part.segments.get(segment.range.first()).is_none() {
                 part.segments.put(Arc::clone(segment));

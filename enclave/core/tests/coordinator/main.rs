@@ -138,7 +138,7 @@ fn unsettled() -> Answer {
         exposed: Exposure::firm(record(2).tag()),
         settled: Some(record(1)),
         unsettled: Some(record(2)),
-        lacks_value: false,
+        lacks: pawl_core::Lack::Nothing,
     })
 }
 

@@ -84,7 +84,8 @@ fn a_write_queries_notaries_that_were_at_their_quota() {
 #[test]
 fn a_register_is_called_lost_only_once_every_notary_has_answered() {
     let exposed = Exposure::firm(record(1).tag());
-    let bare = Answer::Read(Reading { exposed, lacks_value: true, ..Reading::default() });
+    let bare =
+        Answer::Read(Reading { exposed, lacks: pawl_core::Lack::Value, ..Reading::default() });
     let mut rig = after_a_write(8, &STORED);
     rig.coordinator.on_unreachable(7);
     rig.submit(read());

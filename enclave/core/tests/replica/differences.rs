@@ -121,7 +121,7 @@ fn a_page_and_a_scan_are_of_the_moment_at_which_they_began() {
         (rig.replica.draft_page(1, 0, Source::Any, pull), rig.replica.begin_scan(next));
     rig.store(&record(2));
 
-    let Message::Page { page: Some(Page::Ranges(answers)), .. } = draft.finish().message else {
+    let Message::Page { page: Some(Page::Ranges(answers, _)), .. } = draft.finish().message else {
         panic!("no page")
     };
     let [RangeAnswer::Records(found)] = &answers[..] else { panic!("no records") };
@@ -142,7 +142,7 @@ fn ranges_that_a_page_has_no_room_for_are_asked_for_again() {
     let is_cut_short = |pair: &[Message]| match pair {
         [
             Message::Pull { pull: Pull::Ranges(asked), .. },
-            Message::Page { page: Some(Page::Ranges(answers)), .. },
+            Message::Page { page: Some(Page::Ranges(answers, _)), .. },
         ] => answers.len() < asked.len() && matches!(answers[0], RangeAnswer::Parts(_)),
         _ => false,
     };

@@ -34,6 +34,7 @@ fn a_gathering_that_copies_only_values_shows_progress() {
             sources: vec![ME, 1],
             lift_below: None,
             resets: Vec::new(),
+            removals: Default::default(),
             outdated: None,
             may_open: true,
         },

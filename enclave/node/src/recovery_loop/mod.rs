@@ -27,6 +27,7 @@ const ROUNDS_INTERVAL: Micros = pawl_core::TICK;
 /// A recovery loop asks for a few pages of a move in this time, so that the witnesses' locks and this
 /// node's cores are mostly free for clients.
 const MOVE_INTERVAL: Micros = 4 * pawl_core::GRANULE;
+const SCAN_TIME: Micros = MOVE_INTERVAL / 4;
 /// It tries this many shards for those pages, since some have theirs in flight or lack witnesses.
 const MOVES_TRIED: usize = 4;
 /// A move adds nothing to the log while this much is waiting, since live writes queue behind it.
@@ -43,6 +44,8 @@ pub(crate) struct RecoveryLoop {
     move_at: Option<Micros>,
     /// Counts the polls for moves, to give each shard its turn.
     move_polls: usize,
+    /// When members may next look through their tombstones.
+    scan_at: Micros,
 }
 
 impl RecoveryLoop {
@@ -55,6 +58,7 @@ impl RecoveryLoop {
             rounds_at: 0,
             move_at: None,
             move_polls: 0,
+            scan_at: 0,
             node,
         })
     }
@@ -63,6 +67,7 @@ impl RecoveryLoop {
         self.dial_first_witnesses();
         loop {
             let timers = self.move_at.into_iter().chain(self.agenda.owed_pass_at());
+            let timers = timers.chain(self.pacer.is_scanning().then_some(self.scan_at));
             let due_at = timers.fold(self.rounds_at, Micros::min);
             let due_at = if std::mem::take(&mut self.pacer.unfinished) > 0 { 0 } else { due_at };
             self.exchange.begin_turn(Some(due_at.saturating_sub(self.node.now())), |_, _| {})?;
@@ -72,6 +77,7 @@ impl RecoveryLoop {
             self.pacer.note_lost_pages(&self.node, &mut self.exchange.links);
             self.rebuild();
             self.carry_moves();
+            self.scan_for_tombstones();
             self.pacer.poll_deferred(&self.node, &mut self.exchange.links);
             if self.exchange.links.now >= self.rounds_at {
                 self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;
@@ -123,6 +129,18 @@ impl RecoveryLoop {
             self.pacer.poll_or_hold(node, shard, is_held, &mut self.exchange.links);
             if self.pacer.has_just_asked(shard, now) {
                 break;
+            }
+        }
+    }
+
+    /// Takes turns for up to [`SCAN_TIME`], and then leaves the rest of a [`MOVE_INTERVAL`] to clients.
+    fn scan_for_tombstones(&mut self) {
+        let began = self.exchange.links.now;
+        if self.pacer.is_scanning() && began >= self.scan_at {
+            self.scan_at = began + MOVE_INTERVAL;
+            self.pacer.scan_on(&self.node, &mut self.exchange.links);
+            while self.pacer.is_scanning() && self.node.now() < began + SCAN_TIME {
+                self.pacer.scan_on(&self.node, &mut self.exchange.links);
             }
         }
     }

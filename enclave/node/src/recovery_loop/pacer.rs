@@ -29,6 +29,8 @@ pub(super) struct Pacer {
     /// Serving members that were polled while too many pages were in flight. One may be catching up,
     /// which should not wait for the next round.
     deferred: VecDeque<ShardId>,
+    /// Serving members that are part of the way through their tombstones.
+    scanning: VecDeque<ShardId>,
     awaited: Awaited,
     /// The polls since the loop last waited that have left a member wanting another turn.
     pub unfinished: usize,
@@ -95,7 +97,24 @@ impl Pacer {
             replica.poll(now, &peers, must_wait, &shards.log, out);
             replica.wants_another_turn(&shards.log)
         });
-        self.unfinished += usize::from(wants_more == Some(true) && !must_wait);
+        if wants_more != Some(true) || must_wait {
+            return;
+        }
+        if !shards.is_serving(shard) {
+            self.unfinished += 1;
+        } else if !self.scanning.contains(&shard) {
+            self.scanning.push_back(shard);
+        }
+    }
+
+    pub fn is_scanning(&self) -> bool {
+        !self.scanning.is_empty()
+    }
+
+    pub fn scan_on(&mut self, node: &Node, links: &mut Links) {
+        if let Some(shard) = self.scanning.pop_front() {
+            self.poll(node, shard, links);
+        }
     }
 
     pub fn poll_deferred(&mut self, node: &Node, links: &mut Links) {

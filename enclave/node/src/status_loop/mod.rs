@@ -581,6 +581,9 @@ impl StatusLoop {
             {
                 coordinator.finish_abandoned(shard, epoch, record, links.now, links);
             }
+            if let Some(limits) = self.node.shards.with(shard, |it| it.wanted_limits()).flatten() {
+                coordinator.raise_limits(shard, limits, links.now, links);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod clones;
 mod leases;
 mod moves;
 mod operator;
+mod tombstones;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;

@@ -70,6 +70,9 @@ impl World {
         self.wait_for("replicas to agree", self.agenda.now() + CATCH_UP, |world| {
             world.shards().all(|shard| world.is_agreed(shard))
         });
+        if self.plan.collection_period.is_some() {
+            self.demand_collection();
+        }
         self.demand_service(&self.shards().collect::<Vec<_>>(), self.agenda.now());
     }
 

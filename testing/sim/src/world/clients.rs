@@ -44,7 +44,7 @@ impl World {
                 if self.plan.has_changes && self.dice.chance(0.7) {
                     return self.any_change(key, version);
                 }
-                self.oracle.new_write(version, self.dice.chance(0.15))
+                self.oracle.new_write(version, self.dice.chance(self.plan.deletes))
             }
         }
     }
@@ -123,6 +123,8 @@ impl World {
 
     pub fn judge(&mut self, ticket: Ticket, outcome: &Outcome) {
         self.trace(format_args!("OUTCOME {ticket}: {outcome:x?}"));
+        let is_forgotten = *outcome == Outcome::Read(None) && self.oracle.had_a_record(ticket);
+        self.coverage.add(Mark::ReadForgotten, is_forgotten.into());
         let shard = self.oracle.on_outcome(ticket, outcome);
         let has_queued = self
             .listings

@@ -16,6 +16,7 @@ mod network;
 mod operator;
 mod oracle;
 mod plan;
+mod tombstones;
 mod watches;
 
 use std::collections::BTreeMap;
@@ -97,7 +98,11 @@ impl World {
     fn new(seed: u64, is_traced: bool) -> World {
         let mut dice = Dice::new(seed);
         // Every other thousand seeds have changes.
-        let plan = Plan::draw(seed / 1000 % 2 == 1, &mut dice);
+        let mut plan = Plan::draw(seed / 1000 % 2 == 1, &mut dice);
+        // Two in every eight thousand forget their tombstones almost at once.
+        if seed / 2000 % 4 == 2 {
+            plan.add_collection(&mut dice);
+        }
         let settings = plan.settings(&mut dice);
         let mut world = World {
             machines: (0..plan.nodes as NodeId)

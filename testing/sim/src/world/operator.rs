@@ -80,7 +80,7 @@ impl World {
         self.begin_procedure(shard, goal, procedure);
     }
 
-    fn begin_procedure(&mut self, shard: ShardId, goal: Goal, mut procedure: Procedure) {
+    pub fn begin_procedure(&mut self, shard: ShardId, goal: Goal, mut procedure: Procedure) {
         procedure.set_clone_safe(self.plan.is_clone_safe);
         self.try_old_ledger(shard, goal, &procedure);
         self.desk(shard).running = Some(Command::Procedure(goal, Box::new(procedure)));
@@ -96,6 +96,9 @@ impl World {
         let is_running = matches!(desk.running, Some(Command::Procedure(Goal::Reset, _)));
         if !desk.ledger.is_initialised() || (is_running && self.dice.chance(0.8)) {
             return;
+        }
+        if self.plan.collection_period.is_some() && self.dice.chance(0.5) {
+            return self.command_erasure(key);
         }
         self.trace(format_args!("COMMAND Reset of key {key}: {intent:?}"));
         let record = self.oracle.on_reset(key, intent);
@@ -241,6 +244,10 @@ impl World {
             && let Some(record) = resets.iter().find(|it| it.tag().epoch == ballot)
         {
             self.oracle.on_reset_sent(shard, ballot, record);
+            self.note_record(record);
+        }
+        if let Action::Gather { removals, .. } = action {
+            self.note_erasure(shard, ballot, &removals.erased);
         }
         let backups = &mut self.desk(shard).backups;
         match action {
@@ -276,6 +283,9 @@ impl World {
                     Goal::Resume => self.coverage.hit(Mark::ResumedUnfinishedStop),
                     Goal::Salvage if gathering == Some((ballot, true)) => {
                         self.coverage.hit(Mark::SalvagedWithinBound);
+                        let has_horizon =
+                            self.machines.iter().any(|it| it.node.disk.horizon(shard).epoch > 0);
+                        self.coverage.add(Mark::SalvagedWithAHorizon, has_horizon.into());
                     }
                     Goal::Salvage => {
                         self.trace(format_args!("shard {shard} is salvaged beyond the bound"));

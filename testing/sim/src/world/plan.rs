@@ -39,6 +39,10 @@ pub struct Plan {
     pub versioned: f64,
     /// Most writes have a condition, or change a hash.
     pub has_changes: bool,
+    /// The chance that a blind or versioned write is a delete.
+    pub deletes: f64,
+    /// In place of the real one. Half of the resets are then erasures.
+    pub collection_period: Option<Micros>,
     pub faults: Vec<Fault>,
     pub fault_gap: Micros,
     pub downtime: Micros,
@@ -151,6 +155,8 @@ impl Plan {
             request_gap: calm_at / dice.pick(&[4, 8, 16]),
             versioned: dice.pick(if has_changes { &[0.0, 0.0, 0.1] } else { &[0.0, 0.1, 0.9] }),
             has_changes,
+            deletes: 0.15,
+            collection_period: None,
             faults,
             fault_gap: calm_at / dice.pick(if has_moves { &[2, 8, 16] } else { &[1, 2, 8] }),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
@@ -174,16 +180,26 @@ impl Plan {
         }
     }
 
+    pub fn add_collection(&mut self, dice: &mut Dice) {
+        self.collection_period = Some(dice.pick(&[1, 20, 200]) * MILLISECOND);
+        self.deletes = dice.pick(&[0.3, 0.6]);
+        // A register that has a version keeps its tombstone.
+        self.versioned *= dice.pick(&[0.0, 0.2, 1.0]);
+        self.calm_at = self.calm_at.max(4 * SECOND);
+    }
+
     /// Pages are tiny, so that a few keys fill several.
     pub fn settings(&self, dice: &mut Dice) -> Arc<Settings> {
         let memberships = (0..self.shards).map(|_| self.membership(dice));
-        Arc::new(Settings {
+        let settings = Settings {
             memberships: memberships.collect(),
             buckets: dice.pick(&[1, 2, 4]),
             page_keys: dice.pick(&[1, 2, 512]),
             page_bytes: dice.pick(&[64, 512, 1 << 18]),
             ..Settings::new(Vec::new(), [dice.below(256) as u8; 32])
-        })
+        };
+        let collection_period = self.collection_period.unwrap_or(settings.collection_period);
+        Arc::new(Settings { collection_period, ..settings })
     }
 
     fn membership(&self, dice: &mut Dice) -> Membership {

@@ -290,12 +290,14 @@ impl World {
             let (key, tag) = (change.key.len(), Tag::of(change.record.as_ref()));
             let (_, given) =
                 program.held.iter_mut().find(|it| it.0 == key).expect("it watches that");
-            if let Some((cursor, before)) = given.replace((change.cursor, tag)) {
+            let highest = given.filter(|_| change.record.is_none()).map_or(tag, |it| it.1);
+            if let Some((cursor, before)) = given.replace((change.cursor, highest)) {
                 let may_be_lost =
                     before.epoch < self.oracle.first_epoch(self.watching.registers[key].shard);
                 assert!(cursor != change.cursor, "program {index} was woken for nothing");
+                let is_forgotten = change.record.is_none() && self.oracle.deleted(key) > before;
                 assert!(
-                    tag > before || may_be_lost,
+                    tag > before || is_forgotten || may_be_lost,
                     "program {index} got {tag:x?} after {before:x?}"
                 );
             }

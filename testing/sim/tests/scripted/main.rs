@@ -16,6 +16,7 @@ mod fenced_notaries;
 mod fingerprints;
 mod gates;
 mod histories;
+mod horizons;
 mod kept_values;
 mod laggards;
 mod late_orders;
@@ -36,6 +37,7 @@ mod removed_rules;
 mod resets;
 mod revivals;
 mod stragglers;
+mod tombstones;
 mod transfers;
 mod watches;
 

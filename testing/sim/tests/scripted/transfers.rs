@@ -106,7 +106,7 @@ fn with_keys(count: u8) -> Script {
 /// The keys of each page that had any.
 fn fetched(shard: &Script) -> Vec<Vec<Key>> {
     let keys = |page: &Page| {
-        let Page::Ranges(answers) = page else { return Vec::new() };
+        let Page::Ranges(answers, _) = page else { return Vec::new() };
         let mut keys = Vec::new();
         for answer in answers {
             if let RangeAnswer::Records(difference) = answer {

@@ -14,6 +14,7 @@ mod dev;
 mod direct;
 mod encrypted_keys;
 #[cfg(target_os = "linux")]
+mod erase;
 mod exhaustion;
 #[cfg(target_os = "linux")]
 mod full_disks;

@@ -133,6 +133,7 @@ fn a_replayed_reset_does_nothing() {
                 sources: vec![0, 1, 2, 3, 4],
                 lift_below: None,
                 resets,
+                removals: Default::default(),
                 outdated: None,
                 may_open: true,
             },

@@ -52,6 +52,8 @@ struct Register {
     bucket: u16,
     /// The highest tag of a complete record.
     complete: Tag,
+    /// The highest tag of a plain tombstone that has been sent to any member.
+    deleted: Tag,
 }
 
 struct Request {
@@ -80,7 +82,7 @@ impl Oracle {
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
             let (shard, bucket) = ((index % shards) as ShardId, bucket_of(settings, &key));
-            Register { key, shard, bucket, complete: Tag::NONE }
+            Register { key, shard, bucket, complete: Tag::NONE, deleted: Tag::NONE }
         };
         Oracle {
             value_bytes,
@@ -186,7 +188,8 @@ impl Oracle {
         (op.completed_ns, request.reply) = (self.moment, changes::reply_of(outcome));
         op.outcome = match outcome {
             Outcome::Read(record) => {
-                let (tag, floor) = (Tag::of(record.as_ref()), request.floors[op.key as usize]);
+                let floor = request.floors[op.key as usize];
+                let tag = record.as_ref().map_or(register.deleted, Record::tag);
                 // To the checker, a write from an earlier history may take effect at any time.
                 assert!(
                     tag >= floor && tag.epoch >= floor.epoch,
@@ -205,7 +208,7 @@ impl Oracle {
                     let belongs = (other.shard, other.bucket) == (register.shard, register.bucket);
                     let is_listed = keys.contains(&other.key);
                     let is_right =
-                        if belongs { is_listed || *floor == Tag::NONE } else { !is_listed };
+                        if belongs { is_listed || *floor <= other.deleted } else { !is_listed };
                     assert!(is_right, "listing {ticket} is wrong about {:?}", other.key);
                 }
                 pawl_check::Outcome::Refused
@@ -226,7 +229,25 @@ impl Oracle {
         register.shard
     }
 
+    pub fn had_a_record(&self, ticket: Ticket) -> bool {
+        let request = &self.requests[ticket as usize];
+        request.floors[request.op.key as usize] != Tag::NONE
+    }
+
+    /// The highest tag that a forgotten tombstone of this register can have had.
+    pub fn deleted(&self, key: usize) -> Tag {
+        self.registers[key].deleted
+    }
+
+    fn note_tombstone(&mut self, record: &Record, tag: Tag) {
+        if record.value().is_none() && tag.version == 0 {
+            let deleted = &mut self.registers[record.key().len()].deleted;
+            *deleted = tag.max(*deleted);
+        }
+    }
+
     pub fn on_store(&mut self, record: &Record) {
+        self.note_tombstone(record, record.tag());
         let value =
             record.value().and_then(<[u8]>::first_chunk).map_or(NIL, |it| u64::from_le_bytes(*it));
         let own = (Kind::Write, record.key().len() as u32, record.tag().version);
@@ -328,9 +349,11 @@ impl Register {
     /// A disk that the host has swapped is not held against the protocol.
     fn is_on_disk(&self, tag: Tag, machines: &[Machine], id: NodeId) -> bool {
         let machine = &machines[usize::from(id)];
+        let disk = &machine.node.disk;
         machine.has_been_cloned
             || machine.is_false[usize::from(self.shard)]
-            || Tag::of(machine.node.disk.record(self.shard, &self.key)) >= tag
+            || disk.record(self.shard, &self.key).map_or(disk.horizon(self.shard), Record::tag)
+                >= tag
     }
 }
 

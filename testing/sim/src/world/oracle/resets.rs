@@ -46,15 +46,17 @@ impl Oracle {
     }
 
     pub fn on_reset_sent(&mut self, shard: ShardId, ballot: Epoch, record: &Record) {
-        let resets = &mut self.resets[usize::from(shard)];
         let tag = Tag { epoch: ballot, ..record.tag() };
+        self.note_tombstone(record, tag);
+        let resets = &mut self.resets[usize::from(shard)];
         // A later command may send it, and not the one that was asked for it.
         let is_same = |(_, asked): &&(usize, Record)| {
             (asked.key(), asked.tag().version, asked.value())
                 == (record.key(), tag.version, record.value())
         };
         let &(request, _) = resets.requests.iter().rfind(is_same).expect("it was asked for");
-        if resets.attempts.iter().all(|attempt| attempt.tag != tag) {
+        let key_of = |request: usize| self.requests[request].op.key;
+        if resets.attempts.iter().all(|it| (it.tag, key_of(it.request)) != (tag, key_of(request))) {
             resets.attempts.push(Attempt { request, tag, sent_at: self.moment });
         }
     }

@@ -1,0 +1,52 @@
+# Giving back the memory of deleted keys
+
+## The problem
+
+A tombstone was kept for good, even for a key that had never existed. Deletes of absent keys put an empty cluster at its quota, and a merchant who had left stayed in memory and in every export.
+A tombstone cannot simply be dropped: a member that missed the delete, or an old disk in a salvage, would bring the value back.
+
+## The options
+
+Only the last was built. The others were ruled out by argument, and have no figures.
+
+| Option | Why not |
+|---|---|
+| Drop a tombstone once every member has it | One member that is away stops all collection, and a rolled-back disk still revives the value |
+| Drop it after a grace period | Safety would rest on a clock, which the host controls |
+| Drop tombstones only when an epoch opens | It needs the operator, and holds the shard still |
+| A horizon for each member | Chosen. [The protocol](../docs/protocol.md#forgetting-deleted-keys) has the rules, which were first checked in a model of one register |
+
+## What the model had left out
+
+- **The comparison of digests.** Two members that both lack a key have equal digests, though one has seen it come and go. Its short answer gave the other's horizon, and a third member's old value won.
+- **Catch-up.** A member takes a peer's report of one of its own recent digests to be old. With forgetting, a shard comes back to old digests, so a member that had missed a delete kept the value for good.
+- **A disk during a recovery.** A lagging witness put a deleted value on a true disk, and a tombstone could leave the disk before the horizon reached it.
+- **A salvage's own removals.** A record that is dropped with its history, or held back for a rival, leaves a key absent, and a horizon then calls it deleted.
+- **A resume.** An old disk can have the stop's keys and a lower horizon.
+- **A mistaken salvage.** Its horizons would bury all that it had lost. Versions now survive them, and `--redo` ignores them.
+- **Clocks.** The simulator found notaries that had forgotten a tombstone which the replicas' clocks called young, so the members never agreed. The same cause would have ended collection for good once a wrong clock had raised a shard's minimum. A minimum that is far ahead now stands in for the clock.
+
+## Keeping it off the path of requests
+
+The model puts the tombstone back when a store meets an absent key. That is an allocation and two hashes for every new key. The write's pending state holds the tag instead.
+A read of an absent key sends no record either: the horizon is its exposed tag, and a byte that was there already says so. The counts in `cost.rs` have not changed.
+
+A scan takes 512 registers at a time under the shard's lock, and at most about a quarter of a recovery loop's time. It passes over segments without tombstones. Members go by the same 30 s grid and pause before they forget, so that they copy each other while their tables still agree.
+
+An erasure is a reset of many keys, so it needed no new argument for a command that is cut short. A reset for each key would have opened half a million epochs in the run below.
+
+## Figures
+
+Five nodes with 200 shards shared 16 cores with the load, and a tenth of a core or less was stolen. The figures are node 0's. The release before has no erasure, so there is nothing to compare.
+
+`testing/benchmarks/deletes.py erase` removes 100,000 merchants of five registers each, and keeps 20,000. Every register then read as it should.
+
+| Run | `pawl erase` | Resident MB before they came | With them | 33 s after | Returned | Disk MB: before, with, after |
+|---|---|---|---|---|---|---|
+| 1, before the index shrank | 12.3 s | 72.6 | 149.8 | 82.9 | 87% | 21, 132, 32 |
+| 2 | 12.5 s | 61.6 | 166.6 | 85.0 | 78% | 22, 129, 33 |
+| 3 | 13.5 s | 58.0 | 162.6 | 88.3 | 71% | 22, 123, 33 |
+
+Every erased register had left the table within 23 s, so the quota has all their room back. **The aim of 90% of resident memory was missed,** and what holds the rest was not found. Buffers that grew during the import, and half-empty pages of the allocator, are the suspects. Shrinking the index made no difference that shows through the noise.
+
+`testing/benchmarks/deletes.py churn --seconds 155` sets and deletes 3,000 new keys a second. From 60 s to 150 s the node held 138,000 to 146,000 registers, 48 to 51 MB of memory and 15 to 22 MB of disk, while the keys written rose from 180,000 to 450,000. That is one run.

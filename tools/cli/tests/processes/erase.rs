@@ -1,0 +1,50 @@
+//! `pawl erase`, for a merchant who has left.
+
+use pawl_chaos::cluster::Cluster;
+
+use crate::support::*;
+
+fn await_registers(cluster: &Cluster, node: usize, count: usize) {
+    eventually("the registers to be freed", || {
+        http_get(cluster, node, "/metrics").contains(&format!("\npawl_registers {count}\n"))
+    });
+}
+
+#[test]
+fn erased_registers_are_freed_and_a_member_that_was_away_brings_none_back() {
+    let cluster = launch();
+    let mut client = connect(&cluster, 0);
+    for command in [
+        "PAWL.SET m:{1}:key 9 a",
+        "PAWL.DEL m:{1}:old 9",
+        "SET other:1 b",
+        "PAWL.SET m:{10}:key 9 c",
+    ] {
+        heals(&mut client, command, "OK");
+    }
+    await_registers(&cluster, 4, 4);
+    assert_says(&lacks_consent(&cluster, "erase m:{1}:"), "Nothing was changed");
+    assert_says(
+        &succeeds(&cluster, "erase m:{1}: --dry-run"),
+        "retired version again will succeed",
+    );
+    assert_says(&fails(&cluster, "erase m:* --yes"), "no wildcard");
+    heals(&mut client, "PAWL.SET m:{1}:old 8 late", "STALE");
+
+    cluster.kill(&[4]);
+    let list = cluster.dir().join("merchants");
+    std::fs::write(&list, "other:\r\nunknown:\r\n").unwrap();
+    succeeds(&cluster, &format!("erase m:{{1}}: --file={} --yes", list.display()));
+    await_registers(&cluster, 0, 1);
+
+    // Node 4 comes back with all four registers on its disk.
+    cluster.kill(&[0, 1, 2, 3]);
+    start(&cluster, &[0, 1, 2, 3, 4]);
+    succeeds(&cluster, "salvage --yes");
+    let mut client = connect(&cluster, 4);
+    heals(&mut client, "GET m:{1}:key", "nil");
+    heals(&mut client, "GET other:1", "nil");
+    heals(&mut client, "PAWL.SET m:{10}:key 8 late", "STALE");
+    cluster.nodes().for_each(|node| await_registers(&cluster, node, 1));
+    heals(&mut client, "PAWL.SET m:{1}:key 1 anew", "OK");
+}

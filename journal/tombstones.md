@@ -23,7 +23,7 @@ Only the last was built. The others were ruled out by argument, and have no figu
 - **A disk during a recovery.** A lagging witness put a deleted value on a true disk, and a tombstone could leave the disk before the horizon reached it.
 - **A salvage's own removals.** A record that is dropped with its history, or held back for a rival, leaves a key absent, and a horizon then calls it deleted.
 - **A resume.** An old disk can have the stop's keys and a lower horizon.
-- **A mistaken salvage.** Its horizons would bury all that it had lost. Versions now survive them, and `--redo` ignores them.
+- **A mistaken salvage.** Its horizons would bury all that it had lost. Versions survive them, and for plain keys the operator [must choose](#independent-testing).
 - **Clocks.** The simulator found notaries that had forgotten a tombstone which the replicas' clocks called young, so the members never agreed. The same cause would have ended collection for good once a wrong clock had raised a shard's minimum. A minimum that is far ahead now stands in for the clock.
 
 ## Keeping it off the path of requests
@@ -50,3 +50,25 @@ Five nodes with 200 shards shared 16 cores with the load, and a tenth of a core 
 Every erased register had left the table within 23 s, so the quota has all their room back. **The aim of 90% of resident memory was missed,** and what holds the rest was not found. Buffers that grew during the import, and half-empty pages of the allocator, are the suspects. Shrinking the index made no difference that shows through the noise.
 
 `testing/benchmarks/deletes.py churn --seconds 155` sets and deletes 3,000 new keys a second. From 60 s to 150 s the node held 138,000 to 146,000 registers, 48 to 51 MB of memory and 15 to 22 MB of disk, while the keys written rose from 180,000 to 450,000. That is one run.
+
+## Independent testing
+
+Real nodes ran a churn of SET, DEL and NX beside live plain, versioned and hash registers. Reads were checked as it went, and every key at the end. These runs used a debug build, and none gave a wrong answer.
+
+| What was done | Runs |
+|---|---|
+| A member was killed, cut off, paused or cloned across a collection. Then, at random: rollbacks, cuts, stops and resumes, erasures with and without a power cut, and salvages with three disks old, mixed, truncated, emptied or short of a file | 10, of which 3 had notaries and 1 had only the random faults |
+| A move across a collection, and an upgrade from 3fe51b93 whose old disks then came back in a salvage | 1 each |
+| A node's clock an hour fast, or an hour slow, and proxies with both. No request was refused, then or afterwards, and every tombstone had gone 70 s after the churn ended | 3 |
+| 20 power cuts of all nodes, each just after a node's files had changed, over 52,105 keys. No honest disk failed to match its stamp | 1 |
+| Two writes held at a paused node across a collection, which ended uncertain and took no effect | 1 |
+| Erasures of nested prefixes, half a hash tag, an empty one and none, under watchers. Each watcher got one nil, and was not woken when the tombstone went | 1 |
+
+The faults were all in what follows a mistaken salvage. The first was shown on real nodes, and the others were found by reading.
+
+- **A second salvage deleted the plain keys that the first had lost,** and then overwrote their only copies, with a warning that `--yes` passes. The build before brought them back. Ignoring the horizon by default would revive deleted keys whenever a disk was merely old, and no disk says which case it is. So the command now refuses until it has `--redo` or `--no-redo`. It does not ask unless a disk missed a salvage and another has a horizon from after that.
+- **`--redo` ignored every horizon if no disk was from before the mistake,** and so did `--despite-stop`. A member that had missed a delete then brought the value back, though all disks were true.
+- **`--redo` believed the horizon of a first mistake** if a second had followed. The ledger now lists the salvages.
+- **A disk with a horizon and no registers never counted as outdated.** One left from a mistake that had been mended deleted every plain key that the mending had brought back.
+
+The simulator took any absent key under a high enough horizon to be on that disk. It now does so only if a delete at least that high has been sent.

@@ -113,7 +113,7 @@ class Trial:
         """All restart, with as many bad disks as the static bound allows."""
         self.restart(self.host.nodes, self.most(Shard.replicas_read), disk)
         self.stays_halted()
-        self.heal("salvage", "--yes", sweep=sweep)
+        self.heal("salvage", "--yes", "--no-redo", sweep=sweep)
 
     def retire(self, nodes):
         self.require(self.host.operate(*self.host.retirement(nodes)), f"nodes {nodes} can be retired")

@@ -41,6 +41,8 @@ pub struct Report {
     /// The last epoch that it served in, by its memory or by its disk's last stamp. 0 if its disk did not
     /// prove itself whole, until it serves again.
     pub disk_epoch: Epoch,
+    /// Of its [horizon](crate::horizon), or 0.
+    pub horizon_epoch: Epoch,
     /// Its memory has recovered records that its disk still lacks, so the disk is not yet true.
     pub is_disk_behind: bool,
 }

@@ -300,6 +300,7 @@ fn status() -> Status {
         kept_values: 10,
         written_epoch: 18,
         disk_epoch: 21,
+        horizon_epoch: 22,
         is_disk_behind: true,
         era: 19,
         fingerprint: 20,

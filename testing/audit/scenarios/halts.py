@@ -38,7 +38,7 @@ def past_the_bound(trial, host):
             if spared:
                 trial.folder.mark(Mark("healed", now(), now(), [0], spared))
             trial.stays_halted(doomed)
-            trial.heal("salvage", "--yes")
+            trial.heal("salvage", "--yes", "--no-redo")
         trial.restart(trial.most(Shard.heals), trial.may_spoil(), "old")
         trial.heal()
 

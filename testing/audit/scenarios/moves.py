@@ -59,7 +59,7 @@ def halt_in_move(trial, host):
                 host.start(victims)
                 if halts:
                     trial.stays_halted()
-                trial.heal(*["salvage", "--yes"] * halts)
+                trial.heal(*["salvage", "--yes", "--no-redo"] * halts)
             register.freeze()
             register.reset()
             trial.stop()

@@ -79,7 +79,7 @@ def reset(trial, host):
                 host.start(victims)
                 if halts:
                     trial.stays_halted()
-                trial.heal(*["salvage", "--yes"] * halts)
+                trial.heal(*["salvage", "--yes", "--no-redo"] * halts)
                 register.rotate()
 
         key = trial.key("plain-again", "kept")

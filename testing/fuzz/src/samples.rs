@@ -111,6 +111,7 @@ pub fn frames() -> Vec<Frame> {
         kept_values: 0,
         written_epoch: 0,
         disk_epoch: 0,
+        horizon_epoch: 0,
         is_disk_behind: false,
         era: 0,
         fingerprint: 0,

@@ -43,10 +43,13 @@ pub struct Args {
     /// Go on though some disks match a planned stop, and add to them what the others hold
     #[arg(long)]
     pub despite_stop: bool,
-    /// The last salvage was made from the wrong disks, so also take the hashes and conditional writes of
-    /// disks from before it. --despite-stop and --other-history=keep imply this
+    /// The last salvage was made from the wrong disks, so take all that the disks from before it
+    /// have. --despite-stop and --other-history=keep imply this
     #[arg(long)]
     pub redo: bool,
+    /// The last salvage was right, so a key that only the disks from before it have was deleted since
+    #[arg(long, conflicts_with = "redo")]
+    pub no_redo: bool,
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
     pub revive_revoked: bool,
@@ -110,6 +113,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         show_other_history(&fleet.survey, &ledgers, &left, args.other_history)?;
         if !is_redone {
             show_older_disks(&fleet.survey, &ledgers, &left);
+            if !args.no_redo {
+                refuse_to_guess_at_deletes(&fleet.survey, &ledgers, &left)?;
+            }
         }
         show_assumptions(&fleet.survey, &ledgers, &left);
         let revivals = Revivals::find(&fleet, &left)?;
@@ -308,11 +314,34 @@ fn show_older_disks(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     }
     if !groups.is_empty() {
         println!(
-            "  Their hashes and conditional writes will be passed over, and then erased. Registers that the\n  \
-             other disks lack may be taken for deleted, and erased too. If the last salvage\n  \
+            "  Their hashes and conditional writes will be passed over, and then erased. If the last salvage\n  \
              was made from the wrong disks, and these are the right ones, run this with --redo."
         );
     }
+}
+
+/// One guess would destroy the only copies of live registers, and the other would bring back deleted ones.
+fn refuse_to_guess_at_deletes(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    let at_odds =
+        |shard| ledgers.shards()[usize::from(shard)].at_odds_with_salvage(&survey.reports(shard));
+    let found = shards.iter().map(|&shard| (shard, at_odds(shard))).filter(|it| !it.1.is_empty());
+    let lines = words::group(found).into_iter().map(|(nodes, shards)| {
+        format!("{} on {}", words::list("shard", shards), words::list("node", nodes))
+    });
+    let lines = Vec::from_iter(lines);
+    ensure!(
+        lines.is_empty(),
+        "some copies are from before an earlier salvage: {}.\n  \
+         A key that only they have was either deleted since, or lost by that salvage.\n  \
+         If that salvage was right, run this again with --no-redo, which drops such keys.\n  \
+         If it was made from the wrong disks, use --redo, which brings them back.\nNothing was changed.",
+        lines.join("; ")
+    );
+    Ok(())
 }
 
 /// A stop leaves its state on a write quorum of disks, so a read quorum of true ones has one that matches.

@@ -89,6 +89,9 @@ pub struct Ledger {
     /// The epoch that the last reset or erasure opened, unless only the era shows that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_reset: Option<Epoch>,
+    /// The epochs that salvages opened, unless only the era shows the last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    salvages: Option<Vec<Epoch>>,
     /// The last reset of each key that has been put in force, oldest first. Every salvage adds them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     past_resets: Vec<StoredRecord>,
@@ -200,8 +203,8 @@ impl Ledger {
     pub(super) fn outdated(&self, reports: Reports) -> Option<(Epoch, Vec<NodeId>)> {
         let is_ours = |epoch: &Epoch| !self.skipped.iter().any(|it| it.contains(epoch));
         let latest = reports.iter().map(|it| it.1.disk_epoch).filter(is_ours).max()?;
-        let others =
-            reports.iter().filter(|(_, it)| it.disk_epoch != latest && it.usage.registers > 0);
+        let holds_any = |it: &Report| it.usage.registers > 0 || it.horizon_epoch > 0;
+        let others = reports.iter().filter(|(_, it)| it.disk_epoch != latest && holds_any(it));
         Some((latest, Vec::from_iter(others.map(|it| it.0)))).filter(|it| !it.1.is_empty())
     }
 
@@ -307,10 +310,22 @@ impl Ledger {
         self.vouch.as_ref().map_or(0, |it| if it.era == 0 { it.epoch } else { it.era })
     }
 
-    /// The last epoch before the present era that one of these disks has served in, or 0.
-    pub(super) fn last_epoch_before_era(&self, reports: Reports) -> Epoch {
-        let epochs = reports.iter().map(|it| it.1.disk_epoch);
-        epochs.filter(|&epoch| epoch < self.era_began()).max().unwrap_or(0)
+    fn salvages(&self) -> Vec<Epoch> {
+        self.salvages.clone().unwrap_or_else(|| vec![self.era_began()])
+    }
+
+    /// The first salvage since this member's records, which may have lost them. A horizon of that epoch or
+    /// a later one cannot say whether a key that only this member has was deleted.
+    pub(super) fn salvage_since(&self, report: &Report) -> Option<Epoch> {
+        let epoch = if report.disk_epoch > 0 { report.disk_epoch } else { report.highest_epoch };
+        self.salvages().into_iter().find(|&it| it > epoch && report.usage.registers > 0)
+    }
+
+    /// The members from before a salvage, if another has a horizon from after it.
+    pub fn at_odds_with_salvage(&self, reports: Reports) -> Vec<NodeId> {
+        let horizon = reports.iter().map(|it| it.1.horizon_epoch).max().unwrap_or(0);
+        let is_at_odds = |it: &Report| self.salvage_since(it).is_some_and(|it| it <= horizon);
+        reports.iter().filter(|it| is_at_odds(&it.1)).map(|it| it.0).collect()
     }
 
     fn pending_reset(&self, epoch: Epoch) -> Option<Record> {
@@ -335,6 +350,8 @@ impl Ledger {
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         (self.stopped, self.readmitted) = (None, Roll::default());
         self.last_reset = Some(if self.is_resetting() { vouch.epoch } else { self.last_reset() });
+        let salvage = Some(vouch.epoch).filter(|it| self.unvouched.contains(it));
+        self.salvages = Some(self.salvages().into_iter().chain(salvage).collect());
         let erased = std::mem::take(&mut self.erasure);
         self.past_resets.retain(|it| !erased.matches(it.0.key()));
         if let Some(reset) = self.pending_reset(vouch.epoch) {

@@ -438,7 +438,8 @@ impl Procedure {
             }
             attempt.outdated =
                 ledger.outdated(&present).filter(|_| self.goal == Goal::Salvage && !self.is_redone);
-            attempt.doubted_after = self.is_redone.then(|| ledger.last_epoch_before_era(&present));
+            let mistake = present.iter().filter_map(|it| ledger.salvage_since(&it.1)).min();
+            attempt.doubted_after = mistake.filter(|_| self.is_redone).map(|it| it - 1);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());

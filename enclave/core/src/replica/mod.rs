@@ -565,6 +565,7 @@ impl Replica {
             roll: self.roll().map_or(0, |roll| roll.digest()),
             fingerprint: table.state_fingerprint(),
             disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
+            horizon_epoch: self.logged().map_or(0, |logged| logged.stamp.horizon.epoch),
             is_disk_behind: self.own(log).is_behind(self.me.shard)
                 || self.logged().is_some_and(|it| it.named_at > self.own(log).durable()),
             era: match &self.state {

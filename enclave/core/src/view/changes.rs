@@ -134,6 +134,7 @@ impl Brief {
             written_epoch: 0,
             fingerprint: 0,
             disk_epoch: 0,
+            horizon_epoch: 0,
             is_disk_behind: false,
         }
     }

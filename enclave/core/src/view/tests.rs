@@ -18,6 +18,7 @@ fn serving(lost: u64, fingerprint: u128) -> Report {
         roll: 0,
         written_epoch: 0,
         disk_epoch: 0,
+        horizon_epoch: 0,
         is_disk_behind: false,
         era: 0,
         fingerprint,

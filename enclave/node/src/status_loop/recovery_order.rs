@@ -148,6 +148,7 @@ mod tests {
                 kept_values: 0,
                 written_epoch: 0,
                 disk_epoch: 0,
+                horizon_epoch: 0,
                 is_disk_behind: false,
                 era: 0,
                 fingerprint: 0,

@@ -50,7 +50,7 @@ pub fn play(stage: &mut Stage, duration: Duration) -> anyhow::Result<()> {
             }
             stage.restart(victims, &disks)?;
             stage.expect_halt(victims, "past the bound")?;
-            ended = stage.command(&["salvage", "--yes"])?;
+            ended = stage.command(&["salvage", "--yes", "--no-redo"])?;
         }
         stage.expect_healing(ended)?;
     }
@@ -115,7 +115,7 @@ fn bout_in_a_move(stage: &mut Stage, shelf: &mut Shelf, command: &Move) -> anyho
         stage.restart(nodes, &disks)?;
         stage.await_settled()?;
         stage.expect_silence(&stage.layout.shards(), nodes, "past the bound")?;
-        ended = stage.command(&["salvage", "--yes"])?;
+        ended = stage.command(&["salvage", "--yes", "--no-redo"])?;
     }
     stage.expect_healing(ended)
 }

@@ -160,6 +160,46 @@ fn a_salvage_that_is_redone_doubts_the_horizons_since_the_mistake() {
 }
 
 #[test]
+fn a_salvage_that_is_redone_with_no_disk_from_before_revives_nothing() {
+    let mut shard = forgotten();
+    shard.roll_back(&ALL, &shard.disks());
+    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
+    assert_eq!(shard.carry_on(&mut redo, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("nil"));
+}
+
+#[test]
+fn a_second_mistake_does_not_hide_the_first_from_a_salvage_that_is_redone() {
+    let mut shard = Script::serving(5, 4);
+    let right = shard.disk(E);
+    salvage(&mut shard, &[]);
+    put(&mut shard, OTHER, Some("later"), &ALL);
+    raise_horizons(&mut shard, &ALL);
+    let between = shard.disk(A);
+    salvage_own_disks(&mut shard, &ALL);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.restart(A, between);
+    shard.restart(E, right);
+    assert_eq!(shard.ledger.at_odds_with_salvage(&shard.reports(&ALL)), [E]);
+    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
+    assert_eq!(shard.carry_on(&mut redo, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("old"));
+}
+
+#[test]
+fn the_horizon_of_a_mistake_that_was_mended_deletes_nothing() {
+    let mut shard = after_a_mistaken_salvage(0);
+    let mistaken = shard.disk(A);
+    assert_eq!(registers(&shard, A), 0);
+    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
+    assert_eq!(shard.carry_on(&mut redo, &ALL), Step::Done);
+    let mut disks = ALL.map(|node| (node, shard.disk(node)));
+    disks[0].1 = mistaken;
+    salvage(&mut shard, &disks);
+    assert_eq!(shard.read(&ALL), value("right"));
+}
+
+#[test]
 fn a_value_that_a_salvage_holds_back_is_not_taken_for_absent() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.write(5, "versioned", &ALL), WRITTEN);

@@ -1,6 +1,6 @@
 //! `pawl erase`, for a merchant who has left.
 
-use pawl_chaos::cluster::Cluster;
+use pawl_chaos::cluster::{Cluster, Disk};
 
 use crate::support::*;
 
@@ -47,4 +47,27 @@ fn erased_registers_are_freed_and_a_member_that_was_away_brings_none_back() {
     heals(&mut client, "PAWL.SET m:{10}:key 8 late", "STALE");
     cluster.nodes().for_each(|node| await_registers(&cluster, node, 1));
     heals(&mut client, "PAWL.SET m:{1}:key 1 anew", "OK");
+}
+
+#[test]
+fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
+    for (choice, reply) in [("--redo", "right"), ("--no-redo", "nil")] {
+        let cluster = launch();
+        heals(&mut connect(&cluster, 0), "SET key right", "OK");
+        cluster.kill(&ALL);
+        let [first, second, ..] = snapshots(&cluster);
+        restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
+        succeeds(&cluster, "salvage --yes");
+        // That raises the horizon at once, as any plain delete does within a minute.
+        succeeds(&cluster, "erase other: --yes");
+        heals(&mut connect(&cluster, 0), "SET later value", "OK");
+
+        restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
+        cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
+        assert_says(&fails(&cluster, "salvage --yes"), "lost by that salvage");
+        succeeds(&cluster, &format!("salvage --yes {choice}"));
+        let mut client = connect(&cluster, 0);
+        heals(&mut client, "GET key", reply);
+        heals(&mut client, "GET later", "value");
+    }
 }

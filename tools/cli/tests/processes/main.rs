@@ -13,8 +13,8 @@ mod delegation;
 mod dev;
 mod direct;
 mod encrypted_keys;
-#[cfg(target_os = "linux")]
 mod erase;
+#[cfg(target_os = "linux")]
 mod exhaustion;
 #[cfg(target_os = "linux")]
 mod full_disks;

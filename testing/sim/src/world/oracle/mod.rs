@@ -350,10 +350,11 @@ impl Register {
     fn is_on_disk(&self, tag: Tag, machines: &[Machine], id: NodeId) -> bool {
         let machine = &machines[usize::from(id)];
         let disk = &machine.node.disk;
+        // A horizon above a record that nobody has deleted would be its loss.
+        let forgotten = || disk.horizon(self.shard).min(self.deleted);
         machine.has_been_cloned
             || machine.is_false[usize::from(self.shard)]
-            || disk.record(self.shard, &self.key).map_or(disk.horizon(self.shard), Record::tag)
-                >= tag
+            || disk.record(self.shard, &self.key).map_or_else(forgotten, Record::tag) >= tag
     }
 }
 

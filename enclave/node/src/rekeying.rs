@@ -71,7 +71,7 @@ fn report(node: &Node, enclave: &dyn Enclave, refusal: Option<String>) -> KeyRep
         next_operator: authority.next_operator,
         peer_key: node.layout().roster.peer_tls.newest(),
         has_former_disk_keys: !enclave.other_sealing_keys().is_empty(),
-        needs_former_disk_keys: !node.folder.is_notary_only()
+        needs_former_disk_keys: !node.folder.is_notary_only
             && log.is_none_or(|log| log.needs_other_keys()),
         refusal,
     }

@@ -130,7 +130,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let enclave = Arc::clone(&folder.enclave);
     let other_disk_keys = enclave.other_sealing_keys();
     let lock = || Folder::lock(&folder.state_dir, enclave.sealing_key(), move || enclave.random());
-    let state = (!folder.is_notary_only()).then(lock).transpose()?;
+    let state = (!folder.is_notary_only).then(lock).transpose()?;
     let disk_keys = state.as_ref().map(|state| Arc::clone(&state.keys));
     if let Some(keys) = &disk_keys {
         keys.set(folder.enclave.sealing_key(), other_disk_keys);

@@ -52,6 +52,9 @@ pub struct NodeFolder {
     pub certificate: Option<Arc<tls::ShownCertificate>>,
     /// May not exist. A node that is a notary only must not make it.
     pub state_dir: PathBuf,
+    /// Whether this node holds no replicas, and so writes nothing to its disk. It is kept apart from
+    /// the roster, since the manifest of a restore may not have this node at all.
+    pub is_notary_only: bool,
 }
 
 impl Deref for NodeFolder {
@@ -139,6 +142,7 @@ impl NodeFolder {
             listen: listen.ok_or_else(no_listen)?,
             client_tls: client_tls.transpose()?,
             certificate,
+            is_notary_only: roster.manifest.nodes[usize::from(node)].notary_only,
             roster: Arc::new(roster),
             enclave,
             state_dir,
@@ -172,11 +176,6 @@ impl NodeFolder {
             files.chain([dir.into()]).flat_map(|path| path.canonicalize()).collect();
         let paths: BTreeSet<_> = found.iter().flat_map(|path| path.ancestors()).collect();
         paths.into_iter().rev().filter_map(|path| files::flush(path).err()).collect()
-    }
-
-    /// Whether this node holds no replicas, and so writes nothing to its disk.
-    pub fn is_notary_only(&self) -> bool {
-        self.manifest.nodes[usize::from(self.node)].notary_only
     }
 
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
@@ -220,7 +219,7 @@ impl NodeFolder {
     }
 
     fn remember(&self, name: &str, text: &str) -> Result<(), Error> {
-        if self.is_notary_only() {
+        if self.is_notary_only {
             return Ok(());
         }
         files::create_dir(&self.state_dir, Visibility::Public)?;

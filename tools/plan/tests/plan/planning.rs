@@ -211,7 +211,7 @@ fn a_plain_placement_gets_notaries_if_they_are_asked_for() {
 fn a_notary_only_node_has_no_replicas_and_no_state_folder() {
     let cluster = Cluster::planned_with(|args| use_hosts(args, SITE_AND_THREE_NOTARIES));
     let notary = cluster.node(5);
-    assert!(notary.is_notary_only() && !cluster.node(4).is_notary_only());
+    assert!(notary.is_notary_only && !cluster.node(4).is_notary_only);
     assert_eq!([5, 6].map(|node| &*notary.manifest.nodes[node].rack), ["s0", "s1"]);
     assert!(notary.manifest.memberships().iter().all(|shard| shard.is_notary(5)));
     notary.remember_access(&notary.access).unwrap();

@@ -20,6 +20,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Sending a plain write again](plain-write-copies.md): why its copies are one record.
 - [Inert bare tags](inert-bare-tags.md): why the record stays and the search for its value went.
 - [The dates of restores](dates-of-restores.md): outranking a lost history when an operator's clock is wrong.
+- [Tombstones](tombstones.md): giving back the memory of deleted keys, and what a salvage must then know.
 - [Watches](watches.md): how a watch knows that nothing has changed, and what a million cost.
 - [The protocol's corner cases](protocol-corner-cases.md): the longer arguments and timing details behind the rules.
 

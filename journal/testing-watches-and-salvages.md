@@ -1,6 +1,6 @@
 # Independent testing of watches, salvages and large recoveries
 
-Real processes were tested at `1cf715ae`, and again at `e21e58a9`, after requests were made cheaper and pages were moved outside the shard's lock.
+Real processes were tested at `438807c6`, and again at `531b8f1d`, after requests were made cheaper and pages were moved outside the shard's lock.
 Each had a network namespace of its own, and clients recorded what they sent and got. All shared three cores, so no time here is a benchmark.
 
 A power cut was a kill, after which each disk kept only what its ext4 file system had written to a loop device. `strace` delayed flushes to widen the windows.

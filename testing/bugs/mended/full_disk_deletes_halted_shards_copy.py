@@ -1,6 +1,7 @@
 """A node that filled a volume of another's, while it recovered one shard, deleted that node's copy of a halted one.
 
-It must keep those files until the halt has ended, and must then make room and serve. In the control the volume has room.
+It must keep those files until the halt has ended, and must then make room and store its own shard. Until then it may
+serve from memory, but must not pass for having that shard on its disk. In the control the volume has room.
 """
 
 import json
@@ -8,6 +9,16 @@ import shutil
 import time
 
 from rig import CONTROL, main, say, sh, until
+
+
+def is_stored(rig):
+    return rig.ready(0, "/readyz/disk")
+
+
+def is_reported(rig):
+    status = rig.status()
+    alarms = [(it["alarm"], it.get("node")) for it in status["alarms"]]
+    return ("disk-failing", 0) in alarms and 0 in status["shards"][0].get("disks_behind", [])
 
 
 def scenario(rig):
@@ -22,16 +33,19 @@ def scenario(rig):
     for copy in theirs:
         shutil.copy(rig.state(5) / copy.name, copy)
     rig.start(0, 4, 5, 6, 7)
-    assert until(lambda: rig.ready(0) or "No space left" in rig.log("node-0"), 60), rig.log("node-0")
+    assert until(lambda: is_stored(rig) or "cannot write a checkpoint" in rig.log("node-0"), 60), rig.log("node-0")
     time.sleep(4)
     if not all(copy.exists() for copy in theirs):
         say("node 5's segments are gone, while its shard is halted")
         return True
-    assert CONTROL or not rig.ready(0), "the volume was not too small"
+    assert is_stored(rig) == CONTROL, "the volume was not too small, or in the control it was"
+    assert CONTROL or until(lambda: is_reported(rig), 30), rig.status()
+    assert rig.status()["shards"][1]["state"] == "halted", rig.status()
     rig.must("salvage", "--yes", "--shard", 1)
-    is_ready = rig.await_ready(0, seconds=30)
-    say("after the salvage, node 0", "serves" if is_ready else "does not serve")
-    return not is_ready
+    has_healed = until(lambda: is_stored(rig), 30)
+    say("after the salvage, node 0", "serves, with its shard on its disk" if has_healed else "has not stored its shard")
+    assert CONTROL or not has_healed or not all(copy.exists() for copy in theirs), "no room had to be made"
+    return not has_healed
 
 
 main(scenario)

@@ -5,7 +5,6 @@ nothing to the disk. In the control the disk has room.
 """
 
 import json
-import os
 import time
 
 from rig import CONTROL, ip, main, until
@@ -16,12 +15,27 @@ SHARDS = [
 ]
 
 
-def falls_behind(rig, room_mb):
-    """A recovery begins with small pages, so it needs some room to have much under way as the disk fills."""
-    filler = f"{rig.state(0)}/filler"
-    os.truncate(filler, os.path.getsize(filler) - (room_mb << 20))
+def backlog(rig):
+    return rig.metrics(0).get("pawl_disk_backlog_bytes", 0)
+
+
+def is_stuck(rig):
+    """Node 0's disk is full, more waits in its log than a move allows, and its replica has not recovered."""
+    return "the disk is failing" in rig.log("node-0") and backlog(rig) > 512 << 10 and not rig.ready(0)
+
+
+def fill_disk_during_recovery(rig):
+    """A recovery asks for no page once the disk is full. So the disk is slow at first, until a backlog has built up."""
+    rig.cut([0], rig.nodes[1:])
+    rig.start(0)
+    assert until(lambda: rig.metrics(0).get("pawl_disk_bytes"), 60), "node 0 did not load its disk"
+    tracer = rig.spoil_flushes(0, "delay_enter=1s")
+    rig.mend()
+    assert until(lambda: backlog(rig) > 5 << 20, 60), "the recovery did not outrun the disk"
+    rig.fill_disk(0)
+    tracer.kill()
     time.sleep(3)
-    return rig.metrics(0).get("pawl_disk_backlog_bytes", 0) > 512 << 10 and not rig.ready(0)
+    assert until(lambda: is_stuck(rig), 30), rig.log("node-0")
 
 
 def scenario(rig):
@@ -33,16 +47,22 @@ def scenario(rig):
         rig.install(node)
     rig.start(*rig.nodes)
     rig.must("init")
+    # A disk that lacks most of a shard gets it by a checkpoint. Node 0 will lack less, so its recovery goes through the log.
+    rig.load(10000, 4000)
     if not CONTROL:
-        rig.give_small_disk(0)
+        rig.give_small_disk(0, megabytes=96)
+    assert until(lambda: rig.ready(0, "/readyz/disk"), 60), rig.log("node-0")
     rig.kill(0)
-    if not CONTROL:
-        rig.fill_disk(0)
-    rig.load(16000, 4000)
-    rig.start(0)
-    assert until(lambda: rig.ready(0), 60) if CONTROL else any(falls_behind(rig, mb) for mb in [5, 2, 2, 2, 2, 2])
+    rig.load(6000, 4000, prefix="missed")
+    if CONTROL:
+        rig.start(0)
+        assert rig.await_ready(0, seconds=60)
+    else:
+        fill_disk_during_recovery(rig)
     # Node 0 becomes a notary of shard 1. At one page in half a second, that takes a minute.
-    return rig.tell("retire", "--node", 7, "--yes", "--wait", 30) != 0
+    is_slow = rig.tell("retire", "--node", 7, "--yes", "--wait", 30) != 0
+    assert CONTROL or is_stuck(rig), "node 0 caught up during the move"
+    return is_slow
 
 
 main(scenario)

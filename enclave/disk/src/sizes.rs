@@ -17,7 +17,9 @@ const SHORT_LOG_RECORDS: u64 = 2_000_000;
 
 /// Writes are held back once the log exceeds the live data by the slack, which lets it take a burst.
 const SMALLEST_SLACK_BYTES: u64 = 16 << 20;
-const LARGEST_SLACK_BYTES: u64 = 80 << 20;
+/// After an import the log holds all the data, and shrinks only once every shard has a checkpoint. The slack
+/// takes the writes of that whole time, so it is one part in so many of the data.
+const SLACK_PART: u64 = 4;
 /// A disk that is short of room lowers that limit, but no further than checkpoints are sure to reach.
 const TIGHTEST_RATIO: f64 = START_RATIO + 2.0 * DOUBLING_STEP;
 
@@ -59,7 +61,7 @@ impl Sizes {
         let short_bytes =
             record_bytes.saturating_mul(SHORT_LOG_RECORDS).min(self.needed_bytes / 4 * 3);
         let long_bytes =
-            short_bytes.max(self.needed_bytes / LONG_LOG_PART + self.slack_bytes() / 2);
+            short_bytes.max(self.needed_bytes / LONG_LOG_PART + SMALLEST_SLACK_BYTES / 2);
         let is_long = self.log_bytes > long_bytes && !self.is_tight();
         is_long || self.is_near_limit() || self.ratio() > START_RATIO
     }
@@ -101,7 +103,7 @@ impl Sizes {
     }
 
     fn slack_bytes(&self) -> u64 {
-        (self.needed_bytes / 8).clamp(SMALLEST_SLACK_BYTES, LARGEST_SLACK_BYTES)
+        SMALLEST_SLACK_BYTES.max(self.needed_bytes / SLACK_PART)
     }
 
     fn ratio(&self) -> f64 {

@@ -1,4 +1,4 @@
-//! The thread that keeps the log short and the folder within twice the live data. It writes shards out
+//! The thread that keeps the log short and the folder near twice the live data. It writes shards out
 //! from memory, and deletes the segments that those checkpoints supersede.
 //!
 //! The same work makes good a folder that the host has changed, and stores what a recovery has deferred.

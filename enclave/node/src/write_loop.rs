@@ -27,12 +27,8 @@ use crate::state::{Node, WorkerLoad, WorkerMail, Write};
 /// between. Its peers then pay nothing to wake it, and several messages share each packet.
 const BEAT: Micros = 300;
 const LONGEST_BEAT: Micros = pawl_core::GRANULE;
-/// Once workers have taken so many turns in a row, the thread wakes only once in the longest beat.
-const TURNS_TO_RELIEVE: u64 = 3;
 /// It is busy if it handled this many messages for each beat of the last period.
 const MESSAGES_PER_BEAT: u64 = 6;
-/// A worker leaves this long between turns, for the same reason. It then gets in ahead of the thread.
-const SPARE_GAP: Micros = BEAT * 2 / 3;
 const PERIOD: Micros = 4 * pawl_core::TARGET;
 /// A turn longer than a beat holds reads up. Workers then leave the loop to its thread for this
 /// long.
@@ -52,8 +48,6 @@ struct Loop {
     load: WorkerLoad,
     period_began: Micros,
     is_busy: bool,
-    /// Those that workers have taken since the thread last took one.
-    spare_turns: u64,
     workers_rest_until: Micros,
 }
 
@@ -68,7 +62,6 @@ impl WriteLoop {
             outcomes: Vec::new(),
             period_began: 0,
             is_busy: false,
-            spare_turns: 0,
             workers_rest_until: 0,
         })))
     }
@@ -79,15 +72,10 @@ impl WriteLoop {
         rustix::thread::set_current_timer_slack(TIMER_SLACK_NS)?;
         loop {
             let mut held = self.0.lock();
-            let is_relieved = held.spare_turns >= TURNS_TO_RELIEVE;
             match held.until_next_beat() {
-                0 => {
-                    held.spare_turns = 0;
-                    held.take_turn(None)?
-                }
+                0 => held.take_turn(None)?,
                 pause => {
                     drop(held);
-                    let pause = if is_relieved { LONGEST_BEAT } else { pause };
                     thread::sleep(Duration::from_micros(pause));
                 }
             }
@@ -96,11 +84,9 @@ impl WriteLoop {
 
     /// For a worker with time to spare. It never waits.
     pub fn take_spare_turn(&self, now: Micros) -> io::Result<()> {
-        let due_at = |held: &Loop| held.workers_rest_until.max(held.exchange.links.now + SPARE_GAP);
-        let Some(mut held) = self.0.try_lock().filter(|held| now >= due_at(held)) else {
+        let Some(mut held) = self.0.try_lock().filter(|held| now >= held.workers_rest_until) else {
             return Ok(());
         };
-        held.spare_turns += 1;
         held.take_turn(Some(0))?;
         let ended = held.node.now();
         if ended - now > BEAT {

@@ -18,7 +18,7 @@ use crate::write_loop::WriteLoop;
 
 /// A worker whose turn was shorter than this is keeping up, and has time for the write loop's turn
 /// too.
-const SHORT_TURN: Micros = 100;
+const SHORT_TURN: Micros = 50;
 
 pub(crate) struct Worker {
     node: Arc<Node>,

@@ -20,7 +20,7 @@ under `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000`
 | Writes a second | 300,000 | 126 to 203 thousand, against 116 to 135, before the last change to the loops. The final build, on 13 shared cores: 94 to 98 against 89 to 92 |
 | `pipelined` | 1.5 times Redis Cluster's | 0.48 times: 901 to 919 thousand a second against 1,628 to 1,953. It was 0.52 to 0.58 on another day. On 16 cores of a busy machine it was 0.23 |
 | `one-core-saturated` | Level | 0.51 times, on 16 cores of a busy machine with `--scale 0.1`: 81 to 145 thousand a second against 239 to 274. The host took up to 6 cores. It was 0.65 to 0.74 |
-| `customer`: read p99; CPU | 1.3; 1.5 times Redis's | 2.75 and 2.9 times, in runs of 3 s straight after the preload. It was 1.6 to 1.9 and 2.1 to 2.6, in long runs |
+| `customer`: read p99; CPU | 1.3; 1.5 times Redis's | 1.9 to 4.3 and 2.4 to 2.7 times, in [runs of 60 s](../docs/benchmarks.md#requests). It was 1.6 to 1.9 and 2.1 to 2.6, in long runs |
 | The highest rate with read p99 under 2 ms | Twice replicated Valkey's, and ten times etcd's | Two runs of 1 s steps: 212 and 75 thousand a second, against 27 and 31. etcd, through its gateway, held no rate down to 250. That is over the target, but it is two short runs |
 | Packets for a write, in the crowd | 28 | Not measured again. No message was removed |
 | The main job: CPU; read p99 | Well below `3fe51b93` | 116, 120 and 98 against 114, 107 and 90; 3,301, 3,847 and 1,365 against 2,149, 1,932 and 889. The host took up to 0.9 cores from the new build's runs, and 0.3 from the old |
@@ -82,9 +82,28 @@ The main job with 30,000 merchants, after its checkpoint. Six clusters were up, 
 | The same, and a second worker sooner | 94, 109, 111 | 385 to 412 | 914, 2,863, 2,020 | 3,900 to 4,200 |
 | **A worker, after a turn of under 100 µs and 200 µs apart, while the thread sleeps** | 94, 92, 79 | 475 to 520 | 1,287, 1,914, 1,296 | 3,800 to 4,000 |
 
-We kept the last. It saves about a tenth of the CPU, for 40 µs of read p50 and 0.5 ms of a write. No row is shown to have the best p99.
+We kept the last at first, and [took it out](#the-main-job-in-long-runs) after longer runs. Here it saves about a tenth of the CPU, for 40 µs of read p50 and 0.5 ms of a write. No row is shown to have the best p99.
 The last three rows also counted a loop as busy from a third of the load. That makes no difference at this rate, and we left it out, since it would slow a few writers who wait for each reply.
 `--dedicated-cores 1` gave a p50 of 229 to 259 and a p99 of 701 to 1,087, for 107 to 109 µs.
+
+## The main job in long runs
+
+Runs of a few seconds hid two things. This is `compare.py --seconds 60 customer`, in turn, with under 0.01 cores stolen.
+
+| | `3fe51b93` | `3d445129` |
+|---|---|---|
+| Failed writes | 0, 0, 0 | **53,397, 34,615, 0** |
+| Read p99 | 699, 641, 1,063 | 1,258, 1,340, 1,288 |
+| Write p50 | 2,439, 2,447, 2,731 | 3,475, 3,689, 3,353 |
+| Write p99 | 4,439, 4,111, 5,143 | 66,303, 70,783, 14,191 |
+
+**The checkpoint after the preload refused writes.** They were held back once the log exceeded the live data by a slack of at most 80 MB. After a bulk load the log already holds all the data, and no segment of it can go until every shard has a checkpoint.
+So the whole checkpoint had to fit in the time that the writes took to log 80 MB, on a disk that five nodes shared. In one run here, every write was refused from the 25th second on. The slack is now a quarter of the data.
+The price is that a folder can reach 2.25 times its data. No test in CI has enough data to reach the old cap.
+
+**Spacing the workers' turns slowed writes and saved nothing.** In one run of 45 s each, with the new slack, write p50 was 2,867 with it and 2,287 without, and CPU 55.4 and 54.9. Read p99 was 1,086 and 1,138. [The code](patches/spaced-write-turns.patch) is kept.
+
+With both changes no write failed in [three runs](../docs/benchmarks.md#requests). A checkpoint that is near the limit still runs at the disk's full speed, and write p99 is 10 to 60 ms meanwhile. Pacing it by the rate of the writes is untried.
 
 ## What each change gains
 

@@ -106,6 +106,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.
 - [Testing key rotation](keys-independent-test.md): what independent testing found, and what held.
 - [Testing watches, salvages and large recoveries](testing-watches-and-salvages.md): the same for those.
+- [A scan during a catch-up](scan-during-a-catch-up.md): an open bug that another test met by chance.
 - [A test that raced its own pipeline](flaky-pipeline-test.md): why it failed once in CI, and what replaced it.
 
 ## Bugs

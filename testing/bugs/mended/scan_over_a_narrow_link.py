@@ -1,16 +1,28 @@
 """A scan fails because one bucket's keys take more than 1.8 s to reach the node that lists them.
 
 Each node takes in 10 Mbit/s, and each bucket has about 1,000 keys of 490 bytes. In the control no link is narrowed.
+With --missed=20000 a node is catching up on so many keys meanwhile. That fills the links, and is an open bug.
 """
 
 import time
 
-from rig import CONTROL, Error, main, option, say
+from rig import CONTROL, Error, main, option, say, until
+
+
+def is_at_rest(rig):
+    before = [rig.bytes_into(node) for node in rig.nodes]
+    time.sleep(3)
+    return all(rig.bytes_into(node) - count < 200_000 for node, count in zip(rig.nodes, before))
 
 
 def scenario(rig):
     rig.form()
     rig.load(option("keys", 256_000), 1, prefix="k" * 484)
+    assert until(lambda: is_at_rest(rig), 60), "the nodes are still catching up on the import"
+    if missed := option("missed", 0):
+        rig.pause(0)
+        rig.load(missed, 1, prefix="j" * 484)
+        rig.wake(0)
     if not CONTROL:
         for node in rig.nodes:
             rig.narrow(node, option("megabits", 10))

@@ -1,0 +1,11 @@
+# A scan during a catch-up
+
+`scan_over_a_narrow_link.py` failed once in CI. A node refused the scan after 0.2 s, and the proxy after 1.8 s, though that test is about a scan that outlasts the deadline.
+
+The script narrows every link to 10 Mbit/s straight after an import. In 15 more runs it held, and in the 7 where we counted, the links were idle when the scan began.
+We then paused a node for 20,000 more keys, and woke it just before the narrowing. Both such runs failed, one after 0.1 s at the node and 2.3 s at the proxy, with four of the five links full.
+So the import had probably left a member behind. The failed run kept no logs, so that is an inference.
+
+The script now waits until the links are at rest, and its scan, links and verdict are unchanged.
+
+**The other case is open.** A catch-up that fills narrow links gets a scan refused, and we have not traced which request gives up. Add `--missed=20000` to the script to see it.

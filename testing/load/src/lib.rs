@@ -44,6 +44,6 @@ pub use costs::{Costs, LibraryCounts, ServerCost};
 pub use load::{Load, Options, Way};
 pub use recording::{Class, Ending, Recording, Sample};
 pub use stats::{Latency, Stats};
-pub use sweep::{preload, read_back, read_once};
+pub use sweep::{preload, preload_share, read_back, read_once};
 pub use target::{Credentials, Routing, Target, Tls};
 pub use workload::{Phase, Register, Workload};

@@ -13,7 +13,13 @@ use crate::{Ending, Load, Options, Recording, Way, clock};
 
 /// Writes every register of the workload. Fails unless each one is acknowledged in the end.
 pub fn preload(options: &Options) -> anyhow::Result<Recording> {
-    sweep(options, "preloading", Task::Write, (0..options.workload.keys()).collect())
+    preload_share(options, 1)
+}
+
+/// Does this load's part of a [`preload`] that the loads numbered below `loads` make together.
+pub fn preload_share(options: &Options, loads: usize) -> anyhow::Result<Recording> {
+    let keys = (0..options.workload.keys()).skip(options.number % loads).step_by(loads);
+    sweep(options, "preloading", Task::Write, keys.collect())
 }
 
 /// Reads every register that `history` tried to write, so that a lost write shows even if the load

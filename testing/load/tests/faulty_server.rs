@@ -10,7 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_check::{Initial, Kind, Outcome, check};
 use pawl_load::{
-    Ending, Load, Options, Recording, Routing, Target, Workload, clock, preload, read_back,
+    Ending, Load, Options, Recording, Routing, Target, Workload, clock, preload, preload_share,
+    read_back,
 };
 use pawl_resp::client::{Reply, parse_reply};
 
@@ -28,6 +29,15 @@ fn an_honest_server_gives_a_clean_history() {
         history.ops.extend(run.history.ops);
         assert!(check(history).is_linearizable());
     }
+}
+
+#[test]
+fn loads_that_share_a_preload_write_each_register_once() {
+    let (_, options) = start_server();
+    let share = |number| preload_share(&Options { number, ..options.clone() }, 3).unwrap();
+    let mut keys: Vec<_> = (0..3).flat_map(|it| share(it).history.ops).map(|op| op.key).collect();
+    keys.sort_unstable();
+    assert!(keys.into_iter().eq(0..options.workload.keys()));
 }
 
 #[test]

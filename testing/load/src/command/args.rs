@@ -1,5 +1,6 @@
 //! The flags of `pawl bench`, and what they amount to.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -137,6 +138,9 @@ pub struct Args {
     /// This machine's number, from 0 to 63, which keeps its writes distinct
     #[arg(long, default_value_t = 0, help_heading = "Several machines")]
     pub machine: usize,
+    /// Share the preload among this many machines, numbered from 0
+    #[arg(long, default_value = "1", value_name = "COUNT", help_heading = "Several machines")]
+    pub preloaders: NonZeroUsize,
     /// When the warm-up begins, in Unix seconds. Leave time to connect
     #[arg(long, value_parser = seconds, value_name = "TIME", help_heading = "Several machines")]
     pub start_at: Option<Duration>,

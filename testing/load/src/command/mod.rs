@@ -19,8 +19,8 @@ use crate::clock::{now_ns, sleep_until};
 use crate::generator::Task;
 use crate::load::{Home, NOTICE_NS};
 use crate::{
-    Costs, Ending, Load, Options, Recording, ServerCost, Target, Way, Workload, preload, read_back,
-    subprocess,
+    Costs, Ending, Load, Options, Recording, ServerCost, Target, Way, Workload, preload_share,
+    read_back, subprocess,
 };
 pub use args::Args;
 use report::{Observed, Report, Storm};
@@ -68,8 +68,9 @@ fn record(args: &Args, options: &Options) -> anyhow::Result<(Recording, Observed
     let mut sweeps = Vec::new();
     if args.preload {
         let began = Instant::now();
-        sweeps.push(preload(options)?);
-        let keys = HumanCount(options.workload.keys().into());
+        let sweep = preload_share(options, args.preloaders.get())?;
+        let keys = HumanCount(sweep.stats(|_| true).served);
+        sweeps.push(sweep);
         eprintln!("preloaded {keys} registers in {:.1?}", began.elapsed());
     }
     if !args.duration.is_zero() {

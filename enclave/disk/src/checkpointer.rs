@@ -17,12 +17,14 @@ use crate::census::{Census, FLOOR_BYTES};
 use crate::health::means_full;
 use crate::log::Shared;
 use crate::round::Round;
-use crate::sizes::Sizes;
+use crate::sizes::{Sizes, Written};
 use crate::{DiskLog, Error};
 
 const CHECK_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 /// How soon it sees that a recovery has ended, or that a flush will not come.
 const SHORT_INTERVAL: Duration = Duration::from_micros(pawl_core::INTERVAL / 2);
+/// How soon it sees that the writes have sped up.
+const PACING_INTERVAL: Duration = Duration::from_micros(pawl_core::INTERVAL);
 const SMALLEST_PART_BYTES: u64 = 8 << 10;
 /// A rebuild shrinks segments once it has made garbage of one part in so many of the data.
 const REBUILD_GARBAGE_PART: u64 = 8;
@@ -70,7 +72,7 @@ impl Checkpointer {
             losses: 0,
             to_rebuild: BTreeSet::new(),
             largest_part_bytes: u64::MAX,
-            last_part: (Instant::now(), 0),
+            last_part: (Instant::now(), Written::default()),
         };
         let thread = thread::Builder::new().name("checkpointer".into()).spawn(|| task.run());
         let thread = thread.map_err(Error::Thread)?;
@@ -105,8 +107,8 @@ struct Task {
     to_rebuild: BTreeSet<ShardId>,
     /// Falls while the disk refuses segments, since it may have less room than it says.
     largest_part_bytes: u64,
-    /// When the last segment was begun, and its size.
-    last_part: (Instant, u64),
+    /// When the last segment was begun.
+    last_part: (Instant, Written),
 }
 
 impl Task {
@@ -180,10 +182,10 @@ impl Task {
             let has_more = lacks_records || shared.reseal(&census)?;
             return Ok(if has_more { SHORT_INTERVAL } else { CHECK_INTERVAL });
         }
-        let due_in = sizes.time_for(self.last_part.1).saturating_sub(self.last_part.0.elapsed());
+        let due_in = sizes.wait_after(self.last_part.1, self.last_part.0.elapsed());
         self.is_hurried = is_full || lacks_records || sizes.is_near_limit();
         if !(due_in.is_zero() || self.is_hurried) {
-            return Ok(due_in);
+            return Ok(due_in.min(PACING_INTERVAL));
         }
 
         let kept_bytes =
@@ -196,7 +198,7 @@ impl Task {
         {
             shared.shrink(&census, None, &*self.live);
         }
-        self.write_part(&census, sizes.part_bytes()).map(|()| Duration::ZERO)
+        self.write_part(&census, &sizes, sizes.part_bytes()).map(|()| Duration::ZERO)
     }
 
     fn begin_round(&mut self, census: &Census, sizes: &Sizes, is_full: bool) {
@@ -240,7 +242,7 @@ impl Task {
                 sizes.part_bytes().min(if self.makes_good { spare_bytes } else { lent_bytes });
             let has_written = self.round.is_some()
                 && room_bytes >= SMALLEST_PART_BYTES
-                && self.write_part(census, room_bytes).is_ok();
+                && self.write_part(census, sizes, room_bytes).is_ok();
             let census = self.census();
             if census.segments.iter().all(|it| it.is_flushed || it.is_lost) {
                 shared.delete_dead(&census)?;
@@ -257,7 +259,7 @@ impl Task {
         Err(io::ErrorKind::StorageFull.into())
     }
 
-    fn write_part(&mut self, census: &Census, full_bytes: u64) -> io::Result<()> {
+    fn write_part(&mut self, census: &Census, sizes: &Sizes, full_bytes: u64) -> io::Result<()> {
         let (began, full_bytes) = (Instant::now(), full_bytes.min(self.largest_part_bytes));
         let Some(mut round) = self.round.take() else { return Ok(()) };
         let part = round.scan(&*self.live, census, full_bytes);
@@ -265,11 +267,12 @@ impl Task {
         self.wait_for_flush();
         let written = round.write(&self.shared, &part, self.is_hurried);
         self.round = round.shard().and(Some(round));
-        self.last_part = (began, part.bytes);
+        self.last_part =
+            (began, Written { bytes: part.bytes, headroom_bytes: sizes.headroom_bytes() });
         let half_bytes = full_bytes.min(part.bytes) / 2;
         if written.as_ref().is_err_and(means_full) && half_bytes >= SMALLEST_PART_BYTES {
             self.largest_part_bytes = half_bytes;
-            return self.write_part(census, half_bytes);
+            return self.write_part(census, sizes, half_bytes);
         }
         written?;
         if self.makes_good && !part.completes.is_empty() {

@@ -5,11 +5,8 @@ use std::time::Duration;
 use crate::census::Census;
 use crate::log::Shared;
 
-/// Checkpoints begin gently when the folder is this many times the live data, and double their speed
-/// with each step beyond. So they settle at whatever speed the writes call for.
+/// Checkpoints begin when the folder is this many times the live data.
 const START_RATIO: f64 = 1.6;
-const DOUBLING_STEP: f64 = 0.06;
-const GENTLEST_BYTES_PER_SECOND: f64 = 16e6;
 /// They also begin when the log is one part in so many of the live data, since a long log is slow to load.
 const LONG_LOG_PART: u64 = 4;
 /// But so many records load in about a second on one core, and each checkpoint slows the log's flushes.
@@ -21,7 +18,13 @@ const SMALLEST_SLACK_BYTES: u64 = 16 << 20;
 /// takes the writes of that whole time, so it is one part in so many of the data.
 const SLACK_PART: u64 = 4;
 /// A disk that is short of room lowers that limit, but no further than checkpoints are sure to reach.
-const TIGHTEST_RATIO: f64 = START_RATIO + 2.0 * DOUBLING_STEP;
+const TIGHTEST_RATIO: f64 = 1.72;
+
+/// Checkpoints go faster than this only if the writes call for it.
+const GENTLEST_BYTES_PER_SECOND: f64 = 16e6;
+/// They go at the disk's full speed once only one part in so many of the usual slack is left.
+const MARGIN_PART: u64 = 4;
+const SMALLEST_MARGIN_BYTES: u64 = SMALLEST_SLACK_BYTES / 4 * 3;
 
 /// A round holds at most one part in so many of the live data.
 const ROUND_PART: u64 = 16;
@@ -38,6 +41,14 @@ pub(crate) struct Sizes {
     /// Of one segment.
     pub largest_bytes: u64,
     pub free_bytes: u64,
+}
+
+/// A segment of a checkpoint.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Written {
+    pub bytes: u64,
+    /// [`Sizes::headroom_bytes`] when it was begun.
+    pub headroom_bytes: u64,
 }
 
 impl Sizes {
@@ -63,31 +74,54 @@ impl Sizes {
         let long_bytes =
             short_bytes.max(self.needed_bytes / LONG_LOG_PART + SMALLEST_SLACK_BYTES / 2);
         let is_long = self.log_bytes > long_bytes && !self.is_tight();
-        is_long || self.is_near_limit() || self.ratio() > START_RATIO
+        let is_in_slack = self.log_bytes > self.needed_bytes + self.slack_bytes() / 4;
+        is_long || is_in_slack || self.ratio() > START_RATIO
     }
 
     fn is_tight(&self) -> bool {
         self.free_bytes < self.log_bytes + self.slack_bytes()
     }
 
-    /// How long to take over writing so much.
-    pub fn time_for(&self, bytes: u64) -> Duration {
-        let haste = ((self.ratio() - START_RATIO) / DOUBLING_STEP).clamp(0.0, 32.0).exp2();
-        Duration::from_secs_f64(bytes as f64 / (GENTLEST_BYTES_PER_SECOND * haste))
+    /// How long to wait before the next segment, if the `last` was begun so long ago.
+    ///
+    /// While a hundredth of the data is written, the writes may use a hundredth of the headroom that is left.
+    /// So at any rate of writes, all the data has been written with over a third (1/e) of the headroom to spare.
+    pub fn wait_after(&self, last: Written, elapsed: Duration) -> Duration {
+        let allowed = last.headroom_bytes as f64 * last.bytes as f64 / self.needed_bytes as f64;
+        let used = last.headroom_bytes.saturating_sub(self.headroom_bytes()).max(1);
+        let paced = elapsed.as_secs_f64() * allowed / used as f64;
+        let gentlest = last.bytes as f64 / GENTLEST_BYTES_PER_SECOND;
+        Duration::from_secs_f64(paced.min(gentlest)).saturating_sub(elapsed)
+    }
+
+    /// How much more may be logged before writes are held back. Garbage in checkpoints counts as log.
+    pub fn headroom_bytes(&self) -> u64 {
+        let limit = (self.needed_bytes + self.slack_bytes()).min(self.fitting_bytes());
+        limit.saturating_sub(self.folder_bytes - self.checkpointed_bytes())
     }
 
     /// How large the log may grow. It may be over that through no write, as when a shard has moved away.
     /// The limit then follows it down, so that writes go on for as long as checkpoints gain on them.
     pub fn limit(&self, before: Option<u64>) -> u64 {
-        let following =
-            before.unwrap_or(u64::MAX).min(self.log_bytes / 8 * 9 + SMALLEST_SLACK_BYTES);
-        // The open segment and one of a checkpoint come on top of the limit.
+        let growth = self.cap(self.log_bytes / 8 + SMALLEST_SLACK_BYTES, self.log_bytes);
+        let following = before.unwrap_or(u64::MAX).min(self.log_bytes + growth);
+        following.max(self.needed_bytes + self.slack_bytes()).min(self.fitting_bytes())
+    }
+
+    /// The largest log that fits beside the checkpoints that there are.
+    fn fitting_bytes(&self) -> u64 {
+        let tightest = (TIGHTEST_RATIO * self.needed_bytes as f64) as u64;
+        self.capacity_bytes().max(tightest) - self.checkpointed_bytes()
+    }
+
+    fn checkpointed_bytes(&self) -> u64 {
+        self.needed_bytes.min(self.folder_bytes - self.log_bytes)
+    }
+
+    /// The open segment and one of a checkpoint come on top of this.
+    fn capacity_bytes(&self) -> u64 {
         let on_top = 2 * self.largest_bytes + LARGEST_PART_BYTES;
-        let fitting = self.folder_bytes.saturating_add(self.free_bytes).saturating_sub(on_top);
-        let fitting = fitting.max((TIGHTEST_RATIO * self.needed_bytes as f64) as u64);
-        let fitting =
-            fitting.saturating_sub(self.needed_bytes.min(self.folder_bytes - self.log_bytes));
-        following.max(self.needed_bytes + self.slack_bytes()).min(fitting)
+        self.folder_bytes.saturating_add(self.free_bytes).saturating_sub(on_top)
     }
 
     pub fn round_bytes(&self) -> u64 {
@@ -99,14 +133,24 @@ impl Sizes {
     }
 
     pub fn is_near_limit(&self) -> bool {
-        self.log_bytes > self.needed_bytes + self.slack_bytes() / 4
+        let margin = SMALLEST_MARGIN_BYTES.max(self.needed_bytes / SLACK_PART / MARGIN_PART);
+        self.headroom_bytes() < margin
     }
 
     fn slack_bytes(&self) -> u64 {
-        SMALLEST_SLACK_BYTES.max(self.needed_bytes / SLACK_PART)
+        self.cap(self.needed_bytes / SLACK_PART, self.needed_bytes)
+    }
+
+    /// As much of this growth of a log as leaves the disk room for checkpoints of all the data.
+    fn cap(&self, growth_bytes: u64, log_bytes: u64) -> u64 {
+        let spare_bytes = self.capacity_bytes().saturating_sub(log_bytes + self.needed_bytes);
+        growth_bytes.min(spare_bytes).max(SMALLEST_SLACK_BYTES)
     }
 
     fn ratio(&self) -> f64 {
         self.folder_bytes as f64 / self.needed_bytes as f64
     }
 }
+
+#[cfg(test)]
+mod tests;

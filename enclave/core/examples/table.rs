@@ -120,7 +120,7 @@ fn load(
 fn serve(mut replica: Replica) -> Replica {
     let Report { incarnation, digest, .. } = replica.report(&NoDisk);
     for action in [
-        Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+        Action::Fence { opened: 0, abandoned: Default::default() },
         Action::Gather {
             sources: vec![0],
             lift_below: None,

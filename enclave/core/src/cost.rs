@@ -202,7 +202,7 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
         replica.finish_loading(Cache::new(settings), 0);
     }
     for action in [
-        Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+        Action::Fence { opened: 0, abandoned: Default::default() },
         Action::Gather {
             sources: vec![node],
             lift_below: None,

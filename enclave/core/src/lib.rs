@@ -97,8 +97,8 @@ pub use message::{
 };
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{
-    Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order, Procedure,
-    Step, date_of,
+    Abandoned, Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order,
+    Procedure, Step, date_of,
 };
 pub use prefixes::Prefixes;
 pub use proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal};

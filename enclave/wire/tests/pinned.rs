@@ -336,7 +336,14 @@ fn status() -> Status {
 
 fn orders() -> Orders {
     let actions = [
-        Action::Fence { opened: 9, abandoned: vec![3], skipped: vec![4..6, 7..8] },
+        Action::Fence {
+            opened: 9,
+            abandoned: pawl_core::Abandoned {
+                salvages: vec![3],
+                epochs: vec![4..6, 7..8],
+                horizons: vec![1..2, 5..9],
+            },
+        },
         Action::Gather {
             sources: vec![5],
             lift_below: Some(6),

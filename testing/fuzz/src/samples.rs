@@ -48,7 +48,7 @@ pub fn amendment() -> Amendment {
 
 pub fn orders() -> Orders {
     let actions = [
-        Action::Fence { opened: 9, abandoned: vec![3], skipped: vec![1..6, 7..8] },
+        Action::Fence { opened: 9, abandoned: pawl_core::Abandoned { salvages: vec![3], epochs: vec![1..6, 7..8], horizons: vec![1..2, 5..9] } },
         Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], removals: Default::default(), outdated: None, may_open: true },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },

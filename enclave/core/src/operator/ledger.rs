@@ -1,5 +1,6 @@
 //! The operator's orders, and the record of them that makes a retry safe.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -25,9 +26,8 @@ pub struct Order {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// Stop serving and recovering. Undo the lifts of the `abandoned` salvages, and leave no record in the
-    /// `skipped` epochs. What was gathered under the ballot `opened` has been vouched for.
-    Fence { opened: Epoch, abandoned: Vec<Epoch>, skipped: Vec<Range<Epoch>> },
+    /// Stop serving and recovering. What was gathered under the ballot `opened` has been vouched for.
+    Fence { opened: Epoch, abandoned: Abandoned },
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
     /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
     /// The records of resets are added before that. One of this ballot outranks any version of an earlier epoch.
@@ -51,6 +51,17 @@ pub enum Action {
     /// No other life of yours is running, so recover in this epoch though too few serve to admit you.
     /// `reported` is the digest in the report that this answers.
     Readmit { readmitted: Roll, reported: u64 },
+}
+
+/// What a fence is to undo.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Abandoned {
+    /// Their lifts are undone.
+    pub salvages: Vec<Epoch>,
+    /// No record or horizon is left in these.
+    pub epochs: Vec<Range<Epoch>>,
+    /// A disk of these epochs loses a horizon of theirs, since it may lack keys that a later epoch has brought back.
+    pub horizons: Vec<Range<Epoch>>,
 }
 
 /// What the operator's folder keeps for one shard. It must be on disk before any order from the
@@ -92,6 +103,9 @@ pub struct Ledger {
     /// The epochs that salvages opened, unless only the era shows the last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     salvages: Option<Vec<Epoch>>,
+    /// The epochs from a salvage that may have lost keys, up to one that may have brought them back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    mended: Vec<Range<Epoch>>,
     /// The last reset of each key that has been put in force, oldest first. Every salvage adds them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     past_resets: Vec<StoredRecord>,
@@ -180,6 +194,12 @@ impl Ledger {
         // Otherwise the other copy may have restored, or merged histories.
         let is_same_era = self.vouch.as_ref().is_some_and(|it| it.era == era);
         let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era };
+        if !is_same_era && epoch > self.last_epoch() {
+            // It may have missed the mending of any salvage, and mistakes too.
+            let first = self.salvages().into_iter().find(|&it| it > FIRST_ERA);
+            let end = if era > 0 { era } else { highest(|it| it.disk_epoch) };
+            self.add_mended(first.unwrap_or(self.last_epoch() + 1)..end);
+        }
         *self = Ledger {
             ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot)),
             vouch: (epoch > 0).then_some(vouch),
@@ -187,6 +207,7 @@ impl Ledger {
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
             past_resets: if is_same_era { self.past_resets.clone() } else { Vec::new() },
             skipped: if is_same_era { self.skipped.clone() } else { Vec::new() },
+            mended: self.mended.clone(),
             ..Ledger::default()
         };
     }
@@ -201,8 +222,8 @@ impl Ledger {
     /// The latest epoch whose opening state some member is known to hold, and the others that hold anything.
     /// `None` if there are no such others.
     pub(super) fn outdated(&self, reports: Reports) -> Option<(Epoch, Vec<NodeId>)> {
-        let is_ours = |epoch: &Epoch| !self.skipped.iter().any(|it| it.contains(epoch));
-        let latest = reports.iter().map(|it| it.1.disk_epoch).filter(is_ours).max()?;
+        let latest =
+            reports.iter().map(|it| it.1.disk_epoch).filter(|it| self.is_ours(it)).max()?;
         let holds_any = |it: &Report| it.usage.registers > 0 || it.horizon_epoch > 0;
         let others = reports.iter().filter(|(_, it)| it.disk_epoch != latest && holds_any(it));
         Some((latest, Vec::from_iter(others.map(|it| it.0)))).filter(|it| !it.1.is_empty())
@@ -239,8 +260,12 @@ impl Ledger {
         }
     }
 
-    /// On the operator's word, salvages take the records of all earlier histories from now on.
+    /// On the operator's word, salvages take the records of all earlier histories from now on. The epoch
+    /// after a gap opened without those, and so counts as a salvage that lost them.
     pub fn merge_histories(&mut self) {
+        let mut salvages = BTreeSet::from_iter(self.salvages());
+        salvages.extend(self.skipped.iter().map(|gap| gap.end));
+        self.salvages = Some(salvages.into_iter().collect());
         self.skipped.clear();
     }
 
@@ -285,11 +310,15 @@ impl Ledger {
     }
 
     /// Only a salvage could take a record of a skipped epoch for true.
-    pub(super) fn fence(&self, goal: Goal) -> Action {
-        let skipped = if goal == Goal::Salvage { self.skipped.clone() } else { Vec::new() };
+    pub(super) fn fence(&self, goal: Goal, superseded: Option<Range<Epoch>>) -> Action {
+        let mut abandoned = Abandoned { salvages: self.unvouched.clone(), ..Abandoned::default() };
+        if goal == Goal::Salvage {
+            abandoned.epochs = self.skipped.clone();
+            abandoned.horizons = self.mended.iter().cloned().chain(superseded).collect();
+        }
         // Without an era, the epoch is only a guess from the disks, and may be of a command that was cut short.
         let opened = self.vouch.as_ref().filter(|it| it.era != 0).map_or(0, |it| it.epoch);
-        Action::Fence { opened, abandoned: self.unvouched.clone(), skipped }
+        Action::Fence { opened, abandoned }
     }
 
     /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.
@@ -319,6 +348,30 @@ impl Ledger {
     pub(super) fn salvage_since(&self, report: &Report) -> Option<Epoch> {
         let epoch = if report.disk_epoch > 0 { report.disk_epoch } else { report.highest_epoch };
         self.salvages().into_iter().find(|&it| it > epoch && report.usage.registers > 0)
+    }
+
+    /// For a salvage that is redone, and so believes old disks: the epochs of those that missed a stop or a reset
+    /// which another disk saw. That may have completed a write below their horizons.
+    pub(super) fn superseded(&self, reports: Reports) -> Option<Range<Epoch>> {
+        let epochs =
+            reports.iter().map(|it| it.1.disk_epoch).filter(|it| *it > 0 && self.is_ours(it));
+        let oldest = epochs.clone().min()?;
+        let salvage = self.salvages().into_iter().find(|&it| it > oldest);
+        Some(oldest..epochs.filter(|&it| salvage.is_none_or(|salvage| it < salvage)).max()?)
+    }
+
+    /// A salvage has taken records from before the `missed` one, and gone by no horizon after this epoch's.
+    pub(super) fn note_mending(&mut self, missed: Epoch, horizon_epoch: Epoch, ballot: Epoch) {
+        let first = self.salvages().into_iter().find(|&it| it >= missed && it > horizon_epoch);
+        self.add_mended(first.unwrap_or(ballot)..ballot);
+    }
+
+    fn add_mended(&mut self, epochs: Range<Epoch>) {
+        self.mended.extend((!epochs.is_empty()).then_some(epochs));
+    }
+
+    fn is_ours(&self, epoch: &Epoch) -> bool {
+        !self.skipped.iter().any(|it| it.contains(epoch))
     }
 
     /// The members from before a salvage, if another has a horizon from after it.

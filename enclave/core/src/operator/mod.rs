@@ -21,9 +21,11 @@ mod mover;
 mod readmission;
 mod wait;
 
+use std::ops::Range;
+
 pub use self::issuer::{Issuer, date_of};
 use self::ledger::Vouch;
-pub use self::ledger::{Action, Ledger, Order};
+pub use self::ledger::{Abandoned, Action, Ledger, Order};
 pub use self::mover::{MoveStep, Mover};
 pub use self::wait::LATE_MEMBER_WAIT;
 use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
@@ -133,7 +135,10 @@ struct Attempt {
     /// The members that gather from a replica that is equal to the source, each with that replica.
     stand_ins: Vec<(NodeId, NodeId)>,
     outdated: Option<(Epoch, Vec<NodeId>)>,
-    doubted_after: Option<Epoch>,
+    /// The first salvage that some member's disk missed.
+    missed_salvage: Option<Epoch>,
+    /// See [`Ledger::superseded`].
+    superseded: Option<Range<Epoch>>,
     /// How many of the lossy links were known when it began.
     earlier_losses: usize,
     silent: Stopwatch,
@@ -363,7 +368,8 @@ impl Procedure {
             sources: None,
             stand_ins: Vec::new(),
             outdated: None,
-            doubted_after: None,
+            missed_salvage: None,
+            superseded: ledger.superseded(&connected).filter(|_| self.is_redone),
             earlier_losses: self.lossy_links.len(),
             silent: Stopwatch::default(),
             late: Stopwatch::default(),
@@ -438,21 +444,22 @@ impl Procedure {
             }
             attempt.outdated =
                 ledger.outdated(&present).filter(|_| self.goal == Goal::Salvage && !self.is_redone);
-            let mistake = present.iter().filter_map(|it| ledger.salvage_since(&it.1)).min();
-            attempt.doubted_after = mistake.filter(|_| self.is_redone).map(|it| it - 1);
+            attempt.missed_salvage =
+                present.iter().filter_map(|it| ledger.salvage_since(&it.1)).min();
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
         let resets = ledger.resets(self.goal, attempt.ballot);
+        let mistake = attempt.missed_salvage.filter(|_| self.is_redone);
         let gather = |sources| Action::Gather {
             sources,
             lift_below,
             resets: resets.clone(),
-            removals: ledger.removals(attempt.doubted_after),
+            removals: ledger.removals(mistake.map(|it| it - 1)),
             outdated: attempt.outdated.clone(),
             may_open: self.goal != Goal::Stop,
         };
-        let fence = || ledger.fence(self.goal);
+        let fence = || ledger.fence(self.goal, attempt.superseded.clone());
         let order = |&member: &(NodeId, Incarnation)| {
             let action = attempt.sources_of(member.0).map_or_else(fence, gather);
             self.orders(&[member], attempt.ballot, &action)
@@ -490,6 +497,9 @@ impl Procedure {
             ledger.reset = self.reset.clone().map(StoredRecord);
             ledger.erasure = self.erased.clone();
             return Ok(Step::Send(Vec::new()));
+        }
+        if let (Goal::Salvage, Some(missed)) = (self.goal, attempt.missed_salvage) {
+            ledger.note_mending(missed, members[0].1.horizon_epoch, attempt.ballot);
         }
         let era = ledger.next_era(self.goal, attempt.ballot);
         let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);

@@ -122,7 +122,9 @@ impl Serving {
         let now = context.now.min(HIGHEST_CLOCK);
         let period_began = now.saturating_sub((now + stagger) % period);
         let (collector, scan) = (&mut self.collector, Some((period_began, self.table.horizon())));
-        if !collector.has_tombstones || collector.scanned == scan {
+        // Until its checkpoint, a disk that is behind has no horizon to stand for a tombstone.
+        let is_behind = context.log.is_behind(context.me.shard);
+        if !collector.has_tombstones || collector.scanned == scan || is_behind {
             return Stage::Idle;
         }
         let minimum = self.promises.plain_minimum();

@@ -3,7 +3,7 @@
 
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
-use super::rebuild::{Abandoned, Rebuild};
+use super::rebuild::Rebuild;
 use super::rivals::{Ending, Look, Rivals};
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
@@ -11,7 +11,8 @@ use super::{Context, Me};
 use crate::table::Table;
 use crate::timing::{BRIEF_WAIT, DEADLINE};
 use crate::{
-    Digest, Epoch, Log, Micros, NodeId, Prefixes, Record, Removals, ShardId, Source, Standing,
+    Abandoned, Digest, Epoch, Log, Micros, NodeId, Prefixes, Record, Removals, ShardId, Source,
+    Standing,
 };
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -348,9 +349,7 @@ impl Fenced {
             };
             self.progress = self.progress.saturating_add(1);
         }
-        // The operator takes this for proof that the disk holds the whole shard.
-        let is_on_disk = self.rebuild.is_flushed(context.log) && !log.is_behind(shard);
-        if matches!(self.stage, Stage::Flushing) && is_on_disk {
+        if matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log) {
             self.stage = Stage::Gathered;
         }
     }

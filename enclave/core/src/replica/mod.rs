@@ -44,7 +44,7 @@ use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
 use self::logged::Logged;
-use self::rebuild::{Abandoned, Rebuild};
+use self::rebuild::Rebuild;
 use self::recovering::Recovering;
 use self::serving::Serving;
 pub use self::source::PageDraft;
@@ -444,7 +444,7 @@ impl Replica {
         }
         let log = self.own(log);
         match (&order.action, &mut self.state) {
-            (Action::Fence { opened, abandoned, skipped }, state) => {
+            (Action::Fence { opened, abandoned }, state) => {
                 let intact = match state {
                     State::Recovering(_) | State::Crossing(_) => None,
                     // A resume has called it off, and said that the shard serves.
@@ -459,14 +459,15 @@ impl Replica {
                 let lives = self.roll().and_then(|_| self.lives().cloned());
                 let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, lives, now);
                 fenced.rebuild.logged.on_opened(*opened);
-                let abandoned = Abandoned { salvages: abandoned.clone(), epochs: skipped.clone() };
+                let abandoned = abandoned.clone();
                 fenced.lower_versions(abandoned, 0, self.me.shard, log);
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
+            // A gathering may take tombstones off the disk, and the operator takes its end for proof that the disk is whole.
             (
                 Action::Gather { sources, lift_below, resets, removals, outdated, may_open },
                 State::Fenced(fenced),
-            ) if fenced.ballot() == order.ballot => {
+            ) if fenced.ballot() == order.ballot && !log.is_behind(self.me.shard) => {
                 fenced.may_open = *may_open;
                 fenced.gather(
                     self.me,

@@ -1,7 +1,6 @@
 //! Building a table from what peers say, with the disk as no more than a cache.
 
 use std::iter::successors;
-use std::ops::Range;
 use std::sync::Arc;
 
 use super::logged::Logged;
@@ -10,8 +9,8 @@ use super::transfer::Target;
 use crate::register::Summary;
 use crate::table::Table;
 use crate::{
-    Content, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record, Settings, ShardId, Tag,
-    Usage,
+    Abandoned, Content, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record, Settings,
+    ShardId, Tag, Usage,
 };
 
 /// To share a segment, and free the one that it replaces, is work for each page, which holds about this many records.
@@ -38,13 +37,6 @@ pub(super) struct Rebuild {
     /// Only a recovery leaves records to a checkpoint.
     pub may_defer: bool,
     pub limits: Limits,
-}
-
-/// What a fence is to undo.
-#[derive(Clone, Default, Hash)]
-pub(super) struct Abandoned {
-    pub salvages: Vec<Epoch>,
-    pub epochs: Vec<Range<Epoch>>,
 }
 
 impl Rebuild {
@@ -202,7 +194,7 @@ impl Rebuild {
 
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
     /// and one may stand above a complete record that its salvage did not see. So may a write of another
-    /// history, which is dropped. It takes turns as a lift does.
+    /// history, or an abandoned horizon, which are dropped. It takes turns as a lift does.
     pub fn lower_versions(
         &mut self,
         abandoned: &Abandoned,
@@ -210,13 +202,17 @@ impl Rebuild {
         shard: ShardId,
         log: &dyn Log,
     ) -> Option<u64> {
-        if abandoned.salvages.is_empty() && abandoned.epochs.is_empty() {
+        if *abandoned == Abandoned::default() {
             return None;
         }
-        let is_abandoned = |Tag { epoch, .. }, is_lifted| {
+        // A disk of a later epoch has such a horizon only if that epoch went by it.
+        let mut horizons = abandoned.horizons.clone();
+        horizons.retain(|it| self.logged.stamp.epoch < it.end);
+        let is_abandoned = |tag @ Tag { epoch, .. }: Tag, is_lifted| {
             // A reset that such a salvage added stays, since the record that it replaced is gone.
             (is_lifted && abandoned.salvages.contains(&epoch))
                 || abandoned.epochs.iter().any(|it| it.contains(&epoch))
+                || (tag.is_horizon() && horizons.iter().any(|it| it.contains(&epoch)))
         };
         if is_abandoned(self.cached.horizon(), false) {
             self.cached.set_horizon(Tag::NONE);
@@ -271,6 +267,11 @@ impl Rebuild {
         rest.is_none()
     }
 
+    /// A disk that is behind does not match its stamp, so a power cut would cost it every delete that its horizon stands for.
+    fn can_defer(&self) -> bool {
+        self.may_defer && self.logged.stamp.horizon == Tag::NONE
+    }
+
     /// Gives the disk a record that has replaced the `held` one among those that are proven, unless the cache has a higher.
     fn on_proven(&mut self, record: &Parts, held: Option<Summary>, shard: ShardId, log: &dyn Log) {
         let on_disk = held.max(self.cached.get(record.key).map(|it| it.summary()));
@@ -278,7 +279,7 @@ impl Rebuild {
             let superseded = on_disk.map(|it| Usage::of_one(it.size_bytes)).unwrap_or_default();
             self.on_disk =
                 Some(self.usage_on_disk() + Usage::of_one(record.size_bytes()) - superseded);
-            if self.may_defer && log.defer(shard) {
+            if self.can_defer() && log.defer(shard) {
                 self.logged.note(record.key, Summary::tag_of(on_disk), record.tag);
             } else {
                 self.logged.keep(&record.assemble(), Summary::tag_of(on_disk), shard, log);
@@ -305,7 +306,15 @@ impl Rebuild {
     }
 
     fn take_unproven_off_disk(&mut self, range: HashRange, shard: ShardId, log: &dyn Log) {
+        let horizon = self.proven.horizon();
         for record in self.unproven(range) {
+            // Until its checkpoint, such a disk has no horizon to stand for the key.
+            if log.is_behind(shard)
+                && horizon != Tag::NONE
+                && self.proven.get(record.key()).is_none()
+            {
+                self.proven.insert(&Record::tombstone(record.key(), horizon), true);
+            }
             self.logged.replace(&record, self.proven.newest(record.key()), shard, log);
         }
     }
@@ -377,7 +386,7 @@ impl Target for Rebuild {
     }
 
     fn expect(&self, usage: Usage, shard: ShardId, log: &dyn Log) {
-        if self.may_defer && usage.bytes / 2 > self.usage_on_disk().bytes {
+        if self.can_defer() && usage.bytes / 2 > self.usage_on_disk().bytes {
             log.expect_shard(shard, usage.bytes);
         }
     }

@@ -151,7 +151,8 @@ impl Look<'_> {
         let best = self.best(key);
         let held @ (in_force, _) = best.as_ref().map_or((self.horizon(), true), |it| it.rank());
         if let Some(latest) = self.rivals.latest.filter(|_| rank > held) {
-            let is_blind = !Proposal::of(tag, 0).is_of_a_change();
+            // A tombstone at a horizon is nobody's write, and counts no more than that horizon.
+            let is_blind = !Proposal::of(tag, 0).is_of_a_change() && !tag.is_horizon();
             return is_blind
                 || tag.epoch >= latest
                 || tag.version > in_force.version

@@ -23,10 +23,7 @@ fn a_gathering_that_copies_only_values_shows_progress() {
     let (mut rig, mut peers) =
         (Rig::serving(ME, &[bare(KEY, 1)]), [(1, Rig::serving(1, &[record(1)]))]);
     for member in [&mut rig, &mut peers[0].1] {
-        member.obey(
-            EPOCH + 1,
-            Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
-        );
+        member.obey(EPOCH + 1, Action::Fence { opened: 0, abandoned: Default::default() });
     }
     rig.obey(
         EPOCH + 1,

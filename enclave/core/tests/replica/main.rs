@@ -89,7 +89,7 @@ impl Rig {
     /// The operator has vouched for its disk.
     fn serving(node: NodeId, disk: &[Record]) -> Rig {
         let mut rig = Rig::recovering(node, disk);
-        rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() });
+        rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Default::default() });
         rig.obey(
             EPOCH,
             Action::Gather {

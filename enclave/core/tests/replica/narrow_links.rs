@@ -146,10 +146,7 @@ fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
     let mut rig = Rig::recovering(ME, &[]);
     let mut peers = [(1, held[0]), (2, held[1])].map(|(node, it)| (node, Rig::serving(node, it)));
     for member in peers.iter_mut().map(|it| &mut it.1).chain([&mut rig]) {
-        member.obey(
-            EPOCH + 1,
-            Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
-        );
+        member.obey(EPOCH + 1, Action::Fence { opened: 0, abandoned: Default::default() });
     }
     rig.obey(
         EPOCH + 1,

@@ -43,7 +43,7 @@ fn a_fence_takes_back_what_was_gathered_in_turns() {
     take_turns(&mut rig);
     let on_disk = rig.replica.live_usage();
 
-    rig.obey(EPOCH + 1, Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() });
+    rig.obey(EPOCH + 1, Action::Fence { opened: 0, abandoned: Default::default() });
     assert!(take_turns(&mut rig) >= u64::from(REGISTERS) / MOST_IN_A_TURN);
     assert_eq!((rig.report().usage, rig.report().highest_epoch), (on_disk, EPOCH));
 }
@@ -52,7 +52,13 @@ fn a_fence_takes_back_what_was_gathered_in_turns() {
 #[test]
 fn a_member_that_looks_for_lifts_to_undo_is_not_taken_to_be_waiting() {
     let mut rig = fenced();
-    rig.obey(EPOCH + 1, Action::Fence { opened: 0, abandoned: vec![EPOCH], skipped: Vec::new() });
+    rig.obey(
+        EPOCH + 1,
+        Action::Fence {
+            opened: 0,
+            abandoned: pawl_core::Abandoned { salvages: vec![EPOCH], ..Default::default() },
+        },
+    );
     let is_waiting = |rig: &Rig| rig.replica.is_waiting(&rig.report(), &[], &rig.disk);
     assert!(rig.report().standing.is_stranded() && !is_waiting(&rig));
 
@@ -83,7 +89,7 @@ fn a_recovery_that_begins_again_takes_back_what_it_copied_in_turns() {
 fn fenced() -> Rig {
     let record = |key: u32| Record::new(&key.to_le_bytes(), Tag { version: 1, ..Tag::NONE }, None);
     let mut rig = Rig::recovering(ME, &Vec::from_iter((0..REGISTERS).map(record)));
-    rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() });
+    rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Default::default() });
     rig
 }
 

@@ -251,8 +251,8 @@ impl Script {
     /// Drops from the node's disk all that its replica does not ask to keep.
     pub fn compact(&mut self, node: NodeId) {
         let node = self.node(node);
-        node.compact();
         flush(node, &mut Sent::new());
+        node.compact();
     }
 
     /// Tells a member that serves that its node has reached its memory quota.

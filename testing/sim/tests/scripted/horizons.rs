@@ -8,13 +8,13 @@ use crate::tombstones::*;
 use crate::{WRITTEN, value};
 
 /// The other replicas have lost their disks.
-fn salvage(shard: &mut Script, disks: &[(NodeId, Image)]) {
+pub fn salvage(shard: &mut Script, disks: &[(NodeId, Image)]) {
     ALL.into_iter().for_each(|node| shard.restart(node, EMPTY));
     disks.iter().for_each(|(node, disk)| shard.restart(*node, disk.clone()));
     assert_eq!(shard.operate(Goal::Salvage, &ALL), Step::Done);
 }
 
-fn salvage_own_disks(shard: &mut Script, nodes: &[NodeId]) {
+pub fn salvage_own_disks(shard: &mut Script, nodes: &[NodeId]) {
     salvage(shard, &Vec::from_iter(nodes.iter().map(|&node| (node, shard.disk(node)))));
 }
 
@@ -28,7 +28,7 @@ fn reset_to_plain(shard: &mut Script, nodes: &[NodeId]) {
     assert_eq!(shard.carry_on(&mut reset, nodes), Step::Done);
 }
 
-fn raise_horizons(shard: &mut Script, nodes: &[NodeId]) {
+pub fn raise_horizons(shard: &mut Script, nodes: &[NodeId]) {
     leave_a_high_tombstone(shard, nodes);
     collect_among(shard, nodes);
 }

@@ -134,7 +134,7 @@ fn the_option_is_not_turned_on_while_a_member_may_yet_be_vouched_into_the_last_e
             shard,
             incarnation,
             ballot,
-            action: Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+            action: Action::Fence { opened: 0, abandoned: Default::default() },
         };
         link.send(&Frame::Orders(Box::new(folder.sign(Orders { replicas: vec![fence] })))).unwrap();
         matches!(survey(&mut link).reports[0].standing, Standing::Fenced { .. })

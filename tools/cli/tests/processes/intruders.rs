@@ -87,7 +87,7 @@ fn an_order_works_once_and_only_if_the_operator_signed_it() {
         shard: report.shard,
         incarnation: report.incarnation,
         ballot: 99,
-        action: Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+        action: Action::Fence { opened: 0, abandoned: Default::default() },
     };
     let replicas = status.reports.iter().map(fence).collect();
     let orders = Orders { replicas };

@@ -56,7 +56,7 @@ fn dismiss_and_fence(cluster: &Cluster) -> Option<bool> {
         shard: report.shard,
         incarnation: report.incarnation,
         ballot: report.last_ballot() + 1,
-        action: Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+        action: Action::Fence { opened: 0, abandoned: Default::default() },
     };
     let orders = Orders { replicas: vec![fence] };
     cluster.pause(0);

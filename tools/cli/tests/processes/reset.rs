@@ -128,7 +128,7 @@ fn a_replayed_reset_does_nothing() {
         let tag = Tag { epoch: ballot, version: 7, counter: 0, writer: ballot.into() };
         let resets = vec![Record::new(b"key", tag, Some(b"right"))];
         let actions = [
-            Action::Fence { opened: 0, abandoned: Vec::new(), skipped: Vec::new() },
+            Action::Fence { opened: 0, abandoned: Default::default() },
             Action::Gather {
                 sources: vec![0, 1, 2, 3, 4],
                 lift_below: None,

@@ -23,6 +23,8 @@ pub struct Status {
     pub quota_bytes: u64,
     /// The node is about to exit, so clients should go elsewhere.
     pub is_stopping: bool,
+    /// Its state folder has segments that its keys do not open.
+    pub has_foreign_files: bool,
     /// The peers that do not answer this node.
     pub absent_peers: Vec<NodeId>,
     /// `None` in a cluster without leases.

@@ -248,8 +248,12 @@ impl DiskLog {
     /// Another node's segments may be the only true copy of a shard that is halted. So none is deleted
     /// unless `can_be_spared` said so when it was last asked, which is only if there are any.
     pub fn review_foreign(&self, can_be_spared: impl FnOnce() -> bool) {
-        let has_any = !self.shared.catalog.lock().foreign.is_empty();
-        self.shared.may_drop_foreign.store(has_any && can_be_spared(), SeqCst);
+        self.shared.may_drop_foreign.store(self.has_foreign() && can_be_spared(), SeqCst);
+    }
+
+    /// Whether the folder has segments that this node's keys do not open.
+    pub fn has_foreign(&self) -> bool {
+        !self.shared.catalog.lock().foreign.is_empty()
     }
 
     /// What is appended but not yet durable. A new entry waits behind all of it, so bulk work

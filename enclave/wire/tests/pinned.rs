@@ -329,6 +329,7 @@ fn status() -> Status {
         format: 16,
         quota_bytes: 17,
         is_stopping: true,
+        has_foreign_files: true,
         absent_peers: vec![3],
         lease: Some(lease(1).report(0)),
     }

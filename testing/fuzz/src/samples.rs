@@ -128,6 +128,7 @@ revoked_passwords: 2,
         format: pawl_wire::FORMAT_VERSION,
         quota_bytes: u64::MAX,
         is_stopping: false,
+        has_foreign_files: true,
         absent_peers: vec![3],
 lease: None,
     };

@@ -53,6 +53,9 @@ pub struct Args {
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
     pub revive_revoked: bool,
+    /// Also open the shards of which no disk has anything, and give up all that they held
+    #[arg(long)]
+    pub accept_empty: bool,
     /// What to do with writes from a history that a restore left behind [default: drop them, unless the
     /// disks that have them are a read quorum]
     #[arg(long, value_name = "CHOICE")]
@@ -83,7 +86,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     });
 
     history::catch_up(&mut fleet, &mut ledgers)?;
-    let shards = choose(&fleet.survey, &args.shards)?;
+    let mut shards = choose(&fleet.survey, &args.shards)?;
     if shards.is_empty() {
         println!("There is nothing to salvage.");
         if !fleet.survey.is_quorate() {
@@ -91,6 +94,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             println!("But {reason}. {remedy}");
         }
         return Ok(());
+    }
+    let kept_halted =
+        if args.accept_empty { Ok(()) } else { leave_out_blank(&fleet.survey, &mut shards) };
+    if shards.is_empty() {
+        return kept_halted;
     }
     let (mut left, mut has_tried_again) = (shards.clone(), false);
     let mut withheld = Vec::new();
@@ -170,6 +178,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "nothing was salvaged in {}, since that could revive the writes of revoked passwords that are listed above.\n  \
          Leave them out as it says there, or accept them with --revive-revoked, and run this again.",
         words::list("shard", withheld)
+    );
+    kept_halted
+}
+
+/// Opened empty, such a shard would answer nil for every key and accept any retired version. The error names them.
+fn leave_out_blank(survey: &Survey, shards: &mut Vec<ShardId>) -> anyhow::Result<()> {
+    let blank = words::group(shards.iter().filter_map(|&it| Some((it, survey.loss_of_disks(it)?))));
+    shards.retain(|shard| blank.iter().all(|(_, them)| !them.contains(shard)));
+    let lines = String::from_iter(blank.into_iter().map(|((cause, remedy), shards)| {
+        format!(
+            "nothing was salvaged in {}, since {cause}.\n  {remedy}\n",
+            words::list("shard", shards)
+        )
+    }));
+    ensure!(
+        lines.is_empty(),
+        "{lines}  To give up all those registers instead, run this again with --accept-empty."
     );
     Ok(())
 }
@@ -376,6 +401,13 @@ fn show_copies(survey: &Survey, shards: &[ShardId]) {
         let (replicas, notaries): (Vec<_>, Vec<_>) =
             membership.members().iter().partition(|&&node| membership.is_replica(node));
         println!("  shard {shard:<4} {}", describe(&replicas, replica_holdings));
+        let foreign = survey.foreign_disks(shard);
+        if !foreign.is_empty() {
+            println!(
+                "    LEFT OUT: the files that the keys of {} do not open.",
+                words::list("node", foreign)
+            );
+        }
         if !notaries.is_empty() {
             println!("    notaries {}", describe(&notaries, notary_holdings));
         }

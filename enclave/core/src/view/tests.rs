@@ -68,6 +68,7 @@ fn status(incarnation: Incarnation, reports: Vec<Report>) -> Status {
         format: 9,
         quota_bytes: 0,
         is_stopping: false,
+        has_foreign_files: false,
         absent_peers: Vec::new(),
         lease: None,
     }

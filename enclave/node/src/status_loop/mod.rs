@@ -556,6 +556,7 @@ impl StatusLoop {
             format: FORMAT_VERSION,
             quota_bytes: self.quota_bytes,
             is_stopping: node.is_stopping.load(Relaxed),
+            has_foreign_files: node.shards.log.0.get().is_some_and(|log| log.has_foreign()),
             absent_peers: self.heartbeat.unreached().collect(),
             lease: node.leasing.report().map(LeaseReport::without_roll),
         }

@@ -26,10 +26,48 @@ fn members_that_cannot_hear_their_witnesses_are_not_said_to_need_nothing() {
 #[test]
 fn a_resume_is_not_advised_alone_if_no_disk_matches_the_stop() {
     let cluster = launch();
+    heals(&mut connect(&cluster, 0), "SET key old", "OK");
+    stop_and_start(&cluster);
+    cluster.kill(&ALL);
+    let old = snapshots(&cluster);
+    start(&cluster, &ALL);
+    succeeds(&cluster, "resume");
     heals(&mut connect(&cluster, 0), "SET key value", "OK");
     succeeds(&cluster, "stop");
-    restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
+    restart_replicas(&cluster, &old);
     await_advice(&cluster, "Start a node with the disk that it stopped with");
+    restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
+    await_advice(&cluster, "restore a backup");
+}
+
+#[test]
+fn with_every_disk_lost_or_unopened_a_restore_is_advised_and_a_salvage_is_refused() {
+    let cluster = launch();
+    // Three of the four shards have no register, and their true disks must not pass for lost ones.
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    cluster.wait_until_whole().unwrap();
+    cluster.kill(&ALL);
+    let own = snapshots(&cluster);
+    let mut swapped = snapshots(&cluster);
+    swapped.rotate_left(1);
+    for (disks, cause) in [
+        (ALL.map(|_| Disk::Empty), "they are empty"),
+        (swapped, "the keys of nodes 0-4 do not open the files"),
+    ] {
+        restart_replicas(&cluster, &disks);
+        cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
+        await_advice(&cluster, cause);
+        let advice = fails(&cluster, "status");
+        assert!(advice.contains("restore a backup") && !advice.contains("salvage"), "{advice}");
+        let refusal = fails(&cluster, "salvage --yes");
+        assert!(refusal.contains(cause) && refusal.contains("restore a backup"), "{refusal}");
+        assert_ne!(ask(&mut connect(&cluster, 0), "GET key"), "nil");
+    }
+    restart_replicas(&cluster, &own);
+    cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
+    await_advice(&cluster, "pawl salvage");
+    succeeds(&cluster, "salvage --yes");
+    heals(&mut connect(&cluster, 0), "GET key", "value");
 }
 
 #[test]

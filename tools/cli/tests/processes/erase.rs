@@ -3,8 +3,9 @@
 use pawl_chaos::cluster::{Cluster, Disk};
 
 use crate::support::*;
+use crate::two_folders::{copy_of, run};
 
-fn await_registers(cluster: &Cluster, node: usize, count: usize) {
+pub fn await_registers(cluster: &Cluster, node: usize, count: usize) {
     eventually("the registers to be freed", || {
         http_get(cluster, node, "/metrics").contains(&format!("\npawl_registers {count}\n"))
     });
@@ -57,7 +58,7 @@ fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
         cluster.kill(&ALL);
         let [first, second, ..] = snapshots(&cluster);
         restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
-        succeeds(&cluster, "salvage --yes");
+        succeeds(&cluster, "salvage --yes --accept-empty");
         // That raises the horizon at once, as any plain delete does within a minute.
         succeeds(&cluster, "erase other: --yes");
         heals(&mut connect(&cluster, 0), "SET later value", "OK");
@@ -70,4 +71,38 @@ fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
         heals(&mut client, "GET key", reply);
         heals(&mut client, "GET later", "value");
     }
+}
+
+#[test]
+fn a_restore_brings_back_forgotten_registers_and_can_be_undone_after_it_has_forgotten_others() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), "PAWL.SET gone:1 9 erased", "OK");
+    heals(&mut connect(&cluster, 0), "SET m:1 saved", "OK");
+    succeeds(&cluster, "erase gone: --yes");
+    cluster.nodes().for_each(|node| await_registers(&cluster, node, 1));
+    succeeds(&cluster, "stop");
+    cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
+    let (restored, backups) = (copy_of(&cluster), snapshots(&cluster));
+
+    start(&cluster, &ALL);
+    succeeds(&cluster, "resume");
+    succeeds(&cluster, "erase m: --yes");
+    cluster.nodes().for_each(|node| await_registers(&cluster, node, 0));
+    heals(&mut connect(&cluster, 0), "PAWL.SET later 3 value", "OK");
+    cluster.kill(&ALL);
+    let [first, second, ..] = snapshots(&cluster);
+
+    restart_replicas(&cluster, &backups);
+    run(restored.path(), "resume");
+    let mut client = connect(&cluster, 0);
+    for (command, reply) in [("GET m:1", "saved"), ("GET gone:1", "nil"), ("GET later", "nil")] {
+        heals(&mut client, command, reply);
+    }
+
+    run(restored.path(), "erase other: --yes");
+    restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
+    cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
+    run(restored.path(), "salvage --yes --other-history=keep");
+    heals(&mut connect(&cluster, 0), "GET later", "value");
+    heals(&mut connect(&cluster, 0), "GET gone:1", "nil");
 }

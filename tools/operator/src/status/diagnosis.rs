@@ -135,6 +135,11 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         _ if ledger.is_some_and(|it| !it.is_initialised()) => {
             ("it has not been initialised".to_owned(), run("init", Goal::Init))
         }
+        _ if refusal == Some(Obstacle::NoMatchingDisk)
+            && let Some((cause, remedy)) = survey.loss_of_disks(shard) =>
+        {
+            (format!("it was stopped as planned, but {cause}"), remedy)
+        }
         _ if ledger.is_some_and(|it| it.stopped().is_some()) => {
             ("it was stopped as planned".to_owned(), resume())
         }
@@ -155,13 +160,21 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
                 words::list("node", survey.out_of_sight(shard))
             ),
         ),
+        ShardState::Halted if let Some(loss) = survey.loss_of_disks(shard) => loss,
         ShardState::Halted => (
             format!(
                 "too many nodes restarted at once: {} remember it, and a recovery needs {}",
                 tally(membership, &serving),
                 witnesses(membership)
             ),
-            run("salvage", Goal::Salvage),
+            match survey.foreign_disks(shard) {
+                nodes if nodes.is_empty() => run("salvage", Goal::Salvage),
+                nodes => format!(
+                    "The keys of {} do not open the files there, so first put back the right disks or keys if you can. {}",
+                    words::list("node", nodes),
+                    run("salvage", Goal::Salvage)
+                ),
+            },
         ),
         ShardState::Unavailable if survey.has_witnesses(shard) => {
             ("its notaries remember it, but no replica serves the values".to_owned(), wait())

@@ -17,6 +17,7 @@ import clusters
 import tools
 
 BATCH = 200
+SETTLING_S = 15
 
 
 class Link:
@@ -51,7 +52,8 @@ def erase(cluster: clusters.Pawl, leaving: int, staying: int, seconds: int) -> N
         records = ({"key": key, "version": 7, "value": value(key)} for key in keys(merchants))
         path.write_text("".join(json.dumps(record) + "\n" for record in records))
         cluster.pawl("import", path)
-        time.sleep(5)
+        # What the import itself has used would otherwise pass for memory that the erasure returns.
+        time.sleep(SETTLING_S)
 
     load(range(staying))
     show(cluster, "with those who stay")

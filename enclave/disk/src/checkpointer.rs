@@ -124,6 +124,8 @@ impl Task {
                 check_at = began + CHECK_INTERVAL;
                 shared.inspect();
                 shared.remove_foreign(false);
+                // An idle thread would keep the pages that its last round used.
+                self.round.is_none().then(|| mimalloc::collect(false));
             }
             let outcome = self.step();
             match &outcome {

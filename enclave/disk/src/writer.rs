@@ -48,6 +48,9 @@ impl Writer {
                 if self.shared.queue.is_closed() {
                     return;
                 }
+                // An idle thread would keep the memory of its largest flush.
+                self.buffer = Buffer::default();
+                mimalloc::collect(false);
                 self.shared.attempt(|| self.probe());
                 continue;
             };

@@ -11,6 +11,7 @@ use pawl_metrics::process::resident_bytes;
 use pawl_trust::NodeFolder;
 
 use crate::peers::FILES_PER_PLACE;
+use crate::state::{Mail, Node};
 
 /// How many clients beyond the limit may be in a TLS handshake, so that they can be told why they are refused.
 pub(crate) const REFUSALS_AT_ONCE: usize = 8;
@@ -28,6 +29,7 @@ const CORES_TO_BORROW: usize = 4;
 const RESERVED_BYTES: u64 = 256 << 20;
 /// They all feed the log's one writer.
 const MOST_WRITE_LOOPS: usize = 8;
+const RELEASE_INTERVAL: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
 pub(crate) struct Cores {
     /// Nodes that were planned on one host divide its cores among themselves, unless this one has
@@ -80,6 +82,24 @@ pub(crate) fn return_free_memory(quota_bytes: u64) -> ! {
         mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { usual_delay });
         thread::sleep(Duration::from_millis(500));
         mimalloc::collect(is_near);
+    }
+}
+
+/// An event loop keeps the buffers and the pages of its busiest moment for as long as it is idle. So once an
+/// erasure, deletes or a move have taken an eighth of the data, each is told to let go, until no more leaves.
+pub(crate) fn release_after_removals(node: &Node) -> ! {
+    let (mut peak_bytes, mut last_bytes) = (0, 0);
+    loop {
+        thread::sleep(RELEASE_INTERVAL);
+        let bytes = node.view.read().usage_with(&[]).memory_bytes();
+        let has_shrunk = bytes < peak_bytes - peak_bytes / 8;
+        if has_shrunk {
+            node.mailboxes().for_each(|mailbox| mailbox.post(Mail::ReleaseMemory));
+        }
+        if bytes > peak_bytes || (has_shrunk && bytes >= last_bytes) {
+            peak_bytes = bytes;
+        }
+        last_bytes = bytes;
     }
 }
 

@@ -164,6 +164,11 @@ impl Link {
         Ok(())
     }
 
+    pub fn shrink_buffers(&mut self) {
+        self.input.shrink_to_fit();
+        self.output.shrink_to_fit();
+    }
+
     fn limit_observer(&self, amount: usize, most: usize) -> io::Result<()> {
         if self.peer == Identity::Observer && amount > most {
             return Err(io::Error::other("the observer asks for too much at once"));

@@ -407,6 +407,11 @@ impl Exchange {
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
 
                 Mail::Gone(peer) => self.links.give_up(peer),
+                Mail::ReleaseMemory => {
+                    self.links.shrink_buffers();
+                    // No other thread can free the pages that this one has allocated from.
+                    mimalloc::collect(false);
+                }
                 Mail::CutOff => {
                     let is_cut_off = |shard| self.node.reach.is_cut_off_from(shard);
                     self.coordinator.refuse_waiting(is_cut_off, self.links.now, &mut self.links);

@@ -116,6 +116,11 @@ impl Links {
         }
     }
 
+    pub(super) fn shrink_buffers(&mut self) {
+        self.open.iter_mut().for_each(|(_, open)| open.link.shrink_buffers());
+        self.inbox.shrink_to_fit();
+    }
+
     pub(super) fn lane(&self) -> Lane {
         self.lane
     }

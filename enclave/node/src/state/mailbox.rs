@@ -30,6 +30,8 @@ pub(crate) enum Mail {
     Gone(NodeId),
     /// This node has been cut off from some shards.
     CutOff,
+    /// The node holds much less than it did.
+    ReleaseMemory,
 }
 
 /// What other threads ask of a worker. Each is a connection or an operation, and those are bounded.

@@ -1,6 +1,6 @@
 //! A disk that does not match its stamp has no horizon, so a true disk must never need one then.
 
-use pawl_core::{Action, Entry, Goal, NodeId};
+use pawl_core::{Action, Entry, Goal, NodeId, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -76,6 +76,9 @@ fn a_member_gathers_nothing_while_its_disk_is_behind() {
     }
     shard.obey(&orders, &ALL_BUT_E);
     assert_power_cut_revives_nothing(&shard);
+    shard.compact(A);
+    shard.obey(&orders, &ALL_BUT_E);
+    assert_eq!(shard.carry_on(&mut stop, &ALL_BUT_E), Step::Done);
 }
 
 fn without_record(mut disk: Image, key: &[u8]) -> Image {

@@ -6,6 +6,7 @@
 mod changes;
 mod checkpoints;
 mod clones;
+mod collection_in_moves;
 mod comparisons;
 mod copies;
 mod deciders;

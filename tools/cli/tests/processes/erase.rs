@@ -1,11 +1,13 @@
 //! `pawl erase`, for a merchant who has left.
 
+use std::fs;
+
 use pawl_chaos::cluster::{Cluster, Disk};
 
 use crate::support::*;
 use crate::two_folders::{copy_of, run};
 
-pub fn await_registers(cluster: &Cluster, node: usize, count: usize) {
+fn await_registers(cluster: &Cluster, node: usize, count: usize) {
     eventually("the registers to be freed", || {
         http_get(cluster, node, "/metrics").contains(&format!("\npawl_registers {count}\n"))
     });
@@ -34,7 +36,7 @@ fn erased_registers_are_freed_and_a_member_that_was_away_brings_none_back() {
 
     cluster.kill(&[4]);
     let list = cluster.dir().join("merchants");
-    std::fs::write(&list, "other:\r\nunknown:\r\n").unwrap();
+    fs::write(&list, "other:\r\nunknown:\r\n").unwrap();
     succeeds(&cluster, &format!("erase m:{{1}}: --file={} --yes", list.display()));
     await_registers(&cluster, 0, 1);
 
@@ -92,6 +94,11 @@ fn a_restore_brings_back_forgotten_registers_and_can_be_undone_after_it_has_forg
     cluster.kill(&ALL);
     let [first, second, ..] = snapshots(&cluster);
 
+    for file in ["manifest.json", "access.json"] {
+        let put_back =
+            |node| fs::copy(restored.path().join(file), cluster.node_dir(node).join(file));
+        cluster.nodes().for_each(|node| _ = put_back(node).unwrap());
+    }
     restart_replicas(&cluster, &backups);
     run(restored.path(), "resume");
     let mut client = connect(&cluster, 0);

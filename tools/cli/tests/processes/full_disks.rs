@@ -98,7 +98,7 @@ fn restart_empty_and_write_another(cluster: &Cluster) {
         (0..4).for_each(|node| cluster.restart(node, disk).unwrap());
     };
     restart(&Disk::Empty);
-    succeeds(cluster, "salvage --yes");
+    succeeds(cluster, "salvage --yes --accept-empty");
     heals(&mut connect(cluster, 0), "SET {key}:other value", "OK");
     cluster.kill(&[0, 1, 2, 3]);
     start(cluster, &[0, 1, 2, 3]);

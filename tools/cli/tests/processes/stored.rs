@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use pawl_chaos::cluster::{Cluster, Plan, ShardState};
+use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
 use pawl_trust::Addresses;
 use redis::Connection;
 use serde::Deserialize;
@@ -45,6 +45,16 @@ releases! {
     by_3fe51b93: "3fe51b93",
     by_3fe51b93_clone_safe: "3fe51b93-clone-safe",
     by_3fe51b93_after_ad3bd54: "3fe51b93-after-ad3bd54",
+}
+
+/// Side by side, since each mostly waits for the next collection.
+#[test]
+fn the_tombstones_of_every_release_are_forgotten() {
+    std::thread::scope(|scope| {
+        for archive in ["fbf301c-stopped", "3fe51b93-after-ad3bd54-stopped"] {
+            scope.spawn(|| forgets_tombstones(archive));
+        }
+    });
 }
 
 #[test]
@@ -111,6 +121,36 @@ fn opens_whole(archive: &str, bring_back: fn(&Cluster)) {
     start(&cluster, &NODES);
     resume(&cluster);
     expected.check(&cluster);
+}
+
+/// The release's own disks then come back in a salvage.
+fn forgets_tombstones(archive: &str) {
+    let (cluster, expected) = install(archive);
+    let old_disks = NODES.map(|node| Disk::Old(cluster.snapshot(node).unwrap()));
+    let is_kept = |it: &&Register| it.version > 0 || it.value.is_some() || it.lost;
+    let kept = expected.registers.iter().filter(is_kept).count();
+    assert!(kept < expected.registers.len());
+    let held = |node| -> u64 {
+        let metrics = ["pawl_registers", "pawl_notary_registers"];
+        metrics.iter().map(|name| cluster.metric(node, name).unwrap()).sum()
+    };
+    let check_once_forgotten = || {
+        cluster.wait_until_whole().unwrap();
+        eventually("the tombstones to go", || NODES.iter().all(|&it| held(it) as usize == kept));
+        expected.check(&cluster);
+    };
+    start(&cluster, &NODES);
+    resume(&cluster);
+    check_once_forgotten();
+
+    let replicas = cluster.status().unwrap().shards.remove(0).replicas;
+    cluster.kill(&NODES);
+    for (node, old) in NODES.into_iter().zip(&old_disks) {
+        let is_old = replicas[..2].iter().any(|it| it.node == node);
+        cluster.restart(node, if is_old { old } else { &Disk::Honest }).unwrap();
+    }
+    salvage(&cluster);
+    check_once_forgotten();
 }
 
 fn imports_whole(archive: &str) {

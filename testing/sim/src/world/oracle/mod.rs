@@ -5,6 +5,7 @@
 //! as uncertain. Nothing else excuses a loss, apart from the operator's [`resets`].
 
 mod changes;
+mod contents;
 mod resets;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use pawl_core::{
     ShardId, Side, Tag, Ticket, Write,
 };
 
+use self::contents::Contents;
 use self::resets::Resets;
 use super::machine::Machine;
 use super::plan::Plan;
@@ -52,8 +54,7 @@ struct Register {
     bucket: u16,
     /// The highest tag of a complete record.
     complete: Tag,
-    /// The highest tag of a plain tombstone that has been sent to any member.
-    deleted: Tag,
+    contents: Contents,
 }
 
 struct Request {
@@ -82,7 +83,7 @@ impl Oracle {
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
             let (shard, bucket) = ((index % shards) as ShardId, bucket_of(settings, &key));
-            Register { key, shard, bucket, complete: Tag::NONE, deleted: Tag::NONE }
+            Register { key, shard, bucket, complete: Tag::NONE, contents: Contents::default() }
         };
         Oracle {
             value_bytes,
@@ -189,7 +190,7 @@ impl Oracle {
         op.outcome = match outcome {
             Outcome::Read(record) => {
                 let floor = request.floors[op.key as usize];
-                let tag = record.as_ref().map_or(register.deleted, Record::tag);
+                let tag = record.as_ref().map_or(register.contents.forgettable, Record::tag);
                 // To the checker, a write from an earlier history may take effect at any time.
                 assert!(
                     tag >= floor && tag.epoch >= floor.epoch,
@@ -206,9 +207,12 @@ impl Oracle {
                 assert!(keys.is_sorted_by(|a, b| a < b), "listing {ticket} is out of order");
                 for (other, floor) in self.registers.iter().zip(&request.floors) {
                     let belongs = (other.shard, other.bucket) == (register.shard, register.bucket);
-                    let is_listed = keys.contains(&other.key);
-                    let is_right =
-                        if belongs { is_listed || *floor <= other.deleted } else { !is_listed };
+                    let listed = listing.keys.iter().find(|it| it.0 == other.key).map(|it| it.1);
+                    let is_right = if belongs {
+                        other.contents.backs(listed, *floor)
+                    } else {
+                        listed.is_none()
+                    };
                     assert!(is_right, "listing {ticket} is wrong about {:?}", other.key);
                 }
                 pawl_check::Outcome::Refused
@@ -236,18 +240,11 @@ impl Oracle {
 
     /// The highest tag that a forgotten tombstone of this register can have had.
     pub fn deleted(&self, key: usize) -> Tag {
-        self.registers[key].deleted
-    }
-
-    fn note_tombstone(&mut self, record: &Record, tag: Tag) {
-        if record.value().is_none() && tag.version == 0 {
-            let deleted = &mut self.registers[record.key().len()].deleted;
-            *deleted = tag.max(*deleted);
-        }
+        self.registers[key].contents.forgettable
     }
 
     pub fn on_store(&mut self, record: &Record) {
-        self.note_tombstone(record, record.tag());
+        self.registers[record.key().len()].contents.on_sent(record.tag(), record.content());
         let value =
             record.value().and_then(<[u8]>::first_chunk).map_or(NIL, |it| u64::from_le_bytes(*it));
         let own = (Kind::Write, record.key().len() as u32, record.tag().version);
@@ -287,6 +284,7 @@ impl Oracle {
     ) {
         let register = &mut self.registers[key.len()];
         let shard = usize::from(register.shard);
+        register.contents.on_complete(tag);
         if epoch < self.first_epochs[shard] {
             return;
         }
@@ -351,7 +349,7 @@ impl Register {
         let machine = &machines[usize::from(id)];
         let disk = &machine.node.disk;
         // A horizon above a record that nobody has deleted would be its loss.
-        let forgotten = || disk.horizon(self.shard).min(self.deleted);
+        let forgotten = || disk.horizon(self.shard).min(self.contents.forgettable);
         machine.has_been_cloned
             || machine.is_false[usize::from(self.shard)]
             || disk.record(self.shard, &self.key).map_or_else(forgotten, Record::tag) >= tag

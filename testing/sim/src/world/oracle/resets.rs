@@ -7,6 +7,8 @@
 //! A reset takes effect as an epoch opens. One that is vouched for must do so. One that was cut
 //! short may too, but not once the register has answered a request that was made after it.
 
+use std::collections::BTreeSet;
+
 use pawl_check::{Kind, Outcome};
 use pawl_core::{Command, Contents, Epoch, Key, Operation, Record, ShardId, Tag, Write};
 
@@ -18,6 +20,8 @@ pub(super) struct Resets {
     requests: Vec<(usize, Record)>,
     attempts: Vec<Attempt>,
     newest_epoch: Epoch,
+    /// Every record that one of these opened with is complete.
+    opened: BTreeSet<Epoch>,
 }
 
 /// A reset whose record has been sent to the members.
@@ -47,7 +51,7 @@ impl Oracle {
 
     pub fn on_reset_sent(&mut self, shard: ShardId, ballot: Epoch, record: &Record) {
         let tag = Tag { epoch: ballot, ..record.tag() };
-        self.note_tombstone(record, tag);
+        self.registers[record.key().len()].contents.on_sent(tag, record.content());
         let resets = &mut self.resets[usize::from(shard)];
         // A later command may send it, and not the one that was asked for it.
         let is_same = |(_, asked): &&(usize, Record)| {
@@ -76,6 +80,10 @@ impl Oracle {
         mut tag_of: impl FnMut(&Key) -> Tag,
     ) -> Vec<bool> {
         let resets = &mut self.resets[usize::from(shard)];
+        if resets.opened.insert(epoch) {
+            let registers = self.registers.iter_mut().filter(|it| it.shard == shard);
+            registers.for_each(|it| it.contents.on_complete(tag_of(&it.key)));
+        }
         if epoch <= resets.newest_epoch || epoch < self.first_epochs[usize::from(shard)] {
             return Vec::new();
         }

@@ -1,5 +1,6 @@
 //! `pawl import`
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::{Seek, SeekFrom, stdin};
 use std::os::fd::AsFd;
@@ -16,10 +17,11 @@ use pawl_operator::output::{eprintln, println};
 use pawl_resp::Refusal;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::lanes::{LARGE_JOB, in_lanes};
+use super::lanes::{LARGE_JOB, Lanes, in_lanes};
 use super::line::Register;
 use super::lines::each_register;
 use super::restore::{Keys, Restore};
+use super::runs::{Prompt, Runs};
 use super::target::{Target, locate};
 use super::window::{REGISTERS_AT_ONCE, Window};
 
@@ -66,16 +68,7 @@ pub fn run(args: Args) -> Result<()> {
     let (counts, chosen) = (Mutex::default(), Mutex::default());
     let work = |client: &Blocking, registers| write_all(client, registers, &args, &counts, &chosen);
     let imported = in_lanes(&args.target, &client, REGISTERS_AT_ONCE, work, |lanes| {
-        let (mut keys, mut count) = (args.restore.map(|_| Keys::default()), 0);
-        // The lines before a bad one are imported all the same.
-        each_register(progress("importing", size).wrap_read(&file), args.edited, |register| {
-            keys.as_mut().map_or(Ok(()), |keys| keys.add(&register.key))?;
-            count += 1;
-            if count == LARGE_JOB {
-                lanes.widen()?;
-            }
-            lanes.send(xxh3_64(&register.key), register)
-        })
+        feed(lanes, &file, size, client.shard_count(), &args)
     });
     let (mut counts, chosen): (Counts, Chosen) = (counts.into_inner(), chosen.into_inner());
     let written = counts.written;
@@ -94,6 +87,33 @@ pub fn run(args: Args) -> Result<()> {
     }
     counts.failed += failed;
     counts.conclude()
+}
+
+/// Gives the lines to the lanes. Those before a bad one are imported all the same.
+fn feed(
+    lanes: &mut Lanes<Register>,
+    file: &File,
+    size_bytes: Option<u64>,
+    shards: usize,
+    args: &Args,
+) -> Result<()> {
+    let (lanes, runs) = (RefCell::new(lanes), RefCell::new(Runs::new(shards)));
+    let send = |register: Register| lanes.borrow_mut().send(xxh3_64(&register.key), register);
+    let release = || runs.borrow_mut().take().try_for_each(send);
+    let input = progress("importing", size_bytes).wrap_read(Prompt::new(file, release));
+    let (mut keys, mut count) = (args.restore.map(|_| Keys::default()), 0);
+    let read = each_register(input, args.edited, |register| {
+        keys.as_mut().map_or(Ok(()), |keys| keys.add(&register.key))?;
+        count += 1;
+        if count < LARGE_JOB {
+            return send(register);
+        } else if count == LARGE_JOB {
+            lanes.borrow_mut().widen()?;
+        }
+        runs.borrow_mut().push(register);
+        if runs.borrow().is_full() { release() } else { Ok(()) }
+    });
+    release().and(read)
 }
 
 /// The work of one lane. A restore first reads each register.

@@ -10,6 +10,7 @@ mod lanes;
 mod line;
 mod lines;
 mod restore;
+mod runs;
 mod set;
 mod tally;
 mod target;

@@ -8,7 +8,7 @@ use pawl_core::{ShardId, Usage};
 
 use crate::Live;
 use crate::catalog::Closed;
-use crate::format::{Checkpoint, Name};
+use crate::format::Name;
 use crate::log::Shared;
 use crate::section::SECTION_BYTES;
 
@@ -17,8 +17,8 @@ pub(crate) const FLOOR_BYTES: u64 = 512 << 10;
 /// A full disk has a shard written again only if that frees one part in so many.
 const WORTHWHILE_PART: u64 = 16;
 
-/// For each segment, the checkpoints that name it.
-pub(crate) struct Superseded(HashMap<Name, Vec<Arc<Checkpoint>>>);
+/// For each shard, the segments that each of its checkpoints names.
+pub(crate) struct Superseded(HashMap<ShardId, Vec<Arc<HashSet<Name>>>>);
 
 pub(crate) struct Census {
     pub segments: Vec<Closed>,
@@ -35,16 +35,16 @@ impl Superseded {
         let mut named = HashMap::<_, Vec<_>>::new();
         let present = segments.iter().filter(|it| !it.is_lost);
         for checkpoint in present.flat_map(|it| &it.header.checkpoint) {
-            for &name in &checkpoint.supersedes {
-                named.entry(name).or_default().push(Arc::clone(checkpoint));
+            let names = Arc::new(HashSet::from_iter(checkpoint.supersedes.iter().copied()));
+            for &shard in &checkpoint.completes {
+                named.entry(shard).or_default().push(Arc::clone(&names));
             }
         }
         Superseded(named)
     }
 
     pub fn has(&self, segment: &Closed, shard: ShardId) -> bool {
-        let mut checkpoints = self.0.get(&segment.header.name).into_iter().flatten();
-        checkpoints.any(|it| it.completes.binary_search(&shard).is_ok())
+        self.0.get(&shard).into_iter().flatten().any(|it| it.contains(&segment.header.name))
     }
 }
 

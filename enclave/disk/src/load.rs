@@ -27,6 +27,9 @@ use crate::{DiskLog, Error, Folder, Summary};
 /// segments together. So there is usually one, and a log of an older format does not double the memory.
 const SMALLEST_WAVE_BYTES: u64 = 64 << 20;
 
+/// The kernel reads no more for one piece of advice than the device takes in a request.
+const ADVICE_BYTES: usize = 256 << 10;
+
 const SORTING_INTERVAL: Duration = Duration::from_micros(BEAT);
 
 type Flush = fn(&File) -> io::Result<()>;
@@ -190,8 +193,8 @@ impl Loader {
                 let own = segment.only_shard().map(|shard| (shard, Source::Own(segment)));
                 sorted.chain(own).for_each(|(shard, it)| shards.entry(shard).or_default().push(it));
             }
-            let is_last = waves.peek().is_none();
-            in_parallel(self.most_urgent_first(shards.iter_mut()), |(&shard, sources)| {
+            let next_wave = waves.peek();
+            let replay_shard = |(&shard, sources): (&ShardId, &mut Vec<Source>)| {
                 for source in sources.drain(..) {
                     match source {
                         Source::Sorted(bytes) => replay(shard, &bytes),
@@ -199,9 +202,14 @@ impl Loader {
                     }
                     self.shared.folder.note_progress();
                 }
-                if is_last {
+                if next_wave.is_none() {
                     finish(shard);
                 }
+            };
+            thread::scope(|scope| {
+                let fetch = || next_wave.inspect(|wave| self.read_ahead(wave));
+                thread::Builder::new().spawn_scoped(scope, fetch).ok();
+                in_parallel(self.most_urgent_first(shards.iter_mut()), replay_shard);
             });
         }
         self.shared.folder.watch.0.stop();
@@ -230,6 +238,24 @@ impl Loader {
             bytes = bytes.saturating_add(segment.only_shard().map_or(segment.bytes, |_| 0));
             bytes >= full_bytes && std::mem::take(&mut bytes) > 0
         })
+    }
+
+    /// The log is written past the page cache, so without this the disk and the cores would take turns.
+    fn read_ahead(&self, wave: &[Closed]) {
+        for segment in wave.iter().filter(|it| it.only_shard().is_none()) {
+            let Ok(Some(file)) = open_segment(&segment.path) else { continue };
+            // No segment is as long as a wave, but the host's file may be endless.
+            for offset in (0..segment.bytes.min(SMALLEST_WAVE_BYTES)).step_by(ADVICE_BYTES) {
+                #[cfg(target_os = "linux")]
+                let _ = rustix::fs::fadvise(
+                    &file,
+                    offset,
+                    NonZero::new(ADVICE_BYTES as u64),
+                    rustix::fs::Advice::WillNeed,
+                );
+            }
+            self.shared.folder.note_progress();
+        }
     }
 
     /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.

@@ -3,6 +3,7 @@
 
 true, old, empty    three nodes restart under load with such disks; an old one lacks 1% of the writes
 catch-up            the bytes that one node with an old disk is sent, with no load
+memory              the resident memory of idle nodes, and of one Valkey that is given the same registers
 move                shards move one at a time to a new node, under load; it must come last
 files               imports a quarter as many registers again, and exports them all; it must come last too
 """
@@ -29,6 +30,9 @@ CASES = ["true", "old", "empty", "catch-up", "move"]
 LAST_CASES = ["move", "files"]
 HIT = [0, 1, 2]
 HEALTHY_S = 4
+# By then a node has forgotten its promises, and given free memory back.
+REST_S = 8
+PRELOAD = ["--preload", "--duration", 0, "--no-check", "--threads", 2]
 # A key of about 24 bytes, and a tag.
 OVERHEAD_BYTES = 83
 CUSTOMERS_MEAN_BYTES = 832
@@ -50,6 +54,7 @@ class Large(clusters.Pawl):
         self.options = options
         # Of the loads since the last writes that were not recorded.
         self.histories: list[Path] = []
+        self.loads = 0
         self.node_cores = [super(Large, self).cores(node) for node in self.nodes]
 
     def cores(self, node: int) -> Any:
@@ -92,21 +97,20 @@ class Large(clusters.Pawl):
         return int(re.findall(r"^pawl_registers (\d+)", metrics, re.MULTILINE)[0])
 
     def memory_of(self, node: int, field: str) -> int:
-        status = Path(f"/proc/{self.processes[node].pid}/status").read_text()
-        return 1024 * int(re.findall(rf"{field}:\s+(\d+)", status)[0]) // self.registers(node)
+        return status_bytes(self.processes[node].pid, field) // self.registers(node)
 
     def await_true_disks(self) -> None:
         """A recovery may leave its records to checkpoints. Earlier releases do not, and lack this page."""
         if any(self.get(it, "/readyz/disk") for it in self.nodes):
             self.await_ready(*self.nodes, page="/readyz/disk")
 
-    def bench(self, registers: int, *flags: object) -> Any:
+    def bench(self, registers: int, *flags: object, target: list[object] | None = None) -> Any:
         workload = self.folder / "workload.toml"
         mix = ONE_REGISTER.format(self.options.bytes) if self.options.bytes else ""
         workload.write_text(WORKLOAD.format(**vars(self.options)) + mix)
         merchants = registers // (1 if mix else CUSTOMERS_REGISTERS)
         command = [self.binary, "bench", "--yes", "--json", "--workload", workload]
-        command += [*self.bench_flags(), "--merchants", merchants, *flags]
+        command += [*(target or self.bench_flags()), "--merchants", merchants, *flags]
         return clusters.spawn(  # type: ignore[attr-defined]
             command, self.site.load_cores, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
@@ -118,6 +122,8 @@ class Large(clusters.Pawl):
         report = json.loads(output)
         if load.returncode != 0 and (report["corrupt_replies"] or not self.are_linearizable()):
             raise RuntimeError(f"WRONG ANSWER: {report['corrupt_replies']} corrupt; {report['check']}")
+        if load.returncode != 0:
+            say(f"this load is linearizable only together with those before it: {report['check']}")
         if report.get("read_back_error"):
             raise RuntimeError(f"cannot read back what was written: {report['read_back_error']}")
         return report
@@ -129,7 +135,18 @@ class Large(clusters.Pawl):
 
     def write_first(self, registers: int) -> None:
         self.histories.clear()
-        self.report_of(self.bench(registers, "--preload", "--duration", 0, "--no-check", "--threads", 2))
+        self.report_of(self.bench(registers, *PRELOAD))
+
+    def new_history(self) -> Path:
+        self.loads += 1
+        self.histories.append(self.folder / f"{self.loads}.history")
+        return self.histories[-1]
+
+    def save_evidence(self) -> None:
+        kept = tempfile.mkdtemp(prefix="pawl-recovery-")
+        for file in [*self.folder.glob("*.history"), *self.folder.glob("*.log")]:
+            shutil.copy(file, kept)
+        say(f"the histories and the nodes' logs are in {kept}")
 
     def set_aside_old_disks(self, *nodes: int) -> None:
         """Only the newest files can still grow, so the rest need no copy."""
@@ -180,10 +197,14 @@ def main() -> None:
     try:
         cluster.form()
         for case in options.cases:
-            {"catch-up": catch_up, "move": move, "files": files}.get(case, restart)(cluster, case)
+            plays = {"catch-up": catch_up, "memory": memory, "move": move, "files": files}
+            plays.get(case, restart)(cluster, case)
             cluster.delete_discarded_disks()
         if options.keep:
             cluster.insist("stop")
+    except Exception:
+        cluster.save_evidence()
+        raise
     finally:
         cluster.kill(*cluster.processes)
         if not options.keep:
@@ -216,6 +237,27 @@ def catch_up(cluster: Large, _: str) -> None:
     record_bytes = OVERHEAD_BYTES + (cluster.options.bytes or CUSTOMERS_MEAN_BYTES)
     sent, changed = loopback_bytes() - before, cluster.options.registers // 100 * record_bytes
     say(f"catch-up: {sent / 1e6:.1f} MB on loopback, {sent / changed:.1f} times what changed")
+
+
+def memory(cluster: Large, _: str) -> None:
+    count, port = cluster.options.registers, cluster.port(len(cluster.nodes) + 1)
+
+    def keys() -> str | None:
+        return clusters.output_of(tools.valkey("valkey-cli"), "-p", port, "DBSIZE")  # type: ignore[attr-defined, no-any-return]
+
+    server = [tools.valkey("valkey-server"), "--bind", "127.0.0.1", "--port", port, "--save", ""]
+    cluster.launch("valkey", [*server, "--dir", cluster.folder], cluster.site.server_cores)
+    log = cluster.folder / "valkey.log"
+    clusters.wait_until(lambda: "Ready to accept" in log.read_text(), "Valkey to start")
+    target: list[object] = ["--nodes", f"127.0.0.1:{port}", "--plain-writes", "--routing", "plain"]
+    cluster.report_of(cluster.bench(count, *PRELOAD, target=target))
+    if keys() != f"{count}\n":
+        raise RuntimeError(f"Valkey has {keys()} keys")
+    time.sleep(REST_S)
+    ours = sorted(cluster.memory_of(node, "VmRSS") for node in cluster.nodes)
+    theirs = status_bytes(cluster.processes["valkey"].pid, "VmRSS") // count
+    say(f"memory: {ours[0]} to {ours[-1]} B a register, and {theirs} in Valkey")
+    cluster.kill("valkey")
 
 
 def move(cluster: Large, _: str) -> None:
@@ -264,8 +306,7 @@ def under_load(cluster: Large, act: Callable[[], tuple[float, float]]) -> tuple[
     """Returns the load's report, and the times from `act` as seconds of that load."""
     start, duration = int(time.time()) + 5, HEALTHY_S + cluster.options.seconds
     flags = ["--start-at", start, "--warmup", 0, "--duration", duration, "--threads", 2]
-    cluster.histories.append(cluster.folder / f"{len(cluster.histories)}.history")
-    flags += ["--history", cluster.histories[-1]]
+    flags += ["--history", cluster.new_history()]
     load = cluster.bench(cluster.options.registers, "--instances", 2, *flags)
     try:
         time.sleep(start + HEALTHY_S - time.time())
@@ -284,6 +325,10 @@ def reads(report: Any, began: float, ended: float) -> str:
     )
 
 
+def status_bytes(pid: int, field: str) -> int:
+    return 1024 * int(re.findall(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
+
+
 def loopback_bytes() -> int:
     return int(re.findall(r"\blo:\s*(\d+)", Path("/proc/net/dev").read_text())[0])
 
@@ -296,7 +341,7 @@ def parse_options() -> argparse.Namespace:
     formatter = argparse.RawDescriptionHelpFormatter
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=formatter)
     add = parser.add_argument
-    add("--cases", nargs="*", choices=[*CASES, "files"], default=CASES, help="(all but files)")
+    add("--cases", nargs="*", choices=[*CASES, "memory", "files"], default=CASES, help="(all but the last two)")
     add("--registers", type=int, default=2_000_000, help="each takes 1 KB of memory (2000000)")
     add("--bytes", type=int, default=64, help="of each value; 0 is the customer's mix (64)")
     add("--shards", type=int, default=200, help="(200)")

@@ -1,5 +1,6 @@
 //! One worker's clients.
 
+mod address_round;
 mod buffers;
 mod follow_ups;
 mod listener;
@@ -19,6 +20,7 @@ use pawl_core::{INTERVAL, Micros, Outcome, Ticket};
 use pawl_resp::SlowClients;
 use slab::Slab;
 
+use self::address_round::AddressRound;
 use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
 use self::requests::{Purpose, Requests};
@@ -50,8 +52,7 @@ pub(crate) struct Clients {
     registry: Registry,
     /// Counts the clients placed anew, to deal them out evenly.
     dealt: usize,
-    /// How many nodes there were when every client was last looked at.
-    node_count: usize,
+    address_round: AddressRound,
     /// Those with input to take, and since when.
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
@@ -76,7 +77,7 @@ impl Clients {
             worker: worker.into(),
             registry,
             dealt: 0,
-            node_count: 0,
+            address_round: AddressRound::default(),
             ready: VecDeque::new(),
             touched: Vec::new(),
             withheld: BTreeSet::new(),
@@ -130,6 +131,7 @@ impl Clients {
             self.slow_clients.deadline().into_iter().chain(self.requests.follow_ups.deadline());
         let deadlines = deadlines.chain(self.withheld.first().map(|&(until, _)| until));
         let deadlines = deadlines.chain(self.requests.watching.wake_at());
+        let deadlines = deadlines.chain(self.address_round.due_at());
         // A longer sleep could not be told from a stall.
         Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
@@ -258,12 +260,13 @@ impl Clients {
         }
     }
 
-    /// A client that has just come from another worker has been touched, and so is told too.
+    /// Most clients are told along with a reply. One that has just come from another worker has been touched too.
     pub fn give_new_addresses(&mut self, exchange: &mut Exchange) {
         let node_count = exchange.layout.roster.addresses.len();
-        if replace(&mut self.node_count, node_count) < node_count {
-            let slots = Vec::from_iter(self.all.iter().map(|(slot, _)| slot));
-            slots.into_iter().for_each(|slot| self.touch(slot));
+        self.address_round.follow(node_count, self.all.iter().map(|(slot, _)| slot));
+        let next = self.address_round.take_due(self.node.worker_count.active(), exchange.links.now);
+        if let Some(slot) = next.filter(|&slot| self.all.contains(slot)) {
+            self.touch(slot);
         }
         for &slot in &self.touched {
             let client = &mut self.all[slot];

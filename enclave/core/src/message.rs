@@ -28,6 +28,11 @@ pub trait Outbox {
         false
     }
 
+    /// Whether a transfer that awaits no page may ask this peer for one. If not, it is to be polled again once it may.
+    fn take_turn_for_page(&mut self, _peer: NodeId) -> bool {
+        true
+    }
+
     /// Whether a transfer that awaits a page from this peer may ask it for another.
     fn has_room_for_page(&self, _peer: NodeId) -> bool {
         true

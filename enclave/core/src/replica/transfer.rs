@@ -108,6 +108,10 @@ impl Transfer {
 
     /// `table` is the one that the target has [compared](Target::compared).
     pub fn poll(&mut self, table: &Table, context: &mut Context) -> Progress {
+        let wants_a_turn = self.is_between_pages() && !context.must_wait;
+        if wants_a_turn && !context.out.take_turn_for_page(self.puller.peer) {
+            return Progress::Running;
+        }
         let is_near = context.out.distance_to(self.puller.peer) < TARGET;
         self.puller.poll(context, |is_idle| match self.peer_usage {
             None => is_idle.then(|| self.opening.clone()),

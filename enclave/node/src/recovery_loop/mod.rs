@@ -24,6 +24,8 @@ use crate::state::Node;
 /// How often every member is polled. While one is not serving, the status loop calls far more
 /// often.
 const ROUNDS_INTERVAL: Micros = pawl_core::TICK;
+/// Nobody is woken when a page becomes overdue, so a loop that waits for a window looks this often.
+const ROOM_INTERVAL: Micros = pawl_core::BEAT;
 /// A recovery loop asks for a few pages of a move in this time, so that the witnesses' locks and this
 /// node's cores are mostly free for clients.
 const MOVE_INTERVAL: Micros = 4 * pawl_core::GRANULE;
@@ -52,7 +54,7 @@ impl RecoveryLoop {
     pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<RecoveryLoop> {
         Ok(RecoveryLoop {
             exchange: Exchange::new(&node, Lane::Recovery(index), poll)?,
-            pacer: Pacer::default(),
+            pacer: Pacer::new(index.into()),
             agenda: Agenda::default(),
             index: index.into(),
             rounds_at: 0,
@@ -66,8 +68,11 @@ impl RecoveryLoop {
     pub fn run(mut self) -> anyhow::Result<()> {
         self.dial_first_witnesses();
         loop {
+            let awaits_room = self.pacer.end_turn(&self.node, &self.exchange.links);
             let timers = self.move_at.into_iter().chain(self.agenda.owed_pass_at());
             let timers = timers.chain(self.pacer.is_scanning().then_some(self.scan_at));
+            let timers =
+                timers.chain(awaits_room.then_some(self.exchange.links.now + ROOM_INTERVAL));
             let due_at = timers.fold(self.rounds_at, Micros::min);
             let due_at = if std::mem::take(&mut self.pacer.unfinished) > 0 { 0 } else { due_at };
             self.exchange.begin_turn(Some(due_at.saturating_sub(self.node.now())), |_, _| {})?;
@@ -103,7 +108,7 @@ impl RecoveryLoop {
             (from, frame)
         {
             self.node.shards.receive(from, shard, page, |_| false);
-            self.pacer.on_page(&self.node, from, shard, round);
+            self.pacer.on_page(&self.node, &self.exchange.links, from, shard, round);
             self.agenda.put_back(shard);
             let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);
             if self.node.shards.is_serving(shard) && !is_paced() {
@@ -163,7 +168,7 @@ impl RecoveryLoop {
                 node.status_loop.wake();
             }
             // Peers wait for this loop's pages while a member works on its tables.
-            if self.pacer.is_full(&self.exchange.links) || self.pacer.unfinished > 0 {
+            if self.pacer.is_full(node, &self.exchange.links) || self.pacer.unfinished > 0 {
                 self.agenda.put_back(shard);
                 break;
             }

@@ -1,33 +1,37 @@
-//! Sets the pace of recovery and catch-up: a few pages in flight, no more behind one from a witness
-//! that is busy, and for a replica only while the disk keeps up.
+//! Sets the pace of recovery and catch-up: a few shards at a time, no more pages than each witness's
+//! [window](PageWindow) has room for, and for a replica only while the disk keeps up.
 
 use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{Condition, Message, Micros, NodeId, Outbox, RoundId, ShardId, serving_peers};
+use pawl_core::{Message, Micros, NodeId, Outbox, Pull, RoundId, ShardId, serving_peers};
 
 use super::awaited::Awaited;
 use crate::peers::Links;
-use crate::state::Node;
+use crate::state::{Node, OVERDUE, PageWindow, Path};
 
 /// So many shards may await pages at once.
 pub(super) const MOST_TRANSFERS: usize = 8;
 /// With these on their way, the witness makes one page while this node takes in another.
 const NEAR_PAGES_ON_A_LINK: usize = 4;
-/// About what a page takes to take in. So a link needs one more for each such part of its round trip.
-const PAGE_TIME: Micros = 1_000;
 /// The witness would drop what did not fit its link's queue.
 const MOST_PAGES_ON_A_LINK: usize = 48;
 /// Live writes queue behind whatever recovery has put in the log.
 const MAX_BACKLOG_BYTES: u64 = 16 << 20;
-/// A page that is this late no longer holds up those from other witnesses.
-const OVERDUE: Micros = pawl_core::INTERVAL;
 
 #[derive(Default)]
 pub(super) struct Pacer {
+    /// Of its recovery loop.
+    index: usize,
+    /// The witness in whose window's queue this loop has a place.
+    queued_for: Option<NodeId>,
+    /// The shard of the present poll has been told to wait for that.
+    is_turned_away: bool,
+    /// The witnesses whose windows may have gained room in this turn.
+    eased: Vec<NodeId>,
     /// Each with its witness.
     asked_at: HashMap<ShardId, (Micros, NodeId)>,
     /// Serving members that were polled while too many pages were in flight. One may be catching up,
-    /// which should not wait for the next round.
+    /// which should not wait for the next round. Ahead of them is any member that waits for a window.
     deferred: VecDeque<ShardId>,
     /// Serving members that are part of the way through their tombstones.
     scanning: VecDeque<ShardId>,
@@ -43,24 +47,57 @@ struct CountingOutbox<'a> {
 }
 
 impl Pacer {
+    pub fn new(index: usize) -> Pacer {
+        Pacer { index, ..Pacer::default() }
+    }
+
     /// Call this once the replica has the page, or another loop might meanwhile take it for lost.
-    pub fn on_page(&mut self, node: &Node, from: NodeId, shard: ShardId, round: RoundId) {
+    pub fn on_page(
+        &mut self,
+        node: &Node,
+        links: &Links,
+        from: NodeId,
+        shard: ShardId,
+        round: RoundId,
+    ) {
         self.asked_at.remove(&shard);
-        forget(node, &self.awaited.on_page(from, round));
+        with_window(node, links, from, |window, path| window.on_page(round, path, links.now));
+        let rounds = self.awaited.on_page(from, round);
+        self.forget(node, rounds);
     }
 
     pub fn note_lost_pages(&mut self, node: &Node, links: &mut Links) {
-        forget(node, &self.awaited.give_up(|witness| links.await_reply_from(witness)));
+        let rounds = self.awaited.give_up(|witness| links.await_reply_from(witness));
+        self.forget(node, rounds);
+    }
+
+    /// Passes on the room that this loop has not used. True if it is itself waiting for room.
+    pub fn end_turn(&mut self, node: &Node, links: &Links) -> bool {
+        let has_missed_room = self.queued_for.is_some() && !self.awaits_room(node, links);
+        if has_missed_room {
+            self.leave_queue(node);
+            // The room may have come after the last poll.
+            self.unfinished += 1;
+        }
+        for witness in self.eased.drain(..) {
+            let admitted = with_window(node, links, witness, |window, path| {
+                Vec::from_iter(window.admitted(path, links.now))
+            });
+            admitted.into_iter().for_each(|index| node.recovery_loops[index].wake());
+        }
+        self.queued_for.is_some()
     }
 
     pub fn has_just_asked(&self, shard: ShardId, now: Micros) -> bool {
         self.asked_at.get(&shard).is_some_and(|&(asked_at, _)| asked_at == now)
     }
 
-    pub fn is_full(&mut self, links: &Links) -> bool {
+    pub fn is_full(&mut self, node: &Node, links: &Links) -> bool {
         self.asked_at.retain(|_, (asked_at, _)| links.now < *asked_at + OVERDUE);
         let is_busy = |&(_, witness): &(_, NodeId)| links.advice.of(witness).pressure > 0;
-        self.asked_at.len() >= MOST_TRANSFERS || self.asked_at.values().any(is_busy)
+        self.asked_at.len() >= MOST_TRANSFERS
+            || self.asked_at.values().any(is_busy)
+            || self.awaits_room(node, links)
     }
 
     pub fn poll(&mut self, node: &Node, shard: ShardId, links: &mut Links) {
@@ -76,10 +113,7 @@ impl Pacer {
             // It has nothing to do yet.
             None => return,
         };
-        let is_full = self.is_full(links);
-        if is_full && !is_held && shards.is_serving(shard) && !self.deferred.contains(&shard) {
-            self.deferred.push_back(shard);
-        }
+        let is_full = self.is_full(node, links);
         let layout = node.layout();
         let mut peers = node.view.read().reports(shard, &layout.settings);
         peers.retain(|&(peer, _)| peer != node.id);
@@ -97,6 +131,13 @@ impl Pacer {
             replica.poll(now, &peers, must_wait, &shards.log, out);
             replica.wants_another_turn(&shards.log)
         });
+        if std::mem::take(&mut self.is_turned_away) {
+            self.deferred.retain(|&it| it != shard);
+            self.deferred.push_front(shard);
+        } else if is_full && !is_held && shards.is_serving(shard) && !self.deferred.contains(&shard)
+        {
+            self.deferred.push_back(shard);
+        }
         if wants_more != Some(true) || must_wait {
             return;
         }
@@ -118,24 +159,56 @@ impl Pacer {
     }
 
     pub fn poll_deferred(&mut self, node: &Node, links: &mut Links) {
-        while !self.is_full(links)
+        while !self.is_full(node, links)
             && let Some(shard) = self.deferred.pop_front()
         {
             self.poll(node, shard, links);
+        }
+    }
+
+    fn awaits_room(&self, node: &Node, links: &Links) -> bool {
+        self.queued_for.is_some_and(|witness| !self.has_room(node, links, witness))
+    }
+
+    fn has_room(&self, node: &Node, links: &Links, witness: NodeId) -> bool {
+        with_window(node, links, witness, |it, path| it.has_room_for(self.index, path, links.now))
+    }
+
+    fn leave_queue(&mut self, node: &Node) {
+        if let Some(witness) = self.queued_for.take() {
+            node.page_windows.lock().entry(witness).or_default().leave_queue(self.index);
+            self.eased.push(witness);
+        }
+    }
+
+    fn forget(&mut self, node: &Node, rounds: Vec<RoundId>) {
+        for round in rounds {
+            let Some(witness) = node.pages_coming.lock().remove(&round) else { continue };
+            node.page_windows.lock().entry(witness).or_default().forget(round);
+            self.eased.extend((!self.eased.contains(&witness)).then_some(witness));
         }
     }
 }
 
 impl Outbox for CountingOutbox<'_> {
     fn send(&mut self, to: NodeId, message: Message) {
-        let Message::Pull { shard, round, .. } = message else {
+        let Message::Pull { shard, round, ref pull, .. } = message else {
             return self.links.send(to, message);
         };
+        let is_for_records = matches!(pull, Pull::Ranges(_));
         self.pacer.asked_at.insert(shard, (self.links.now, to));
         self.links.send(to, message);
         if let Some(link) = self.links.await_reply_from(to) {
             self.pacer.awaited.on_pull(to, round, link);
             self.node.pages_coming.lock().insert(round, to);
+            if is_for_records {
+                self.node
+                    .page_windows
+                    .lock()
+                    .entry(to)
+                    .or_default()
+                    .on_pull(round, self.node.now());
+            }
         }
     }
 
@@ -147,16 +220,26 @@ impl Outbox for CountingOutbox<'_> {
         self.node.pages_coming.lock().values().any(|&witness| witness == peer)
     }
 
+    fn take_turn_for_page(&mut self, peer: NodeId) -> bool {
+        let CountingOutbox { node, links, pacer } = self;
+        if pacer.queued_for != Some(peer) {
+            pacer.leave_queue(node);
+        }
+        let has_room = with_window(node, links, peer, |window, path| {
+            window.take_turn(pacer.index, path, links.now)
+        });
+        pacer.queued_for = (!has_room).then_some(peer);
+        pacer.is_turned_away |= !has_room;
+        has_room
+    }
+
     fn has_room_for_page(&self, peer: NodeId) -> bool {
-        let to_fill_link = (self.distance_to(peer) / PAGE_TIME) as usize;
-        let most = match self.links.advice.of(peer).pressure {
-            0 => to_fill_link + NEAR_PAGES_ON_A_LINK,
-            1..=Condition::FULL => to_fill_link,
-            // It is shedding requests.
-            _ => 0,
-        };
-        self.links.is_connected(peer)
-            && self.pacer.awaited.count(peer) < most.min(MOST_PAGES_ON_A_LINK)
+        let CountingOutbox { node, links, pacer } = self;
+        let most = path_to(node, links, peer).pages_to_fill() + NEAR_PAGES_ON_A_LINK;
+        links.is_connected(peer)
+            && pacer.awaited.count(peer) < most.min(MOST_PAGES_ON_A_LINK)
+            && pacer.queued_for != Some(peer)
+            && pacer.has_room(node, links, peer)
     }
 
     fn distance_to(&self, peer: NodeId) -> Micros {
@@ -164,8 +247,16 @@ impl Outbox for CountingOutbox<'_> {
     }
 }
 
-fn forget(node: &Node, rounds: &[RoundId]) {
-    for round in rounds {
-        node.pages_coming.lock().remove(round);
-    }
+fn path_to(node: &Node, links: &Links, peer: NodeId) -> Path {
+    Path { distance: node.reach.distance_to(peer), condition: links.advice.of(peer) }
+}
+
+fn with_window<T>(
+    node: &Node,
+    links: &Links,
+    peer: NodeId,
+    act: impl FnOnce(&mut PageWindow, Path) -> T,
+) -> T {
+    let path = path_to(node, links, peer);
+    act(node.page_windows.lock().entry(peer).or_default(), path)
 }

@@ -3,6 +3,7 @@
 mod leasing;
 mod mailbox;
 mod meter;
+mod page_window;
 mod peer_restarts;
 mod reach;
 mod shard_set;
@@ -32,6 +33,7 @@ use pawl_wire::{Hello, Lane};
 use self::leasing::Leasing;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
 pub(crate) use self::meter::Meter;
+pub(crate) use self::page_window::{OVERDUE, PageWindow, Path};
 use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
@@ -61,6 +63,7 @@ pub(crate) struct Node {
     pub recovery_plan: RwLock<RecoveryPlan>,
     /// The pulls whose pages are on their way. One recovery loop may poll a shard for which another asked.
     pub pages_coming: Mutex<HashMap<RoundId, NodeId>>,
+    pub page_windows: Mutex<HashMap<NodeId, PageWindow>>,
     pub peer_restarts: Mutex<PeerRestarts>,
     /// So that one kind of refusal in the log hides no other.
     pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
@@ -151,6 +154,7 @@ impl Node {
             view: RwLock::new(View::new(folder.node, &folder.eras)),
             recovery_plan: RwLock::default(),
             pages_coming: Mutex::default(),
+            page_windows: Mutex::default(),
             peer_restarts: Mutex::default(),
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),

@@ -1,0 +1,146 @@
+//! How many pages of records all of a node's recovery loops may await from one peer.
+//!
+//! A page waits in the same queue as that peer's replies to its clients. So, as in delay-based congestion
+//! control, the window starts at one page and grows only while pages come without having queued.
+
+use std::collections::VecDeque;
+
+use pawl_core::{Condition, INTERVAL, Micros, RoundId, TARGET};
+
+/// About what a page takes to take in. So a link needs one more for each such part of its round trip.
+const PAGE_TIME: Micros = 1_000;
+/// A page that is this late no longer holds up others, since its peer may be dead.
+pub(crate) const OVERDUE: Micros = INTERVAL;
+
+#[derive(Default)]
+pub(crate) struct PageWindow {
+    /// Beyond one page, and those that fill the link.
+    extra: f32,
+    /// Each with when it was asked for.
+    awaited: Vec<(RoundId, Micros)>,
+    /// The loops that have found no room, in the order in which they will get it.
+    waiting: VecDeque<usize>,
+}
+
+/// What the heartbeat knows of a peer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Path {
+    /// The round trip when nothing queues.
+    pub distance: Micros,
+    pub condition: Condition,
+}
+
+impl Path {
+    pub fn pages_to_fill(self) -> usize {
+        if self.condition.shed_percent() > 0 { 0 } else { (self.distance / PAGE_TIME) as usize }
+    }
+}
+
+impl PageWindow {
+    pub fn on_pull(&mut self, round: RoundId, now: Micros) {
+        self.awaited.push((round, now));
+    }
+
+    /// Quick pages add one to a window that is in use in each round trip. Late ones take up to half of it.
+    pub fn on_page(&mut self, round: RoundId, path: Path, now: Micros) {
+        let Some(&(_, asked_at)) = self.awaited.iter().find(|it| it.0 == round) else { return };
+        let delay = now.saturating_sub(asked_at + path.distance);
+        if path.condition.pressure > 0 {
+            self.extra = 0.0;
+        } else if delay > TARGET {
+            self.extra = (self.extra - (delay - TARGET) as f32 / (2 * delay) as f32).max(0.0);
+        } else if self.room(path, now) <= self.extra as usize / 2 {
+            self.extra += 1.0 / (1.0 + self.extra);
+        }
+    }
+
+    /// The page has come, or never will.
+    pub fn forget(&mut self, round: RoundId) {
+        self.awaited.retain(|it| it.0 != round);
+    }
+
+    pub fn has_room_for(&self, recovery_loop: usize, path: Path, now: Micros) -> bool {
+        let ahead = self.waiting.iter().take_while(|&&it| it != recovery_loop).count();
+        ahead < self.room(path, now)
+    }
+
+    /// False if the loop must wait in the queue. Without one, the loop that got a page would always be the first to ask again.
+    pub fn take_turn(&mut self, recovery_loop: usize, path: Path, now: Micros) -> bool {
+        let has_room = self.has_room_for(recovery_loop, path, now);
+        if has_room {
+            self.leave_queue(recovery_loop);
+        } else if !self.waiting.contains(&recovery_loop) {
+            self.waiting.push_back(recovery_loop);
+        }
+        has_room
+    }
+
+    pub fn leave_queue(&mut self, recovery_loop: usize) {
+        self.waiting.retain(|&it| it != recovery_loop);
+    }
+
+    /// The loops in the queue that have room now.
+    pub fn admitted(&self, path: Path, now: Micros) -> impl Iterator<Item = usize> {
+        self.waiting.iter().copied().take(self.room(path, now))
+    }
+
+    fn room(&self, path: Path, now: Micros) -> usize {
+        let counted = self.awaited.iter().filter(|it| now < it.1 + path.distance + OVERDUE);
+        (1 + path.pages_to_fill() + self.extra as usize).saturating_sub(counted.count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Copies for a second from a peer that sends a page in each `gap`. Gives how many came, and the longest that one queued.
+    fn copy(gap: Micros, path: Path) -> (u64, Micros) {
+        let (mut window, mut coming) = (PageWindow::default(), VecDeque::new());
+        let (mut now, mut sent_at, mut asked, mut pages, mut longest) = (0, 0, 0, 0, 0);
+        while now < 1_000_000 {
+            while window.has_room_for(0, path, now) {
+                (asked, sent_at) = (asked + 1, sent_at.max(now) + gap);
+                window.on_pull(asked, now);
+                coming.push_back((asked, sent_at + path.distance + PAGE_TIME));
+                longest = longest.max(sent_at - now);
+            }
+            let (round, came_at) = coming.pop_front().unwrap();
+            (now, pages) = (came_at, pages + 1);
+            window.on_page(round, path, now);
+            window.forget(round);
+        }
+        (pages, longest)
+    }
+
+    #[test]
+    fn a_link_of_any_width_is_kept_busy_with_a_short_queue() {
+        for gap in [100, 500, 2_000] {
+            let (pages, longest) = copy(gap, Path::default());
+            assert!(pages * gap > 900_000 && longest < 2 * TARGET, "{gap}: {pages}, {longest}");
+        }
+    }
+
+    #[test]
+    fn distance_is_not_taken_for_a_queue() {
+        assert!(copy(1_000, Path { distance: 100_000, ..Path::default() }).0 > 850);
+    }
+
+    #[test]
+    fn a_busy_peer_is_asked_for_one_page_at_a_time() {
+        let condition = Condition { pressure: 1, ..Condition::default() };
+        assert_eq!(copy(500, Path { condition, ..Path::default() }).1, 500);
+    }
+
+    #[test]
+    fn loops_take_turns_and_an_overdue_page_holds_up_nobody() {
+        let (mut window, path) = (PageWindow::default(), Path::default());
+        window.on_pull(1, 0);
+        assert!(!window.take_turn(2, path, 0) && !window.take_turn(1, path, 0));
+        assert_eq!(window.admitted(path, OVERDUE - 1).count(), 0);
+        assert_eq!(Vec::from_iter(window.admitted(path, OVERDUE)), [2]);
+        assert!(!window.has_room_for(0, path, OVERDUE));
+        window.leave_queue(2);
+        assert!(window.has_room_for(1, path, OVERDUE));
+    }
+}

@@ -7,7 +7,7 @@ use pawl_core::{Message, Micros, NodeId, Outbox, Pull, RoundId, ShardId, serving
 
 use super::awaited::Awaited;
 use crate::peers::Links;
-use crate::state::{Node, OVERDUE, PageWindow, Path};
+use crate::state::{Node, OVERDUE, PAGE_TIME, PageWindow, Path};
 
 /// So many shards may await pages at once.
 pub(super) const MOST_TRANSFERS: usize = 8;
@@ -235,7 +235,7 @@ impl Outbox for CountingOutbox<'_> {
 
     fn has_room_for_page(&self, peer: NodeId) -> bool {
         let CountingOutbox { node, links, pacer } = self;
-        let most = path_to(node, links, peer).pages_to_fill() + NEAR_PAGES_ON_A_LINK;
+        let most = (self.distance_to(peer) / PAGE_TIME) as usize + NEAR_PAGES_ON_A_LINK;
         links.is_connected(peer)
             && pacer.awaited.count(peer) < most.min(MOST_PAGES_ON_A_LINK)
             && pacer.queued_for != Some(peer)
@@ -247,16 +247,12 @@ impl Outbox for CountingOutbox<'_> {
     }
 }
 
-fn path_to(node: &Node, links: &Links, peer: NodeId) -> Path {
-    Path { distance: node.reach.distance_to(peer), condition: links.advice.of(peer) }
-}
-
 fn with_window<T>(
     node: &Node,
     links: &Links,
     peer: NodeId,
     act: impl FnOnce(&mut PageWindow, Path) -> T,
 ) -> T {
-    let path = path_to(node, links, peer);
+    let path = Path { distance: node.reach.distance_to(peer), condition: links.advice.of(peer) };
     act(node.page_windows.lock().entry(peer).or_default(), path)
 }

@@ -33,7 +33,7 @@ use pawl_wire::{Hello, Lane};
 use self::leasing::Leasing;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
 pub(crate) use self::meter::Meter;
-pub(crate) use self::page_window::{OVERDUE, PageWindow, Path};
+pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};
 use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;

@@ -5,17 +5,19 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Condition, INTERVAL, Micros, RoundId, TARGET};
+use pawl_core::{BEAT, Condition, INTERVAL, MEMORY, Micros, RoundId, TARGET};
 
 /// About what a page takes to take in. So a link needs one more for each such part of its round trip.
-const PAGE_TIME: Micros = 1_000;
+pub(crate) const PAGE_TIME: Micros = 1_000;
 /// A page that is this late no longer holds up others, since its peer may be dead.
 pub(crate) const OVERDUE: Micros = INTERVAL;
 
 #[derive(Default)]
 pub(crate) struct PageWindow {
-    /// Beyond one page, and those that fill the link.
+    /// Beyond one page, and those that fill a long link.
     extra: f32,
+    /// How long the quickest recent page took, and when it came.
+    quickest: (Micros, Micros),
     /// Each with when it was asked for.
     awaited: Vec<(RoundId, Micros)>,
     /// The loops that have found no room, in the order in which they will get it.
@@ -30,12 +32,6 @@ pub(crate) struct Path {
     pub condition: Condition,
 }
 
-impl Path {
-    pub fn pages_to_fill(self) -> usize {
-        if self.condition.shed_percent() > 0 { 0 } else { (self.distance / PAGE_TIME) as usize }
-    }
-}
-
 impl PageWindow {
     pub fn on_pull(&mut self, round: RoundId, now: Micros) {
         self.awaited.push((round, now));
@@ -44,7 +40,12 @@ impl PageWindow {
     /// Quick pages add one to a window that is in use in each round trip. Late ones take up to half of it.
     pub fn on_page(&mut self, round: RoundId, path: Path, now: Micros) {
         let Some(&(_, asked_at)) = self.awaited.iter().find(|it| it.0 == round) else { return };
-        let delay = now.saturating_sub(asked_at + path.distance);
+        let took = now.saturating_sub(asked_at);
+        let (quickest, came_at) = self.quickest;
+        if quickest == 0 || took < quickest || now > came_at + MEMORY {
+            self.quickest = (took.max(1), now);
+        }
+        let delay = took.saturating_sub(self.distance(path));
         if path.condition.pressure > 0 {
             self.extra = 0.0;
         } else if delay > TARGET {
@@ -84,9 +85,20 @@ impl PageWindow {
         self.waiting.iter().copied().take(self.room(path, now))
     }
 
+    /// The first round trips that a node times may have waited for a handshake, so pages must bear them out.
+    fn distance(&self, path: Path) -> Micros {
+        path.distance.min(self.quickest.0)
+    }
+
     fn room(&self, path: Path, now: Micros) -> usize {
-        let counted = self.awaited.iter().filter(|it| now < it.1 + path.distance + OVERDUE);
-        (1 + path.pages_to_fill() + self.extra as usize).saturating_sub(counted.count())
+        let distance = self.distance(path);
+        let to_fill_link = match path.condition.pressure {
+            // A short distance may still be a queue, which more pages would keep from draining.
+            0 => distance.saturating_sub(BEAT) / PAGE_TIME,
+            _ => distance / BEAT,
+        };
+        let counted = self.awaited.iter().filter(|it| now < it.1 + distance + OVERDUE);
+        (1 + to_fill_link as usize + self.extra as usize).saturating_sub(counted.count())
     }
 }
 
@@ -123,7 +135,7 @@ mod tests {
 
     #[test]
     fn distance_is_not_taken_for_a_queue() {
-        assert!(copy(1_000, Path { distance: 100_000, ..Path::default() }).0 > 850);
+        assert!(copy(1_000, Path { distance: 100_000, ..Path::default() }).0 > 500);
     }
 
     #[test]

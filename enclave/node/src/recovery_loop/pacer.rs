@@ -94,7 +94,7 @@ impl Pacer {
 
     pub fn is_full(&mut self, node: &Node, links: &Links) -> bool {
         self.asked_at.retain(|_, (asked_at, _)| links.now < *asked_at + OVERDUE);
-        let is_busy = |&(_, witness): &(_, NodeId)| links.advice.of(witness).pressure > 0;
+        let is_busy = |&(_, witness): &(_, NodeId)| path_to(node, links, witness).is_too_busy();
         self.asked_at.len() >= MOST_TRANSFERS
             || self.asked_at.values().any(is_busy)
             || self.awaits_room(node, links)
@@ -247,12 +247,17 @@ impl Outbox for CountingOutbox<'_> {
     }
 }
 
+fn path_to(node: &Node, links: &Links, peer: NodeId) -> Path {
+    let is_urgent = node.recovery_plan.read().is_awaited;
+    Path { distance: node.reach.distance_to(peer), condition: links.advice.of(peer), is_urgent }
+}
+
 fn with_window<T>(
     node: &Node,
     links: &Links,
     peer: NodeId,
     act: impl FnOnce(&mut PageWindow, Path) -> T,
 ) -> T {
-    let path = Path { distance: node.reach.distance_to(peer), condition: links.advice.of(peer) };
+    let path = path_to(node, links, peer);
     act(node.page_windows.lock().entry(peer).or_default(), path)
 }

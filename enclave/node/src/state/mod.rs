@@ -109,6 +109,8 @@ type RefusalKind = (Option<NodeId>, Discriminant<pawl_wire::Error>);
 pub(crate) struct RecoveryPlan {
     /// The replicas and notaries to rebuild now, at full speed, the most urgent first.
     pub recoveries: Vec<ShardId>,
+    /// Some shard takes no writes until one of those serves.
+    pub is_awaited: bool,
     /// Those that fill or copy for a move, which are paced.
     pub moves: Vec<ShardId>,
 }

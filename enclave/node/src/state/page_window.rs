@@ -18,18 +18,33 @@ pub(crate) struct PageWindow {
     extra: f32,
     /// How long the quickest recent page took, and when it came.
     quickest: (Micros, Micros),
+    /// For how long the last few pages queued. The least is a standing queue, and the rest may be jitter.
+    delays: [Micros; 4],
     /// Each with when it was asked for.
     awaited: Vec<(RoundId, Micros)>,
     /// The loops that have found no room, in the order in which they will get it.
     waiting: VecDeque<usize>,
 }
 
-/// What the heartbeat knows of a peer.
+/// What the heartbeat knows of a peer, and how urgent its pages are.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Path {
     /// The round trip when nothing queues.
     pub distance: Micros,
     pub condition: Condition,
+    /// Writes are waiting for this node to recover, which is worse than a slow read.
+    pub is_urgent: bool,
+}
+
+impl Path {
+    pub fn is_too_busy(self) -> bool {
+        (if self.is_urgent { self.condition.shed_percent() } else { self.condition.pressure }) > 0
+    }
+
+    /// The longest standing queue at which the window still grows.
+    fn target(self) -> Micros {
+        if self.is_urgent { OVERDUE / 2 } else { TARGET }
+    }
 }
 
 impl PageWindow {
@@ -37,7 +52,8 @@ impl PageWindow {
         self.awaited.push((round, now));
     }
 
-    /// Quick pages add one to a window that is in use in each round trip. Late ones take up to half of it.
+    /// In each round trip, quick pages add one to a window that is in use, or several if it is urgent.
+    /// Late ones take up to half of it.
     pub fn on_page(&mut self, round: RoundId, path: Path, now: Micros) {
         let Some(&(_, asked_at)) = self.awaited.iter().find(|it| it.0 == round) else { return };
         let took = now.saturating_sub(asked_at);
@@ -45,13 +61,15 @@ impl PageWindow {
         if quickest == 0 || took < quickest || now > came_at + MEMORY {
             self.quickest = (took.max(1), now);
         }
-        let delay = took.saturating_sub(self.distance(path));
-        if path.condition.pressure > 0 {
+        self.delays.rotate_right(1);
+        self.delays[0] = took.saturating_sub(self.distance(path));
+        let (delay, target) = (self.delays.into_iter().min().unwrap_or(0), path.target());
+        if path.is_too_busy() {
             self.extra = 0.0;
-        } else if delay > TARGET {
-            self.extra = (self.extra - (delay - TARGET) as f32 / (2 * delay) as f32).max(0.0);
+        } else if delay > target {
+            self.extra = (self.extra - (delay - target) as f32 / (2 * delay) as f32).max(0.0);
         } else if self.room(path, now) <= self.extra as usize / 2 {
-            self.extra += 1.0 / (1.0 + self.extra);
+            self.extra += ((target / TARGET) as f32 / (1.0 + self.extra)).min(1.0);
         }
     }
 
@@ -92,11 +110,9 @@ impl PageWindow {
 
     fn room(&self, path: Path, now: Micros) -> usize {
         let distance = self.distance(path);
-        let to_fill_link = match path.condition.pressure {
-            // A short distance may still be a queue, which more pages would keep from draining.
-            0 => distance.saturating_sub(BEAT) / PAGE_TIME,
-            _ => distance / BEAT,
-        };
+        // A short distance may still be a queue, which more pages would keep from draining.
+        let when_well = distance.saturating_sub(BEAT) / PAGE_TIME;
+        let to_fill_link = if path.is_too_busy() { distance / BEAT } else { when_well };
         let counted = self.awaited.iter().filter(|it| now < it.1 + distance + OVERDUE);
         (1 + to_fill_link as usize + self.extra as usize).saturating_sub(counted.count())
     }
@@ -136,6 +152,13 @@ mod tests {
     #[test]
     fn distance_is_not_taken_for_a_queue() {
         assert!(copy(1_000, Path { distance: 100_000, ..Path::default() }).0 > 500);
+    }
+
+    #[test]
+    fn a_recovery_that_writes_await_fills_even_a_busy_link() {
+        let condition = Condition { pressure: Condition::FULL, ..Condition::default() };
+        let (pages, longest) = copy(500, Path { condition, is_urgent: true, distance: 0 });
+        assert!(pages > 1_900 && longest < OVERDUE, "{pages}, {longest}");
     }
 
     #[test]

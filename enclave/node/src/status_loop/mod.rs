@@ -519,6 +519,7 @@ impl StatusLoop {
             cases.iter().any(|case| case.need != Need::Other && (case.is_notary || can_flush));
         RecoveryPlan {
             recoveries: self.recovery_order.recovery_plan(&cases, self.exchange.links.now),
+            is_awaited: cases.iter().any(|case| case.need == Need::Awaited),
             moves: if must_wait { Vec::new() } else { [&self.copying[..], &filling].concat() },
         }
     }

@@ -23,6 +23,8 @@ const FEW: f32 = 25.0;
 const HEADROOM: f32 = 4.0 / 3.0;
 /// So many times the load that was carried with ease leave no doubt about a queue's cause.
 const FLOOD: f32 = 2.0;
+/// What a stall has held up, and the hedges that a queue has caused, arrive within this time.
+const AFTERMATH: Micros = 2 * INTERVAL;
 
 /// What a node has been through since its last beat.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +57,8 @@ pub(super) struct Pressure {
     calm: [Micros; 2],
     /// How long the clients still need to act on the last cut.
     lag: Micros,
+    /// What is left of the [`AFTERMATH`] of the last disturbance.
+    aftermath: Micros,
     /// Arrivals in a beat: the last, a running mean, and the highest mean that met no queue.
     last_arrivals: f32,
     arrivals: f32,
@@ -67,11 +71,12 @@ impl Pressure {
     /// that have not ended.
     pub fn beat(&mut self, least_delay: Option<Micros>, unechoed: Micros, load: Load) {
         let (arrivals, is_hot) = (load.arrivals as f32, load.hot_shard.is_some());
-        // What piled up in a stall arrives in one beat, and a flood goes on.
+        // What piled up in a hiccup arrives in one beat, and a flood goes on.
         let sustained = arrivals.min(std::mem::replace(&mut self.last_arrivals, arrivals));
         self.arrivals += (arrivals - self.arrivals) * beat_in(BRIEF_WAIT);
         self.lag = self.lag.saturating_sub(BEAT);
-        let is_flood = sustained > FLOOD * self.carried.max(FEW);
+        self.follow_aftermath(least_delay.unwrap_or(unechoed), load);
+        let is_flood = self.is_a_leap(sustained) && self.aftermath == 0;
         let is_onset = is_flood && sustained > FLOOD * self.arrivals;
         // While an echo waits in two queues, a flood makes them several times as long. So its surge is shed
         // meanwhile. A stall looks the same, so that lasts only until the echo has told which it is.
@@ -112,7 +117,7 @@ impl Pressure {
             // Requests will soon fail, so the node can no longer carry what it once did.
             self.carried = self.carried.min(self.arrivals / 2.0);
         }
-        let is_unbearable = lasting > if self.shed > 0.0 { TARGET } else { BEARABLE };
+        let is_unbearable = lasting > self.bearable(is_flood);
         self.calm[0] = if self.standing > TARGET { 0 } else { self.calm[0] + BEAT };
         self.calm[1] = if is_unbearable { 0 } else { self.calm[1] + BEAT };
         self.busy =
@@ -158,6 +163,32 @@ impl Pressure {
         let pressure = (share * f32::from(Condition::FULL)).round() as u8;
         let queue = if pressure > 0 { queue } else { 0 };
         Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
+    }
+
+    fn is_a_leap(&self, arrivals: f32) -> bool {
+        arrivals > FLOOD * self.carried.max(FEW)
+    }
+
+    /// A flood comes before its queue. A leap that follows a queue, a lull or this node's return is their effect.
+    fn follow_aftermath(&mut self, delay: Micros, load: Load) {
+        let arrivals = load.arrivals as f32;
+        let is_a_lull = self.arrivals > FEW && arrivals < self.arrivals / 4.0;
+        let is_disturbed = delay > TARGET || is_a_lull || load.is_unready;
+        self.aftermath = match () {
+            _ if self.shed > 0.0 => 0,
+            _ if is_disturbed && !self.is_a_leap(arrivals) => AFTERMATH,
+            _ => self.aftermath.saturating_sub(BEAT),
+        };
+    }
+
+    /// Any queue brings hedges, which look like a small surge. So the smaller the surge, the longer the queue must be.
+    fn bearable(&self, is_flood: bool) -> Micros {
+        let smallness = (1.0 - 1.0 / HEADROOM) / self.surge().max(f32::EPSILON);
+        match () {
+            _ if self.shed > 0.0 => TARGET,
+            _ if is_flood => BEARABLE,
+            _ => (BEARABLE as f32 * smallness.max(1.0)) as Micros,
+        }
     }
 
     fn cut(&mut self, flood: Option<f32>, is_hot: bool) {
@@ -207,4 +238,34 @@ pub fn hot_shard(reads: impl Iterator<Item = (ShardId, u64)>) -> Option<ShardId>
 /// What share of `span` one beat is.
 fn beat_in(span: Micros) -> f32 {
     BEAT as f32 / span as f32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a node that has carried 40 arrivals a beat sheds any during these beats, each a delay in ms and its arrivals.
+    fn sheds(beats: &[(Micros, u64)]) -> bool {
+        let mut pressure = Pressure::default();
+        [(0, 40); 400].iter().chain(beats).any(|&(delay_ms, arrivals)| {
+            pressure.beat(Some(delay_ms * 1_000), 0, Load { arrivals, ..Load::default() });
+            pressure.condition().shed_percent() > 0
+        })
+    }
+
+    #[test]
+    fn a_leap_is_shed_at_once_unless_a_queue_or_a_lull_came_before_it() {
+        let leap = [(60, 120); 3];
+        assert!(sheds(&leap[..2]));
+        for before in [(60, 40), (0, 0)] {
+            assert!(!sheds(&[[before; 3], leap].concat()));
+            assert!(sheds(&[[before; 3], leap, leap, leap].concat()));
+        }
+    }
+
+    #[test]
+    fn a_small_surge_is_shed_only_for_a_long_queue() {
+        assert!(!sheds(&[(40, 58); 100]));
+        assert!(sheds(&[(150, 58); 100]));
+    }
 }

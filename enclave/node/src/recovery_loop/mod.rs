@@ -24,8 +24,8 @@ use crate::state::Node;
 /// How often every member is polled. While one is not serving, the status loop calls far more
 /// often.
 const ROUNDS_INTERVAL: Micros = pawl_core::TICK;
-/// Nobody is woken when a page becomes overdue, so a loop that waits for a window looks this often.
-const ROOM_INTERVAL: Micros = pawl_core::BEAT;
+/// Nobody is woken when a pause ends or a page becomes overdue, so a loop that waits for a window looks this often.
+const ROOM_INTERVAL: Micros = pawl_core::TARGET;
 /// A recovery loop asks for a few pages of a move in this time, so that the witnesses' locks and this
 /// node's cores are mostly free for clients.
 const MOVE_INTERVAL: Micros = 4 * pawl_core::GRANULE;

@@ -2,15 +2,19 @@
 //!
 //! A page waits in the same queue as that peer's replies to its clients. So, as in delay-based congestion
 //! control, the window starts at one page and grows only while pages come without having queued.
+//! Even one page at a time can keep a narrow link full, so a late one is followed by a pause.
 
 use std::collections::VecDeque;
 
-use pawl_core::{BEAT, Condition, INTERVAL, MEMORY, Micros, RoundId, TARGET};
+use pawl_core::{BEAT, Condition, HEALING, INTERVAL, MEMORY, Micros, RoundId, TARGET};
 
 /// About what a page takes to take in. So a link needs one more for each such part of its round trip.
 pub(crate) const PAGE_TIME: Micros = 1_000;
 /// A page that is this late no longer holds up others, since its peer may be dead.
 pub(crate) const OVERDUE: Micros = INTERVAL;
+/// The pauses of one recovery add up to no more, since the delay may not be of its making.
+const MOST_PAUSED: Micros = HEALING * 3 / 10;
+const PAUSE_PER_DELAY: Micros = 3;
 
 #[derive(Default)]
 pub(crate) struct PageWindow {
@@ -20,6 +24,10 @@ pub(crate) struct PageWindow {
     quickest: (Micros, Micros),
     /// For how long the last few pages queued. The least is a standing queue, and the rest may be jitter.
     delays: [Micros; 4],
+    paused: Micros,
+    /// When the last page came, and when the pause after it ends.
+    came_at: Micros,
+    opens_at: Micros,
     /// Each with when it was asked for.
     awaited: Vec<(RoundId, Micros)>,
     /// The loops that have found no room, in the order in which they will get it.
@@ -49,6 +57,9 @@ impl Path {
 
 impl PageWindow {
     pub fn on_pull(&mut self, round: RoundId, now: Micros) {
+        if now > self.came_at + HEALING {
+            (self.extra, self.paused) = (0.0, 0);
+        }
         self.awaited.push((round, now));
     }
 
@@ -63,7 +74,13 @@ impl PageWindow {
         }
         self.delays.rotate_right(1);
         self.delays[0] = took.saturating_sub(self.distance(path));
-        let (delay, target) = (self.delays.into_iter().min().unwrap_or(0), path.target());
+        let gives_way = !path.is_urgent && self.paused < MOST_PAUSED;
+        let standing = self.delays.into_iter().min().unwrap_or(0);
+        let (delay, target) = (if gives_way { self.delays[0] } else { standing }, path.target());
+        let must_pause = gives_way && delay > target && self.size(path) == 1;
+        let pause = if must_pause { OVERDUE.min(PAUSE_PER_DELAY * delay) } else { 0 };
+        self.paused += (now + pause).saturating_sub(self.opens_at.max(now));
+        (self.came_at, self.opens_at) = (now, if must_pause { now + pause } else { 0 });
         if path.is_too_busy() {
             self.extra = 0.0;
         } else if delay > target {
@@ -108,13 +125,17 @@ impl PageWindow {
         path.distance.min(self.quickest.0)
     }
 
-    fn room(&self, path: Path, now: Micros) -> usize {
+    fn size(&self, path: Path) -> usize {
         let distance = self.distance(path);
         // A short distance may still be a queue, which more pages would keep from draining.
         let when_well = distance.saturating_sub(BEAT) / PAGE_TIME;
         let to_fill_link = if path.is_too_busy() { distance / BEAT } else { when_well };
-        let counted = self.awaited.iter().filter(|it| now < it.1 + distance + OVERDUE);
-        (1 + to_fill_link as usize + self.extra as usize).saturating_sub(counted.count())
+        1 + to_fill_link as usize + self.extra as usize
+    }
+
+    fn room(&self, path: Path, now: Micros) -> usize {
+        let counted = self.awaited.iter().filter(|it| now < it.1 + self.distance(path) + OVERDUE);
+        if now < self.opens_at { 0 } else { self.size(path).saturating_sub(counted.count()) }
     }
 }
 
@@ -133,7 +154,10 @@ mod tests {
                 coming.push_back((asked, sent_at + path.distance + PAGE_TIME));
                 longest = longest.max(sent_at - now);
             }
-            let (round, came_at) = coming.pop_front().unwrap();
+            let Some((round, came_at)) = coming.pop_front() else {
+                now += TARGET;
+                continue;
+            };
             (now, pages) = (came_at, pages + 1);
             window.on_page(round, path, now);
             window.forget(round);
@@ -147,6 +171,19 @@ mod tests {
             let (pages, longest) = copy(gap, Path::default());
             assert!(pages * gap > 900_000 && longest < 2 * TARGET, "{gap}: {pages}, {longest}");
         }
+    }
+
+    #[test]
+    fn a_narrow_link_is_left_mostly_free_but_only_for_a_time() {
+        assert_eq!(copy(19_000, Path::default()).0, 13);
+        let (mut window, path, mut now) = (PageWindow::default(), Path::default(), 0);
+        while now == 0 || !window.has_room_for(0, path, now) {
+            window.on_pull(1, now + OVERDUE);
+            now += 2 * OVERDUE;
+            window.on_page(1, path, now);
+            window.forget(1);
+        }
+        assert_eq!(now, 2 * (MOST_PAUSED + OVERDUE));
     }
 
     #[test]

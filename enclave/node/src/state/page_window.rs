@@ -12,8 +12,8 @@ use pawl_core::{BEAT, Condition, HEALING, INTERVAL, MEMORY, Micros, RoundId, TAR
 pub(crate) const PAGE_TIME: Micros = 1_000;
 /// A page that is this late no longer holds up others, since its peer may be dead.
 pub(crate) const OVERDUE: Micros = INTERVAL;
-/// The pauses of one recovery add up to no more, since the delay may not be of its making.
-const MOST_PAUSED: Micros = HEALING * 3 / 10;
+/// Only so much of a recovery has pauses, since the delay may not be of its making.
+const GIVING_WAY: Micros = HEALING * 2 / 5;
 const PAUSE_PER_DELAY: Micros = 3;
 
 #[derive(Default)]
@@ -24,9 +24,10 @@ pub(crate) struct PageWindow {
     quickest: (Micros, Micros),
     /// For how long the last few pages queued. The least is a standing queue, and the rest may be jitter.
     delays: [Micros; 4],
-    paused: Micros,
-    /// When the last page came, and when the pause after it ends.
-    came_at: Micros,
+    /// When the first page was asked for after a long rest, and when the last was.
+    began_at: Micros,
+    asked_at: Micros,
+    /// The end of the pause.
     opens_at: Micros,
     /// Each with when it was asked for.
     awaited: Vec<(RoundId, Micros)>,
@@ -57,8 +58,8 @@ impl Path {
 
 impl PageWindow {
     pub fn on_pull(&mut self, round: RoundId, now: Micros) {
-        if now > self.came_at + HEALING {
-            (self.extra, self.paused) = (0.0, 0);
+        if now > std::mem::replace(&mut self.asked_at, now) + HEALING {
+            (self.extra, self.began_at) = (0.0, now);
         }
         self.awaited.push((round, now));
     }
@@ -74,13 +75,11 @@ impl PageWindow {
         }
         self.delays.rotate_right(1);
         self.delays[0] = took.saturating_sub(self.distance(path));
-        let gives_way = !path.is_urgent && self.paused < MOST_PAUSED;
+        let gives_way = !path.is_urgent && now < self.began_at + GIVING_WAY;
         let standing = self.delays.into_iter().min().unwrap_or(0);
         let (delay, target) = (if gives_way { self.delays[0] } else { standing }, path.target());
         let must_pause = gives_way && delay > target && self.size(path) == 1;
-        let pause = if must_pause { OVERDUE.min(PAUSE_PER_DELAY * delay) } else { 0 };
-        self.paused += (now + pause).saturating_sub(self.opens_at.max(now));
-        (self.came_at, self.opens_at) = (now, if must_pause { now + pause } else { 0 });
+        self.opens_at = if must_pause { now + OVERDUE.min(PAUSE_PER_DELAY * delay) } else { 0 };
         if path.is_too_busy() {
             self.extra = 0.0;
         } else if delay > target {
@@ -183,7 +182,7 @@ mod tests {
             window.on_page(1, path, now);
             window.forget(1);
         }
-        assert_eq!(now, 2 * (MOST_PAUSED + OVERDUE));
+        assert_eq!(now, GIVING_WAY);
     }
 
     #[test]

@@ -517,9 +517,11 @@ impl StatusLoop {
         let can_flush = !self.node.shards.log.0.get().is_some_and(|log| log.is_failing());
         let must_wait =
             cases.iter().any(|case| case.need != Need::Other && (case.is_notary || can_flush));
+        // Members that have yet to answer this node for the first time may be serving.
+        let has_met_peers = self.heartbeat.unreached().eq(self.heartbeat.absent());
         RecoveryPlan {
             recoveries: self.recovery_order.recovery_plan(&cases, self.exchange.links.now),
-            is_awaited: cases.iter().any(|case| case.need == Need::Awaited),
+            is_awaited: has_met_peers && cases.iter().any(|case| case.need == Need::Awaited),
             moves: if must_wait { Vec::new() } else { [&self.copying[..], &filling].concat() },
         }
     }

@@ -42,8 +42,10 @@ impl RecoveryOrder {
     pub fn recovery_plan(&mut self, cases: &[Case], now: Micros) -> Vec<ShardId> {
         let is_any_awaited = cases.iter().any(|case| case.need == Need::Awaited);
         self.awaited_since = is_any_awaited.then(|| self.awaited_since.unwrap_or(now));
+        let is_a_notary_awaited = cases.iter().any(|it| it.need == Need::Awaited && it.is_notary);
         let gives_way = |case: &Case| {
-            let is_patient = |since| !case.is_notary || now < since + NOTARY_PATIENCE;
+            let is_patient =
+                |since| !case.is_notary || is_a_notary_awaited || now < since + NOTARY_PATIENCE;
             case.need == Need::Spare && self.awaited_since.is_some_and(is_patient)
         };
         let mut due: Vec<_> = cases.iter().filter(|case| !gives_way(case)).collect();
@@ -212,5 +214,14 @@ mod tests {
         assert_eq!(recovery_order.recovery_plan(&cases, 0), [3, 2]);
         assert_eq!(recovery_order.recovery_plan(&cases, NOTARY_PATIENCE), [3, 2, 1]);
         assert_eq!(recovery_order.recovery_plan(&cases[..3], NOTARY_PATIENCE), [2, 0, 1]);
+    }
+
+    #[test]
+    fn a_spare_notary_waits_for_an_awaited_one_however_long_that_takes() {
+        let case = |shard, need| Case { shard, need, urgency: 0, is_notary: true };
+        let (cases, mut order) = ([case(0, Spare), case(1, Awaited)], RecoveryOrder::default());
+        for now in [0, 10 * NOTARY_PATIENCE] {
+            assert_eq!(order.recovery_plan(&cases, now), [1]);
+        }
     }
 }

@@ -52,6 +52,8 @@ struct Slot {
     reads: AtomicU64,
     /// The stores that it has been sent while it was not serving.
     missed_stores: AtomicU64,
+    /// While its disk was last being read, the shard's writes were waiting for this replica.
+    is_awaited: AtomicBool,
 }
 
 /// The node answers its peers while it reads its disk, before there is a log to append to. A node
@@ -244,7 +246,15 @@ impl Shards {
     /// Which members to bring back first. A shard that cannot write is sent stores only to finish a write that its
     /// outage has caught, and readers of that register are waiting. This changes seldom, since orders are made from it.
     pub fn urgency(&self, shard: ShardId) -> u32 {
-        self.slot(shard).map_or(0, |slot| (slot.missed_stores.load(Relaxed) + 1).ilog2())
+        self.slot(shard).map_or(0, |slot| {
+            let missed = (slot.missed_stores.load(Relaxed) + 1).ilog2();
+            u32::from(slot.is_awaited.load(Relaxed)) * u64::BITS + missed
+        })
+    }
+
+    /// Makes a replica that is being loaded more urgent than any that its shard can write without.
+    pub fn set_awaited(&self, shard: ShardId, is_awaited: bool) {
+        self.slot(shard).inspect(|slot| slot.is_awaited.store(is_awaited, Relaxed));
     }
 
     pub fn is_copying(&self, shard: ShardId) -> bool {

@@ -481,6 +481,11 @@ impl StatusLoop {
                     let is_waiting =
                         node.shards.with(shard, |it| it.is_waiting(&report, &peers, log));
                     working.extend((is_waiting == Some(false)).then_some(shard));
+                    if report.standing == Standing::Loading {
+                        peers.push((node.id, report));
+                        let need = Need::once_loaded(settings.membership(shard), node.id, &peers);
+                        node.shards.set_awaited(shard, need == Need::Awaited);
+                    }
                 }
             }
             self.copying.extend(node.shards.is_copying(shard).then_some(shard));

@@ -57,8 +57,23 @@ impl RecoveryOrder {
 impl Need {
     /// `reports` are one shard's, this node's among them.
     pub fn of(membership: &Membership, me: NodeId, reports: &[(NodeId, Report)]) -> Need {
+        Need::among(is_copying, membership, me, reports)
+    }
+
+    /// What it would be if every disk had been read, and so which replicas to read first.
+    pub fn once_loaded(membership: &Membership, me: NodeId, reports: &[(NodeId, Report)]) -> Need {
+        let is_coming = |it: &Report| is_copying(it) || it.standing == Standing::Loading;
+        Need::among(is_coming, membership, me, reports)
+    }
+
+    fn among(
+        is_coming: fn(&Report) -> bool,
+        membership: &Membership,
+        me: NodeId,
+        reports: &[(NodeId, Report)],
+    ) -> Need {
         let (_, serving) = serving_peers(reports);
-        let copying = reports.iter().filter(|(_, report)| is_copying(report));
+        let copying = reports.iter().filter(|(_, report)| is_coming(report));
         let Some((_, own)) = copying.clone().find(|&&(node, _)| node == me) else {
             return Need::Other;
         };
@@ -130,9 +145,20 @@ mod tests {
         recovering: &[NodeId],
         down: Range<NodeId>,
     ) -> Vec<Need> {
+        let standing = Standing::Recovering { percent: 0, lacks_witnesses: false };
+        let reports = reports(membership, shard, (recovering, standing), down);
+        recovering.iter().map(|&me| Need::of(membership, me, &reports)).collect()
+    }
+
+    fn reports(
+        membership: &Membership,
+        shard: ShardId,
+        (restarted, standing): (&[NodeId], Standing),
+        down: Range<NodeId>,
+    ) -> Vec<(NodeId, Report)> {
         let report = |&node: &NodeId| {
-            let standing = if recovering.contains(&node) {
-                Standing::Recovering { percent: 0, lacks_witnesses: false }
+            let standing = if restarted.contains(&node) {
+                standing
             } else {
                 Standing::Serving { epoch: 1, writable: true }
             };
@@ -159,8 +185,17 @@ mod tests {
             (node, report)
         };
         let reachable = membership.members().iter().filter(|node| !down.contains(node));
-        let reports: Vec<_> = reachable.map(report).collect();
-        recovering.iter().map(|&me| Need::of(membership, me, &reports)).collect()
+        reachable.map(report).collect()
+    }
+
+    #[test]
+    fn the_disks_that_are_read_first_are_those_whose_recoveries_will_be_awaited() {
+        for shard in 0..50 {
+            let loading = reports(&counted(), shard, (&[0, 1, 2], Standing::Loading), 0..0);
+            let foreseen = [0, 1, 2].map(|me| Need::once_loaded(&counted(), me, &loading));
+            assert_eq!(needs(&counted(), shard, &[0, 1, 2], 0..0), foreseen);
+            assert_eq!(Need::of(&counted(), 0, &loading), Other);
+        }
     }
 
     #[test]

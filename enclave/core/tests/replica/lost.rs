@@ -1,4 +1,4 @@
-use pawl_core::lost_registers;
+use pawl_core::{Page, RangeAnswer, lost_registers};
 
 use super::*;
 
@@ -18,10 +18,9 @@ fn a_higher_bare_tag_on_the_disk_does_not_stand_in_for_the_witnesses() {
     assert_eq!(rig.replica.peek(KEY, true).unwrap().reading.exposed.highest(), tag(5));
 }
 
-#[test]
-fn a_gathering_that_copies_only_values_shows_progress() {
-    let (mut rig, mut peers) =
-        (Rig::serving(ME, &[bare(KEY, 1)]), [(1, Rig::serving(1, &[record(1)]))]);
+/// A replica that has been told to gather from itself and one peer.
+fn gathering(own: &[Record], theirs: &[Record]) -> (Rig, [(NodeId, Rig); 1]) {
+    let (mut rig, mut peers) = (Rig::serving(ME, own), [(1, Rig::serving(1, theirs))]);
     for member in [&mut rig, &mut peers[0].1] {
         member.obey(EPOCH + 1, Action::Fence { opened: 0, abandoned: Default::default() });
     }
@@ -36,6 +35,45 @@ fn a_gathering_that_copies_only_values_shows_progress() {
             may_open: true,
         },
     );
+    (rig, peers)
+}
+
+/// Delivers pages until one has records, and returns the progress that this one counts for.
+fn progress_of_next_records(rig: &mut Rig, peers: &mut [(NodeId, Rig); 1]) -> u64 {
+    loop {
+        rig.poll(peers);
+        let (before, (from, pull)) = (rig.report().obeyed, rig.asked.remove(0));
+        let page = peers[0].1.receive(ME, pull).unwrap();
+        let has_records = matches!(&page, Message::Page { page: Some(Page::Ranges(answers, _)), .. }
+            if answers.iter().any(|it| matches!(it, RangeAnswer::Records(_))));
+        rig.receive(from, page);
+        if has_records {
+            return rig.report().obeyed - before;
+        }
+    }
+}
+
+#[test]
+fn values_are_progress_even_in_a_range_that_a_gathering_has_compared_before() {
+    let keys = || (0..5_000).map(u32::to_le_bytes);
+    let tags = Vec::from_iter(keys().map(|key| bare(&key, 1)));
+    let values = Vec::from_iter(keys().map(|key| Record::new(&key, tag(1), Some(b"value"))));
+    for (held_later, progress) in [(&tags, 0), (&values, 1)] {
+        let (mut rig, mut peers) = gathering(&tags, &tags);
+        assert_eq!([(); 2].map(|()| progress_of_next_records(&mut rig, &mut peers)), [1; 2]);
+
+        // The other pages are lost, so it begins again.
+        rig.poll(&peers);
+        rig.asked.clear();
+        rig.now += 60_000_000;
+        let (_, mut peers) = gathering(&[], held_later);
+        assert_eq!(progress_of_next_records(&mut rig, &mut peers), progress);
+    }
+}
+
+#[test]
+fn a_gathering_that_copies_only_values_shows_progress() {
+    let (mut rig, mut peers) = gathering(&[bare(KEY, 1)], &[record(1)]);
     let reports = [(); 10].map(|()| {
         rig.exchange(&mut peers);
         rig.report()

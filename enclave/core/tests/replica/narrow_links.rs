@@ -194,6 +194,8 @@ fn a_gathering_puts_off_a_slow_source_though_none_of_its_pages_is_late() {
     let mut links = Links::new(|node| if node == 1 { 4 * TICK } else { 0 }, &[]);
     let (mut rig, mut peers) = gathering([&many_records(1), &many_records(1)]);
     assert!(links.run(&mut rig, &mut peers, 8 * SECOND, has_gathered), "{:?}", links.asked);
+    links.asked.dedup();
+    assert!(links.asked.starts_with(&[1, 2, 1]), "{:?}", links.asked);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use pawl_core::{Entry, Obstacle, Procedure, Record, ShardState, Step, Tag};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, abandon_salvage, value};
+use crate::{WRITTEN, abandon_salvage, redo_salvage, value};
 
 #[test]
 fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
@@ -31,10 +31,7 @@ fn a_revived_version_is_not_undone_by_the_next_salvage() {
     shard.roll_back(&ALL, &shard.disks());
     shard.operate(Salvage, &[B, C, D, E]);
     assert_eq!(shard.read(&[B, C]), value("five"));
-
-    shard.roll_back(&ALL, &shard.disks());
-    shard.operate(Salvage, &ALL);
-    assert_eq!(shard.read(&[B, C]), value("five"));
+    assert_either_salvage_keeps_five(shard);
 }
 
 #[test]
@@ -97,12 +94,17 @@ fn a_planned_stop_can_be_resumed_after_a_salvage_was_abandoned() {
     assert_eq!(shard.read(&[A, E]), value("two"));
 }
 
-/// The salvages are within the static bound.
 #[test]
 fn a_resume_does_not_go_back_behind_the_last_vouch() {
+    resume_behind_the_last_vouch([2, 3]);
+    resume_behind_the_last_vouch([0, 0]);
+}
+
+/// `versions` are of a write in each of two epochs. The salvages are within the static bound.
+fn resume_behind_the_last_vouch(versions: [u64; 2]) {
     let mut shard = Script::serving(5, 4);
     shard.home = Some(C);
-    let first = shard.begin_write(2, "two", &ALL);
+    let first = shard.begin_write(versions[0], "two", &ALL);
     shard.finish(first, &ALL);
     abandon_on(&mut shard, E, 5, "five");
     shard.operate(Stop, &[A, B, C, D]);
@@ -112,7 +114,7 @@ fn a_resume_does_not_go_back_behind_the_last_vouch() {
     let vouch = shard.withhold_vouch(&mut shard.procedure(Resume), &[A, B, C, D]);
     shard.obey(&vouch, &[C, D]);
     shard.after = Some(first);
-    abandon_on(&mut shard, D, 3, "three");
+    abandon_on(&mut shard, D, versions[1], "three");
     shard.roll_back(&[B, C, D], &shard.disks());
 
     // A and E remember the first epoch, and A's report hides that it waits for the vouch.
@@ -127,10 +129,16 @@ fn a_resume_does_not_go_back_behind_the_last_vouch() {
         shard.operate(Salvage, &reached);
     }
     assert_eq!(shard.read(&[B, C]), value("five"));
+    assert_either_salvage_keeps_five(shard);
+}
 
+fn assert_either_salvage_keeps_five(mut shard: Script) {
     shard.roll_back(&ALL, &shard.disks());
+    let mut redone = shard.clone();
     shard.operate(Salvage, &ALL);
     assert_eq!(shard.read(&[B, C]), value("five"));
+    redo_salvage(&mut redone);
+    assert_eq!(redone.read(&[B, C]), value("five"));
 }
 
 /// Only E holds version 5, of the first epoch, and only A version 3, of the second.

@@ -5,7 +5,7 @@ use pawl_sim::Image;
 use pawl_sim::script::*;
 
 use crate::tombstones::*;
-use crate::{WRITTEN, value};
+use crate::{WRITTEN, redo_salvage, value};
 
 /// The other replicas have lost their disks.
 pub fn salvage(shard: &mut Script, disks: &[(NodeId, Image)]) {
@@ -115,8 +115,12 @@ fn assert_other_history_deletes_nothing(change: impl Fn(&mut Script)) {
     assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
     let mut disks = ALL.map(|node| (node, shard.disk(node)));
     disks[0].1 = left_behind;
+    let mut redone = shard.clone();
     salvage(&mut shard, &disks);
     assert_eq!(shard.read(&ALL), value("old"));
+    disks.into_iter().for_each(|(node, disk)| redone.restart(node, disk));
+    redo_salvage(&mut redone);
+    assert_eq!(redone.read(&ALL), value("old"));
 }
 
 #[test]
@@ -154,8 +158,7 @@ fn a_horizon_buries_no_version_that_a_mistaken_salvage_lost() {
 #[test]
 fn a_salvage_that_is_redone_doubts_the_horizons_since_the_mistake() {
     let mut shard = after_a_mistaken_salvage(0);
-    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
-    assert_eq!(shard.carry_on(&mut redo, &ALL), Step::Done);
+    redo_salvage(&mut shard);
     assert_eq!(shard.read(&ALL), value("right"));
 }
 
@@ -163,8 +166,7 @@ fn a_salvage_that_is_redone_doubts_the_horizons_since_the_mistake() {
 fn a_salvage_that_is_redone_with_no_disk_from_before_revives_nothing() {
     let mut shard = forgotten();
     shard.roll_back(&ALL, &shard.disks());
-    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
-    assert_eq!(shard.carry_on(&mut redo, &ALL), Step::Done);
+    redo_salvage(&mut shard);
     assert_eq!(shard.read(&ALL), value("nil"));
 }
 
@@ -181,8 +183,7 @@ fn a_second_mistake_does_not_hide_the_first_from_a_salvage_that_is_redone() {
     shard.restart(A, between);
     shard.restart(E, right);
     assert_eq!(shard.ledger.at_odds_with_salvage(&shard.reports(&ALL)), [E]);
-    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
-    assert_eq!(shard.carry_on(&mut redo, &ALL), Step::Done);
+    redo_salvage(&mut shard);
     assert_eq!(shard.read(&ALL), value("old"));
 }
 
@@ -191,8 +192,7 @@ fn the_horizon_of_a_mistake_that_was_mended_deletes_nothing() {
     let mut shard = after_a_mistaken_salvage(0);
     let mistaken = shard.disk(A);
     assert_eq!(registers(&shard, A), 0);
-    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
-    assert_eq!(shard.carry_on(&mut redo, &ALL), Step::Done);
+    redo_salvage(&mut shard);
     let mut disks = ALL.map(|node| (node, shard.disk(node)));
     disks[0].1 = mistaken;
     salvage(&mut shard, &disks);

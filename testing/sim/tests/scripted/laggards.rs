@@ -1,7 +1,7 @@
 //! The operator's commands, when a source has fallen behind and every page takes a step.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{NodeId, Operation, Procedure, Record, Step, Tag};
+use pawl_core::{Action, NodeId, Operation, Procedure, Record, Step, Tag};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -43,10 +43,15 @@ fn a_laggard_that_was_left_out_takes_the_place_of_a_disk_that_fails() {
         ALL.into_iter().for_each(|node| shard.copy_pages(node, 1));
     }
     shard.stall_disk(C);
-    for _fence_and_gather in 0..2 {
+    let mut gatherers = Vec::new();
+    while gatherers.is_empty() {
         let orders = shard.next_orders(&mut reset, &ALL);
         shard.hand_over(&orders);
+        ALL.into_iter().for_each(|node| shard.copy_pages(node, 1));
+        let gathers = orders.iter().filter(|it| matches!(it.1.action, Action::Gather { .. }));
+        gatherers.extend(gathers.map(|it| it.0));
     }
+    assert_eq!(gatherers, [B, C, D, E]);
     reset.set_failing_disks([C]);
     crawl(&mut shard, &mut reset, &ALL);
     assert_eq!(shard.read(&[A, B]), value("new"));

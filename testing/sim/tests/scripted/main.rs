@@ -82,6 +82,13 @@ fn reset_to_version_1(shard: &mut Script) {
     assert_eq!(shard.carry_on(&mut reset, &members), Step::Done);
 }
 
+/// Unlike a first salvage, this makes a union of all the disks, whichever epoch each has served in.
+fn redo_salvage(shard: &mut Script) {
+    let members = shard.membership().members().to_vec();
+    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
+    assert_eq!(shard.carry_on(&mut redo, &members), Step::Done);
+}
+
 /// Every member gathers and lifts, and the operator never takes the step that would vouch.
 fn abandon_salvage(shard: &mut Script) {
     let members = shard.membership().members().to_vec();

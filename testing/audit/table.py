@@ -1,4 +1,4 @@
-"""Sums up the results of a run as the Markdown tables of docs/verification.md."""
+"""Sums up the results of a run as the Markdown tables of journal/audit-runs.md."""
 
 from collections import Counter
 

@@ -2,10 +2,10 @@
 
 use std::sync::LazyLock;
 
-use pawl_core::{Parent, Limits, 
-    Action, Answer, CallReply, Content, Exposure, Key, Membership, Message, Order, Outcome, Page,
-    Peeked, Pull, QuorumRule, Reading, Record, Report, Request, Run, Side, Source, Standing, Difference, RangeAnswer,
-    Tag,
+use pawl_core::{
+    Action, Answer, CallReply, Difference, Exposure, Key, Limits, Membership, Message, Order,
+    Outcome, Page, Parent, Peeked, QuorumRule, RangeAnswer, Reading, Record, Report, Request, Run,
+    Side, Standing, Tag,
 };
 use pawl_plan::{OperatorFolder, PlanArgs};
 use pawl_trust::{Amendment, Manifest, Member, PublicKey};

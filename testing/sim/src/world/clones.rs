@@ -137,8 +137,8 @@ impl World {
             for Machine { node, .. } in
                 ghosts.chain([&mut self.machines[usize::from(id)]]).filter(|it| it.is_on)
             {
-                let replica = node.replicas[usize::from(shard)].as_ref();
                 node.leasing.set_time(self.agenda.now());
+                let replica = node.replicas[usize::from(shard)].as_ref();
                 if node.leasing.gate().is_open()
                     && replica.is_some_and(|replica| replica.can_carry_on_under(membership))
                 {

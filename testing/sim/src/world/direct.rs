@@ -210,13 +210,22 @@ impl World {
     }
 
     pub fn send_follow_ups(&mut self, id: NodeId) {
-        for watch in std::mem::take(&mut self.machine(id).watches) {
-            let Watch(caller, ref key, tag) = watch;
-            match self.machine(id).node.show(caller.shard, |replica| replica.follow_up(key, tag)) {
-                Some(peeked) => self.reply_to(caller, id, CallReply::FollowUp(peeked)),
-                None => self.machine(id).watches.push(watch),
+        let mut watches = std::mem::take(&mut self.machine(id).watches);
+        // Many callers wait for one write, and the replica need only be asked about it once.
+        let mut unfinished = Vec::new();
+        watches.retain(|&Watch(caller, ref key, tag)| {
+            if unfinished.iter().any(|(its_tag, its_key)| (*its_tag, its_key) == (tag, key)) {
+                return true;
             }
-        }
+            let node = &self.machines[usize::from(id)].node;
+            let Some(peeked) = node.show(caller.shard, |it| it.follow_up(key, tag)) else {
+                unfinished.push((tag, key.clone()));
+                return true;
+            };
+            self.reply_to(caller, id, CallReply::FollowUp(peeked));
+            false
+        });
+        self.machine(id).watches = watches;
     }
 
     pub fn count_direct_marks(&mut self) {

@@ -8,6 +8,7 @@ use super::direct::Watch;
 use super::events::{Event, Stimulus, Timer};
 use super::network::LONGEST_DELAY;
 use super::plan::Plan;
+use super::polled::Polled;
 use super::{MILLISECOND, SECOND, World};
 use crate::node::{Node, Sent};
 use crate::{Image, Mark};
@@ -20,7 +21,7 @@ pub const SANE_CLOCK: Micros = 1_000_000 * SECOND;
 #[derive(Clone)]
 pub struct Machine {
     /// While the power is off, only its disk means anything.
-    pub node: Node,
+    pub node: Polled,
     pub is_on: bool,
     /// What the host will hand back in place of the true disk.
     pub next_disk: Option<Image>,
@@ -58,7 +59,7 @@ pub struct Machine {
 impl Machine {
     pub fn new(settings: &Arc<Settings>, id: NodeId, plan: &Plan) -> Machine {
         Machine {
-            node: Node::start(settings, id, 0, Image::new()),
+            node: Node::start(settings, id, 0, Image::new()).into(),
             is_on: false,
             next_disk: None,
             is_false: vec![false; plan.shards],
@@ -110,7 +111,7 @@ impl World {
 
         let image = false_disk.unwrap_or(true_disk);
         machine.node =
-            Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image);
+            Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image).into();
         self.starts += 1;
         machine.life = self.starts;
         machine.node.disk.defers = self.starts.is_multiple_of(3);
@@ -142,7 +143,7 @@ impl World {
             return;
         }
         machine.next_disk = next_disk;
-        let Node { disk, replicas, .. } = &mut machine.node;
+        let Node { disk, replicas, .. } = &mut *machine.node;
         disk.flush(self.dice.below(disk.unflushed() + 1));
         self.coverage.add(Mark::UnflushedLost, disk.unflushed() as u64);
         let unready = replicas.iter().flatten().filter(|replica| !replica.is_serving());

@@ -16,6 +16,7 @@ mod network;
 mod operator;
 mod oracle;
 mod plan;
+mod polled;
 mod tombstones;
 mod watches;
 
@@ -193,7 +194,9 @@ impl World {
             let machine = &self.machines[usize::from(id)];
             Some((id, machine.node.report(shard).filter(|_| machine.is_on)?))
         };
-        membership.members().iter().filter_map(report).collect()
+        let mut reports = Vec::with_capacity(membership.members().len());
+        reports.extend(membership.members().iter().filter_map(report));
+        reports
     }
 
     fn true_state(&self, shard: ShardId) -> ShardState {

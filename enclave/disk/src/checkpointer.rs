@@ -17,7 +17,7 @@ use crate::census::{Census, FLOOR_BYTES};
 use crate::health::means_full;
 use crate::log::Shared;
 use crate::round::Round;
-use crate::sizes::{Sizes, Written};
+use crate::sizes::Sizes;
 use crate::{DiskLog, Error};
 
 const CHECK_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
@@ -68,11 +68,11 @@ impl Checkpointer {
             round: None,
             makes_good: false,
             has_failed: false,
-            is_hurried: false,
+            speed: None,
             losses: 0,
             to_rebuild: BTreeSet::new(),
             largest_part_bytes: u64::MAX,
-            last_part: (Instant::now(), Written::default()),
+            last_part: LastPart { began: Instant::now(), bytes: 0, headroom_bytes: 0 },
         };
         let thread = thread::Builder::new().name("checkpointer".into()).spawn(|| task.run());
         let thread = thread.map_err(Error::Thread)?;
@@ -100,15 +100,21 @@ struct Task {
     /// The round is of shards whose records the disk lacks, and no earlier entry is replayed after it.
     makes_good: bool,
     has_failed: bool,
-    /// The disk lacks records, or writes are about to be held back.
-    is_hurried: bool,
+    /// In bytes a second. There is no limit if the disk lacks records, or writes are about to be held back.
+    speed: Option<f64>,
     /// These losses are made good once those shards have been written.
     losses: u64,
     to_rebuild: BTreeSet<ShardId>,
     /// Falls while the disk refuses segments, since it may have less room than it says.
     largest_part_bytes: u64,
-    /// When the last segment was begun.
-    last_part: (Instant, Written),
+    last_part: LastPart,
+}
+
+struct LastPart {
+    began: Instant,
+    bytes: u64,
+    /// When it was begun.
+    headroom_bytes: u64,
 }
 
 impl Task {
@@ -184,9 +190,11 @@ impl Task {
             let has_more = lacks_records || shared.reseal(&census)?;
             return Ok(if has_more { SHORT_INTERVAL } else { CHECK_INTERVAL });
         }
-        let due_in = sizes.wait_after(self.last_part.1, self.last_part.0.elapsed());
-        self.is_hurried = is_full || lacks_records || sizes.is_near_limit();
-        if !(due_in.is_zero() || self.is_hurried) {
+        let (last, elapsed) = (&self.last_part, self.last_part.began.elapsed());
+        let is_hurried = is_full || lacks_records || sizes.is_near_limit();
+        self.speed = (!is_hurried).then(|| sizes.speed(last.headroom_bytes, elapsed));
+        let due_in = self.time_for(last.bytes).unwrap_or_default().saturating_sub(elapsed);
+        if !due_in.is_zero() {
             return Ok(due_in.min(PACING_INTERVAL));
         }
 
@@ -267,10 +275,12 @@ impl Task {
         let part = round.scan(&*self.live, census, full_bytes);
         // Or a crash could leave records in the checkpoint that no stamp in the log accounts for.
         self.wait_for_flush();
-        let written = round.write(&self.shared, &part, self.is_hurried);
+        // Not all of its time, so that the pace can rise.
+        let spread = self.time_for(part.bytes / 4 * 3).map(|it| it.saturating_sub(began.elapsed()));
+        let written = round.write(&self.shared, &part, spread);
         self.round = round.shard().and(Some(round));
         self.last_part =
-            (began, Written { bytes: part.bytes, headroom_bytes: sizes.headroom_bytes() });
+            LastPart { began, bytes: part.bytes, headroom_bytes: sizes.headroom_bytes() };
         let half_bytes = full_bytes.min(part.bytes) / 2;
         if written.as_ref().is_err_and(means_full) && half_bytes >= SMALLEST_PART_BYTES {
             self.largest_part_bytes = half_bytes;
@@ -286,6 +296,10 @@ impl Task {
             self.shared.queue.push_nothing();
         }
         Ok(())
+    }
+
+    fn time_for(&self, bytes: u64) -> Option<Duration> {
+        self.speed.map(|speed| Duration::from_secs_f64(bytes as f64 / speed))
     }
 
     fn census(&self) -> Census {

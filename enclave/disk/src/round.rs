@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pawl_core::{Entry, ScanPosition, ShardId};
 
@@ -16,10 +17,11 @@ use crate::census::Census;
 use crate::format::{Checkpoint, Number, count_of};
 use crate::log::Shared;
 use crate::section::{Item, size_bytes};
+use crate::upkeep::Flushes;
 
 /// Smaller shards share segments, so that one costs no file and no flush.
 pub(crate) const OWN_SEGMENT_BYTES: u64 = 1 << 20;
-/// The log's flushes queue behind a checkpoint's, so those are short unless it is in a hurry.
+/// The log's flushes queue behind a checkpoint's, so those are short and far apart unless it is in a hurry.
 const GENTLE_FLUSH_BYTES: usize = 512 << 10;
 const HURRIED_FLUSH_BYTES: usize = 4 << 20;
 
@@ -76,7 +78,13 @@ impl Round {
         part
     }
 
-    pub fn write(&mut self, shared: &Shared, part: &Part, is_hurried: bool) -> io::Result<()> {
+    /// Takes about as long as `spread`. Without that, it is in a hurry.
+    pub fn write(
+        &mut self,
+        shared: &Shared,
+        part: &Part,
+        spread: Option<Duration>,
+    ) -> io::Result<()> {
         let mut completes = part.completes.clone();
         completes.sort_unstable();
         let mut segments = shared.catalog.lock().closed.clone();
@@ -87,8 +95,9 @@ impl Round {
         let supersedes = segments.iter().map(|it| it.header.name).collect();
         let only_shard = self.shard().filter(|&first| part.items.iter().all(|it| it.0 == first));
         let checkpoint = Arc::new(Checkpoint { only_shard, completes, supersedes });
-        let flush_bytes = if is_hurried { HURRIED_FLUSH_BYTES } else { GENTLE_FLUSH_BYTES };
-        shared.write_whole(None, self.number, Some(checkpoint), &part.items, flush_bytes)?;
+        let bytes = if spread.is_some() { GENTLE_FLUSH_BYTES } else { HURRIED_FLUSH_BYTES };
+        let flushes = Flushes { bytes, spread: spread.unwrap_or_default() };
+        shared.write_whole(None, self.number, Some(checkpoint), &part.items, flushes)?;
         self.shards.drain(..part.completes.len());
         self.next = part.next;
         Ok(())

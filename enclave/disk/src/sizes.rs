@@ -43,14 +43,6 @@ pub(crate) struct Sizes {
     pub free_bytes: u64,
 }
 
-/// A segment of a checkpoint.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Written {
-    pub bytes: u64,
-    /// [`Sizes::headroom_bytes`] when it was begun.
-    pub headroom_bytes: u64,
-}
-
 impl Sizes {
     pub fn measure(shared: &Shared, census: &Census) -> Sizes {
         let free_bytes = shared.folder.free_bytes().unwrap_or(u64::MAX);
@@ -82,16 +74,13 @@ impl Sizes {
         self.free_bytes < self.log_bytes + self.slack_bytes()
     }
 
-    /// How long to wait before the next segment, if the `last` was begun so long ago.
+    /// The speed for checkpoints, in bytes a second, if the headroom was `before_bytes` so long ago.
     ///
     /// While a hundredth of the data is written, the writes may use a hundredth of the headroom that is left.
     /// So at any rate of writes, all the data has been written with over a third (1/e) of the headroom to spare.
-    pub fn wait_after(&self, last: Written, elapsed: Duration) -> Duration {
-        let allowed = last.headroom_bytes as f64 * last.bytes as f64 / self.needed_bytes as f64;
-        let used = last.headroom_bytes.saturating_sub(self.headroom_bytes()).max(1);
-        let paced = elapsed.as_secs_f64() * allowed / used as f64;
-        let gentlest = last.bytes as f64 / GENTLEST_BYTES_PER_SECOND;
-        Duration::from_secs_f64(paced.min(gentlest)).saturating_sub(elapsed)
+    pub fn speed(&self, before_bytes: u64, elapsed: Duration) -> f64 {
+        let used = before_bytes.saturating_sub(self.headroom_bytes()) as f64 / before_bytes as f64;
+        GENTLEST_BYTES_PER_SECOND.max(used * self.needed_bytes as f64 / elapsed.as_secs_f64())
     }
 
     /// How much more may be logged before writes are held back. Garbage in checkpoints counts as log.

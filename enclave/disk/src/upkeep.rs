@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use pawl_core::{Entry, ShardId};
 
@@ -18,6 +20,17 @@ use crate::round::Round;
 use crate::section::{Item, decode_frame};
 use crate::segment::ZEROS_AHEAD_BYTES;
 
+/// How a segment is written: so much for each flush, with the flushes spread evenly over so long.
+#[derive(Clone, Copy)]
+pub(crate) struct Flushes {
+    pub bytes: usize,
+    pub spread: Duration,
+}
+
+impl Flushes {
+    pub const ONE: Flushes = Flushes { bytes: usize::MAX, spread: Duration::ZERO };
+}
+
 impl Shared {
     /// Writes a segment, which gets its name only once it is flushed. If it `replaces` another, either
     /// file will do after a crash, unless the old one was never flushed.
@@ -27,7 +40,7 @@ impl Shared {
         number: Number,
         checkpoint: Option<Arc<Checkpoint>>,
         items: &[Item],
-        flush_bytes: usize,
+        flushes: Flushes,
     ) -> io::Result<()> {
         let (folder, mut contents) = (&self.folder, Contents::default());
         let salt = (folder.draw_salt)();
@@ -45,7 +58,10 @@ impl Shared {
         let write = || {
             remove(&draft)?;
             let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-            for chunk in sealed.chunks(flush_bytes) {
+            let (began, chunks) = (Instant::now(), sealed.chunks(flushes.bytes));
+            let spacing = flushes.spread / chunks.len() as u32;
+            for (index, chunk) in (0..).zip(chunks) {
+                thread::sleep((spacing * index).saturating_sub(began.elapsed()));
                 file.write_all(chunk)?;
                 file.sync_data()?;
             }
@@ -158,7 +174,7 @@ impl Shared {
 
     fn replace(&self, segment: &Closed, items: &[Item]) -> io::Result<()> {
         let Header { number, checkpoint, .. } = segment.header.clone();
-        self.write_whole(Some(segment), number, checkpoint, items, usize::MAX)
+        self.write_whole(Some(segment), number, checkpoint, items, Flushes::ONE)
     }
 
     /// The segment's entries, unless it is no longer as the catalog has it.

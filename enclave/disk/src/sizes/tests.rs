@@ -68,20 +68,21 @@ impl Model {
     /// Until every shard has a checkpoint. `rate` gives the bytes that are overwritten in each second.
     fn checkpoint(&mut self, rate: impl Fn(u64) -> u64) -> Run {
         assert!(self.measure().is_checkpoint_due());
-        let (mut run, mut last, mut began_ms, mut ms) = (Run::default(), Written::default(), 0, 0);
+        let (mut run, mut ms) = (Run::default(), 0);
+        let (mut began_ms, mut part_bytes, mut headroom_bytes) = (0, 0, 0);
         while self.checkpoint_bytes < self.data_bytes {
             ms += 1;
             let bytes = rate(ms / 1000) / 1000;
             run.refused_bytes += if self.overwrite(bytes) { 0 } else { bytes };
             let (sizes, elapsed_ms) = (self.measure(), ms - began_ms);
-            let is_due = sizes.wait_after(last, Duration::from_millis(elapsed_ms)).is_zero();
+            let speed = sizes.speed(headroom_bytes, Duration::from_millis(elapsed_ms));
+            let is_due = elapsed_ms * speed as u64 >= part_bytes * 1000;
             run.was_hurried |= sizes.is_near_limit();
-            if (is_due || sizes.is_near_limit()) && elapsed_ms * DISK_BYTES_PER_MS >= last.bytes {
-                let speed = last.bytes * 1000 / elapsed_ms;
+            if (is_due || sizes.is_near_limit()) && elapsed_ms * DISK_BYTES_PER_MS >= part_bytes {
+                let speed = part_bytes * 1000 / elapsed_ms;
                 run.fastest_bytes_per_second = run.fastest_bytes_per_second.max(speed);
-                last =
-                    Written { bytes: sizes.part_bytes(), headroom_bytes: sizes.headroom_bytes() };
-                self.checkpoint_bytes += last.bytes;
+                (part_bytes, headroom_bytes) = (sizes.part_bytes(), sizes.headroom_bytes());
+                self.checkpoint_bytes += part_bytes;
                 began_ms = ms;
             }
         }
@@ -130,9 +131,9 @@ fn writes_that_outrun_the_disk_are_held_back_at_the_slack() {
 #[test]
 fn an_import_does_not_hurry_the_checkpoint_that_would_slow_it() {
     let mut model = Model::imported(LARGE_DISK_BYTES);
-    let last = Written { bytes: 8 * MB, headroom_bytes: model.measure().headroom_bytes() };
-    let wait = model.import(30 * MB).wait_after(last, Duration::from_millis(100));
-    assert_eq!(wait, Duration::from_millis(400));
+    let before_bytes = model.measure().headroom_bytes();
+    let speed = model.import(30 * MB).speed(before_bytes, Duration::from_millis(100));
+    assert_eq!(speed as u64, 16 * MB);
 }
 
 #[test]

@@ -113,7 +113,7 @@ fn stored(path: &Path) -> Vec<Item> {
 fn step(log: &DiskLog, memory: &Memory, round: &mut Round) {
     let census = || Census::take(&log.shared, memory);
     let part = round.scan(memory, &census(), 1);
-    round.write(&log.shared, &part, true).unwrap();
+    round.write(&log.shared, &part, None).unwrap();
     log.shared.shrink(&census(), Some(round), memory);
     log.shared.delete_dead(&census()).unwrap();
 }

@@ -54,15 +54,16 @@ fn no_write_completes_below_a_horizon_on_new_members_that_never_promised() {
 
 #[test]
 fn a_collection_does_not_count_a_member_that_it_copied_under_an_earlier_membership() {
-    for (stays, leaves) in [(A, B), (B, A)] {
-        let mut shard = moving(&[stays, X, Y], &[], JOINT);
+    for witnesses in [[A, B], [B, A]] {
+        let mut shard = moving(&[B, X, Y], &[], JOINT);
         shard.behind = Some(PREPARING);
-        put(&mut shard, OTHER, Some("missed"), &[leaves, C]);
+        put(&mut shard, OTHER, Some("missed"), &[A, C]);
         shard.behind = None;
         shard.announce(&NODES);
         leave_a_high_tombstone(&mut shard, &NODES);
         shard.collect(X, &[]);
-        shard.recover_halfway(X, &[stays, leaves]);
+        shard.cuts = vec![(X, A)];
+        shard.recover(X, &witnesses);
         shard.lose_messages();
         assert_eq!(registers(&shard, X), 2, "one old member is no read quorum");
 

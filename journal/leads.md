@@ -78,4 +78,3 @@ These are open, like [the known issues](../docs/known-issues.md), but need a rar
 - **A tombstone whose counter is ahead of the nodes' clocks stays until they pass it.** A plain write that is held up for over 30 s, or races a node whose clock is that fast, may end `UNCERTAIN`.
 - **A transfer begins again when its peer's horizon moves,** about every 30 s under deletes. It keeps what it has copied, but a link too slow to compare a shard in that time might never finish.
 - **`stop`, `status` and `salvage` call an erasure that was cut short a reset.** `pawl history` keeps the prefixes that were given on the command line.
-- **The simulator lets a listing omit a key once a high enough tombstone has merely been sent.** The history checker covers that for reads, and nothing does for listings.

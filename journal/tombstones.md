@@ -71,4 +71,23 @@ The faults were all in what follows a mistaken salvage. The first was shown on r
 - **`--redo` believed the horizon of a first mistake** if a second had followed. The ledger now lists the salvages.
 - **A disk with a horizon and no registers never counted as outdated.** One left from a mistake that had been mended deleted every plain key that the mending had brought back.
 
-The simulator took any absent key under a high enough horizon to be on that disk. It now does so only if a delete at least that high has been sent.
+## What a second look found
+
+Each of these failed in a scripted run, with a read quorum of true disks, before it was mended. The runs are `mended_mistakes.rs` and `incomplete_disks.rs`.
+
+| What went wrong | The rule now |
+|---|---|
+| A disk of a mended mistake, given to a later `--redo` or `--despite-stop`, deleted every plain key that the mending had brought back. So it did if an ordinary salvage had done the mending | The ledger lists the epochs whose horizons a salvage went without, and a salvage's fence drops those |
+| Part of a recovery on such a disk turned its horizon into real tombstones | They go with it, and are no blind writes |
+| `--other-history=keep` let the restore's horizon delete what the kept history had written, versions too | The epoch after a gap counts as a salvage |
+| A disk that missed a stop deleted an uncertain write that the stop had completed | `--redo` drops such a disk's horizon |
+| A power cut before a recovery's checkpoint left an honest disk `MAY BE INCOMPLETE`, and a deleted value came back | A disk with a horizon defers nothing. One that is behind keeps its tombstones, and begins no gathering |
+
+We did not take these ways:
+
+- **Doubting every horizon in a `--redo`** needs no ledger. But the right disks could then not delete again what the mistake had revived. A copy of the ledger that has missed an era has to come near this, and errs toward keeping a key.
+- **A stamp that stays true while records are deferred** needs the disk's own tag of each such key, and a second digest. So an old disk of a shard that has ever forgotten a key now recovers at the log's pace. An empty disk defers as before. The difference was not timed.
+
+**A disk that the host has damaged cannot hold back a deleted value, and no rule could make it.** Take two keys, delete one, and let the host remove the other from A's disk. Whichever was deleted, A has no record, and a member that missed the delete has both. A stamp could name a few missing keys, but the host can drop the stamp too, just as it could drop a tombstone. This is past the static bound. A scripted run shows both cases, and that a second true disk settles them.
+
+The simulator once excused an absent key if a delete that high had merely been sent. The tombstone must now be complete, by a settle or a vouch, for reads, listings, watches and disks. A listing's `Live` and `Deleted` need such a record too.

@@ -81,8 +81,10 @@ fn a_disk_that_missed_a_stop_deletes_no_write_that_the_stop_completed() {
     let write = shard.begin_change(Operation::write(OTHER, 0, Some(b"old")), &ALL);
     shard.deliver_for(write, Store, &[E]);
     shard.lose_messages();
+    put(&mut shard, KEY, None, &ALL);
     leave_a_high_tombstone(&mut shard, &ALL);
     shard.collect(A, &[B]);
+    assert_eq!(registers(&shard, A), 0);
     for goal in [Goal::Stop, Goal::Resume] {
         assert_eq!(shard.operate(goal, &[B, C, D, E]), Step::Done);
     }

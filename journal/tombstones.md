@@ -37,17 +37,25 @@ An erasure is a reset of many keys, so it needed no new argument for a command t
 
 ## Figures
 
-Five nodes with 200 shards shared 16 cores with the load, and a tenth of a core or less was stolen. The figures are node 0's. The release before has no erasure, so there is nothing to compare.
+Five nodes with 200 shards shared 16 cores with the load, and an eighth of a core or less was stolen. The figures are node 0's.
 
 `testing/benchmarks/deletes.py erase` removes 100,000 merchants of five registers each, and keeps 20,000. Every register then read as it should.
 
-| Run | `pawl erase` | Resident MB before they came | With them | 33 s after | Returned | Disk MB: before, with, after |
+| Build, run alternately | `pawl erase` | Resident MB before they came | With them | 33 s after | Returned | Disk MB: before, with, after |
 |---|---|---|---|---|---|---|
-| 1, before the index shrank | 12.3 s | 72.6 | 149.8 | 82.9 | 87% | 21, 132, 32 |
-| 2 | 12.5 s | 61.6 | 166.6 | 85.0 | 78% | 22, 129, 33 |
-| 3 | 13.5 s | 58.0 | 162.6 | 88.3 | 71% | 22, 123, 33 |
+| 66b76b02 | 12.5 s | 82.1 | 177.5 | 113.8 | 67% | 22, 138, 38 |
+| | 12.2 s | 89.7 | 180.5 | 108.1 | 80% | 23, 138, 31 |
+| | 11.6 s | 76.8 | 181.3 | 110.3 | 68% | 23, 135, 27 |
+| Idle threads let go | 12.3 s | 76.0 | 189.3 | 72.3 | 103% | 23, 138, 33 |
+| | 11.8 s | 79.1 | 176.7 | 70.4 | 109% | 23, 137, 32 |
+| | 13.5 s | 81.5 | 183.2 | 67.4 | 114% | 23, 139, 34 |
 
-Every erased register had left the table within 23 s, so the quota has all their room back. **The aim of 90% of resident memory was missed,** and what holds the rest was not found. Buffers that grew during the import, and half-empty pages of the allocator, are the suspects. Shrinking the index made no difference that shows through the noise.
+The table was not to blame, and shrinking its index had gained nothing. mimalloc frees a thread's pages only while that thread allocates, so each idle loop kept those of its busiest moment. The links and the log's writer kept their buffers too.
+Now, once a node's data has fallen by an eighth, each event loop is told to shrink its buffers and collect. No request pays for a check. The log's two threads collect when they are idle.
+
+One run each shows the parts. The loops and the writer's buffer, without those two threads' collections, left 77.1 MB. On two cores, making the old build's allocator collect and purge all the time left 75.1 MB in place of 93.8.
+
+Over 100% comes back because the first import's slack goes too. A node that has only imported still keeps that. Nor is 70 MB the floor: the allocator counted 37 MB in use, and the rest is the program and, we suppose, half-empty pages.
 
 `testing/benchmarks/deletes.py churn --seconds 155` sets and deletes 3,000 new keys a second. From 60 s to 150 s the node held 138,000 to 146,000 registers, 48 to 51 MB of memory and 15 to 22 MB of disk, while the keys written rose from 180,000 to 450,000. That is one run.
 
@@ -91,3 +99,4 @@ We did not take these ways:
 **A disk that the host has damaged cannot hold back a deleted value, and no rule could make it.** Take two keys, delete one, and let the host remove the other from A's disk. Whichever was deleted, A has no record, and a member that missed the delete has both. A stamp could name a few missing keys, but the host can drop the stamp too, just as it could drop a tombstone. This is past the static bound. A scripted run shows both cases, and that a second true disk settles them.
 
 The simulator once excused an absent key if a delete that high had merely been sent. The tombstone must now be complete, by a settle or a vouch, for reads, listings, watches and disks. A listing's `Live` and `Deleted` need such a record too.
+30,000 seeds pass under that. `collection_in_moves.rs` forgets a key at each step of a move, and the process tests forget the tombstones of stored releases, and restore a backup across an erasure.

@@ -28,6 +28,7 @@ class Shape:
     tls: bool = False
     write_quorum: int = 4
     clone_safe: bool = False
+    trust_single_copies: bool = False
     rack: bool = False
     # Three declared racks, in which the plan chooses the quorums.
     zones: bool = False
@@ -105,6 +106,8 @@ class Pawl(Cluster, PawlNodes):
             flags.append("--insecure-clients")
         if self.shape.clone_safe:
             flags.append("--clone-safe")
+        if self.shape.trust_single_copies:
+            flags.append("--trust-single-copies")
         if self.shape.rack:
             placement = self.folder / "placement.json"
             placement.write_text(json.dumps(self._rack_placement()))

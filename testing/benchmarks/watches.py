@@ -7,6 +7,8 @@ etcd is reached through its own JSON gateway. Every value that a watcher gets is
 import argparse
 import base64
 import contextlib
+import dataclasses
+import functools
 import http.client
 import json
 import os
@@ -16,17 +18,17 @@ import resource
 import selectors
 import shutil
 import socket
-import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import clusters
+import paired
 import tools
 
 BASE_PORT, PROXY_PORT = 21_000, 22_000
-IDLE_SECONDS = 10
+IDLE_SECONDS = 3
 KEYS_PER_CONNECTION = 1000
 CHANGE = re.compile(rb"\*4\r\n\$\d+\r\n([^\r]*)\r\n\$16\r\n(\w{16})\r\n:(\d+)\r\n(?:\$-1|\$\d+\r\n([^\r]*))\r\n")
 
@@ -42,7 +44,7 @@ def connect(port: int) -> socket.socket:
 
 
 class PawlWatcher:
-    timeout_ms = 1000 * IDLE_SECONDS
+    timeout_ms = 10_000
 
     def __init__(self, port: int, keys: list[bytes]) -> None:
         self.link, self.cursors, self.input = connect(port), dict.fromkeys(keys, b"0"), b""
@@ -160,7 +162,7 @@ def proxies(pawl: clusters.Pawl, count: int) -> Iterator[list[int]]:
     ports = list(range(PROXY_PORT, PROXY_PORT + count))
     for port in ports:
         flags = ["--dir", pawl.dir, "--listen", f"127.0.0.1:{port}", "--threads", 1]
-        pawl.launch(f"proxy-{port}", [pawl.binary, "proxy", *flags], pawl.site.load_cores)
+        pawl.launch(f"proxy-{port}", [pawl.binary, "proxy", *flags], None)
     for log in (pawl.folder / f"proxy-{port}.log" for port in ports):
         while "joined" not in log.read_text():
             time.sleep(0.05)
@@ -184,44 +186,46 @@ def usage(pids: list[int]) -> list[tuple[float, int]]:
     return [((int(it[11]) + int(it[12])) / os.sysconf("SC_CLK_TCK"), int(it[21]) * resource.getpagesize()) for it in fields]
 
 
-def load(pawl: clusters.Pawl, selector: selectors.BaseSelector, *flags: object) -> str:
-    words = [pawl.binary, "bench", "--dir", pawl.dir, "--yes", "--json", "--merchants=100000", "--connections=200", *flags]
-    with tempfile.TemporaryFile() as output:
-        process = subprocess.Popen([*map(str, words)], stdout=output, stderr=subprocess.DEVNULL)
-        while process.poll() is None:
-            serve_for(selector, 0.1)
-        assert process.returncode == 0, "the load failed, or got a wrong answer"
-        output.seek(0)
-        report = json.load(output)
-        reads = " ".join(f"{name} {report['read'][name]}" for name in ("p50_us", "p90_us", "p99_us", "p999_us", "failed"))
-        return f"{reads}; the longest write took {report['write']['max_us']} us"
+def watch_million(pawl: clusters.Pawl, ports: list[int], count: int, selector: selectors.BaseSelector) -> paired.Figures:
+    """All the keys differ. The watchers arrive over one timeout, so that every second has its share of the repeats."""
+    before, watchers, opened = usage(pawl.pids()), list[PawlWatcher](), time.monotonic()
+    for first in range(0, count, KEYS_PER_CONNECTION):
+        keys = [b"merchant:{%09d}:fence" % it for it in range(first, first + KEYS_PER_CONNECTION)]
+        watchers.append(PawlWatcher(ports[len(watchers) % len(ports)], keys))
+        selector.register(watchers[-1].link, selectors.EVENT_READ, watchers[-1])
+        serve_for(selector, max(0.001, opened + first / count * PawlWatcher.timeout_ms / 1000 - time.monotonic()))
+    deadline = time.monotonic() + 30
+    while any(b"0" in it.cursors.values() for it in watchers):
+        assert time.monotonic() < deadline, "some watches were never answered"
+        serve_for(selector, 0.5)
+    serve_for(selector, 2)
+    began = usage(pawl.pids())
+    serve_for(selector, IDLE_SECONDS)
+    ended = usage(pawl.pids())
+    return {
+        "cores at the busiest node": max(end[0] - start[0] for start, end in zip(began, ended, strict=True)) / IDLE_SECONDS,
+        "bytes for a watch": sum(end[1] - start[1] for start, end in zip(before, ended, strict=True)) / count,
+    }
 
 
-def million(pawl: clusters.Pawl, ports: list[int], count: int, turns: int, seconds: int) -> None:
-    """All the keys differ. The load's own keys are in the same shards, and nobody watches them."""
-    rate = ["--rate=63000", "--warmup=1", f"--duration={seconds}"]
-    load(pawl, selector_of([]), "--preload", "--no-check", "--duration=0")
-    for turn in range(turns):
-        print("reads with no watches:", load(pawl, selector_of([]), *rate), flush=True)
-        before, selector, watchers = usage(pawl.pids()), selector_of([]), list[PawlWatcher]()
-        for first in range(0, count, KEYS_PER_CONNECTION):
-            keys = [b"merchant:{%d.%07d}:fence" % (turn, it) for it in range(first, first + KEYS_PER_CONNECTION)]
-            watchers.append(PawlWatcher(ports[len(watchers) % len(ports)], keys))
-            selector.register(watchers[-1].link, selectors.EVENT_READ, watchers[-1])
-            serve_for(selector, 0.004)
-        while any(b"0" in it.cursors.values() for it in watchers):
-            serve_for(selector, 0.5)
-        serve_for(selector, 2)
-        began = usage(pawl.pids())
-        serve_for(selector, IDLE_SECONDS)
-        ended = usage(pawl.pids())
-        print("cores at each node:", [round((end[0] - start[0]) / IDLE_SECONDS, 3) for start, end in zip(began, ended, strict=True)])
-        print("bytes for a watch:", round(sum(end[1] - start[1] for start, end in zip(before, ended, strict=True)) / count))
-        print("reads with watches:   ", load(pawl, selector, *rate))
-        print("errors:", sum(watcher.errors for watcher in watchers), flush=True)
+def million(site: clusters.Site, options: argparse.Namespace, proxy_count: int, count: int) -> paired.Figures:
+    """Times reads on a new cluster. Their keys are in the same shards as the watched ones, and nobody watches them.
+
+    The watchers and their proxies keep off the load's cores.
+    """
+    cut = len(site.load_cores) // 2
+    os.sched_setaffinity(0, site.load_cores[cut:])
+    site = dataclasses.replace(site, load_cores=site.load_cores[: cut or None])
+    with clusters.Pawl(site, clusters.Shape(), options.pawl, None) as pawl, contextlib.ExitStack() as stack:
+        paired.preload(pawl)
+        ports = stack.enter_context(proxies(pawl, proxy_count)) if proxy_count else [*map(pawl.port, pawl.nodes)]
+        selector = stack.enter_context(selector_of([]))
+        at_rest = watch_million(pawl, ports, count, selector) if count else {}
+        figures = paired.measure(pawl, 63_000, options.seconds, "--connections=2000", wait=functools.partial(serve_for, selector))
+        watchers = [it.data for it in selector.get_map().values()]
         for watcher in watchers:
             watcher.link.close()
-        time.sleep(5)
+        return figures | at_rest | ({"errors": sum(it.errors for it in watchers)} if count else {})
 
 
 def main() -> None:
@@ -230,29 +234,27 @@ def main() -> None:
     parser.add_argument("--pawl", type=Path, help="the binary (builds this tree)")
     parser.add_argument("--etcd", type=Path, help="a folder with etcd and etcdctl (installs them)")
     parser.add_argument("--watches", type=int, default=1_000_000)
-    parser.add_argument("--turns", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=5)
+    parser.add_argument("--rounds", type=int, default=12, help="of a million watches")
+    parser.add_argument("--seconds", type=int, default=3)
     parser.add_argument("--timeout-ms", type=int, default=PawlWatcher.timeout_ms, help="of each PAWL.WATCH")
     options = parser.parse_args()
     PawlWatcher.timeout_ms = options.timeout_ms
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if options.etcd:
         setattr(tools, "etcd", options.etcd.joinpath)  # noqa: B010
-    binary, (servers, others) = options.pawl or tools.pawl(), clusters.split_cores()
-    os.sched_setaffinity(0, others)
+    options.pawl, (servers, others) = options.pawl or tools.pawl(), clusters.split_cores()
     folder = Path(tempfile.mkdtemp())
     for case in options.cases:
         sites = [clusters.Site(folder / f"{case}-{it}", BASE_PORT + 100 * it, servers, others) for it in range(2)]
         print(case, flush=True)
-        with clusters.Pawl(sites[0], clusters.Shape(), binary, None) as pawl:
-            if case in ("one", "thousand"):
-                with clusters.Etcd(sites[1], clusters.Shape()) as etcd:
-                    compare(pawl, etcd, *((1, 400) if case == "one" else (1000, 20)))
-            elif case == "million":
-                million(pawl, [*map(pawl.port, pawl.nodes)], options.watches, options.turns, options.seconds)
-            else:
-                with proxies(pawl, 10) as ports:
-                    million(pawl, ports, options.watches, options.turns, options.seconds)
+        if case in ("one", "thousand"):
+            os.sched_setaffinity(0, others)
+            shape = clusters.Shape()
+            with clusters.Pawl(sites[0], shape, options.pawl, None) as pawl, clusters.Etcd(sites[1], shape) as etcd:
+                compare(pawl, etcd, *((1, 400) if case == "one" else (1000, 20)))
+        else:
+            run = functools.partial(million, sites[0], options, 0 if case == "million" else 10)
+            paired.compare(functools.partial(run, 0), functools.partial(run, options.watches), options.rounds)
     shutil.rmtree(folder)
 
 

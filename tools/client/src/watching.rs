@@ -35,7 +35,7 @@ impl Watching {
     pub fn new() -> Watching {
         let ((sender, orders), (watchers, replies)) =
             (mpsc::unbounded_channel(), Default::default());
-        Watching { watches: Watches::new(rand::random()), orders, sender, watchers, replies }
+        Watching { watches: Watches::for_client(rand::random()), orders, sender, watchers, replies }
     }
 
     pub fn take_orders(&mut self, now: Micros, context: &mut Context) {

@@ -23,9 +23,13 @@ impl Cursor {
 
     /// Takes only what [`fmt::Display`] gives.
     pub fn parse(text: &[u8]) -> Option<Cursor> {
-        let cursor = NonZeroU64::new(u64::from_str_radix(str::from_utf8(text).ok()?, 16).ok()?);
-        let is_digit = |byte: &u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
-        cursor.filter(|_| text.len() == 16 && text.iter().all(is_digit)).map(Cursor)
+        // With no branch for each digit, since none could be predicted and a long poll has a thousand cursors.
+        let (mut number, mut is_valid) = (0, true);
+        for &byte in <&[u8; 16]>::try_from(text).ok()? {
+            is_valid &= byte.is_ascii_digit() | (b'a'..=b'f').contains(&byte);
+            number = number << 4 | u64::from((byte & 0xf) + 9 * (byte >> 6));
+        }
+        NonZeroU64::new(number).filter(|_| is_valid).map(Cursor)
     }
 }
 

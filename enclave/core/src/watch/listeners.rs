@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Interest;
+use super::follow::{Interest, Interests};
 use crate::timing::{MEMORY, is_due};
 use crate::{Key, Micros, ShardId};
 
@@ -13,7 +13,7 @@ const GENERATION: Micros = 2 * MEMORY;
 #[derive(Clone)]
 pub struct Listeners<T> {
     /// Each listener's interests in this generation and in the last. One peer may speak for many followers.
-    shards: BTreeMap<ShardId, BTreeMap<T, [Option<Interest>; 2]>>,
+    shards: BTreeMap<ShardId, BTreeMap<T, [Option<Interests>; 2]>>,
     ages_at: Micros,
 }
 
@@ -27,7 +27,7 @@ impl<T: Copy + Ord> Listeners<T> {
     pub fn listen(&mut self, who: T, shard: ShardId, interest: &Interest) {
         match &mut self.shards.entry(shard).or_default().entry(who).or_default()[0] {
             Some(held) => held.add(interest),
-            none => *none = Some(interest.clone()),
+            none => *none = Some(Interests::Listed(interest.clone())),
         }
     }
 

@@ -14,7 +14,10 @@ use super::{Bookmark, Cursor, Follow, Followed, Interest};
 use crate::timing::{INTERVAL, MEMORY, TARGET};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
 
-const ROUND_INTERVAL: Micros = MEMORY;
+pub(super) const ROUND_INTERVAL: Micros = MEMORY;
+/// Each shard has one such part of the interval for its rounds, so that they are evenly spread.
+/// Shorter ones would let too few rounds share a packet.
+const PHASE: Micros = INTERVAL / 4;
 /// The shards begin their rounds in batches, a [`TARGET`] apart. Those of a batch share packets, and no
 /// batch holds up this thread's reads for long.
 const MOST_BATCHES: usize = 32;
@@ -32,6 +35,8 @@ pub(super) type Moment = u64;
 #[derive(Clone)]
 pub(super) struct Tracker {
     seed: u64,
+    /// Phases and batches are this many times larger.
+    fan_out: usize,
     registers: Slab<Register>,
     shards: BTreeMap<ShardId, Shard>,
     /// Those that may have a read to begin.
@@ -41,7 +46,9 @@ pub(super) struct Tracker {
     /// Registers that lost their last holder. They stay for a round or two, for the next long poll.
     released: Vec<RegisterId>,
     moment: Moment,
-    rounds_at: Micros,
+    /// The rounds to come. Each shard that has registers has one here, or due.
+    timetable: BTreeSet<(Micros, ShardId)>,
+    sweep_at: Micros,
     retry_at: Option<Micros>,
     /// The shards that want a round and have none, in turn.
     due: VecDeque<ShardId>,
@@ -56,6 +63,8 @@ struct Register {
     /// Of the last read, unless that failed.
     cursor: Option<Cursor>,
     holders: u32,
+    /// What came after it in the last list of keys. It may since have gone, or become another register.
+    next: RegisterId,
     shard: ShardId,
     stage: Stage,
     /// The present round waits for the next read that begins.
@@ -113,18 +122,20 @@ pub(super) enum Event {
 }
 
 impl Tracker {
-    pub fn new(seed: u64) -> Tracker {
+    pub fn new(seed: u64, fan_out: usize) -> Tracker {
         let (registers, shards, ready, running, released) = Default::default();
-        let (moment, rounds_at, retry_at, due, batch, bytes) = Default::default();
+        let (moment, timetable, sweep_at, retry_at, due, batch, bytes) = Default::default();
         Tracker {
             seed,
+            fan_out,
             registers,
             shards,
             ready,
             running,
             released,
             moment,
-            rounds_at,
+            timetable,
+            sweep_at,
             retry_at,
             due,
             batch,
@@ -137,8 +148,14 @@ impl Tracker {
         self.moment
     }
 
-    pub fn hold(&mut self, shard: ShardId, key: &[u8]) -> RegisterId {
-        let id = self.find(shard, key).unwrap_or_else(|| self.add(shard, key));
+    /// `after` came before it in its list. A long poll repeats its list, so that spares a search of cold memory.
+    pub fn hold(&mut self, shard: ShardId, key: &[u8], after: Option<RegisterId>) -> RegisterId {
+        let is_it = |&id: &RegisterId| {
+            self.registers.get(id as usize).is_some_and(|it| it.shard == shard && *it.key == *key)
+        };
+        let guess = after.map(|id| self.registers[id as usize].next).filter(is_it);
+        let id = guess.or_else(|| self.find(shard, key)).unwrap_or_else(|| self.add(shard, key));
+        after.into_iter().for_each(|after| self.registers[after as usize].next = id);
         let register = &mut self.registers[id as usize];
         register.holders += 1;
         register.is_unused = register.is_unused.and(Some(false));
@@ -191,12 +208,23 @@ impl Tracker {
         }
     }
 
+    /// The same, within `slack`. If that divides [`ROUND_INTERVAL`], the regular rounds serve too.
+    pub fn confirm_within(&mut self, shard: ShardId, slack: Micros, now: Micros) {
+        if slack == 0 {
+            return self.confirm(shard);
+        }
+        let phase =
+            self.seed % ROUND_INTERVAL + PHASE * self.fan_out as Micros * Micros::from(shard);
+        self.timetable.insert((now + slack - (now + phase) % slack, shard));
+    }
+
     pub fn on_hint(&mut self, shard: ShardId, key: &[u8]) {
         self.find(shard, key).into_iter().for_each(|id| self.read(id));
     }
 
     pub fn wake_at(&self) -> Option<Micros> {
-        let at = self.retry_at.map_or(self.rounds_at, |at| at.min(self.rounds_at));
+        let round_at = self.timetable.first().map(|it| it.0);
+        let at = self.retry_at.into_iter().chain(round_at).fold(self.sweep_at, Micros::min);
         let at = if self.due.is_empty() {
             at
         } else {
@@ -206,19 +234,24 @@ impl Tracker {
     }
 
     pub fn take_operations(&mut self, now: Micros, into: &mut Vec<(Ticket, ShardId, Operation)>) {
-        let is_retry_due = self.retry_at.take_if(|at| *at <= now).is_some();
-        let are_rounds_due = self.rounds_at <= now;
-        if are_rounds_due {
-            self.rounds_at = now + ROUND_INTERVAL;
+        if self.sweep_at <= now {
+            self.sweep_at = now + ROUND_INTERVAL;
             self.sweep();
         }
-        if are_rounds_due || is_retry_due {
-            let due = self.shards.iter().filter(|(_, it)| are_rounds_due || it.failure.is_some());
+        while let Some(&(_, shard)) = self.timetable.first().filter(|it| it.0 <= now) {
+            self.timetable.pop_first();
+            if self.shards.get(&shard).is_some_and(|it| !it.index.is_empty()) {
+                self.confirm(shard);
+            }
+        }
+        if self.retry_at.take_if(|at| *at <= now).is_some() {
+            let is_due = |it: &Shard| it.failure.is_some() && !it.index.is_empty();
+            let due = self.shards.iter().filter(|it| is_due(it.1));
             Vec::from_iter(due.map(|it| *it.0)).into_iter().for_each(|shard| self.confirm(shard));
         }
         if self.batch.0 <= now && !self.due.is_empty() {
-            self.batch =
-                (now + TARGET, SMALLEST_BATCH.max(self.shards.len().div_ceil(MOST_BATCHES)));
+            let batch = SMALLEST_BATCH.max(self.shards.len().div_ceil(MOST_BATCHES));
+            self.batch = (now + TARGET, batch * self.fan_out);
         }
         while let Some(shard) = self.due.pop_front_if(|_| self.batch.1 > 0) {
             self.batch.1 -= 1;
@@ -312,6 +345,7 @@ impl Tracker {
         now: Micros,
         into: &mut Vec<(Ticket, ShardId, Operation)>,
     ) {
+        self.confirm_within(shard, ROUND_INTERVAL, now);
         let moment = self.next_moment();
         let state = self.shards.get_mut(&shard).expect("a shard is tracked while it wants a round");
         state.wants_round = false;
@@ -359,6 +393,7 @@ impl Tracker {
             key: key.into(),
             cursor: None,
             holders: 0,
+            next: 0,
             shard,
             stage: Stage::Joining,
             is_suspect: false,

@@ -7,7 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Cursor;
-use super::tracker::{Event, Moment, REGISTER_BYTES, RegisterId, Tracker};
+use super::tracker::{Event, Moment, REGISTER_BYTES, ROUND_INTERVAL, RegisterId, Tracker};
 use crate::timing::{DEADLINE, INTERVAL};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
 
@@ -17,6 +17,9 @@ pub const MAX_WATCH_BYTES: usize = 256 << 20;
 const WATCH_BYTES: usize = 32;
 /// Of the values that have been found for some watchers, and wait for those watchers' other reads.
 const MAX_FOUND_BYTES: usize = 64 << 20;
+/// How long after a timeout its rounds may begin: the most that is a tenth of it, or else the least.
+/// Timeouts that fall so close together share their rounds, and the longest need only the regular ones.
+const SLACKS: [Micros; 4] = [ROUND_INTERVAL, 5 * INTERVAL, 2 * INTERVAL, INTERVAL];
 
 pub type WatcherId = u32;
 
@@ -66,6 +69,8 @@ struct Wait {
     began: (Moment, Micros),
     /// `None` once that time has come.
     timeout_at: Option<Micros>,
+    /// One of [`SLACKS`], or 0 if its rounds are not to be put off.
+    slack: Micros,
     /// If a shard had gone unconfirmed for too long even when it began, it fails no sooner than this. That keeps
     /// a client from spinning. It is brief, since the client may have had only answers until then.
     excused_until: Micros,
@@ -79,10 +84,19 @@ struct Wait {
 }
 
 impl Watches {
+    /// For a node's coordinator.
     pub fn new(entropy: u64) -> Watches {
+        Watches::of(Tracker::new(entropy, 1))
+    }
+
+    /// A direct client's rounds go to several coordinators, so more must begin together to share packets.
+    pub fn for_client(entropy: u64) -> Watches {
+        Watches::of(Tracker::new(entropy, 5))
+    }
+
+    fn of(tracker: Tracker) -> Watches {
         let (watchers, links, unconfirmed, timers, count, found_bytes, answers) =
             Default::default();
-        let tracker = Tracker::new(entropy);
         Watches { tracker, watchers, links, unconfirmed, timers, count, found_bytes, answers }
     }
 
@@ -99,8 +113,9 @@ impl Watches {
         }
         self.count += keys.len();
         let id = self.watchers.vacant_key() as WatcherId;
+        let mut last = None;
         let watches = keys.iter().zip(0..).map(|((shard, key, cursor), place)| {
-            let register = self.tracker.hold(*shard, key);
+            let register = *last.insert(self.tracker.hold(*shard, key, last));
             self.links.resize_with(self.links.len().max(register as usize + 1), SmallVec::new);
             let links = &mut self.links[register as usize];
             links.push((id, place));
@@ -132,11 +147,11 @@ impl Watches {
     /// One answer will follow, which moves the watcher's cursors on. It must not be waiting already.
     pub fn wait(&mut self, id: WatcherId, timeout: Option<Micros>, now: Micros) {
         let began = (self.tracker.next_moment(), now);
-        // Timeouts that fall close together share their rounds, so a long one may be a twentieth late.
-        let step = |timeout: Micros| INTERVAL * (timeout / (20 * INTERVAL)).clamp(1, 5);
-        let rounded = |timeout: Micros| (now + timeout).next_multiple_of(step(timeout));
-        let timeout_at = timeout.map_or(Micros::MAX, |it| if it == 0 { now } else { rounded(it) });
-        let mut wait = Wait { began, timeout_at: Some(timeout_at), ..Wait::default() };
+        let timeout = timeout.unwrap_or(Micros::MAX);
+        let slack = SLACKS.into_iter().find(|&it| it <= timeout / 10).unwrap_or(INTERVAL);
+        let slack = if timeout == 0 { 0 } else { slack };
+        let timeout_at = Some(now.saturating_add(timeout));
+        let mut wait = Wait { began, timeout_at, slack, ..Wait::default() };
         let watcher = &mut self.watchers[id as usize];
         for (watch, place) in watcher.watches.iter().zip(0..) {
             if watch.cursor.is_none() || watch.cursor != self.tracker.cursor(watch.register) {
@@ -151,15 +166,15 @@ impl Watches {
         wait.excused_until = if are_recent { 0 } else { now + INTERVAL };
         assert!(watcher.wait.replace(wait).is_none(), "a watcher waits once at a time");
         if !are_recent {
-            self.await_rounds(id);
+            self.await_rounds(id, 0, now);
         }
         self.review(id, now);
     }
 
     /// Brings its timeout forward to now.
     pub fn hurry(&mut self, id: WatcherId, now: Micros) {
-        if let Some(Wait { timeout_at: Some(at), .. }) = &mut self.watchers[id as usize].wait {
-            *at = now;
+        if let Some(wait @ Wait { slack: 1.., .. }) = &mut self.watchers[id as usize].wait {
+            (wait.timeout_at, wait.slack) = (Some(now), 0);
             self.review(id, now);
         }
     }
@@ -255,8 +270,12 @@ impl Watches {
 
     /// Acts on the watcher's timeout, or on a silence that has lasted too long. Then sets its timer.
     fn review(&mut self, id: WatcherId, now: Micros) {
-        if self.wait_of(id).timeout_at.take_if(|at| *at <= now).is_some() {
-            self.await_rounds(id);
+        let wait = self.wait_of(id);
+        if wait.timeout_at.take_if(|at| *at <= now).is_some() {
+            // If it still awaits the rounds of its beginning, these stand in for them.
+            let slack = if wait.unconfirmed.1 == 0 { wait.slack } else { 0 };
+            wait.slack = slack;
+            self.await_rounds(id, slack, now);
         }
         if self.answer_if_ready(id) {
             return;
@@ -277,15 +296,15 @@ impl Watches {
         self.timers.insert((timer, id));
     }
 
-    /// The watcher is not answered until each of its shards has had a round that began after this call.
-    fn await_rounds(&mut self, id: WatcherId) {
+    /// The watcher waits until each of its shards has had a round that began after this call.
+    fn await_rounds(&mut self, id: WatcherId, slack: Micros, now: Micros) {
         let (moment, watcher) = (self.tracker.next_moment(), &mut self.watchers[id as usize]);
         let wait = watcher.wait.as_mut().expect("it is waiting");
         let (before, _) = replace(&mut wait.unconfirmed, (moment, watcher.shards.len()));
         for &shard in &watcher.shards {
             self.unconfirmed.remove(&(shard, before, id));
             self.unconfirmed.insert((shard, moment, id));
-            self.tracker.confirm(shard);
+            self.tracker.confirm_within(shard, slack, now);
         }
     }
 
@@ -293,7 +312,10 @@ impl Watches {
     /// that another cannot be read.
     fn answer_if_ready(&mut self, id: WatcherId) -> bool {
         let wait = self.wait_of(id);
-        let is_known = wait.unread.is_empty() && wait.unconfirmed.1 == 0;
+        // A change that comes in the slack is told at once, as it would have been before the timeout.
+        let is_in_slack = wait.timeout_at.is_none() && wait.slack > 0;
+        let is_confirmed = wait.unconfirmed.1 == 0 || (is_in_slack && !wait.found.is_empty());
+        let is_known = wait.unread.is_empty() && is_confirmed;
         if !is_known || (wait.found.is_empty() && wait.timeout_at.is_some()) {
             return false;
         }

@@ -2,8 +2,8 @@
 //! unless a test gives it.
 
 use pawl_core::{
-    Cursor, DEADLINE, Failure, INTERVAL, Key, MEMORY, Micros, NodeId, Operation, Outcome, ShardId,
-    Ticket, WatcherId, Watches,
+    Cursor, DEADLINE, Failure, Followed, INTERVAL, Key, MEMORY, Micros, NodeId, Operation, Outcome,
+    ShardId, Ticket, WatcherId, Watches,
 };
 use pawl_sim::script::Round::{Confirm, Follow, Store};
 use pawl_sim::script::*;
@@ -261,6 +261,64 @@ fn a_timeout_is_confirmed_by_a_round_that_begins_after_it() {
 
     site.watches.wait(watcher, Some(0), site.now);
     assert_eq!(site.run(shard, &ALL), told(&[]));
+}
+
+#[test]
+fn a_change_does_not_wait_for_the_round_of_a_long_timeout() {
+    for is_written in [false, true] {
+        let shard = &mut holding_old();
+        let (mut site, first) = Site::watching(shard);
+        site.watches.remove(first);
+        site.add(&[(0, KEY, cursor_now(shard))], Some(10 * MEMORY + 1));
+        (0..10).for_each(|_| assert_eq!(site.next_round(shard, &ALL), None));
+        site.now += 1;
+        assert_eq!(site.run(shard, &ALL), None);
+        if is_written {
+            shard.write(0, "new", &ALL);
+            site.watches.on_hint(0, &[Key::new(KEY)]);
+        } else {
+            site.now += MEMORY;
+        }
+        assert_eq!(site.run(shard, &ALL), told(if is_written { &["new"] } else { &[] }));
+    }
+}
+
+#[test]
+fn a_timeout_does_not_excuse_a_shard_that_has_long_gone_unconfirmed() {
+    let shard = &mut holding_old();
+    let (mut site, first) = Site::watching(shard);
+    site.watches.remove(first);
+    site.now += DEADLINE;
+    site.add(&[(0, KEY, cursor_now(shard))], Some(1));
+    let _unanswered = site.begin(shard);
+    shard.write(0, "new", &ALL);
+    site.watches.on_hint(0, &[Key::new(KEY)]);
+    site.now += 1;
+    assert_eq!(site.run(shard, &ALL), None);
+}
+
+#[test]
+fn long_timeouts_share_rounds_that_are_evenly_spread() {
+    let keys = Vec::from_iter((0..200).map(|it| (it, Key::new(KEY), Some(Cursor::of(None)))));
+    let (mut watches, mut follows) = (Watches::new(1), Vec::new());
+    for now in (0..14 * MEMORY).step_by(1000) {
+        if now % 50_000 == 0 {
+            let watcher = watches.add(&keys).unwrap();
+            watches.wait(watcher, Some(10 * MEMORY), now);
+        }
+        let mut operations = Vec::new();
+        watches.poll(now, &mut operations);
+        follows.extend((now >= 12 * MEMORY).then_some(operations.len()));
+        for (ticket, _, operation) in operations {
+            let nothing = Followed { bookmarks: Vec::new(), keys: Some(Vec::new()) };
+            let outcome = match operation {
+                Operation::Follow(_) => Outcome::Followed(Box::new(nothing)),
+                _ => Outcome::Read(None),
+            };
+            watches.on_outcome(ticket, outcome, now);
+        }
+    }
+    assert_eq!((follows.iter().sum::<usize>(), follows.iter().max()), (2 * 200, Some(&5)));
 }
 
 #[test]

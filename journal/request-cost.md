@@ -18,7 +18,7 @@ under `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000`
 | The library's CPU for it, with the load generator | 1.5 | 3.6 to 4.6, from 4.9 to 5.7 in the same run |
 | Servers' CPU for a versioned write | 38 | 113 to 140, against 109 to 119 at `3fe51b93`, before the last change to the loops. The final build, on 13 shared cores: 120 to 128 against 110 to 116 |
 | Writes a second | 300,000 | 126 to 203 thousand, against 116 to 135, before the last change to the loops. The final build, on 13 shared cores: 94 to 98 against 89 to 92 |
-| `pipelined` | 1.5 times Redis Cluster's | 0.48 times: 901 to 919 thousand a second against 1,628 to 1,953. It was 0.52 to 0.58 on another day. On 16 cores of a busy machine it was 0.23 |
+| `pipelined` | 1.5 times Redis Cluster's | 0.48 times: 901 to 919 thousand a second against 1,628 to 1,953. [In turns](#pipelined-has-regressed), `3fe51b93` serves over a quarter more. On 16 cores of a busy machine it was 0.23 |
 | `one-core-saturated` | Level | 0.51 times, on 16 cores of a busy machine with `--scale 0.1`: 81 to 145 thousand a second against 239 to 274. The host took up to 6 cores. It was 0.65 to 0.74 |
 | `customer`: read p99; CPU | 1.3; 1.5 times Redis's | 1.9 to 4.3 and 2.4 to 2.7 times, in [runs of 60 s](../docs/benchmarks.md#requests). It was 1.6 to 1.9 and 2.1 to 2.6, in long runs |
 | The highest rate with read p99 under 2 ms | Twice replicated Valkey's, and ten times etcd's | Two runs of 1 s steps: 212 and 75 thousand a second, against 27 and 31. etcd, through its gateway, held no rate down to 250. That is over the target, but it is two short runs |
@@ -99,11 +99,85 @@ Runs of a few seconds hid two things. This is `compare.py --seconds 60 customer`
 
 **The checkpoint after the preload refused writes.** They were held back once the log exceeded the live data by a slack of at most 80 MB. After a bulk load the log already holds all the data, and no segment of it can go until every shard has a checkpoint.
 So the whole checkpoint had to fit in the time that the writes took to log 80 MB, on a disk that five nodes shared. In one run here, every write was refused from the 25th second on. The slack is now a quarter of the data.
-The price is that a folder can reach 2.25 times its data. No test in CI has enough data to reach the old cap.
+The price is that a folder can reach 2.25 times its data.
 
 **Spacing the workers' turns slowed writes and saved nothing.** In one run of 45 s each, with the new slack, write p50 was 2,867 with it and 2,287 without, and CPU 55.4 and 54.9. Read p99 was 1,086 and 1,138. [The code](patches/spaced-write-turns.patch) is kept.
 
-With both changes no write failed in [three runs](../docs/benchmarks.md#requests). A checkpoint that is near the limit still runs at the disk's full speed, and write p99 is 10 to 60 ms meanwhile. Pacing it by the rate of the writes is untried.
+With both changes no write failed in [three runs](../docs/benchmarks.md#requests). A checkpoint that was near the limit still ran at the disk's full speed, and write p99 was 10 to 60 ms meanwhile.
+
+The next three sections use `customer` and `pipelined` on five nodes of four cores. Each table is from one machine, and no two are from the same. No request failed and no answer was wrong.
+
+## Pacing checkpoints by the writes
+
+Two rules sent the checkpoint after an import to full speed. One applied once a quarter of the slack was gone. The other doubled the speed for each 0.06 by which the folder passed 1.6 times the data, which the checkpoint's own bytes brought about.
+
+One rule replaces them: while a hundredth of the data is written, the writes may use a hundredth of the headroom that is left. A whole checkpoint then ends with 37% of the slack to spare, at 4 to 11 times the rate of the writes.
+It never goes below 16 MB a second, which is all that a node of the target needs. It goes at full speed only in the last quarter of the slack. An import's own bytes raise the limit too, so they do not hurry it.
+
+We did not build the exact schedule, with a deadline for each segment of the log. It would keep one speed, but must find every shard's place in every segment at each step.
+
+The slack is now capped by what the disk has beyond twice the data. Capping that alone would not have been enough, since the limit also follows the log, and had been higher earlier in the import.
+[The tests](../enclave/disk/src/sizes/tests.rs) run 5 GB on a modelled disk and clock.
+
+The log's flushes still queue behind a checkpoint's. Here five nodes each wrote 25 MB a second of checkpoints to one disk. Settings changed every 2 s in one running cluster, whose workers polled. Each figure is the median of six seconds, and the host took about one core.
+
+| A checkpoint's flushes | Read p99 | Write p50 | Write p99 |
+|---|---|---|---|
+| No checkpoint | 566 | 2,452 | 6,809 |
+| One for 8 MiB | 750 | 3,045 | 27,247 |
+| 512 KiB, back to back, as before | 643 | 3,019 | 16,379 |
+| **512 KiB, with rests between** | 813 | 2,983 | 10,975 |
+| 128 KiB, back to back | 1,527 | 4,467 | 13,563 |
+| 128 KiB, with rests | 858 | 3,315 | 10,543 |
+| 512 KiB, past the page cache | 812 | 2,964 | 12,231 |
+| The same, with rests | 2,883 | 3,636 | 11,675 |
+| 128 KiB with rests, past the page cache, into a preallocated file | 637 | 2,683 | 9,015 |
+
+Read p99 varied more within a row than between most rows. A segment's flushes are now spread over three quarters of the time that the pace gives it.
+The last row is better still, and filling the page cache is 41% of the checkpointer's CPU. We left it out because a restarted process would then load from a cold disk, which we did not time.
+
+With both changes, write p99 was 8,943, 5,583 and 5,827 in the 12 s after the preload. Those runs end before the checkpoint's fastest part. The pace was not timed without the spreading.
+
+## Where read p99 goes
+
+**It is still above that of `3fe51b93`:** 1,480, 1,104 and 1,130 in the median second of those runs. On another machine of the same type, `3fe51b93` had 716 twice.
+
+We traced the scheduler under `3fe51b93`, whose workers are arranged as today's are. A node's one worker is running for 83 to 94% of the time. Its turns, with those that it takes at the write loop, last 30 to 40 µs at the median and 170 to 315 at p99.
+A stock read waits for three turns to end: at its node, at the partner, and at its node again. That is enough to explain 700 µs, where Redis waits once.
+A worker spends another 3 to 8% of its time waiting for its core to wake, at 30 µs each time, and under 0.5% behind other threads. So periodic work is not the cause.
+
+What today's build adds is probably the checkpoint after the preload, which `3fe51b93` does not write. The table above suggests that, but does not prove it.
+
+| Three runs of 12 s | Read p50 | Read p99, median second | Write p50 | CPU |
+|---|---|---|---|---|
+| **A worker takes the write loop's turns** | 346, 317, 313 | 1,480, 1,104, 1,130 | 3,037, 2,853, 2,847 | 65, 55, 52 |
+| [Only its own thread does, woken by each packet](patches/writes-on-their-own-thread.patch) | 291, 287, 270 | 1,046, 1,056, 954 | 2,105, 2,095, 2,105 | 72, 65, 74 |
+
+By the medians that gains 7% of read p99 and a quarter of a write, for 30% more CPU. It probably also sends more packets, and was not run in the crowd. We left it out. The host took at most 0.02 cores, here and in the next table.
+
+| Two runs of 20 s | Read p50 | Read p99, median second | Write p50 | CPU |
+|---|---|---|---|---|
+| `3fe51b93` | 298, 311 | 716, 716 | 2,661, 2,757 | 50, 50 |
+| That patch, and [a busy worker polls for 100 µs](patches/polling-workers.patch) | 170, 209 | 950, 973 | 2,065, 2,061 | 76, 69 |
+
+We had expected polling to halve p99, since in noisy runs it halved p50 and the best second's p99. On a quiet machine it shortened only the median. Not yielding the core between polls made no clear difference.
+
+These were tried for a few seconds each on noisy machines, and showed no gain: answering peers before reading clients, answering clients before reading more, four clients a turn, and a second worker throughout.
+
+## `pipelined` has regressed
+
+| Thousands a second, in runs of 2 to 5 s | `3fe51b93` | Newer |
+|---|---|---|
+| 2 million registers, with 0.1 to 2.7 cores stolen | 1,290, 1,027, 1,084 | 787, with paced checkpoints, while it was profiled |
+| 2 million, with at most 0.3 stolen | 1,333, 1,271, 1,269, 1,256 | 872, 856, 978, 891, with all three patches |
+| 300,000, with up to 1 stolen | 1,072, 937, 1,025 | 940, 783, 917, with all three patches |
+| 300,000, on two cores a node of a busy machine | 513, 446, 442 | 452, 444, 439, with paced checkpoints |
+
+**We did not find one cause, and have not mended it.** At full size a request costs 19 to 21 µs against 14 to 17. Workers have 69% of that, write loops 21%, checkpoints 7% and the log 3%.
+Waking the receiver and copying have about 8% each, and no function of ours has over 3%. The gap grows with the number of registers, which points to the packed table's cache misses, and with the cores.
+
+- With checkpoints paused it served 751, and with them past the page cache 778. With turns of 1,024 operations it served 653, with one write loop 886, and with that and two workers 460. Each is one run, with 1.4 to 3.9 cores stolen.
+- A `send` carries only about four requests, since a pipeline is answered in pieces around its writes. [Holding a pipeline's first replies](patches/gathered-replies.patch) while the worker has a queue gave 940, 783 and 917, against 905, 827 and 960 without. We left it out.
 
 ## What each change gains
 
@@ -156,5 +230,5 @@ There is no hot spot. A write is 42 messages at about 2.7 µs each, so a quarter
 - **One frame for each step of many writes,** with short ids. Frames already share packets, and at the peak a write takes under two segments. What would go is the decoding, dispatch and lookup of each confirm and settle.
   With 90 or more shards a turn has few writes of one shard, so a frame would have to span shards, each with its own quorums and lock. That is a new protocol, and we did not build it.
 - **An allocator that hands back the block that was freed last.** Most of the allocator's time is the cache miss on its free list. The memory quota and the table's pages are fitted to mimalloc, so we did not change it.
-- **Fewer switches of thread for a flush,** and a checkpoint that disturbs the log less.
+- **Fewer switches of thread for a flush,** and checkpoints that bypass the page cache.
 - **The command line** is the worst gap among [the ways in](../docs/benchmarks.md#the-ways-in), at 9 ms for a read. It starts a process and logs in to the nodes before it asks. Nobody who types a command notices that, so we left it.

@@ -10,9 +10,10 @@ use std::process::Command;
 const NOT_THE_NODES: [&str; 3] =
     ["pawl_core::operator::", "pawl_core::direct::", "pawl_resp::client::"];
 /// Except for the messages that the node exchanges with those parties.
-const MESSAGES: [&str; 3] = [
+const MESSAGES: [&str; 4] = [
     "pawl_core::operator::ledger::Order",
     "pawl_core::operator::ledger::Action",
+    "pawl_core::operator::ledger::Abandoned",
     "pawl_core::direct::call::",
 ];
 

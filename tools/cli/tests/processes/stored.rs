@@ -45,6 +45,7 @@ releases! {
     by_3fe51b93: "3fe51b93",
     by_3fe51b93_clone_safe: "3fe51b93-clone-safe",
     by_3fe51b93_after_ad3bd54: "3fe51b93-after-ad3bd54",
+    by_0_4_0: "0.4.0",
 }
 
 /// Side by side, since each mostly waits for the next collection.

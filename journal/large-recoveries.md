@@ -92,12 +92,12 @@ The run marked * lost 337 CPU-seconds to the host in 251 s, with its fill. The o
 
 | | Result | Target |
 |---|---|---|
-| Memory for a copy | 131 B, and 136 after the fill. Valkey was not run beside it | 133 |
-| With a 4 KB value, in the table alone | 4.6% over the data, with segments of 1 MiB. With 512 KiB it was 5.4% | 5% |
+| Memory for a copy | 131 B, and **136** after the fill. [Beside Valkey](#memory-beside-valkey), with 8 million: **144** against 134 | 133 |
+| With a 4 KB value | **7.0 to 7.4%** over the data. The table alone is 4.6% over, with segments of 1 MiB, and was 5.4% with 512 KiB | 5% |
 | With `--max-memory 128` and changing sizes | 145 MiB at most, with checkpoint files a quarter as large. It was 157. An empty node has 10 | 15% over |
 | Bytes to catch up | 2.3 times what changed | 5 |
 | `stop`; `resume` | 0.8 to 1.1 s; 5.8 to 8.1 s | 10 each |
-| Import, of 1.5 million | **122,000** a second | 500,000 |
+| Import, of 1.5 million | **122,000** a second. [Later](#import), 132,000 to 152,000 on half the cores | 500,000 |
 | Export, of 7.5 million | 1.3 million a second | 1 million |
 | A move, of shards of a million | 250,000 a second, with read p99 at 1.4 ms against 0.9 | 200,000 |
 | 40 MB across 100 ms | 2.6 s three times, with fuller pages from a distant peer. It was 3.0 to 3.3 | 3 |
@@ -131,3 +131,80 @@ From 2 to 16 million on the same cores, empty disks went from 0.5 s to 3.3, and 
 [Checkpoints had made them slower](checkpoints.md#measurements), and the likely cause was their volume. A log of under 2 million records loads quickly, so it may now grow until the folder is 1.6 times the data, as it did before format 5.
 In three alternating runs, p99 was 6.3, 6.2 and 19.5 ms before that, and 8.6, 2.8 and 6.6 after. Other work was using the disk, so that shows no gain for certain.
 
+
+## A second look at the misses
+
+These runs had 16 cores, three for each node, with at most 0.21 stolen. The machine's other cores and its disk were busy with builds. Each figure is one run, and the builds did not strictly alternate.
+Nothing was run again with 32 million registers, or with 1 million of 4 KB.
+
+### Writes of 4 KB still fail after a bulk load
+
+`recovery.py --bytes 4096` logs 25 MB a second on each of five nodes, which share one disk.
+
+| Build | Registers | Disks | Load after the restart, s | Ready after, s | Writes |
+|---|---|---|---|---|---|
+| `66b76b02` | 400,000 | True | 10 | 3.9 | Back after 4.1 s. The load ended before the slack could run out |
+| With paced checkpoints | 300,000 | True | 22 | 2.3 | Back by then. **About 10 s later, nearly all were refused for 7 s** |
+| The same cluster, next | 300,000 | Empty | 22 | 1.7 | Back after 1.6 s, and none failed later |
+
+The recovery is over long before the refusals. They fit the log's limit, though we did not sample the log in that run.
+After a fill no segment of the log can go until every shard has a checkpoint. The slack is a quarter of the data, or 310 MB here, which is 12.5 s of writes. The refusals began after about 14 s of them.
+So checkpoints must go at four times the rate of the writes, and five nodes need 625 MB a second from their disk. In the first run it gave 1,200. In the second, write p50 was 23 ms against 4, which suggests that it had less to give.
+
+A disk that is too slow must hold some writes back. The flaw is that it holds back all of them, until the last shard is written. **That is not mended.**
+The limit could rise by half of what checkpoints have superseded in the log. Writes would then go on in step with the checkpoint, but a folder could reach 2.75 times its data. It was not built.
+
+All four checked loads, these and one of small values, were linearizable by themselves. So the read of values from an earlier load did not recur. A failed benchmark now leaves its histories and the nodes' logs behind.
+
+### Import
+
+The file had a million lines with versions. CPU is in µs for a register.
+
+| | Thousands a second | Client | Five nodes |
+|---|---|---|---|
+| Before: 8 clients, with 2,048 under way each | 107, 106, 129 | 27, 26, 21 | 82, 81, 68 |
+| 512 each; 256 each | 106; 108 | 25; 29 | 76; 75 |
+| 4 clients with 1,024; 3 with 512 | 126; 107 | 19; 21 | 68; 77 |
+| Runs of one shard, of up to 64 lines | 133 | 20 | 66 |
+| Of 256 | 152, 148, 132 | 17, 18, 20 | 55, 58, 64 |
+| **Of 512** | 142 | 17 | 56 |
+| Of 2,000 | 146 | 18 | 56 |
+| A file that was sorted into runs of 250 | 131, 137 | 18, 17 | 60, 56 |
+| The same with logs in memory; with three write loops | 154; 159 | 17; 16 | 54; 54 |
+| Before, with no versions in the file | 155 | 17 | 53 |
+
+Runs save about a quarter of the CPU. They share packets, and find their shard in the caches. The check of the file takes only 0.3 µs a line, so it stays on one thread.
+
+With runs, the write loops have 70% of the nodes' time, the workers 15, the log 8 and checkpoints 5. Copying is 13%, spread over more than 15 callers. Promises are 6%, and prefetches of the table 5. No other function has 3%.
+At 73 µs a register, 32 cores could do 440,000 a second at best, so the target still needs a round that stores many registers at once.
+
+### Healing straight after a fill
+
+The log is written past the page cache, so this restart is always a cold one. A folder took 183 B a register after a fill, which makes 17.5 GB for three nodes of 32 million.
+The one disk read 1.5 GB a second with direct reads, and 2.2 in the best second of a load. **So the floor on a shared disk is 8 to 12 s,** and a third of that with a disk each.
+The cores need 0.8 µs a register, or 4.4 s on six. With 8 million on three cores, and the folders in memory, writes were back after 2.5 s.
+
+One node loaded 4 million registers in 25 shards, from 398 MB of log and 279 MB of checkpoints:
+
+| | Three cores, ms | Six, cold | Peak memory on six, MB |
+|---|---|---|---|
+| In waves | 1,184, 1,158 | 764, 713 | 670 to 688 |
+| [The whole log sorted at once](patches/log-sorted-at-once.patch), and put into each table in hash order | 1,122, 1,072 | 741, 651 | 879 to 926 |
+
+In waves, copying is 14% of the profile, packing and unpacking records 13, and digests 8. Sorting traded moved index entries for cache misses, and took a third more memory, so it was not kept.
+
+Two smaller changes were kept, and **neither has been timed.** The next wave is read while this one is replayed, where the disk had stood idle.
+And whether a section is superseded now takes two lookups, where it took a search of every checkpoint that named its segment, of which there can be 200.
+
+### Memory beside Valkey
+
+`recovery.py --cases memory` gives one Valkey 9 the same registers, and measures both once they are idle. No node had restarted since the fill.
+
+| Resident bytes for a register | Pawl's five nodes | Valkey |
+|---|---|---|
+| 8 million of 64 B | **143 to 144** | 134 |
+| 900,000 of 4 KB | **4,407 to 4,426** | 5,245 |
+| The same, with every idle thread told to give its memory back | 4,382 to 4,395 | 5,243 |
+
+In both of the first rows about 100 MB lies beyond what the table takes alone. That weighs less in a larger node, as the 131 to 136 B with 32 million show. The last row won back a quarter of it, and was not kept.
+For 4 KB the floor of this layout is about 3%: 1% for the tag and the index, and 1.8% for the fit of pages in the allocator's blocks. [Other sizes of page](packed-table.md) were worse.

@@ -62,7 +62,7 @@ Queues reach 300 to 430 packets, writes take 200 ms, and the reads that meet the
 
 Resting after each page, for three or eight times the witness's queue, left the worst p99 at 99 and 107 ms. **Two of those three runs failed reads, 14 and 741,** and the second had a p99 of 1.5 s.
 They also had the longer dial window. The rest is not the whole cause: without it, six returns failed 3 reads in one run, and another had a p99 of 704 ms.
-Our guess, untested, is the pacer. It starts at full speed, and once a page is 100 ms late it asks for more, which lengthens the queue that made it late.
+Our guess, untested, is the pacer. It starts at full speed, and once a page is 100 ms late it asks for more, which lengthens the queue that made it late. [A later study](page-window.md) found the causes.
 
 ## A deploy
 

@@ -9,3 +9,4 @@ So the import had probably left a member behind. The failed run kept no logs, so
 The script now waits until the links are at rest, and its scan, links and verdict are unchanged.
 
 **The other case is open.** A catch-up that fills narrow links gets a scan refused, and we have not traced which request gives up. Add `--missed=20000` to the script to see it.
+With [the page window](page-window.md), the node answered in both of two runs, but the proxy still refused.

@@ -183,7 +183,10 @@ def test_new_keys_arrive_through_the_secrets_with_no_restart_and_no_failed_reque
 
 def test_a_planned_full_stop_keeps_the_data(release):
     release.pawl("stop")
-    run("kubectl", "delete", "pods", "--selector=app.kubernetes.io/instance=pawl,pawl/node")
+    before = len(release.pods.started)
+    # kubectl's own wait may never end if a pod is replaced at once by one of the same name.
+    run("kubectl", "delete", "pods", "--selector=app.kubernetes.io/instance=pawl,pawl/node", "--wait=false")
+    until("every node's new pod", lambda: len(release.pods.started) == before + len(NODES))
     release.pawl("resume")
     assert release.pawl("get", "key") == "current"
 

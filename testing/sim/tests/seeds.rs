@@ -20,6 +20,17 @@ fn a_register_may_be_called_lost_if_it_was_when_the_request_began() {
     pawl_sim::simulate(646_237, false);
 }
 
+/// This and the next are in journal/release-suites.md.
+#[test]
+fn a_ledger_is_refused_for_an_order_of_the_lost_one_that_it_replaced() {
+    pawl_sim::simulate(930_226, false);
+}
+
+#[test]
+fn a_listing_waits_by_its_nodes_clock() {
+    pawl_sim::simulate(109_148, false);
+}
+
 #[test]
 fn a_seed_decides_its_whole_run() {
     for seed in 0..10 {

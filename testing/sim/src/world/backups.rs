@@ -17,6 +17,8 @@ pub struct Backups {
     pub unvouched: Vec<Epoch>,
     /// Since the last vouch.
     pub has_readmitted: bool,
+    /// The highest that a lost ledger had issued.
+    lost_ballot: Epoch,
 }
 
 impl World {
@@ -61,9 +63,19 @@ impl World {
             self.trace(format_args!("the newest ledger of shard {shard} is lost"));
             ledger.catch_up(&reports, self.plan.is_clone_safe);
             let desk = self.desk(shard);
-            (desk.ledger, desk.backups) = (ledger, Backups::default());
+            let lost_ballot = desk.ledger.last_ballot().max(desk.backups.lost_ballot);
+            (desk.ledger, desk.backups) = (ledger, Backups { lost_ballot, ..Backups::default() });
             self.coverage.hit(Mark::LedgerLost);
         }
+    }
+
+    /// The ledger in use may be refused only for an order of a lost one, which no member showed when it caught up.
+    pub fn catch_up_again(&mut self, shard: ShardId, reports: &[(NodeId, Report)]) {
+        let (is_clone_safe, desk) = (self.plan.is_clone_safe, self.desk(shard));
+        let unseen = desk.ledger.last_ballot() + 1..=desk.backups.lost_ballot;
+        desk.ledger.catch_up(reports, is_clone_safe);
+        let is_explained = unseen.contains(&desk.ledger.last_ballot());
+        assert!(is_explained, "the newest ledger was taken for an old one");
     }
 }
 

@@ -97,9 +97,14 @@ impl World {
     ) -> (Ticket, ShardId, Operation) {
         let (ticket, shard, operation) = self.oracle.on_request(node, key, intent);
         if let Operation::List { .. } = operation {
-            self.listings.insert(ticket, self.agenda.now());
+            self.listings.insert(ticket, (node, self.time_at(node)));
         }
         (ticket, shard, operation)
+    }
+
+    /// By a node's clock, which may jump, or else the true time.
+    fn time_at(&self, node: Option<NodeId>) -> pawl_core::Micros {
+        node.map_or(self.agenda.now(), |id| self.clock(id))
     }
 
     pub fn take_outcomes(&mut self, id: NodeId) {
@@ -126,10 +131,9 @@ impl World {
         let is_forgotten = *outcome == Outcome::Read(None) && self.oracle.had_a_record(ticket);
         self.coverage.add(Mark::ReadForgotten, is_forgotten.into());
         let shard = self.oracle.on_outcome(ticket, outcome);
-        let has_queued = self
-            .listings
-            .remove(&ticket)
-            .is_some_and(|began| self.agenda.now() - began >= DEADLINE - BRIEF_WAIT);
+        let has_queued = self.listings.remove(&ticket).is_some_and(|(node, began)| {
+            self.time_at(node).abs_diff(began) >= DEADLINE - BRIEF_WAIT
+        });
         self.coverage.hit(match outcome {
             Outcome::Read(_) => match self.true_state(shard) {
                 ShardState::ReadOnly if self.do_replicas_suffice(shard, None) => Mark::ReadInOutage,

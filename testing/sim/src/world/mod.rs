@@ -80,8 +80,8 @@ struct World {
     clients: Vec<Client>,
     /// Those who have asked a coordinator to run an operation.
     callers: Vec<Caller>,
-    /// When each open listing began.
-    listings: BTreeMap<Ticket, Micros>,
+    /// Where and when each open listing began.
+    listings: BTreeMap<Ticket, (Option<NodeId>, Micros)>,
     /// Copies of every disk, each set taken at one moment.
     snapshots: Vec<Vec<Image>>,
     /// For each shard, every report that might yet be passed off as current.

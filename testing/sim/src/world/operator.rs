@@ -218,9 +218,7 @@ impl World {
             Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::FailingDisks | Obstacle::Resetting) => {}
-            Step::Blocked(Obstacle::OldLedger) => {
-                panic!("the newest ledger was taken for an old one")
-            }
+            Step::Blocked(Obstacle::OldLedger) => self.catch_up_again(shard, reports),
             Step::Blocked(Obstacle::NotAdmitted) => {
                 self.desk(shard).stronger_remedy = Some(Goal::Readmit)
             }

@@ -1,6 +1,6 @@
 # Runs of the independent check
 
-These are the tables of [the independent check](../docs/verification.md) at earlier commits. [Its findings](independent-check.md) have their own page.
+These are the tables of [the independent check](../docs/verification.md), at the release and at earlier commits. [Its findings](independent-check.md) have their own page.
 
 ## What it does
 
@@ -27,6 +27,97 @@ It starts second copies of nodes, and chooses which copy each caller reaches.
 
 Some trials are *controls*. They do what the documents say will break the promises, and pass only if the judge notices. Before every run, the
 judge must also reject 25 doctored histories, and agree with trying every order on 20,000 small random ones.
+
+## Release 0.4.0
+
+These are of commit 6ea23afd, with the default seed, from one run of 40 minutes on 16 cores. For most of it the simulator ran on those cores too, at idle priority.
+**218 of 224 trials passed, and no answer was wrong.** The six that failed were not played again. In each, writes got an error where the trial allows none:
+
+| Trial | What failed | When |
+|---|---|---|
+| `grow-and-shrink` on racks, safe-zones and leased-racks | Three, two and one writes were `UNCERTAIN` | In a move, with no fault |
+| `change-rules:w4` | Five operations were `UNCERTAIN`. One was in a run at 66b76b02 | In a move, with no fault |
+| `rack-outage:racks` | One `SET` was `UNCERTAIN` | 2.4 s after the rack's restart |
+| `rolling-restart:zones` | One `SET` got `TRYAGAIN`, after 0.4 s | Just after another node's clean stop |
+
+The uncertain writes were to keys that other clients write too, and ended after 0.15 to 0.8 s, so none ran out of time. The cause has not been traced.
+We suspect that such a write is outbid, and that members who have just joined or recovered cannot tell it whether its first attempt took effect.
+
+Of [the 11 trials that failed at 3fe51b93](audit-failures.md), ten passed. `grow-and-shrink:safe-zones` now reaches every stage, and failed only as above.
+
+| Promise | Test | Operations checked | Faults injected | Result |
+| --- | --- | --- | --- | --- |
+| **An acknowledged write is never lost, and each register is linearizable** | All 210 histories | 17,803,212, with 3,739,473 acknowledged writes | Kills 3,707, clean stops 53, replaced disks 2,226, pauses 275, cuts 536, slow links 1,200, killed commands 183, clones 30, forged files 8, resets 80, nodes added 136, nodes retired 114 | Pass |
+| That holds by every way of connecting | All 210 histories | Answered: 9,729,697 by nodes, 763,805 in cluster mode, 5,647,544 by proxies and 27,360 by the command line. 2,283,130 were in `MGET`s | The same | Pass |
+| A refused write never takes effect, and an uncertain one at most once | All 210 histories | 1,076,431 refused and 79,628 uncertain writes | The same | Pass |
+| **A shard serves within 10 s of the last fault** | Every scenario that heals | 616 returns to service | The same | Pass, in 6.4 s at worst |
+| Any state folder is safe to restart on | `bad-disks` on w4, w3, racks, leased-racks | 190,722 | Kills 48, replaced disks 48 | Pass |
+| A restarted member serves nothing until it has recovered | `lone-restart` on w4, w3, notaries, racks, leased-notaries, leased-racks | 353,779 | Kills 29, replaced disks 5, cuts 12 | Pass |
+| An acknowledged write beats a stale majority | `stale-majority` on w4, w3, notaries, racks, leased-notaries, leased-racks | 192,635 | Kills 21, replaced disks 19, pauses 9, cuts 6 | Pass |
+| Two notaries, or two replicas, are enough to heal a shard | `near-the-bound` on notaries, racks | 150,473 | Kills 48, replaced disks 29 | Pass |
+| A write made in an outage survives the rollback of its disks | `write-in-outage` on notaries, racks | 96,228 | Kills 30, replaced disks 16 | Pass |
+| Restarts in the middle of recovery are safe | `restart-loop` on w4, w3, notaries, racks, zones, leased-notaries, leased-racks, leased-zones | 408,596 | Kills 376, replaced disks 234, slow links 8 | Pass |
+| Within the bound, a shard heals from any faults | `random-faults` on w4, w3, notaries, racks, zones, safe-w4, safe-w3, safe-racks, safe-zones, leased-notaries, leased-racks, leased-zones | 999,154 | Kills 507, replaced disks 319, pauses 37, cuts 163, slow links 66 | Pass |
+| What is left serves exactly as the quorums say | `quorums` on w4, w3, notaries, racks, zones, leased-notaries, leased-racks, leased-zones | 901,708 | Kills 31, replaced disks 16, pauses 100 | Pass |
+| The loss of a rack fails no request elsewhere | `rack-outage` on w4, racks, zones, safe-racks, safe-zones, leased-racks, leased-zones | 689,769 | Kills 19, replaced disks 19, pauses 19, cuts 14 | **Failed** on racks |
+| Nodes restarted one at a time fail no request elsewhere, and `--can-stop` is right | `rolling-restart` on w4, notaries, zones, safe-w4, safe-zones, leased-notaries, leased-zones | 685,531 | Clean stops 53 | **Failed** on zones |
+| A node that is cut off refuses at once | `cut-off` on w4, notaries, zones, leased-notaries, leased-zones | 134,648 | Cuts 5 | Pass |
+| An outage that spares the writer's node leaves its registers readable | `surviving-writer` on w4, w3 | 217,461 | Kills 10, replaced disks 10, pauses 10, slow links 8 | Pass |
+| The same holds if that node has no replica | `outside-writer` on w4, w3 | 197,715 | Kills 10, replaced disks 10, pauses 10, slow links 8, nodes added 2 | Pass |
+| Many reads of one key through one proxy see each rotation in time | `hot-key` on w4, w3, zones, leased-zones | 317,660 | Slow links 64 | Pass |
+| No answer is wrong, however fast nodes restart | `no-bound` on w4, w3, notaries, racks, zones, leased-notaries, leased-racks, leased-zones | 210,048 | Kills 444, replaced disks 402, slow links 8 | Pass |
+| Exactly the shards past the bound halt, and a salvage loses nothing | `past-the-bound` on w4, w3, notaries, racks, zones | 422,540 | Kills 99, replaced disks 51 | Pass |
+| Old or empty disks that agree are not believed | `all-restart` on w4, w3, notaries, racks, leased-notaries, leased-racks | 277,837 | Kills 126, replaced disks 131 | Pass |
+| A resume needs one true disk, and refuses without it | `stop-and-resume` on w4, w3, notaries, racks, safe-racks, leased-notaries, leased-racks | 206,647 | Kills 50, replaced disks 64 | Pass |
+| A stop's disks are good for one resume | `hidden-resume` on w4, w3, racks, leased-racks | 197,606 | Kills 52, replaced disks 52, cuts 4, slow links 4 | Pass |
+| An interrupted salvage can be run again | `broken-salvage` on w4, w3, notaries, zones, leased-notaries, leased-zones | 294,236 | Kills 308, replaced disks 21, slow links 36 | Pass |
+| A salvage that never finished spoils no later one | `mistaken-salvage` on w4, w3, racks | 211,373 | Kills 36, replaced disks 25, slow links 3 | Pass |
+| A value that is on no disk comes back from the notaries | `lost-registers` on notaries, racks | 129,895 | Kills 28, replaced disks 20, pauses 10 | Pass |
+| Values outlive five empty disks, also after a stop, a salvage and a move | `all-lost` on notaries, racks | 201,728 | Kills 48, replaced disks 39, pauses 10, nodes added 2, nodes retired 2 | Pass |
+| No value depends on the one disk that has it | `last-disk-away` on notaries, racks | 168,697 | Kills 22, replaced disks 16, pauses 2 | Pass |
+| No old disk undoes a reset | `reset` on w4, w3, notaries, racks, leased-notaries, leased-racks | 880,121 | Kills 133, replaced disks 70, cuts 12, resets 12 | Pass |
+| A reset in a split network finishes with a write quorum, or changes nothing | `reset-in-partition` on w4, racks | 230,876 | Cuts 4, resets 2 | Pass |
+| A reset cannot be replayed | `held-reset` on w4, notaries, zones, leased-notaries, leased-zones | 611,881 | Cuts 30, slow links 30, killed commands 30, resets 30 | Pass |
+| A proxy's late copy of a write cannot undo a reset | `held-write` on w4, racks, leased-racks | 334,922 | Resets 15 | Pass |
+| Moves fail no request, and can be interrupted or called off | `grow-and-shrink` on w4, w3, notaries, racks, zones, safe-w4, safe-zones, leased-notaries, leased-racks, leased-zones | 1,086,368 | Kills 33, replaced disks 28, slow links 30, killed commands 30, nodes added 30, nodes retired 30 | **Failed** on racks, safe-zones, leased-racks |
+| Restarts, a reset, a stop and a salvage are safe at each stage of a move | `halt-in-move` on w4, w3, notaries, racks, leased-notaries, leased-racks | 1,405,818 | Kills 236, replaced disks 129, slow links 18, killed commands 18, resets 18, nodes added 18, nodes retired 18 | Pass |
+| A manifest that is delivered late restarts no move | `held-move` on w4, notaries, zones | 447,836 | Kills 60, replaced disks 35, cuts 9, slow links 9, killed commands 9, nodes added 9 | Pass |
+| Retired nodes answer nothing, even all together on their old disks | `old-cluster` on w4, w3, notaries, racks | 255,983 | Kills 45, replaced disks 40, pauses 4, cuts 20, nodes added 26, nodes retired 26 | Pass |
+| Nodes that are rolled back to before the others were added still heal | `first-manifest` on w4, notaries | 68,003 | Kills 4, replaced disks 3, nodes added 9, nodes retired 9 | Pass |
+| A cluster gains and gives up racks and notaries while it serves | `change-rules` on w4 | 66,325 | Kills 7, replaced disks 7, nodes added 3 | **Failed** on w4 |
+| Moves are safe amid random faults | `random-moves` on w4, w3, notaries, racks, zones, leased-notaries, leased-racks, leased-zones | 1,707,153 | Kills 699, replaced disks 302, pauses 54, cuts 202, slow links 904, killed commands 94, nodes added 24, nodes retired 24 | Pass |
+| A watcher gets the last value within 2 s or an error, and never an older one | `watches` on w4, racks, leased-racks | 449,894 | Kills 22, replaced disks 12, pauses 10, cuts 6, resets 3, nodes added 3, nodes retired 3 | Pass |
+| Limits, unsupported commands, listings, logins and sealed disks are as documented | `contract` on w4, zones | 270,194 | None | Pass |
+| A clone that too few have admitted completes no write | `clone` on safe-w4 | 43,395 | Kills 1, cuts 1, clones 1 | Pass |
+| An old copy is in no quorum once its clone is admitted | `admitted-clone` on safe-w4, safe-w3 | 177,902 | Kills 3, cuts 6, clones 3, nodes added 4 | Pass |
+| That holds if the other replica has since been rolled back | `forgotten-clone` on safe-w4 | 53,838 | Kills 2, replaced disks 1, cuts 2, clones 1 | Pass |
+| That holds for a notary | `cloned-notary` on safe-notaries, safe-racks | 83,878 | Kills 2, cuts 4, clones 2 | Pass |
+| That holds for a whole rack | `cloned-rack` on safe-racks | 80,488 | Kills 3, cuts 3, clones 3, nodes added 2 | Pass |
+| That holds for a newcomer, in the handover of a move | `cloned-in-handover` on safe-w4 | 110,645 | Kills 1, cuts 3, slow links 1, killed commands 1, clones 1, nodes added 3, nodes retired 1 | Pass |
+| A newcomer's old copy does not cross to the new side | `cloned-newcomer` on safe-w4 | 67,316 | Kills 1, cuts 1, slow links 1, killed commands 1, clones 1, nodes added 1, nodes retired 1 | Pass |
+| Two copies that both reach their peers give no wrong answer | `duel` on safe-w4, safe-racks | 109,553 | Kills 8, cuts 4, clones 8 | Pass |
+| A revocation is confirmed only if it shuts out the old copy too | `clone-and-revocation` on safe-w4 | 129,524 | Kills 1, cuts 3, clones 1 | Pass |
+| A true word to `readmit` lets in no clone, and revives no old copy | `clone-and-readmit` on safe-w4 | 62,181 | Kills 5, replaced disks 4, cuts 3, clones 1 | Pass |
+| A stop and a resume revive no old copy | `clone-and-stop` on safe-w4 | 80,429 | Kills 1, cuts 3, clones 1 | Pass |
+| Past the bound a shard says why it does not write, and `readmit` loses nothing | `readmission` on safe-w4, safe-notaries, safe-racks, safe-zones | 231,520 | Kills 33, replaced disks 20 | Pass |
+| The option can be turned on and off at a stop, and no old disk or salvage turns it off | `change-of-mind` on w4 | 82,544 | Kills 12, replaced disks 6 | Pass |
+| With leases, a node or a rack can be replaced while it runs | `replaced-while-running` on leased-notaries, leased-racks, leased-zones | 163,789 | Kills 7, cuts 6, clones 7 | Pass |
+| With leases, half of the votes wait for `readmit`, which loses nothing | `lapsed-leases` on leased-zones | 32,189 | Kills 5, replaced disks 5 | Pass |
+| A revoked password stays revoked, whatever is rolled back | `revocation` on w4, notaries, zones, leased-notaries, leased-zones | 316,923 | Kills 20, replaced disks 10, cuts 10 | Pass |
+| The read-only folder changes nothing, and can be shut out | `observer` on w4, zones | 57,156 | Kills 9, replaced disks 5 | Pass |
+| A node does not start on a manifest or a list of users that the host has edited | `forgeries` on w4, zones | 73,453 | Kills 8, forged files 8 | Pass |
+| Overload is shed, and silent strangers keep no peer out | `floods` on w4, w3 | 153,145 | Kills 2, replaced disks 2, slow links 2 | Pass |
+| A node flushes what it loads before it serves | `copied-disk` on w4 | 21,284 | Kills 2, replaced disks 1 | Pass |
+| The check sees a stale read in a default cluster | `clone` on w4 | 22,799 | Cuts 1, clones 1 | Caught in 100 registers |
+| The check sees a stale read in a default cluster | `admitted-clone` on w4, w3 | 46,566 | Cuts 6, clones 3, nodes added 4 | Caught in 53 / 176 registers |
+| The check sees a stale read in a default cluster | `forgotten-clone` on w4 | 13,771 | Kills 1, replaced disks 1, cuts 2, clones 1 | Caught in 39 registers |
+| The check sees a stale read in a default cluster | `cloned-notary` on notaries, racks | 25,520 | Cuts 4, clones 2 | Caught in 22 / 22 registers |
+| The check sees a stale read in a default cluster | `cloned-rack` on racks | 22,001 | Cuts 3, clones 3, nodes added 2 | Caught in 113 registers |
+| The check sees a stale read in a default cluster | `cloned-in-handover` on w4 | 37,334 | Cuts 3, slow links 1, killed commands 1, clones 1, nodes added 3 | Caught in 54 registers |
+| The check sees a stale read in a default cluster | `cloned-newcomer` on w4 | 31,201 | Cuts 1, slow links 1, killed commands 1, clones 1, nodes added 1, nodes retired 1 | Caught in 52 registers |
+| The check sees a stale read in a default cluster | `clone-and-stop` on w4 | 35,675 | Cuts 2, clones 1 | Caught in 206 registers |
+| The check sees a lost write | `old-salvage` on w4, w3, racks | 91,445 | Kills 18, replaced disks 18 | Caught in 335 / 307 / 296 registers |
+| The check sees a stale read after a false word to `readmit` | `false-readmit` on safe-w4 | 27,465 | Cuts 1, clones 1 | Caught in 23 registers |
 
 ## Results on one machine
 

@@ -20,7 +20,7 @@ under `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000`
 | Writes a second | 300,000 | 126 to 203 thousand, against 116 to 135, before the last change to the loops. The final build, on 13 shared cores: 94 to 98 against 89 to 92 |
 | `pipelined` | 1.5 times Redis Cluster's | 0.48 times: 901 to 919 thousand a second against 1,628 to 1,953. [In turns](#pipelined-has-regressed), `3fe51b93` serves over a quarter more. On 16 cores of a busy machine it was 0.23 |
 | `one-core-saturated` | Level | 0.51 times, on 16 cores of a busy machine with `--scale 0.1`: 81 to 145 thousand a second against 239 to 274. The host took up to 6 cores. It was 0.65 to 0.74 |
-| `customer`: read p99; CPU | 1.3; 1.5 times Redis's | 1.9 to 4.3 and 2.4 to 2.7 times, in [runs of 60 s](../docs/benchmarks.md#requests). It was 1.6 to 1.9 and 2.1 to 2.6, in long runs |
+| `customer`: read p99; CPU | 1.3; 1.5 times Redis's | 1.9 to 4.3 and 2.4 to 2.7 times, in [runs of 60 s](release-figures.md#the-last-figures-before-these). It was 1.6 to 1.9 and 2.1 to 2.6, in long runs |
 | The highest rate with read p99 under 2 ms | Twice replicated Valkey's, and ten times etcd's | Two runs of 1 s steps: 212 and 75 thousand a second, against 27 and 31. etcd, through its gateway, held no rate down to 250. That is over the target, but it is two short runs |
 | Packets for a write, in the crowd | 28 | Not measured again. No message was removed |
 | The main job: CPU; read p99 | Well below `3fe51b93` | 116, 120 and 98 against 114, 107 and 90; 3,301, 3,847 and 1,365 against 2,149, 1,932 and 889. The host took up to 0.9 cores from the new build's runs, and 0.3 from the old |
@@ -103,7 +103,7 @@ The price is that a folder can reach 2.25 times its data.
 
 **Spacing the workers' turns slowed writes and saved nothing.** In one run of 45 s each, with the new slack, write p50 was 2,867 with it and 2,287 without, and CPU 55.4 and 54.9. Read p99 was 1,086 and 1,138. [The code](patches/spaced-write-turns.patch) is kept.
 
-With both changes no write failed in [three runs](../docs/benchmarks.md#requests). A checkpoint that was near the limit still ran at the disk's full speed, and write p99 was 10 to 60 ms meanwhile.
+With both changes no write failed in [three runs](release-figures.md#the-last-figures-before-these). A checkpoint that was near the limit still ran at the disk's full speed, and write p99 was 10 to 60 ms meanwhile.
 
 The next three sections use `customer` and `pipelined` on five nodes of four cores. Each table is from one machine, and no two are from the same. No request failed and no answer was wrong.
 

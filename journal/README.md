@@ -56,6 +56,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [What a request costs](request-cost.md): the rooflines, several write loops, and each change's gain.
 - [Where a flood waits](where-a-flood-waits.md): a longer pace, and a client's window that was not kept.
 - [Large recoveries](large-recoveries.md): why reads failed, how loading and copying got faster, and each target for 32 million registers a node.
+- [The page window](page-window.md): why a zone's return and a move failed reads, and how recovery now shares a link.
 - [Floods at full size](floods-at-full-size.md): floods, a zone's return and deploys in the whole crowd, and a proxy's CPU.
 - [A stated round trip](stated-round-trip.md): giving requests more time between distant sites.
 
@@ -103,10 +104,11 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Testing transfers and covers](testing-transfers-and-covers.md): a checksum that hid a value, and a slow second salvage.
 - [Fault runs](fault-runs.md): the scenarios of `pawl chaos`, and their runs at full size.
 - [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
+- [A quarter of the target](quarter-of-the-target.md): 125 million registers and 40,000 clients on 25 machines, and what that changed in recovery.
 - [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.
 - [Testing key rotation](keys-independent-test.md): what independent testing found, and what held.
 - [Testing watches, salvages and large recoveries](testing-watches-and-salvages.md): the same for those.
-- [A scan during a catch-up](scan-during-a-catch-up.md): an open bug that another test met by chance.
+- [A scan during a catch-up](scan-during-a-catch-up.md): an open bug on narrow links.
 - [A test that raced its own pipeline](flaky-pipeline-test.md): why it failed once in CI, and what replaced it.
 
 ## Bugs

@@ -70,7 +70,7 @@ is handed the new manifest, and exits. With those from just before `require-form
 
 ## Results at full size
 
-The latest are of commit `000c7dd`, with one run each, on 28 cores, and with their files in memory. Each checked 6.3 to 8.2 million operations, and found no wrong answer and no lost write.
+[The release's runs](release-suites.md) came later. These are of commit `000c7dd`, with one run each, on 28 cores, and with their files in memory. Each checked 6.3 to 8.2 million operations, and found no wrong answer and no lost write.
 
 | Scenario | Verdict | Serving after, s | Also |
 |---|---|---|---|

@@ -39,7 +39,7 @@ The first whole run, shortly before this commit, found 13 rules that were not be
 
 | Seed | The simulator said | What had happened |
 |---|---|---|
-| 98104, 719218, 930226 | The newest ledger was taken for an old one | The newest had been lost, and a backup had caught up without seeing its last order. When a member showed that order, the backup was rightly refused. The simulator now allows the refusal only for a ballot of the lost ledger |
+| 98104, 719218, 930226 | The newest ledger was taken for an old one | The newest had been lost, and a backup had caught up without seeing its last order. When a member showed that order, the backup was rightly refused. The simulator now allows the refusal only for a ballot up to the lost ledger's highest, and only while no command is unfinished |
 | 109148 | A few requests were too many | A node's clock jumped while a listing waited, so the node refused it as late. The simulator judged the wait by the true time, and now goes by that node's clock |
 
 All four pass with those changes, which draw no random number. The other seeds were not run again.

@@ -54,12 +54,7 @@ impl World {
         );
         self.coverage.hit(Mark::OldLedgerRefused);
 
-        // No member can say what a command that was cut short has left behind.
-        let desk = self.desk(shard);
-        let has_loose_ends = desk.ledger.is_resetting()
-            || desk.backups.has_readmitted
-            || !desk.backups.unvouched.is_empty();
-        if !has_loose_ends && self.dice.chance(0.5) {
+        if !self.has_loose_ends(shard) && self.dice.chance(0.5) {
             self.trace(format_args!("the newest ledger of shard {shard} is lost"));
             ledger.catch_up(&reports, self.plan.is_clone_safe);
             let desk = self.desk(shard);
@@ -71,11 +66,20 @@ impl World {
 
     /// The ledger in use may be refused only for an order of a lost one, which no member showed when it caught up.
     pub fn catch_up_again(&mut self, shard: ShardId, reports: &[(NodeId, Report)]) {
+        assert!(!self.has_loose_ends(shard), "a ledger with unfinished work was refused");
         let (is_clone_safe, desk) = (self.plan.is_clone_safe, self.desk(shard));
         let unseen = desk.ledger.last_ballot() + 1..=desk.backups.lost_ballot;
         desk.ledger.catch_up(reports, is_clone_safe);
         let is_explained = unseen.contains(&desk.ledger.last_ballot());
         assert!(is_explained, "the newest ledger was taken for an old one");
+    }
+
+    /// No member can say what a command that was cut short has left behind.
+    fn has_loose_ends(&mut self, shard: ShardId) -> bool {
+        let desk = self.desk(shard);
+        desk.ledger.is_resetting()
+            || desk.backups.has_readmitted
+            || !desk.backups.unvouched.is_empty()
     }
 }
 

@@ -44,7 +44,20 @@ We timed the commits before and after, alternately and five times each, on 32 ot
 
 The cores waited for the host for 1 to 40 s in a run, so the latencies are too noisy to show a change of 3% either way.
 
+`testing/benchmarks/leases.py stock --rate 40000 --seconds 2` then timed release 0.4.0 in 28 whole rounds, before its time ran out. A round has three new clusters of nine one-core nodes, in a random order. Two have `--trust-single-copies`, and the second of those is the control.
+Their disks were in memory, and another benchmark had the machine's other 16 cores. A change is the median over the rounds, with its 95% interval.
+
+| | Without leases | With | Change | The control's change |
+|---|---|---|---|---|
+| Read p99, µs | 1060 (552-4555) | 878 (639-8919) | -8.1% (-24.7% to +12.6%) | -7.6% (-36.5% to +19.0%) |
+| CPU for a request, µs | 130 (119-137) | 131 (122-136) | +0.8% (+0.0% to +1.6%) | +0.4% (-1.5% to +2.4%) |
+
+**The CPU is within 3%. Read p99 shows no rise, but the noise is still far above 3%.** Eleven earlier rounds on another machine gave +5% for it. Each run follows its preload at once, and that checkpoint may be some of the noise.
+
 Twenty nodes that shared one core, under a closed loop of 8,000 requests, took up to 7 s to answer. A zone restarted empty meanwhile. No lease lapsed. Nor did any while the disks of five nodes hung.
+
+The other conditions have their evidence elsewhere. [No lease lapsed](floods-at-full-size.md) in the crowd's floods or on starved cores, and [independent testing](testing-leases-and-checkpoints.md) found no stale read.
+`clone_reads_stale.py` and the two `replaced_node_` scripts are in `testing/bugs/mended`. `tools/cli/tests/processes/leases.rs` resumes an older cluster, and the alert is `PawlLeaseLapsed`.
 
 ## A voter that missed a readmission
 
@@ -68,7 +81,7 @@ One run each of `pawl chaos NAME --size full` at `d5b9548e`, with default settin
 | `zone-outage` | 2.0 s | Passed, with 262 ms |
 | `stale-majority` | 0.7 s | Passed |
 
-`restart-loop` and the full narrowed crowd were not run.
+`restart-loop` and the full narrowed crowd were not run at that commit.
 
 ### The two failed reads
 

@@ -73,6 +73,30 @@ These three came together, so what each gains alone is not known.
 **The aim of raising read p99 by under 10% is not shown.** It rose by more in 9 of these 14 pairs, and fell in the other 5. The runs without watches differ among themselves by far more than 10%, so this needs a quiet machine.
 Two runs had reads wait for seconds, one with watches and one without. In the second a write took 4.4 s, and the load's reads wait behind its writes, so a stall of the shared disk is the likely cause. The first failed 11,047 reads and did not record its writes.
 
+### Spreading the work
+
+A profile of a node at rest showed why reads would suffer. Its worker had 51 bursts of 0.7 to 4 ms in 5 s. These changes came together, and left 6:
+
+- Each shard has its own phase of the second, and timeouts wait for those phases.
+- A repeated list of keys finds each register from the one before it.
+- Interests are encoded with one copy, hold 4,096 hashes, and merge into a bitmap. They used to give up at 1,024, and then every write sent hints.
+
+Then timeouts of 10 s or more were left to the regular rounds. That makes a third as many rounds as at first, and the price is an empty reply that comes up to 1.2 s late, where it was 0.7.
+Small phases cost more CPU through proxies, since their rounds go to different nodes and shared no packets. Phases five times as large cut 21,700 segments a second to 6,800.
+
+`watches.py million million-through-proxies --rounds 6` timed release 0.4.0 on 16 cores, with disks in memory, while another benchmark had the other 16. Each round has two runs without watches, of which one is the control. Intervals are 95%.
+
+| | Cores at the busiest node, at rest | Bytes a watch | Read p99 in µs, without | With | Change | The control's change | Cores stolen |
+|---|---|---|---|---|---|---|---|
+| At the nodes | 0.057 to 0.067 | 95 to 112 | 1,474 (947 to 4,643) | 812 (624 to 2,649) | -49% (-63 to +71) | -23% (-85 to +613) | 0.21 |
+| Through ten proxies | 0.043 to 0.047 | -92 to -57 | 1,192 (782 to 2,283) | 625 (526 to 741) | -44% (-72 to -31) | -44% (-63 to -1) | 0.04 |
+
+**This does not show the 10% either.** Watches cannot speed reads up, so the pairs were biased. The runs without watches began straight after the preload, and the others 15 s later. The script now waits as long in both, but has not been run since.
+Against the very best run without watches, the median run with them is 14% higher at the nodes and 8% higher through proxies.
+The nodes also gave back the preload's memory meanwhile, as the negative bytes show. So a watch at a node may take up to 92 bytes more than the table says.
+
+`testing/clients/test_watches.py` covers stock clients, limits, prefixes and revocation. The audit's `watches` trial and [independent testing](testing-watches-and-salvages.md) cover faults. No test runs the Go and Java examples.
+
 ## What is left
 
 - A thread sends a follow for each watched shard each second. That is cheap for a few keys, or a few threads. 100,000 proxies that each watched 100 shards would send ten million a second. Registering them at one node would be the cure.

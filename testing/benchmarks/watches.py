@@ -220,6 +220,9 @@ def million(site: clusters.Site, options: argparse.Namespace, proxy_count: int, 
         paired.preload(pawl)
         ports = stack.enter_context(proxies(pawl, proxy_count)) if proxy_count else [*map(pawl.port, pawl.nodes)]
         selector = stack.enter_context(selector_of([]))
+        if not count:
+            # As long as the watches take to set up, since the preload's checkpoint slows the reads that follow it.
+            time.sleep(PawlWatcher.timeout_ms / 1000 + 2 + IDLE_SECONDS)
         at_rest = watch_million(pawl, ports, count, selector) if count else {}
         figures = paired.measure(pawl, 63_000, options.seconds, "--connections=2000", wait=functools.partial(serve_for, selector))
         watchers = [it.data for it in selector.get_map().values()]

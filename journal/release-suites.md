@@ -8,7 +8,7 @@ The simulator ran on the same cores at idle priority. **No suite found a wrong a
 | `testing/audit/run` | 218 of 224 trials passed. [Six failed](audit-runs.md#release-040), each for a few writes that got an error |
 | `testing/mutations/run` | All 510 removals were caught, in 13 minutes on four cores |
 | `testing/mutations/trusting-build` | Convicted in all five scenarios |
-| The simulator | **About 529,000 seeds ran, and not a million:** those below 180,000 and from 650,000 up, but for about 800. Four [failed](#the-seeds), for faults of the simulator |
+| The simulator | Just over a million seeds ran. Four [failed](#the-seeds), for faults of the simulator. Those from 180,000 to 650,000, the thousand from each failure on, and 2,000 from a million on ran after it was mended |
 | `testing/fuzz/run 60` | 18 targets took 5.2 million inputs, and none failed |
 | What earlier releases stored | All 21 tests passed |
 | `testing/packages/run` | 13 of 15 passed. One [hung in `kubectl`](#the-packages) and spoilt the next. Both passed once the test was mended |
@@ -42,7 +42,7 @@ The first whole run, shortly before this commit, found 13 rules that were not be
 | 98104, 719218, 930226 | The newest ledger was taken for an old one | The newest had been lost, and a backup had caught up without seeing its last order. When a member showed that order, the backup was rightly refused. The simulator now allows the refusal only for a ballot up to the lost ledger's highest, and only while no command is unfinished |
 | 109148 | A few requests were too many | A node's clock jumped while a listing waited, so the node refused it as late. The simulator judged the wait by the true time, and now goes by that node's clock |
 
-All four pass with those changes, which draw no random number. The other seeds were not run again.
+All four pass with those changes, which draw no random number. The seeds that had passed were not all run again.
 
 A seed took 43 ms, so a million need 12 hours of CPU. The profile is flat, apart from 12% for reports and 11% for follow-ups. These are single runs of 300 seeds on a busy machine:
 

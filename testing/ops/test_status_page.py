@@ -58,6 +58,8 @@ def test_notaries_and_lost_registers_are_shown(cluster, page):
     expect(page.locator(".shard").first.locator(".lost")).to_be_visible()
     expect(page.locator("#totals div", has_text="lost registers").locator("dd")).to_have_text("1")
     assert "secret" not in page.content()
+    # The page goes on polling, and a handler that outlived it would fail the next test.
+    page.unroute_all(behavior="wait")
 
 
 @pytest.mark.parametrize("cluster", [WITH_NOTARIES], indirect=True)

@@ -357,6 +357,11 @@ impl Session {
         self.direct.as_ref().map_or(self.pipeline.step_count(), |direct| direct.unanswered())
     }
 
+    /// Whether its client is the library, which follows a node's advice.
+    pub fn is_direct(&self) -> bool {
+        self.direct.is_some()
+    }
+
     /// Whether no login is in force, as of the last request.
     pub fn is_anonymous(&self) -> bool {
         self.connection.login.require().is_err()

@@ -44,6 +44,28 @@ pub fn is_delivering(socket: &impl AsFd) -> bool {
             || (info.tcpi_unacked > 0 && info.tcpi_ca_state != UNTROUBLED))
 }
 
+/// How far the bytes that were written to a socket have got.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery {
+    pub bytes_acked: u64,
+    /// Those that have left, and are not acknowledged.
+    pub segments: u32,
+    pub has_unsent: bool,
+    pub least_round_trip: Micros,
+}
+
+impl Delivery {
+    pub fn of(socket: &impl AsFd) -> Delivery {
+        let info = tcp_info(socket);
+        Delivery {
+            bytes_acked: info.tcpi_bytes_acked,
+            segments: info.tcpi_unacked,
+            has_unsent: info.tcpi_notsent_bytes > 0,
+            least_round_trip: info.tcpi_min_rtt.into(),
+        }
+    }
+}
+
 /// All zero if the call fails. Neither the standard library, `rustix` nor `socket2` has it.
 #[allow(unsafe_code)]
 fn tcp_info(socket: &impl AsFd) -> libc::tcp_info {

@@ -4,6 +4,7 @@ mod address_round;
 mod buffers;
 mod follow_ups;
 mod listener;
+mod reply_wait;
 mod requests;
 mod stalls;
 mod watching;
@@ -23,6 +24,7 @@ use slab::Slab;
 use self::address_round::AddressRound;
 use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
+use self::reply_wait::ReplyWait;
 use self::requests::{Purpose, Requests};
 use self::stalls::Stalls;
 use crate::connection::Client;
@@ -48,6 +50,7 @@ pub(crate) struct Clients {
     all: Slab<Client>,
     slow_clients: SlowClients,
     stalls: Stalls,
+    reply_wait: ReplyWait,
     worker: usize,
     registry: Registry,
     /// Counts the clients placed anew, to deal them out evenly.
@@ -74,6 +77,7 @@ impl Clients {
             all: Slab::new(),
             slow_clients: SlowClients::new(BUDGET_BYTES),
             stalls: Stalls::default(),
+            reply_wait: ReplyWait::default(),
             worker: worker.into(),
             registry,
             dealt: 0,
@@ -208,7 +212,9 @@ impl Clients {
             self.on_replies(slot, unsent, exchange.links.now);
         }
         if arrivals > 0 {
-            self.requests.meter().count_arrivals(arrivals, exchange.links.now - last_came_at);
+            let now = exchange.links.now;
+            let wait = self.reply_wait.least(now).max(now - last_came_at);
+            self.requests.meter().count_arrivals(arrivals, wait);
         }
     }
 
@@ -287,6 +293,7 @@ impl Clients {
                 self.touch(slot);
             }
         }
+        let mut answered = None;
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
             // When the number of workers changes, a client moves only to a newcomer or from one
@@ -305,6 +312,9 @@ impl Clients {
             let is_sent = until.is_none() && client.send();
             if is_sent {
                 self.buffers.take_back(&mut client.output);
+                if answered.is_none() && unsent > 0 && client.session.is_direct() {
+                    answered = Some(slot);
+                }
             }
             let lag = client.lag(needs_login, is_sent, client.output.len() < unsent, now);
             let filled = lag.filter(|lag| !is_sent && lag.since == now);
@@ -337,6 +347,10 @@ impl Clients {
             }
         }
         self.requests.send_writes();
+        if let Some(slot) = answered.filter(|_| self.reply_wait.wants_a_reply(now)) {
+            let delivery = |slot| Some(self.all.get(slot)?.stream.as_ref()?.delivery());
+            self.reply_wait.on_reply(slot, delivery, self.node.now());
+        }
         let mut with_values = None;
         while let Some(mut slot) = self.slow_clients.overdue(now) {
             let client = &mut self.all[slot];

@@ -108,6 +108,10 @@ impl Stream {
         self.unsent_bytes() > 0 || pawl_trust::is_delivering(&self.socket)
     }
 
+    pub fn delivery(&self) -> pawl_trust::Delivery {
+        pawl_trust::Delivery::of(&self.socket)
+    }
+
     /// Whether [`Stream::read`] may find something. No event will say so again.
     pub fn is_readable(&self) -> bool {
         self.readable

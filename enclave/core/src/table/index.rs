@@ -38,8 +38,8 @@ impl Prefix {
 }
 
 impl Index {
-    pub fn new() -> Index {
-        Index { entries: Vec::new(), starts: [0; CELLS + 1] }
+    pub fn with_capacity(entries: usize) -> Index {
+        Index { entries: Vec::with_capacity(entries), starts: [0; CELLS + 1] }
     }
 
     pub fn len(&self) -> usize {

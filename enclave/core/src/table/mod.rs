@@ -313,17 +313,8 @@ impl Table {
 
     /// Puts back a segment that has been taken out, as the two halves of a range that has all its registers.
     fn put_halves(&mut self, segment: &Segment, range: HashRange) {
-        for range in range.split(1) {
-            let mut half = Segment::new(range);
-            let slots = segment.slots(range.positions(), &self.secrets);
-            for (register, digests) in
-                self.secrets.with_digests(slots.map(|it| segment.register(it)))
-            {
-                half.add(self.position(register.key()), &register, digests, &self.secrets);
-            }
-            if half.len() > 0 {
-                self.segments.put(Arc::new(half));
-            }
+        for half in segment.split(range, &self.secrets).filter(|it| it.len() > 0) {
+            self.segments.put(Arc::new(half));
         }
     }
 }

@@ -89,6 +89,18 @@ impl Records {
         self.pages.append(head, parts.body)
     }
 
+    /// With no record, but with the same numbers for shapes and passwords.
+    pub fn emptied(&self) -> Records {
+        let (shapes, passwords) = (self.shapes.clone(), self.passwords.clone());
+        Records { shapes, passwords, ..Records::default() }
+    }
+
+    /// Adds a record of those from which these were [emptied](Records::emptied), byte for byte.
+    pub fn copy(&mut self, from: &Records, address: Address, record: &Packed) -> Address {
+        let head = &from.pages.rest_of_page(address)[..record.body_at - address];
+        self.pages.append(head, &from.pages.read(record.body_at, record.body_bytes))
+    }
+
     /// Returns the bytes that the record took.
     pub fn discard(&mut self, address: Address) -> usize {
         let Packed { body_at, body_bytes, .. } = self.get(address);

@@ -1,11 +1,13 @@
 //! A run of bytes in pages of one size, so that a page which any shard frees fits every other's need.
 
 use std::borrow::Cow;
+use std::hint::black_box;
 use std::iter::repeat_n;
 use std::sync::Arc;
 
 /// With its reference counts, a page is 7 KiB. mimalloc fits nine of those in 64 KiB, but only seven of 8 KiB.
 const PAGE_BYTES: usize = (7 << 10) - 2 * size_of::<usize>();
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Counts bytes from the beginning of the first page.
 pub(super) type Address = usize;
@@ -26,6 +28,12 @@ impl Pages {
     /// From this address to the end of its page.
     pub fn rest_of_page(&self, address: Address) -> &[u8] {
         &self.pages[address / PAGE_BYTES][address % PAGE_BYTES..]
+    }
+
+    /// Loads them in order, which is many times as fast as to miss the cache at each record.
+    pub fn touch_all(&self) {
+        let lines = self.pages.iter().flat_map(|page| page.iter().step_by(CACHE_LINE_BYTES));
+        black_box(lines.fold(0, |sum, byte| sum ^ byte));
     }
 
     pub fn read(&self, address: Address, length: usize) -> Cow<'_, [u8]> {

@@ -7,7 +7,9 @@ use smallvec::SmallVec;
 
 use super::digest::{Digest, Digests, Secrets, Totals};
 use super::index::{CELL_BITS, CELLS, Index, Prefix};
+use super::lanes::LANES;
 use super::packed::{Packed, Records};
+use super::pages::Address;
 use super::range::HashRange;
 use crate::record::Parts;
 use crate::register::{Pending, Register};
@@ -47,7 +49,7 @@ impl Segment {
             range,
             last: 0,
             unsettled,
-            index: Index::new(),
+            index: Index::with_capacity(0),
             records,
             totals,
             cells: [0; CELLS],
@@ -217,6 +219,50 @@ impl Segment {
             register.pending().map(|it| Box::new(Unsettled { pending: it.clone(), digests }));
         let slot = self.find(position, register.key(), secrets);
         register.packed().with_parts(|parts| self.put(slot, position, parts, unsettled));
+        let change = secrets.digests_with_newest(register, digests);
+        self.account(position, Totals::default(), Totals::counts_of(register), change);
+    }
+
+    /// The two halves of a range that has all its registers.
+    pub fn split(&self, range: HashRange, secrets: &Secrets) -> impl Iterator<Item = Segment> {
+        self.records.pages.touch_all();
+        range.split(1).map(|range| {
+            let (mut half, slots) = (Segment::new(range), self.slots(range.positions(), secrets));
+            (half.records, half.index) =
+                (self.records.emptied(), Index::with_capacity(slots.len()));
+            let mut group = Vec::with_capacity(LANES);
+            for first in slots.clone().step_by(LANES) {
+                group.clear();
+                group.extend((first..slots.end.min(first + LANES)).map(|it| self.register(it)));
+                let digests =
+                    secrets.digests_of_each(group.iter().map(|it| (it.key(), it.newest_tag())));
+                for ((slot, register), digests) in (first..).zip(&group).zip(digests) {
+                    let address = half.records.copy(
+                        &self.records,
+                        self.index.address(slot),
+                        register.packed(),
+                    );
+                    half.append(register, address, digests, secrets);
+                }
+            }
+            half
+        })
+    }
+
+    /// As [`Segment::add`], for a register that comes after all the others and whose record is in place.
+    fn append(
+        &mut self,
+        register: &Register,
+        address: Address,
+        digests: Digests,
+        secrets: &Secrets,
+    ) {
+        let (slot, position) = (self.len(), secrets.position(register.key()));
+        self.index.insert(slot, self.prefix(position), address);
+        self.last = position;
+        if let Some(pending) = register.pending().cloned() {
+            self.unsettled.push((slot, Box::new(Unsettled { pending, digests }), position));
+        }
         let change = secrets.digests_with_newest(register, digests);
         self.account(position, Totals::default(), Totals::counts_of(register), change);
     }

@@ -134,7 +134,16 @@ impl Folder {
 
     /// `None` if the file cannot be opened, or is another segment now.
     pub(crate) fn read(&self, segment: &Closed) -> Option<Reader<File>> {
-        let reader = Reader::new(&self.keys.all(), open_segment(&segment.path).ok()??).ok()?;
+        self.read_through(segment, |file| file)
+    }
+
+    pub(crate) fn read_through<R: io::Read>(
+        &self,
+        segment: &Closed,
+        source: impl FnOnce(File) -> R,
+    ) -> Option<Reader<R>> {
+        let source = source(open_segment(&segment.path).ok()??);
+        let reader = Reader::new(&self.keys.all(), source).ok()?;
         (reader.header.name == segment.header.name).then_some(reader)
     }
 }

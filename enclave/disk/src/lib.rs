@@ -33,6 +33,7 @@ mod inspect;
 mod keys;
 mod legacy;
 mod load;
+mod load_queue;
 mod log;
 mod queue;
 mod reader;
@@ -42,6 +43,7 @@ mod section;
 mod segment;
 mod sizes;
 mod summary;
+mod uncached;
 mod upkeep;
 mod writer;
 

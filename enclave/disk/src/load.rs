@@ -1,36 +1,30 @@
 //! Reads a whole folder at start-up, on many cores, whatever state the host left it in.
-//!
-//! Segments that hold many shards are opened first and their sections sorted by shard. Each thread
-//! then takes a shard, replays its sections and its own segments in order, and hands it over.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::{self, Read};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
-use parking_lot::Mutex;
-use pawl_core::{BEAT, Position, ShardId};
+use hashbrown::HashMap;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use pawl_core::{Position, ShardId};
 
 use crate::catalog::{Catalog, Closed, Contents};
 use crate::census::Superseded;
 use crate::folder::{FileId, number_in_name, open_segment, remove};
 use crate::format::{BadHeader, Number, advance, count_of, manifest_serial};
+use crate::load_queue::{LoadQueue, Sorted, Source, Task, total_bytes};
 use crate::log::Shared;
+use crate::reader::Reader;
 use crate::section::{Entries, sections};
+use crate::uncached::Uncached;
 use crate::{DiskLog, Error, Folder, Summary};
 
-/// Shared segments are sorted in memory, in waves. A wave is this large, or half as large as the other
-/// segments together. So there is usually one, and a log of an older format does not double the memory.
-const SMALLEST_WAVE_BYTES: u64 = 64 << 20;
-
-/// The kernel reads no more for one piece of advice than the device takes in a request.
-const ADVICE_BYTES: usize = 256 << 10;
-
-const SORTING_INTERVAL: Duration = Duration::from_micros(BEAT);
+/// A folder is loaded by no more than a thread for each so many bytes.
+const BYTES_PER_THREAD: u64 = 1 << 20;
 
 type Flush = fn(&File) -> io::Result<()>;
 
@@ -41,12 +35,6 @@ pub struct Loader {
     superseded: Superseded,
     summary: Mutex<Summary>,
     urgency: Box<dyn Fn(ShardId) -> u32 + Send + Sync>,
-}
-
-/// Where some of a shard's entries are.
-enum Source<'a> {
-    Sorted(Vec<u8>),
-    Own(&'a Closed),
 }
 
 /// What the headers say.
@@ -178,96 +166,84 @@ impl Loader {
         deliver: impl Fn(ShardId, Entries) + Sync,
         finish: impl Fn(ShardId) + Sync,
     ) -> Summary {
-        let replay = |shard, sections: &[u8]| deliver(shard, Entries::of(sections));
-        let (mut waves, mut shards) = (self.waves().peekable(), BTreeMap::<_, Vec<_>>::new());
-        while let Some(wave) = waves.next() {
-            let mut sorted = vec![BTreeMap::<_, Vec<u8>>::new(); wave.len()];
-            let shared = wave.iter().zip(&mut sorted).filter(|it| it.0.only_shard().is_none());
-            in_parallel(shared, |(segment, sorted)| {
-                self.read(segment, |shard, section| {
-                    sorted.entry(shard).or_default().extend(section)
-                })
-            });
-            for (segment, sorted) in wave.iter().zip(sorted) {
-                let sorted = sorted.into_iter().map(|(shard, it)| (shard, Source::Sorted(it)));
-                let own = segment.only_shard().map(|shard| (shard, Source::Own(segment)));
-                sorted.chain(own).for_each(|(shard, it)| shards.entry(shard).or_default().push(it));
-            }
-            let next_wave = waves.peek();
-            let replay_shard = |(&shard, sources): (&ShardId, &mut Vec<Source>)| {
-                for source in sources.drain(..) {
-                    match source {
-                        Source::Sorted(bytes) => replay(shard, &bytes),
-                        Source::Own(segment) => self.read(segment, replay),
+        let replay = |shard, sources: Vec<Source>| {
+            for source in sources {
+                match source {
+                    Source::Sections(sections) => deliver(shard, Entries::of(&sections)),
+                    Source::Own(segment) => {
+                        self.read(segment, |shard, section, _| {
+                            deliver(shard, Entries::of(section))
+                        });
                     }
-                    self.shared.folder.note_progress();
                 }
-                if next_wave.is_none() {
-                    finish(shard);
+                self.shared.folder.note_progress();
+            }
+        };
+        let sort = |place: usize| {
+            self.read(&self.segments[place], |_, section, kept| kept.extend_from_slice(section))
+        };
+        let (queue, changed) =
+            (Mutex::new(LoadQueue::new(&self.segments, cores())), Condvar::new());
+        // As many again as there are cores, since those that read mostly wait for the disk.
+        let threads = (2 * cores() as u64).min(total_bytes(&self.segments) / BYTES_PER_THREAD);
+        on_threads(threads as usize, || {
+            let queue = &mut queue.lock();
+            while !queue.is_empty() {
+                let Some(task) = queue.next(&self.urgency) else {
+                    changed.wait(queue);
+                    continue;
+                };
+                // There may be another.
+                changed.notify_one();
+                match task {
+                    Task::Read(place) => {
+                        let sorted = MutexGuard::unlocked(queue, || sort(place));
+                        queue.on_read(place, sorted);
+                    }
+                    Task::Replay(shard, sources) => {
+                        MutexGuard::unlocked(queue, || replay(shard, sources));
+                        queue.on_replayed(shard);
+                    }
+                    Task::Finish(shard, sources) => MutexGuard::unlocked(queue, || {
+                        replay(shard, sources);
+                        finish(shard);
+                    }),
                 }
-            };
-            thread::scope(|scope| {
-                let fetch = || next_wave.inspect(|wave| self.read_ahead(wave));
-                thread::Builder::new().spawn_scoped(scope, fetch).ok();
-                in_parallel(self.most_urgent_first(shards.iter_mut()), replay_shard);
-            });
-        }
+            }
+            changed.notify_all();
+        });
         self.shared.folder.watch.0.stop();
         *self.summary.lock()
     }
 
-    fn most_urgent_first<'a, T>(
-        &self,
-        shards: impl Iterator<Item = (&'a ShardId, T)>,
-    ) -> impl Iterator<Item = (&'a ShardId, T)> {
-        let (mut left, mut sorted_at) = (Vec::from_iter(shards), None::<Instant>);
-        (0..left.len()).filter_map(move |_| {
-            if sorted_at.is_none_or(|at| at.elapsed() >= SORTING_INTERVAL) {
-                left.sort_by_cached_key(|&(&shard, _)| ((self.urgency)(shard), Reverse(shard)));
-                sorted_at = Some(Instant::now());
-            }
-            left.pop()
-        })
-    }
-
-    fn waves(&self) -> impl Iterator<Item = &[Closed]> {
-        let own = self.segments.iter().filter(|it| it.only_shard().is_some());
-        let own_bytes = own.fold(0, |sum, it| it.bytes.saturating_add(sum));
-        let (full_bytes, mut bytes) = (SMALLEST_WAVE_BYTES.max(own_bytes / 2), 0u64);
-        self.segments.split_inclusive(move |segment| {
-            bytes = bytes.saturating_add(segment.only_shard().map_or(segment.bytes, |_| 0));
-            bytes >= full_bytes && std::mem::take(&mut bytes) > 0
-        })
-    }
-
-    /// The log is written past the page cache, so without this the disk and the cores would take turns.
-    fn read_ahead(&self, wave: &[Closed]) {
-        for segment in wave.iter().filter(|it| it.only_shard().is_none()) {
-            let Ok(Some(file)) = open_segment(&segment.path) else { continue };
-            // No segment is as long as a wave, but the host's file may be endless.
-            for offset in (0..segment.bytes.min(SMALLEST_WAVE_BYTES)).step_by(ADVICE_BYTES) {
-                #[cfg(target_os = "linux")]
-                let _ = rustix::fs::fadvise(
-                    &file,
-                    offset,
-                    NonZero::new(ADVICE_BYTES as u64),
-                    rustix::fs::Advice::WillNeed,
-                );
-            }
-            self.shared.folder.note_progress();
-        }
-    }
-
     /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.
-    fn read(&self, segment: &Closed, mut take: impl FnMut(ShardId, &[u8])) {
+    /// `take` also gets a buffer of the section's shard, and those that it has used are returned.
+    fn read(&self, segment: &Closed, take: impl Fn(ShardId, &[u8], &mut Vec<u8>)) -> Sorted {
         let (folder, mut contents) = (&self.shared.folder, Contents::default());
-        let mut reader = folder.read(segment);
+        let mut reader = folder.read_through(segment, |file| -> Box<dyn Read> {
+            if segment.is_log() { Box::new(Uncached::new(file)) } else { Box::new(file) }
+        });
+        // In the log a section is often one record, so each gets only one lookup.
+        let mut shards = HashMap::new();
         while let Some(frame) = reader.as_mut().and_then(|it| it.next_frame()) {
-            contents.add(frame);
-            let live = sections(frame).filter(|it| !self.superseded.has(segment, it.0));
-            live.for_each(|(shard, section)| take(shard, section));
+            for (shard, section) in sections(frame) {
+                let new = || (0, (!self.superseded.has(segment, shard)).then(Vec::new));
+                let (bytes, live) = shards.entry(shard).or_insert_with(new);
+                *bytes += section.len() as u64;
+                live.iter_mut().for_each(|kept| take(shard, section, kept));
+            }
+            contents.frames += 1;
             folder.note_progress();
         }
+        contents.shard_bytes.extend(shards.iter().map(|(&shard, &(bytes, _))| (shard, bytes)));
+        self.note_found(segment, reader, contents);
+        let used = |(shard, (_, kept)): (_, (_, Option<Vec<_>>))| {
+            Some((shard, kept.filter(|it| !it.is_empty())?))
+        };
+        shards.into_iter().filter_map(used).collect()
+    }
+
+    fn note_found(&self, segment: &Closed, reader: Option<Reader<impl Read>>, contents: Contents) {
         let mut summary = self.summary.lock();
         summary.segments += 1;
         let Some(reader) = reader.filter(|it| !it.has_failed) else {
@@ -284,16 +260,21 @@ impl Loader {
     }
 }
 
-/// The caller works too, so the work is done even if no thread can be started.
-fn in_parallel<T>(tasks: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let threads = tasks.size_hint().1.map_or(cores, |tasks| tasks.min(cores));
-    let tasks = Mutex::new(tasks);
-    let run = || std::iter::from_fn(|| tasks.lock().next()).for_each(&work);
+fn in_parallel<T>(tasks: impl ExactSizeIterator<Item = T> + Send, work: impl Fn(T) + Sync) {
+    let (threads, tasks) = (tasks.len().min(cores()), Mutex::new(tasks));
+    on_threads(threads, || std::iter::from_fn(|| tasks.lock().next()).for_each(&work));
+}
+
+/// The caller's is one of them, so the work is done even if no other can be started.
+fn on_threads(threads: usize, run: impl Fn() + Sync) {
     thread::scope(|scope| {
-        (1..threads).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, run)));
+        (1..threads).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, &run)));
         run();
     });
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
 }
 
 #[cfg(test)]
@@ -378,20 +359,6 @@ mod tests {
         let was_timed = is_timed();
         HANG.wait();
         assert!(loader.join().unwrap() && was_timed && !is_timed());
-    }
-
-    #[test]
-    fn a_shard_that_becomes_urgent_during_a_load_goes_next() {
-        static URGENT: Mutex<ShardId> = Mutex::new(3);
-        let state = tempfile::tempdir().unwrap();
-        let (_log, loader) =
-            Folder::lock(state.path(), [1; 32], rand::random).unwrap().open(|_, _| ()).unwrap();
-        let loader = loader.by_urgency(|shard| (shard == *URGENT.lock()).into());
-        let mut order = loader.most_urgent_first([0, 1, 2, 3].iter().zip(0..)).map(|it| *it.0);
-        assert_eq!([order.next(), order.next()], [Some(3), Some(0)]);
-        *URGENT.lock() = 2;
-        thread::sleep(SORTING_INTERVAL);
-        assert_eq!(Vec::from_iter(order), [2, 1]);
     }
 
     #[test]

@@ -2,6 +2,8 @@
 """Times recovery, catch-up and a move on large nodes. `pawl bench` checks every answer meanwhile.
 
 true, old, empty    three nodes restart under load with such disks; an old one lacks 1% of the writes
+cold                the same, with true disks that are not in the page cache
+ancient             the same, with disks from before the fill, which have forgotten some deletes
 catch-up            the bytes that one node with an old disk is sent, with no load
 memory              the resident memory of idle nodes, and of one Valkey that is given the same registers
 move                shards move one at a time to a new node, under load; it must come last
@@ -19,6 +21,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -27,6 +30,7 @@ import clusters
 import tools
 
 CASES = ["true", "old", "empty", "catch-up", "move"]
+OTHER_CASES = ["cold", "ancient", "memory", "files"]
 LAST_CASES = ["move", "files"]
 HIT = [0, 1, 2]
 HEALTHY_S = 4
@@ -55,6 +59,8 @@ class Large(clusters.Pawl):
         # Of the loads since the last writes that were not recorded.
         self.histories: list[Path] = []
         self.loads = 0
+        # What the last restart took of two nodes.
+        self.spent = ""
         self.node_cores = [super(Large, self).cores(node) for node in self.nodes]
 
     def cores(self, node: int) -> Any:
@@ -69,6 +75,8 @@ class Large(clusters.Pawl):
             self.plan("--shards", self.options.shards)
             self.start(*self.nodes)
             self.pawl("init")
+            if "ancient" in self.options.cases:
+                self.keep_ancient_disks(*HIT)
             began = time.time()
             self.write_first(self.options.registers)
             say(f"filled in {time.time() - began:.0f} s")
@@ -160,6 +168,31 @@ class Large(clusters.Pawl):
                     keep(file, self.spare(node) / file.name)
         self.write_first(self.options.registers // 100)
 
+    def keep_ancient_disks(self, *nodes: int) -> None:
+        """Such a disk leaves no record to a checkpoint, so it recovers through the log."""
+        keys = [f"deleted:{number}" for number in range(20 * self.options.shards)]
+        path = self.folder / "registers.jsonl"
+        for member in ['"value":""', '"deleted":true']:
+            path.write_text("".join(f'{{"key":"{key}",{member}}}\n' for key in keys))
+            self.pawl("import", path)
+        time.sleep(REST_S)
+        clusters.wait_until(lambda: not any(map(self.registers, self.nodes)), "deletes to be forgotten", 180)
+        for node in nodes:
+            shutil.copytree(self.state(node), self.folder / f"ancient-{node}")
+
+    def usage(self, node: int) -> Counter[str]:
+        """So far: MB to and from its disk, and ms of CPU by thread. The threads that have ended are the loaders."""
+        process, usage = Path(f"/proc/{self.processes[node].pid}"), Counter[str]()
+        for thread in process.glob("task/*"):
+            with contextlib.suppress(OSError):
+                usage[(thread / "comm").read_text().strip()] += cpu_ms(thread)
+        usage["loaders"] = cpu_ms(process) - usage.total()
+        # A node shows this only to root.
+        with contextlib.suppress(PermissionError):
+            for way, count in re.findall(r"^(read|write)_bytes: (\d+)", (process / "io").read_text(), re.MULTILINE):
+                usage[f"{way} MB"] = int(count) // 10**6
+        return usage
+
     def spare(self, node: int) -> Path:
         return Path(self.folder) / f"spare-{node}"
 
@@ -168,7 +201,7 @@ class Large(clusters.Pawl):
         for folder in self.folder.glob("discarded-*"):
             shutil.rmtree(folder)
 
-    def restart(self, *nodes: int) -> tuple[float, float]:
+    def restart(self, *nodes: int, is_cold: bool = False) -> tuple[float, float]:
         """Each gets its spare disk, if it has one. Returns when they started and were ready."""
         self.kill(*nodes)
         for node in nodes:
@@ -176,14 +209,17 @@ class Large(clusters.Pawl):
                 self.state(node).rename(self.folder / f"discarded-{node}")
                 self.spare(node).rename(self.state(node))
             for file in filter(Path.is_file, self.state(node).iterdir()):
-                if self.options.cold:
+                if is_cold or self.options.cold:
                     with file.open() as opened:
                         os.fsync(opened)
                         os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        began = time.time()
+        survivor = max(set(self.nodes) - set(nodes))
+        before, began = self.usage(survivor), time.time()
         self.start(*nodes)
         self.await_ready(*nodes)
-        return began, time.time()
+        ready = time.time()
+        self.spent = f"restarted: {largest(self.usage(nodes[0]))}; survivor: {largest(self.usage(survivor) - before)}"
+        return began, ready
 
 
 def main() -> None:
@@ -216,7 +252,9 @@ def restart(cluster: Large, disk: str) -> None:
         cluster.set_aside_old_disks(*HIT)
     for node in HIT if disk == "empty" else []:
         cluster.spare(node).mkdir()
-    report, began, ready = under_load(cluster, lambda: cluster.restart(*HIT))
+    for node in HIT if disk == "ancient" else []:
+        shutil.copytree(cluster.folder / f"ancient-{node}", cluster.spare(node))
+    report, began, ready = under_load(cluster, lambda: cluster.restart(*HIT, is_cold=disk == "cold"))
     copies = 5 * cluster.options.registers
     # The metrics may be a moment old.
     clusters.wait_until(lambda: sum(map(cluster.registers, cluster.nodes)) == copies, "every copy", 5)
@@ -227,6 +265,8 @@ def restart(cluster: Large, disk: str) -> None:
         f"{disk}: writes back in {over}{back - began:.1f} s, ready in {ready - began:.1f}, "
         f"peak {peak} B a register; {reads(report, began, ready)}"
     )
+    if cluster.options.usage:
+        say(f"  {cluster.spent}")
     cluster.await_true_disks()
 
 
@@ -325,6 +365,15 @@ def reads(report: Any, began: float, ended: float) -> str:
     )
 
 
+def largest(usage: Counter[str]) -> str:
+    return ", ".join(f"{name} {count}" for name, count in usage.most_common(5))
+
+
+def cpu_ms(task: Path) -> int:
+    user, system = (task / "stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) * 1000 // os.sysconf("SC_CLK_TCK")
+
+
 def status_bytes(pid: int, field: str) -> int:
     return 1024 * int(re.findall(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0])
 
@@ -341,7 +390,7 @@ def parse_options() -> argparse.Namespace:
     formatter = argparse.RawDescriptionHelpFormatter
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=formatter)
     add = parser.add_argument
-    add("--cases", nargs="*", choices=[*CASES, "memory", "files"], default=CASES, help="(all but the last two)")
+    add("--cases", nargs="*", choices=[*CASES, *OTHER_CASES], default=CASES, help=f"({' '.join(CASES)})")
     add("--registers", type=int, default=2_000_000, help="each takes 1 KB of memory (2000000)")
     add("--bytes", type=int, default=64, help="of each value; 0 is the customer's mix (64)")
     add("--shards", type=int, default=200, help="(200)")
@@ -351,6 +400,7 @@ def parse_options() -> argparse.Namespace:
     add("--zipf", type=float, default=0.99, help="the load's skew; 0 is even (0.99)")
     add("--seconds", type=int, default=15, help="of load after each fault (15)")
     add("--cold", action="store_true", help="take a disk out of the page cache before a restart")
+    add("--usage", action="store_true", help="show the ms of CPU and the MB of disk that each restart takes")
     add("--keep", type=Path, help="leave the cluster here, for a run with the same size and ports")
     add("--under", type=Path, help="where to keep the state otherwise (the temporary folder)")
     add("--base-port", type=int, default=23000, help="3 ports a node from here are used (23000)")

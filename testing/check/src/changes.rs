@@ -127,7 +127,11 @@ pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
             queue.push(point.after(index, None), spent);
             continue;
         }
-        for (index, state) in fitting.rev() {
+        // The call that ends first is the likeliest. It may as well go before others that are just like it.
+        let (mut fitting, mut kinds) = (Vec::from_iter(fitting), HashSet::new());
+        fitting.sort_by_key(|&(index, _)| answered[index].completed_ns);
+        fitting.retain(|&(index, _)| kinds.insert(answered[index].command));
+        for (index, state) in fitting.into_iter().rev() {
             queue.push(point.after(index, state), spent.clone());
         }
         let mut tried = HashSet::new();

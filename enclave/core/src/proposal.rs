@@ -102,6 +102,11 @@ impl Proposal {
         self.writer as u32 == CHANGE
     }
 
+    /// A horizon stands for a tombstone that may be far older, and is no write of its own.
+    pub(crate) fn is_of_a_blind_write(self) -> bool {
+        !(self.is_of_a_change() || self.tag(0, 0).is_horizon())
+    }
+
     /// A record of an earlier epoch is below every proposal of this one.
     pub(crate) fn of(tag: Tag, epoch: Epoch) -> Proposal {
         let proposal = Proposal { counter: tag.counter, writer: tag.writer };

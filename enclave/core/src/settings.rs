@@ -49,6 +49,11 @@ impl Settings {
         crate::table::position(&self.position_key, key)
     }
 
+    /// What the plan's round trip adds to the deadline.
+    pub(crate) fn for_distance(&self) -> Micros {
+        self.deadline.saturating_sub(DEADLINE)
+    }
+
     /// The most registers in one segment of a table.
     pub(crate) fn segment_keys(&self) -> usize {
         8 * self.page_keys.min(PAGE_KEYS)

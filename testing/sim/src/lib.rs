@@ -1,14 +1,16 @@
-//! Four ways to drive the real protocol with no real I/O. All are built on one simulated node.
+//! Five ways to drive the real protocol with no real I/O. All are built on one simulated node.
 //!
 //! - [`simulate`] runs a cluster through the faults that a seed chooses. It checks safety
 //!   throughout, then stops the faults and demands progress.
 //! - A [`Script`] moves only the messages that it is told to, so a test can spell out one run.
 //! - A [`Case`] has the model checker try every order of a script's steps.
 //! - A [`crowd::Crowd`] counts what is served, and how late, when the nodes run short of packets.
+//! - A [`race::Race`] counts the racing writes that fail though their nodes are well.
 //!
 //! A broken promise is a panic, like a broken assertion in the protocol itself.
 
 mod agenda;
+mod calls;
 mod coverage;
 pub mod crowd;
 mod dice;
@@ -17,6 +19,7 @@ pub mod folders;
 mod leasing;
 mod model;
 mod node;
+pub mod race;
 pub mod script;
 mod sweep;
 mod world;

@@ -33,6 +33,15 @@ enum Command {
     Model(pawl_sim::Case),
     /// Put a crowd of quiet clients through one case, and print what was served in each second
     Crowd(pawl_sim::crowd::Trial),
+    /// Have writers race on a few registers, and count the requests that fail though their nodes are well
+    Races {
+        #[command(flatten)]
+        race: pawl_sim::race::Race,
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 100)]
+        seeds: u64,
+    },
 }
 
 fn main() {
@@ -46,6 +55,7 @@ fn main() {
         }
         Command::Replay { seed } => print!("{}", pawl_sim::simulate(seed, true)),
         Command::Crowd(trial) => print!("{}", trial.play()),
+        Command::Races { race, from, seeds } => print!("{}", race.play(from..from + seeds)),
         Command::Model(case) => {
             let pawl_sim::Explored { states, depth } = case.check(threads);
             println!("{states} states are safe, to depth {depth}, in {:.1?}", began.elapsed());

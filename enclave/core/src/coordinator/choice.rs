@@ -37,8 +37,8 @@ enum Seat {
 
 #[derive(Clone, Default)]
 struct Link {
-    /// It has failed since the node's last reply.
-    is_broken: bool,
+    /// When it last failed, if that is since the node's last reply.
+    broken_at: Option<Micros>,
     failures: u32,
     /// By the node's last store reply, for any shard.
     is_at_quota: bool,
@@ -55,6 +55,8 @@ impl Choice {
 
     pub fn on_new_memberships(&mut self, settings: &Settings) {
         self.routes = vec![None; settings.memberships.len()];
+        // A move goes on once its newcomers have recovered, which is too soon for their refusals to have lapsed.
+        self.seats.iter_mut().for_each(|it| it.retain(|it| !matches!(it.1, Seat::Refusing(_))));
         let members = settings.memberships.iter().flat_map(Membership::members);
         let nodes = members.max().map_or(0, |&last| usize::from(last) + 1);
         self.links.resize(nodes.max(self.links.len()), Link::default());
@@ -62,7 +64,7 @@ impl Choice {
 
     pub fn on_reply(&mut self, node: NodeId, round: RoundId, now: Micros) {
         let Some(link) = self.links.get_mut(usize::from(node)) else { return };
-        link.is_broken = false;
+        link.broken_at = None;
         self.peers.on_reply(node, round, now);
     }
 
@@ -86,9 +88,9 @@ impl Choice {
         }
     }
 
-    pub fn on_unreachable(&mut self, node: NodeId) {
+    pub fn on_unreachable(&mut self, node: NodeId, now: Micros) {
         if let Some(link) = self.links.get_mut(usize::from(node)) {
-            (link.is_broken, link.failures) = (true, link.failures.wrapping_add(1));
+            (link.broken_at, link.failures) = (Some(now), link.failures.wrapping_add(1));
         }
     }
 
@@ -147,12 +149,14 @@ impl Choice {
 
     /// Whether replies from `node` are still coming in, however old their requests.
     pub fn is_answering(&self, node: NodeId, now: Micros) -> bool {
-        !self.links[usize::from(node)].is_broken && self.peers.is_answering(node, now)
+        self.broken_at(node).is_none() && self.peers.is_answering(node, now)
     }
 
+    /// A link that is in use fails again with each dial. An old failure may be of a restart that this
+    /// coordinator has slept through, so the new dial is given its time.
     pub fn may_answer(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
-        let is_refusing = matches!(self.seat(shard, node), Some(Seat::Refusing(until)) if !is_due(until, REFUSAL_MEMORY, now));
-        !(is_refusing || self.links[usize::from(node)].is_broken)
+        let stands = |at| now.abs_diff(at) < MEMORY || self.peers.advice.of(node).is_away;
+        !(self.is_refusing(shard, node, now) || self.broken_at(node).is_some_and(stands))
     }
 
     pub fn may_store(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
@@ -161,7 +165,9 @@ impl Choice {
     }
 
     pub fn is_absent(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
-        !self.may_answer(shard, node, now) || self.peers.is_away(node, now)
+        self.is_refusing(shard, node, now)
+            || self.broken_at(node).is_some()
+            || self.peers.is_away(node, now)
     }
 
     /// Whether there is good reason to think that this member would store a record. A restart
@@ -173,6 +179,14 @@ impl Choice {
             && !link.is_at_quota
             && self.peers.quiet_for(node, now) < MEMORY
             && !self.is_absent(shard, node, now)
+    }
+
+    fn is_refusing(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        matches!(self.seat(shard, node), Some(Seat::Refusing(until)) if !is_due(until, REFUSAL_MEMORY, now))
+    }
+
+    fn broken_at(&self, node: NodeId) -> Option<Micros> {
+        self.links[usize::from(node)].broken_at
     }
 
     fn seat(&self, shard: ShardId, node: NodeId) -> Option<Seat> {
@@ -206,7 +220,7 @@ mod tests {
         replicas.iter().for_each(|&node| choice.peers.on_request(node, new, 0));
         choice.on_reply(slow, old, MEMORY);
         assert_eq!(possible(&choice, 2 * MEMORY), 3);
-        choice.on_unreachable(slow);
+        choice.on_unreachable(slow, 2 * MEMORY);
         assert_eq!(possible(&choice, 2 * MEMORY), 2);
         choice.on_refusal(0, 1, 2 * MEMORY);
         assert_eq!(possible(&choice, 2 * MEMORY), 1);

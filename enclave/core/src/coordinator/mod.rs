@@ -307,8 +307,8 @@ impl Coordinator {
     }
 
     /// A hint that nothing sent to `node` will arrive for now, so that reads go elsewhere.
-    pub fn on_unreachable(&mut self, node: NodeId) {
-        self.shared.choice.on_unreachable(node);
+    pub fn on_unreachable(&mut self, node: NodeId, now: Micros) {
+        self.shared.choice.on_unreachable(node, now);
     }
 
     /// The nodes that it calls away are asked last, but are not ruled out.

@@ -42,6 +42,8 @@ pub(super) struct Seen {
     /// The one with that tag, if the write may need it.
     pub record: Option<Record>,
     pub descent: Descent,
+    /// A record of a version above the highest that counts is complete.
+    pub is_overtaken: bool,
 }
 
 impl Query {
@@ -74,6 +76,12 @@ impl Query {
 
     pub fn has_heard_all(&self, membership: &Membership) -> bool {
         membership.replicas().iter().all(|&node| self.seen.heard.contains(node))
+    }
+
+    pub fn has_heard_those_present(&self, context: &Context) -> bool {
+        let (membership, has_heard) = (context.membership, |node| self.seen.heard.contains(node));
+        membership.is_write_quorum(has_heard)
+            && membership.replicas().iter().all(|&node| has_heard(node) || context.is_absent(node))
     }
 
     /// For when the replies so far are not enough.
@@ -111,6 +119,7 @@ impl Query {
         let is_bare = |record: &Option<Record>| record.as_ref().is_some_and(Record::is_bare);
         seen.bare.retain(|&(node, _)| node != from);
         seen.bare.extend(is_bare(&newest.record).then_some((from, newest.tag)));
+        seen.is_overtaken |= newest.is_settled && newest.tag.version > self.highest_version;
         if membership.is_notary(from) || newest.tag.version > self.highest_version {
             return;
         }

@@ -49,7 +49,8 @@ enum Stage {
     RaisingLimit(Finish),
     /// With the outcomes to give once the record is complete.
     Finishing(Finish, Each<Outcome>),
-    Pausing,
+    /// With what is left of the pause after the timer that is set.
+    Pausing(Micros),
     Ended(Each<Outcome>),
 }
 
@@ -113,7 +114,7 @@ impl Writing {
             epoch: None,
             helped: None,
             attempts: Each::new(),
-            stage: Stage::Pausing,
+            stage: Stage::Pausing(0),
         }
     }
 
@@ -136,7 +137,7 @@ impl Writing {
         match &self.stage {
             Stage::Querying(query) => query.awaits(round),
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.awaits(round),
-            Stage::Pausing | Stage::Ended(_) => false,
+            Stage::Pausing(_) | Stage::Ended(_) => false,
         }
     }
 
@@ -157,7 +158,7 @@ impl Writing {
     }
 
     pub fn is_pausing(&self) -> bool {
-        matches!(self.stage, Stage::Pausing)
+        matches!(self.stage, Stage::Pausing(_))
     }
 
     /// Whether a client's value has left this node.
@@ -229,7 +230,7 @@ impl Writing {
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => {
                 finish.begin_again(context)
             }
-            Stage::Pausing | Stage::Ended(_) => {}
+            Stage::Pausing(_) | Stage::Ended(_) => {}
         }
     }
 
@@ -240,7 +241,8 @@ impl Writing {
                 self.pause(context)
             }
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.retry(context),
-            Stage::Pausing => self.propose(context),
+            Stage::Pausing(0) => self.propose(context),
+            &mut Stage::Pausing(left) => self.pause_for(left, context),
             Stage::Ended(_) => {}
         }
     }
@@ -289,16 +291,19 @@ impl Writing {
 
     fn decide(&self, query: &Query, context: &mut Context) -> Step {
         let (membership, seen) = (context.membership, &query.seen);
-        let if_in_doubt = match self.may_take_effect() && query.has_heard_all(membership) {
-            true => Step::Fail(Failure::Uncertain),
-            false => Step::Wait,
-        };
         if self.epoch.is_some_and(|epoch| epoch != seen.epoch) {
             return Step::Fail(Failure::NoQuorum);
+        } else if seen.is_overtaken && self.version == 0 && self.batch.is_unconditional() {
+            // If nobody saw it, it can be ordered just before the first version.
+            return Step::Answer(self.attempts[0].1.outcomes.clone());
         } else if !membership.is_read_quorum(|node| seen.told.contains(node)) {
             // This node's own replica answers at once, so a quiet spell costs only the limit's two rounds.
             let is_ahead = seen.is_over_limit && seen.newest.version < self.version;
-            return if is_ahead { Step::RaiseLimit } else { if_in_doubt };
+            return if is_ahead {
+                Step::RaiseLimit
+            } else {
+                self.if_in_doubt(seen.is_overtaken, query, context)
+            };
         }
         let fixed = self.batch.fixed_proposal(context.settings).filter(|_| self.proposal.is_none());
         let refusals = self.batch.refusals(seen, fixed);
@@ -324,7 +329,12 @@ impl Writing {
         let (effect, authorship) = match self.attempt_in(seen) {
             Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
             Ok(None) => self.batch.apply(&mut contents, refusals),
-            Err(()) => return self.lack_of_promises(seen).unwrap_or(if_in_doubt),
+            Err(()) => {
+                let is_final = seen.is_settled || seen.descent == Descent::Overwritten;
+                return self
+                    .lack_of_promises(seen)
+                    .unwrap_or(self.if_in_doubt(is_final, query, context));
+            }
         };
 
         // An attempt above the newest record could still take effect, so it must be buried under another.
@@ -349,6 +359,18 @@ impl Writing {
                 (choice, _) => return choice.err().unwrap_or(Step::Wait),
             };
         once_members_are_ready(step, query, membership)
+    }
+
+    /// For when the replies do not show what has become of its attempts. That is not final while the record
+    /// that hides them is still on its way to the members.
+    fn if_in_doubt(&self, is_final: bool, query: &Query, context: &Context) -> Step {
+        match (self.may_take_effect(), is_final) {
+            (true, true) if query.has_heard_all(context.membership) => {
+                Step::Fail(Failure::Uncertain)
+            }
+            (true, false) if query.has_heard_those_present(context) => Step::Pause,
+            _ => Step::Wait,
+        }
     }
 
     /// The outcomes of the earlier attempt that the newest record shows, if it shows one. An error if there is
@@ -436,17 +458,25 @@ impl Writing {
         self.stage = Stage::Finishing(finish, then);
     }
 
-    /// For a random time, which grows with its losses and with how long the last try took.
+    /// For a random time, which grows with its losses and with how long the last try took. Rivals outbid each
+    /// other for ever unless it can last several round trips.
     fn pause(&mut self, context: &mut Context) {
-        if let Stage::Finishing(finish, _) = std::mem::replace(&mut self.stage, Stage::Pausing) {
+        if let Stage::Finishing(finish, _) = std::mem::replace(&mut self.stage, Stage::Pausing(0)) {
             self.above = self.above.max(finish.outbid_by());
             finish.retract(context);
         }
-        let took = context.now.abs_diff(self.proposed_at).clamp(GRANULE, INTERVAL);
-        let longest = (took << self.losses.min(3)).min(INTERVAL);
+        let most = INTERVAL + context.settings.for_distance() / 2;
+        let took = context.now.abs_diff(self.proposed_at).clamp(GRANULE, most);
+        let longest = (took << self.losses.min(3)).min(most);
         let luck = xxh3_64(&context.shared.unique.draw().to_le_bytes());
         self.losses += 1;
-        context.retry_in(1 + luck % longest);
+        self.pause_for(1 + luck % longest, context);
+    }
+
+    /// No timer is longer than an interval.
+    fn pause_for(&mut self, time: Micros, context: &mut Context) {
+        self.stage = Stage::Pausing(time.saturating_sub(INTERVAL));
+        context.retry_in(time);
     }
 
     /// Each change puts the limit a deadline ahead of the clock. A restart pushes counters up to that, and the

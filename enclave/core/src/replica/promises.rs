@@ -1,7 +1,7 @@
 //! A serving member's promises, and what it has lately been sent under them.
 //!
-//! All this lasts a second or two, and is never logged or copied. A member keeps the promises that it has
-//! forgotten by refusing every record below a *minimum*.
+//! All this lasts a second or two, or longer between distant sites. It is never logged or copied.
+//! A member keeps the promises that it has forgotten by refusing every record below a *minimum*.
 
 use std::hash::{Hash, Hasher};
 
@@ -11,7 +11,8 @@ use smallvec::SmallVec;
 
 use crate::timing::MEMORY;
 use crate::{
-    Descent, Epoch, Key, Limits, Micros, Parent, Prepare, Promise, Promised, Proposal, Record, Tag,
+    Descent, Epoch, Key, Limits, Micros, Parent, Prepare, Promise, Promised, Proposal, Record,
+    Settings, Tag,
 };
 
 /// Past this many, the older entries are forgotten early.
@@ -106,6 +107,7 @@ impl Promises {
     pub fn on_new_membership(&mut self) {
         self.limits.of_earlier_memberships = self.above_accepted.max(self.forgotten);
         self.has_copied_all = false;
+        self.refuse_versioned_below(self.limits.of_earlier_memberships);
     }
 
     pub fn on_complete(&mut self, epoch: Epoch, limits: Limits) {
@@ -165,8 +167,8 @@ impl Promises {
         (version > 0 && forgotten <= since.counter).then(|| entry?.accepted.as_ref())
     }
 
-    pub fn poll(&mut self, now: Micros) {
-        if now.abs_diff(self.aged_at) >= MEMORY {
+    pub fn poll(&mut self, now: Micros, settings: &Settings) {
+        if now.abs_diff(self.aged_at) >= MEMORY + settings.for_distance() {
             self.aged_at = now;
             self.forget_older();
         }
@@ -183,8 +185,15 @@ impl Promises {
             let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
             self.forgotten = self.forgotten.max(above);
         }
+        self.refuse_versioned_below(self.forgotten);
         forgotten.shrink_to(2 * self.recent.len());
         self.older = std::mem::replace(&mut self.recent, forgotten);
+    }
+
+    /// Nobody could later tell an attempt with a lower counter who won its version. The clock usually sees to this,
+    /// but after a recovery all counters are ahead of it, and close together.
+    fn refuse_versioned_below(&mut self, counter: u64) {
+        self.minimums[1] = self.minimums[1].max(Proposal { counter, writer: 0 });
     }
 
     fn minimum(&self, version: u64) -> Proposal {
@@ -234,7 +243,8 @@ impl Entry {
             match self.find(of).map(|index| self.trail[index].parent) {
                 _ if attempts.contains(&of) => return Descent::From(of),
                 Ok(Parent::Record(parent)) if parent < of => of = parent,
-                Ok(Parent::None) => return Descent::Overwritten,
+                // The trail lacks those that came before the register's first promise.
+                _ if of.is_of_a_blind_write() => return Descent::Overwritten,
                 _ => return Descent::Unknown,
             }
         }

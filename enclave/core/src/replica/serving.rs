@@ -269,7 +269,7 @@ impl Serving {
 
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
-        self.promises.poll(context.now);
+        self.promises.poll(context.now, self.table.settings());
         self.feed.take_if(|feed| !feed.poll(context.now));
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));

@@ -92,7 +92,9 @@ fn a_node_that_is_cut_off_from_a_shard_refuses_only_what_cannot_take_effect() {
 /// The first `alive` replicas answer every request, but never with anything of use.
 fn time_to_refusal(operation: Operation, alive: NodeId, are_others_cut_off: bool) -> Micros {
     let mut rig = Rig::new(OUTSIDER);
-    (alive..5).filter(|_| are_others_cut_off).for_each(|node| rig.coordinator.on_unreachable(node));
+    (alive..5)
+        .filter(|_| are_others_cut_off)
+        .for_each(|node| rig.coordinator.on_unreachable(node, rig.now));
     rig.submit(operation);
     for _ in 0..100 {
         rig.wake();
@@ -121,4 +123,27 @@ fn once_a_shard_is_known_to_be_down_its_requests_are_refused_promptly() {
     assert_eq!(time_to_refusal(0), 400 * MILLISECOND);
     assert!(time_to_refusal(0) <= 150 * MILLISECOND);
     assert_eq!(time_to_refusal(400 * MILLISECOND), 400 * MILLISECOND);
+}
+
+/// Node 4 has just stopped. Node 3 was restarted while this coordinator had no work, and is slow to dial.
+#[test]
+fn an_old_failure_of_a_link_refuses_no_write_unless_the_node_is_still_away() {
+    for is_away in [false, true] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.coordinator.on_unreachable(3, rig.now - 2_000 * MILLISECOND);
+        rig.coordinator.on_unreachable(4, rig.now);
+        let condition = pawl_core::Condition { is_away, ..Default::default() };
+        rig.coordinator.on_advice(&[(3, condition)].into_iter().collect());
+        rig.submit(write());
+        rig.answer(&[0, 1, 2], &unwritten(false));
+        while rig.coordinator.wake_at().is_some_and(|at| at < START + 600 * MILLISECOND) {
+            rig.wake();
+        }
+        assert_eq!(rig.outcome(), is_away.then_some(Outcome::Failed(Failure::NoQuorum)));
+        if !is_away {
+            rig.answer(&[3], &unwritten(false));
+            [STORED, Answer::Confirmed].iter().for_each(|it| rig.answer(&[0, 1, 2, 3], it));
+            assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+        }
+    }
 }

@@ -84,7 +84,7 @@ fn those_that_wait_for_a_shard_that_is_silent_or_cut_off_are_not_told_that_it_is
 #[test]
 fn a_scan_of_a_shard_whose_replicas_are_gone_ends_as_soon_as_a_read_would() {
     let mut rig = scanning(2);
-    (0..5).for_each(|node| rig.coordinator.on_unreachable(node));
+    (0..5).for_each(|node| rig.coordinator.on_unreachable(node, rig.now));
     while rig.coordinator.wake_at().is_some() {
         rig.wake();
     }

@@ -76,6 +76,18 @@ fn keys_from_before_a_new_membership_do_not_end_a_listing() {
     assert_eq!(rig.outcome(), None);
 }
 
+/// Nodes 3 and 4 were still recovering a moment ago.
+#[test]
+fn a_refusal_from_before_a_new_membership_ends_no_write() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.now += 400 * MILLISECOND;
+    [3, 4].into_iter().for_each(|node| rig.reply(node, Err(Refusal::Recovering)));
+    rig.move_to(&[0, 1, 3, 4, 6]);
+    rig.wake();
+    assert_eq!(rig.outcome(), None);
+}
+
 impl Rig {
     /// Forgets the requests that were made before.
     fn move_to(&mut self, replicas: &[NodeId]) {

@@ -55,7 +55,7 @@ fn a_write_does_not_query_notaries_that_have_just_stored() {
 #[test]
 fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
     let mut rig = after_a_write(0, &STORED);
-    rig.coordinator.on_unreachable(6);
+    rig.coordinator.on_unreachable(6, rig.now);
     // It is heard from again, perhaps about another shard, but it may have restarted.
     let (_, round, _) = rig.asked[0];
     rig.coordinator.on_reply(6, round, Ok((1, STORED)), rig.now, &mut rig.out);
@@ -87,7 +87,7 @@ fn a_register_is_called_lost_only_once_every_notary_has_answered() {
     let bare =
         Answer::Read(Reading { exposed, lacks: pawl_core::Lack::Value, ..Reading::default() });
     let mut rig = after_a_write(8, &STORED);
-    rig.coordinator.on_unreachable(7);
+    rig.coordinator.on_unreachable(7, rig.now);
     rig.submit(read());
     rig.wake();
     rig.wake();
@@ -125,7 +125,7 @@ fn one_notary_waits_for_a_packet_unless_a_member_is_in_doubt() {
         }
 
         if !is_all_well {
-            rig.coordinator.on_unreachable(0);
+            rig.coordinator.on_unreachable(0, rig.now);
         }
         rig.coordinator.finish_abandoned(1, 1, record(1), rig.now, &mut hurried);
         assert_eq!(hurried.0.len(), hurried_stores);

@@ -49,7 +49,7 @@ fn a_refusal_brings_in_another_replica_at_once_and_is_remembered_for_a_while() {
 #[test]
 fn an_unreachable_peer_is_avoided_until_it_answers_a_probe() {
     let mut rig = warmed_up(OUTSIDER, [100; 5]);
-    rig.coordinator.on_unreachable(0);
+    rig.coordinator.on_unreachable(0, rig.now);
     rig.submit(read());
     assert_eq!(rig.waiting(), [1, 2]);
     rig.answer(&[1, 2], &settled());
@@ -254,7 +254,7 @@ fn a_clearing_waits_for_a_read_that_may_store_and_for_no_later_one() {
 fn a_read_that_cannot_finish_a_record_hears_the_other_replicas_before_it_is_refused() {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(write());
-    [3, 4].into_iter().for_each(|node| rig.coordinator.on_unreachable(node));
+    [3, 4].into_iter().for_each(|node| rig.coordinator.on_unreachable(node, rig.now));
     while rig.outcome().is_none() {
         rig.wake();
     }

@@ -392,7 +392,7 @@ fn a_write_that_lacks_room_at_one_member_does_not_wait_long_for_another_that_is_
     rig.answer(&[0, 1, 2], &unwritten(false));
     rig.answer(&[3], &unwritten(true));
     while rig.coordinator.wake_at().is_some() {
-        rig.coordinator.on_unreachable(4);
+        rig.coordinator.on_unreachable(4, rig.now);
         rig.wake();
     }
     assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::OutOfMemory)));

@@ -236,7 +236,7 @@ impl Exchange {
         self.links.read();
         let lost = std::mem::take(&mut self.links.lost);
         for &peer in &lost {
-            self.coordinator.on_unreachable(peer);
+            self.coordinator.on_unreachable(peer, self.links.now);
             on_lost(peer);
         }
         self.deliver();

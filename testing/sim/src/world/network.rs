@@ -27,7 +27,8 @@ impl World {
                 continue;
             }
             if !self.machine(to).is_on && self.dice.chance(0.5) {
-                self.machine(from).node.coordinator.on_unreachable(to);
+                let clock = self.clock(from);
+                self.machine(from).node.coordinator.on_unreachable(to, clock);
             }
             if self.misfortune(self.plan.duplication) {
                 let delay = self.dice.span(LONGEST_DELAY);

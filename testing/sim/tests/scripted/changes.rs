@@ -9,10 +9,10 @@ use pawl_sim::script::*;
 use crate::moves::{JOINT, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::{WRITTEN, value};
 
-const YES: Outcome = Outcome::Changed { count: 1, old: None };
+pub const YES: Outcome = Outcome::Changed { count: 1, old: None };
 const NO: Outcome = Outcome::Changed { count: 0, old: None };
-const UNCERTAIN: Outcome = Outcome::Failed(Failure::Uncertain);
-const LOST_THE_RACE: Outcome = Outcome::Stale { version: 7 };
+pub const UNCERTAIN: Outcome = Outcome::Failed(Failure::Uncertain);
+pub const LOST_THE_RACE: Outcome = Outcome::Stale { version: 7 };
 
 #[test]
 fn a_version_has_one_winner_whichever_is_stored_first() {
@@ -394,14 +394,14 @@ fn only_the_first_change_after_a_quiet_spell_waits_for_the_limit() {
 }
 
 /// A shard whose next change is promised in its first query.
-fn with_a_limit() -> Script {
+pub fn with_a_limit() -> Script {
     let mut shard = Script::serving(5, 4);
     assert_eq!(run(&mut shard, Write::of(b"other", 0, set_field("a").command), &ALL), YES);
     shard
 }
 
 /// Two writes of version 7 that `nodes` have promised, neither of which has seen the other.
-fn race(shard: &mut Script, nodes: &[NodeId]) -> [Job; 2] {
+pub fn race(shard: &mut Script, nodes: &[NodeId]) -> [Job; 2] {
     ["low", "high"].map(|value| shard.begin_change(set(7, value), nodes))
 }
 
@@ -419,21 +419,21 @@ fn assert_low_wins_for_good(
 }
 
 /// The first of `nodes` is heard first.
-fn run(shard: &mut Script, write: Write, nodes: &[NodeId]) -> Outcome {
+pub fn run(shard: &mut Script, write: Write, nodes: &[NodeId]) -> Outcome {
     let job = shard.submit(write.into());
     shard.deliver_for(job, Query, &nodes[..1]);
     shard.finish(job, nodes)
 }
 
 /// Has every member drop what it remembers of the changes so far.
-fn forget(shard: &mut Script) {
+pub fn forget(shard: &mut Script) {
     for _ in 0..2 {
         shard.wait(MEMORY);
         ALL.iter().for_each(|&node| shard.connect(&[node]));
     }
 }
 
-fn set(version: u64, value: &str) -> Write {
+pub fn set(version: u64, value: &str) -> Write {
     Write::new(KEY, version, Some(value.as_bytes()))
 }
 
@@ -445,7 +445,7 @@ fn put_if(test: Test, value: &str) -> Write {
     )
 }
 
-fn swap(old: &str, new: &str) -> Write {
+pub fn swap(old: &str, new: &str) -> Write {
     put_if(Test::Equals(old.as_bytes().into()), new)
 }
 
@@ -455,7 +455,7 @@ fn set_field(name: &str) -> Write {
 }
 
 /// As the library sends it.
-fn stamped(write: Write, counter: u64) -> Write {
+pub fn stamped(write: Write, counter: u64) -> Write {
     let stamp = Some(Stamp { nonce: counter.into(), counter, is_guess: false });
     Write { last_epoch: Some(1.into()), stamp, ..write }
 }

@@ -10,6 +10,7 @@ mod collection_in_moves;
 mod comparisons;
 mod copies;
 mod deciders;
+mod doubts;
 mod epochs;
 mod eras;
 mod failing_disks;

@@ -149,7 +149,7 @@ impl Oracle {
                 (Kind::Write, version, value, write)
             }
             Intent::Change(command) => {
-                let (version, command) = changes::command_of(command, self.value_bytes);
+                let (version, command) = crate::calls::command_of(command, self.value_bytes);
                 (Kind::Write, version, self.moment, Write::of(key, version, command).into())
             }
         };
@@ -186,7 +186,7 @@ impl Oracle {
             return register.shard;
         }
         request.has_succeeded = !matches!(outcome, Outcome::Failed(_));
-        (op.completed_ns, request.reply) = (self.moment, changes::reply_of(outcome));
+        (op.completed_ns, request.reply) = (self.moment, crate::calls::reply_of(outcome));
         op.outcome = match outcome {
             Outcome::Read(record) => {
                 let floor = request.floors[op.key as usize];

@@ -27,8 +27,10 @@ import clusters
 import paired
 import tools
 
-BASE_PORT, PROXY_PORT = 21_000, 22_000
-IDLE_SECONDS = 3
+# By then the nodes have stopped following what nobody watches, and sending hints for it.
+FORGETTING_SECONDS = 6
+# The customer's load, which has 20 cores.
+RATE_FOR_A_CORE = 6_300
 KEYS_PER_CONNECTION = 1000
 CHANGE = re.compile(rb"\*4\r\n\$\d+\r\n([^\r]*)\r\n\$16\r\n(\w{16})\r\n:(\d+)\r\n(?:\$-1|\$\d+\r\n([^\r]*))\r\n")
 
@@ -159,7 +161,7 @@ def spread(seconds: list[float]) -> str:
 
 @contextlib.contextmanager
 def proxies(pawl: clusters.Pawl, count: int) -> Iterator[list[int]]:
-    ports = list(range(PROXY_PORT, PROXY_PORT + count))
+    ports = list(range(pawl.port(0) + 1000, pawl.port(0) + 1000 + count))
     for port in ports:
         flags = ["--dir", pawl.dir, "--listen", f"127.0.0.1:{port}", "--threads", 1]
         pawl.launch(f"proxy-{port}", [pawl.binary, "proxy", *flags], None)
@@ -186,30 +188,49 @@ def usage(pids: list[int]) -> list[tuple[float, int]]:
     return [((int(it[11]) + int(it[12])) / os.sysconf("SC_CLK_TCK"), int(it[21]) * resource.getpagesize()) for it in fields]
 
 
-def watch_million(pawl: clusters.Pawl, ports: list[int], count: int, selector: selectors.BaseSelector) -> paired.Figures:
+@contextlib.contextmanager
+def watching(ports: list[int], count: int) -> Iterator[paired.Wait]:
     """All the keys differ. The watchers arrive over one timeout, so that every second has its share of the repeats."""
-    before, watchers, opened = usage(pawl.pids()), list[PawlWatcher](), time.monotonic()
-    for first in range(0, count, KEYS_PER_CONNECTION):
-        keys = [b"merchant:{%09d}:fence" % it for it in range(first, first + KEYS_PER_CONNECTION)]
-        watchers.append(PawlWatcher(ports[len(watchers) % len(ports)], keys))
-        selector.register(watchers[-1].link, selectors.EVENT_READ, watchers[-1])
-        serve_for(selector, max(0.001, opened + first / count * PawlWatcher.timeout_ms / 1000 - time.monotonic()))
-    deadline = time.monotonic() + 30
-    while any(b"0" in it.cursors.values() for it in watchers):
-        assert time.monotonic() < deadline, "some watches were never answered"
-        serve_for(selector, 0.5)
-    serve_for(selector, 2)
-    began = usage(pawl.pids())
-    serve_for(selector, IDLE_SECONDS)
-    ended = usage(pawl.pids())
-    return {
-        "cores at the busiest node": max(end[0] - start[0] for start, end in zip(began, ended, strict=True)) / IDLE_SECONDS,
-        "bytes for a watch": sum(end[1] - start[1] for start, end in zip(before, ended, strict=True)) / count,
-    }
+    watchers, opened = list[PawlWatcher](), time.monotonic()
+    with selector_of([]) as selector:
+        for first in range(0, count, KEYS_PER_CONNECTION):
+            keys = [b"merchant:{%09d}:fence" % it for it in range(first, first + KEYS_PER_CONNECTION)]
+            watchers.append(PawlWatcher(ports[len(watchers) % len(ports)], keys))
+            selector.register(watchers[-1].link, selectors.EVENT_READ, watchers[-1])
+            serve_for(selector, max(0.001, opened + first / count * PawlWatcher.timeout_ms / 1000 - time.monotonic()))
+        deadline = time.monotonic() + 30
+        while any(b"0" in it.cursors.values() for it in watchers):
+            assert time.monotonic() < deadline, "some watches were never answered"
+            serve_for(selector, 0.2)
+        yield functools.partial(serve_for, selector)
+    if errors := sum(it.errors for it in watchers):
+        print(f"the watchers got {errors} errors")
+    for watcher in watchers:
+        watcher.link.close()
 
 
-def million(site: clusters.Site, options: argparse.Namespace, proxy_count: int, count: int) -> paired.Figures:
-    """Times reads on a new cluster. Their keys are in the same shards as the watched ones, and nobody watches them.
+def cost_at_rest(pawl: clusters.Pawl, ports: list[int], count: int) -> None:
+    """The cluster must be new, so that it has no free memory to use again or give back."""
+    before, seconds = usage(pawl.pids()), min(PawlWatcher.timeout_ms / 1000, 30)
+    with watching(ports, count) as serve:
+        serve(2)
+        began = usage(pawl.pids())
+        serve(seconds)
+        ended = usage(pawl.pids())
+    cores = max(end[0] - start[0] for start, end in zip(began, ended, strict=True)) / seconds
+    size = sum(end[1] - start[1] for start, end in zip(before, ended, strict=True)) / count
+    print(f"at rest: {cores:.3f} cores at the busiest node, {size:.0f} bytes a watch", flush=True)
+    time.sleep(FORGETTING_SECONDS)
+
+
+def await_checkpoints(pawl: clusters.Pawl) -> None:
+    files = None
+    while files != (files := {file for node in pawl.nodes for file in pawl.state(node).rglob("*.seg")}):
+        time.sleep(5)
+
+
+def million(site: clusters.Site, options: argparse.Namespace, proxy_count: int) -> None:
+    """Times reads on one cluster, while the watches come and go. The load's keys are in the same shards, unwatched.
 
     The watchers and their proxies keep off the load's cores.
     """
@@ -217,18 +238,22 @@ def million(site: clusters.Site, options: argparse.Namespace, proxy_count: int, 
     os.sched_setaffinity(0, site.load_cores[cut:])
     site = dataclasses.replace(site, load_cores=site.load_cores[: cut or None])
     with clusters.Pawl(site, clusters.Shape(), options.pawl, None) as pawl, contextlib.ExitStack() as stack:
-        paired.preload(pawl)
         ports = stack.enter_context(proxies(pawl, proxy_count)) if proxy_count else [*map(pawl.port, pawl.nodes)]
-        selector = stack.enter_context(selector_of([]))
-        if not count:
-            # As long as the watches take to set up, since the preload's checkpoint slows the reads that follow it.
-            time.sleep(PawlWatcher.timeout_ms / 1000 + 2 + IDLE_SECONDS)
-        at_rest = watch_million(pawl, ports, count, selector) if count else {}
-        figures = paired.measure(pawl, 63_000, options.seconds, "--connections=2000", wait=functools.partial(serve_for, selector))
-        watchers = [it.data for it in selector.get_map().values()]
-        for watcher in watchers:
-            watcher.link.close()
-        return figures | at_rest | ({"errors": sum(it.errors for it in watchers)} if count else {})
+        rate = RATE_FOR_A_CORE * len(site.server_cores)
+        plain = functools.partial(paired.measure, pawl, rate, options.seconds, "--connections=2000")
+
+        def watched() -> paired.Figures:
+            with watching(ports, options.watches) as serve:
+                figures = plain(wait=serve)
+            time.sleep(FORGETTING_SECONDS)
+            return figures
+
+        cost_at_rest(pawl, ports, options.watches)
+        if options.rounds:
+            paired.preload(pawl)
+            await_checkpoints(pawl)
+            plain()
+            paired.compare(plain, watched, options.rounds)
 
 
 def main() -> None:
@@ -236,6 +261,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", choices=["one", "thousand", "million", "million-through-proxies"])
     parser.add_argument("--pawl", type=Path, help="the binary (builds this tree)")
     parser.add_argument("--etcd", type=Path, help="a folder with etcd and etcdctl (installs them)")
+    parser.add_argument("--base-port", type=int, default=21_000)
     parser.add_argument("--watches", type=int, default=1_000_000)
     parser.add_argument("--rounds", type=int, default=12, help="of a million watches")
     parser.add_argument("--seconds", type=int, default=3)
@@ -248,7 +274,7 @@ def main() -> None:
     options.pawl, (servers, others) = options.pawl or tools.pawl(), clusters.split_cores()
     folder = Path(tempfile.mkdtemp())
     for case in options.cases:
-        sites = [clusters.Site(folder / f"{case}-{it}", BASE_PORT + 100 * it, servers, others) for it in range(2)]
+        sites = [clusters.Site(folder / f"{case}-{it}", options.base_port + 100 * it, servers, others) for it in range(2)]
         print(case, flush=True)
         if case in ("one", "thousand"):
             os.sched_setaffinity(0, others)
@@ -256,8 +282,7 @@ def main() -> None:
             with clusters.Pawl(sites[0], shape, options.pawl, None) as pawl, clusters.Etcd(sites[1], shape) as etcd:
                 compare(pawl, etcd, *((1, 400) if case == "one" else (1000, 20)))
         else:
-            run = functools.partial(million, sites[0], options, 0 if case == "million" else 10)
-            paired.compare(functools.partial(run, 0), functools.partial(run, options.watches), options.rounds)
+            million(sites[0], options, 0 if case == "million" else 10)
     shutil.rmtree(folder)
 
 

@@ -123,7 +123,7 @@ pub enum Refusal {
     BadTimeout,
     #[error("ERR a cursor must be 0, or one that PAWL.WATCH has given")]
     BadCursor,
-    #[error("OOM too many watches: those of one server thread may take {} MiB", MAX_WATCH_BYTES >> 20)]
+    #[error("OOM too many watches: one user's may take {} MiB on a server thread, or less if others have many", MAX_WATCH_BYTES >> 20)]
     TooManyWatches,
     #[error("ERR wrong number of arguments for '{0}' command")]
     Arity(&'static str),

@@ -13,13 +13,18 @@ use crate::{shard_of, slot, wire};
 pub const MAX_WATCH_TIMEOUT_MS: u64 = 3_600_000;
 
 /// What a client waits for.
-pub struct WatchRequest {
+pub struct WatchRequest<'a> {
+    pub user: &'a str,
     pub keys: Vec<(ShardId, Key, Option<Cursor>)>,
     pub timeout: Micros,
 }
 
 /// `arguments` are the timeout, and then pairs.
-pub fn parse(arguments: &[&[u8]], login: &Login, shards: usize) -> Result<WatchRequest, Refusal> {
+pub fn parse<'a>(
+    arguments: &[&[u8]],
+    login: &'a Login,
+    shards: usize,
+) -> Result<WatchRequest<'a>, Refusal> {
     let timeout_ms = wire::number(arguments[0]).filter(|&it| it <= MAX_WATCH_TIMEOUT_MS);
     let timeout = timeout_ms.ok_or(Refusal::BadTimeout)? * 1_000;
     let watch = |&[key, cursor]: &[&[u8]; 2]| {
@@ -32,7 +37,7 @@ pub fn parse(arguments: &[&[u8]], login: &Login, shards: usize) -> Result<WatchR
         Ok((shard_of(slot(key), shards), Key::new(key), cursor.transpose()?))
     };
     let keys = arguments[1..].as_chunks().0.iter().map(watch).collect::<Result<_, _>>()?;
-    Ok(WatchRequest { keys, timeout })
+    Ok(WatchRequest { user: login.user(), keys, timeout })
 }
 
 /// After an error it has written nothing.

@@ -29,7 +29,7 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
                 let cursor = (step > 127).then(|| Cursor::of(None));
                 let watch = |key: Key| (u16::from(key[0] % 3), key, cursor);
                 let keys = Vec::from_iter(keys(number).into_iter().map(watch));
-                watchers.push((watches.add(&keys).expect("they are few"), false));
+                watchers.push((watches.add("user", &keys).expect("they are few"), false));
             }
             (1, Some(index)) if !std::mem::replace(&mut watchers[index].1, true) => {
                 watches.wait(watchers[index].0, (step < 128).then_some(u64::from(step / 8) * 100_000), now)

@@ -114,6 +114,7 @@ impl Driver {
             outcomes: Vec::new(),
         };
         driver.core.deadline = pawl_core::deadline_for(welcome.round_trip_ms);
+        driver.watching.watches.deadline = driver.core.deadline;
         learn_addresses(&mut driver.advertised, &welcome.addresses);
         driver.pinned.into_iter().for_each(|node| driver.core.pin(node));
         driver.on_connected(welcome.node, stream, advice, password);

@@ -9,6 +9,8 @@ use tokio::sync::{mpsc, oneshot};
 /// The direct client's tickets from here up are for the watches' operations.
 pub(crate) const FIRST_WATCH_TICKET: Ticket = 1 << 32;
 const ORDERS_PER_TURN: usize = 256;
+/// A client has one login, so its name does not matter.
+const ONLY_USER: &str = "";
 
 type Keys = Vec<(ShardId, Key, Option<Cursor>)>;
 /// It is sent `None` if there is no room for the watches.
@@ -61,7 +63,10 @@ impl Watching {
             Order::Add(keys) => _ = self.watchers.insert(name, Err(keys)),
             Order::Wait(timeout, reply) => {
                 let watcher = self.watchers.get_mut(&name).expect("it has been added");
-                match watcher.as_ref().map_or_else(|keys| self.watches.add(keys), |&id| Some(id)) {
+                match watcher
+                    .as_ref()
+                    .map_or_else(|keys| self.watches.add(ONLY_USER, keys), |&id| Some(id))
+                {
                     Some(id) => {
                         *watcher = Ok(id);
                         self.replies.insert(id, reply);

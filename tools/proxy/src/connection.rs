@@ -338,7 +338,10 @@ impl Server for Operations {
         self.running.push_back((ticket, Instant::now(), client.begin(shard, operation)));
     }
 
-    fn begin_watch(&mut self, WatchRequest { keys, timeout }: WatchRequest) -> Result<(), Refusal> {
+    fn begin_watch(
+        &mut self,
+        WatchRequest { keys, timeout, .. }: WatchRequest,
+    ) -> Result<(), Refusal> {
         let client = self.worker.client().expect("a session watches nothing until it is connected");
         self.watcher.insert(client.watcher(keys)).wait(Some(timeout));
         Ok(())

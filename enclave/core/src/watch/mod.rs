@@ -10,6 +10,7 @@
 //! `Watches` only begins operations and takes their outcomes. So it runs unchanged on a node's
 //! coordinator and on a direct client.
 
+mod accounts;
 mod cursor;
 pub(crate) mod feed;
 mod follow;
@@ -18,9 +19,10 @@ mod listeners;
 mod tracker;
 mod watchers;
 
+pub use self::accounts::MAX_WATCH_BYTES;
 pub use self::cursor::Cursor;
 pub use self::feed::{Excerpt, FeedPosition};
 pub use self::follow::{Bookmark, Follow, Followed, Interest};
 pub use self::hints::Hints;
 pub use self::listeners::Listeners;
-pub use self::watchers::{Change, MAX_WATCH_BYTES, WatchAnswer, WatcherId, Watches};
+pub use self::watchers::{Change, WatchAnswer, WatcherId, Watches};

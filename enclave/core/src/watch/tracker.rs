@@ -10,6 +10,7 @@ use hashbrown::HashTable;
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::accounts::{AccountId, Accounts};
 use super::{Bookmark, Cursor, Follow, Followed, Interest};
 use crate::timing::{INTERVAL, MEMORY, TARGET};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
@@ -54,7 +55,7 @@ pub(super) struct Tracker {
     due: VecDeque<ShardId>,
     /// When the next batch begins, and how many more rounds the present one may have.
     batch: (Micros, usize),
-    pub bytes: usize,
+    pub accounts: Accounts,
 }
 
 #[derive(Clone)]
@@ -63,6 +64,8 @@ struct Register {
     /// Of the last read, unless that failed.
     cursor: Option<Cursor>,
     holders: u32,
+    /// That of one of its holders, or of the last.
+    payer: AccountId,
     /// What came after it in the last list of keys. It may since have gone, or become another register.
     next: RegisterId,
     shard: ShardId,
@@ -124,7 +127,7 @@ pub(super) enum Event {
 impl Tracker {
     pub fn new(seed: u64, fan_out: usize) -> Tracker {
         let (registers, shards, ready, running, released) = Default::default();
-        let (moment, timetable, sweep_at, retry_at, due, batch, bytes) = Default::default();
+        let (moment, timetable, sweep_at, retry_at, due, batch, accounts) = Default::default();
         Tracker {
             seed,
             fan_out,
@@ -139,7 +142,7 @@ impl Tracker {
             retry_at,
             due,
             batch,
-            bytes,
+            accounts,
         }
     }
 
@@ -149,12 +152,20 @@ impl Tracker {
     }
 
     /// `after` came before it in its list. A long poll repeats its list, so that spares a search of cold memory.
-    pub fn hold(&mut self, shard: ShardId, key: &[u8], after: Option<RegisterId>) -> RegisterId {
+    pub fn hold(
+        &mut self,
+        shard: ShardId,
+        key: &[u8],
+        after: Option<RegisterId>,
+        account: AccountId,
+    ) -> RegisterId {
         let is_it = |&id: &RegisterId| {
             self.registers.get(id as usize).is_some_and(|it| it.shard == shard && *it.key == *key)
         };
         let guess = after.map(|id| self.registers[id as usize].next).filter(is_it);
-        let id = guess.or_else(|| self.find(shard, key)).unwrap_or_else(|| self.add(shard, key));
+        let id = guess
+            .or_else(|| self.find(shard, key))
+            .unwrap_or_else(|| self.add(shard, key, account));
         after.into_iter().for_each(|after| self.registers[after as usize].next = id);
         let register = &mut self.registers[id as usize];
         register.holders += 1;
@@ -162,8 +173,14 @@ impl Tracker {
         id
     }
 
-    pub fn release(&mut self, id: RegisterId) {
+    /// `payer` is the account of a holder that stays, or else of the one that goes.
+    pub fn release(&mut self, id: RegisterId, payer: AccountId) {
         let register = &mut self.registers[id as usize];
+        if register.payer != payer {
+            let bytes = REGISTER_BYTES + register.key.len();
+            self.accounts.charge(payer, bytes);
+            self.accounts.refund(replace(&mut register.payer, payer), bytes);
+        }
         register.holders -= 1;
         if register.holders == 0 && register.is_unused.replace(false).is_none() {
             self.released.push(id);
@@ -387,12 +404,13 @@ impl Tracker {
         index.find(xxh3_64_with_seed(key, self.seed), |&id| self.key(id) == key).copied()
     }
 
-    fn add(&mut self, shard: ShardId, key: &[u8]) -> RegisterId {
-        self.bytes += REGISTER_BYTES + key.len();
+    fn add(&mut self, shard: ShardId, key: &[u8], payer: AccountId) -> RegisterId {
+        self.accounts.charge(payer, REGISTER_BYTES + key.len());
         let id = self.registers.insert(Register {
             key: key.into(),
             cursor: None,
             holders: 0,
+            payer,
             next: 0,
             shard,
             stage: Stage::Joining,
@@ -411,7 +429,7 @@ impl Tracker {
 
     /// Forgets the registers that have had no holder since the last sweep, and the shards that have none left.
     fn sweep(&mut self) {
-        let Tracker { seed, registers, shards, released, bytes, .. } = self;
+        let Tracker { seed, registers, shards, released, accounts, .. } = self;
         // The registers that wait for a shard that is down would otherwise stay for as long as it is.
         for shard in shards.values_mut() {
             shard.joining.retain(|&id| {
@@ -429,12 +447,12 @@ impl Tracker {
             if !was_unused || register.stage != Stage::Resting {
                 return register.is_unused.is_some();
             }
-            let Register { key, shard, .. } = registers.remove(id as usize);
+            let Register { key, shard, payer, .. } = registers.remove(id as usize);
             let shard = shards.get_mut(&shard).expect("a register's shard is tracked");
             let entry = shard.index.find_entry(xxh3_64_with_seed(&key, *seed), |&it| it == id);
             entry.expect("a register is in its shard's index").remove();
             shard.interest = None;
-            *bytes -= REGISTER_BYTES + key.len();
+            accounts.refund(payer, REGISTER_BYTES + key.len());
             false
         });
         released.shrink_to(2 * released.len());

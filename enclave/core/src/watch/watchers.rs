@@ -7,12 +7,11 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Cursor;
+use super::accounts::AccountId;
 use super::tracker::{Event, Moment, REGISTER_BYTES, ROUND_INTERVAL, RegisterId, Tracker};
 use crate::timing::{DEADLINE, INTERVAL};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
 
-/// For all the watches of one thread. It holds a million with keys of up to 120 bytes.
-pub const MAX_WATCH_BYTES: usize = 256 << 20;
 /// What a watch takes beside its register.
 const WATCH_BYTES: usize = 32;
 /// Of the values that have been found for some watchers, and wait for those watchers' other reads.
@@ -36,6 +35,8 @@ pub struct Change {
 /// All the watches of one thread. Its clock must never go back.
 #[derive(Clone)]
 pub struct Watches {
+    /// How long a shard may go unconfirmed before its watchers fail. See [`crate::deadline_for`].
+    pub deadline: Micros,
     tracker: Tracker,
     watchers: Slab<Watcher>,
     /// Of each register: its watchers, and its place among the watches of each.
@@ -50,6 +51,7 @@ pub struct Watches {
 
 #[derive(Clone)]
 struct Watcher {
+    account: AccountId,
     watches: Box<[Watch]>,
     shards: Box<[ShardId]>,
     wait: Option<Wait>,
@@ -97,7 +99,17 @@ impl Watches {
     fn of(tracker: Tracker) -> Watches {
         let (watchers, links, unconfirmed, timers, count, found_bytes, answers) =
             Default::default();
-        Watches { tracker, watchers, links, unconfirmed, timers, count, found_bytes, answers }
+        Watches {
+            deadline: DEADLINE,
+            tracker,
+            watchers,
+            links,
+            unconfirmed,
+            timers,
+            count,
+            found_bytes,
+            answers,
+        }
     }
 
     /// How many there are: one for each key of each watcher.
@@ -105,24 +117,28 @@ impl Watches {
         self.count
     }
 
-    /// A cursor of `None` differs from everything. Gives `None` if [`MAX_WATCH_BYTES`] could be passed.
-    pub fn add(&mut self, keys: &[(ShardId, Key, Option<Cursor>)]) -> Option<WatcherId> {
-        let bytes = keys.iter().map(|(_, key, _)| WATCH_BYTES + REGISTER_BYTES + key.len());
-        if self.tracker.bytes + self.count * WATCH_BYTES + bytes.sum::<usize>() > MAX_WATCH_BYTES {
-            return None;
-        }
+    /// A cursor of `None` differs from everything. Gives `None` if the user could pass its share of the memory.
+    pub fn add(
+        &mut self,
+        user: &str,
+        keys: &[(ShardId, Key, Option<Cursor>)],
+    ) -> Option<WatcherId> {
+        let own_bytes = watcher_bytes(keys.len());
+        let register_bytes: usize = keys.iter().map(|(_, key, _)| REGISTER_BYTES + key.len()).sum();
+        let account = self.tracker.accounts.with_room(user, own_bytes + register_bytes)?;
+        self.tracker.accounts.charge(account, own_bytes);
         self.count += keys.len();
         let id = self.watchers.vacant_key() as WatcherId;
         let mut last = None;
         let watches = keys.iter().zip(0..).map(|((shard, key, cursor), place)| {
-            let register = *last.insert(self.tracker.hold(*shard, key, last));
+            let register = *last.insert(self.tracker.hold(*shard, key, last, account));
             self.links.resize_with(self.links.len().max(register as usize + 1), SmallVec::new);
             let links = &mut self.links[register as usize];
             links.push((id, place));
             Watch { register, link: links.len() as u32 - 1, cursor: *cursor }
         });
         let shards = BTreeSet::from_iter(keys.iter().map(|key| key.0)).into_iter().collect();
-        self.watchers.insert(Watcher { watches: watches.collect(), shards, wait: None });
+        self.watchers.insert(Watcher { account, watches: watches.collect(), shards, wait: None });
         Some(id)
     }
 
@@ -130,6 +146,7 @@ impl Watches {
     pub fn remove(&mut self, id: WatcherId) {
         self.end_wait(id);
         self.answers.retain(|answer| answer.0 != id);
+        let account = self.watchers[id as usize].account;
         for place in 0..self.watchers[id as usize].watches.len() {
             let Watch { register, link, .. } = self.watchers[id as usize].watches[place];
             let links = &mut self.links[register as usize];
@@ -139,9 +156,12 @@ impl Watches {
             } else if links.is_empty() {
                 links.shrink_to_fit();
             }
-            self.tracker.release(register);
+            let payer = links.first().map_or(account, |it| self.watchers[it.0 as usize].account);
+            self.tracker.release(register, payer);
         }
-        self.count -= self.watchers.remove(id as usize).watches.len();
+        let count = self.watchers.remove(id as usize).watches.len();
+        self.count -= count;
+        self.tracker.accounts.refund(account, watcher_bytes(count));
     }
 
     /// One answer will follow, which moves the watcher's cursors on. It must not be waiting already.
@@ -160,7 +180,7 @@ impl Watches {
             }
         }
         let is_recent = |&shard: &ShardId| {
-            self.tracker.confirmed_at(shard).is_some_and(|at| now < at + DEADLINE)
+            self.tracker.confirmed_at(shard).is_some_and(|at| now < at + self.deadline)
         };
         let are_recent = watcher.shards.iter().all(is_recent);
         wait.excused_until = if are_recent { 0 } else { now + INTERVAL };
@@ -208,7 +228,7 @@ impl Watches {
             self.review(id, now);
         }
         self.tracker.take_operations(now, operations);
-        if self.tracker.bytes == 0 && self.watchers.is_empty() {
+        if self.tracker.accounts.is_empty() {
             (self.watchers, self.links) = Default::default();
         }
     }
@@ -280,14 +300,15 @@ impl Watches {
         if self.answer_if_ready(id) {
             return;
         }
-        let Watcher { watches, shards, wait } = &mut self.watchers[id as usize];
+        let Watcher { watches, shards, wait, .. } = &mut self.watchers[id as usize];
         let wait = wait.as_mut().expect("it is waiting");
         let confirmed =
             |&shard: &ShardId| (self.tracker.confirmed_at(shard).unwrap_or(wait.began.1), shard);
         let unread = wait.unread.first().map(|&place| watches[place as usize].register);
         let unread = unread.map(|register| (wait.began.1, self.tracker.shard_of(register)));
         let oldest = shards.iter().map(confirmed).chain(unread).min();
-        let lapses_at = oldest.map_or(Micros::MAX, |(at, _)| at + DEADLINE).max(wait.excused_until);
+        let lapses_at =
+            oldest.map_or(Micros::MAX, |(at, _)| at + self.deadline).max(wait.excused_until);
         if let Some((_, shard)) = oldest.filter(|_| lapses_at <= now) {
             return self.fail(id, shard, self.tracker.failure(shard).unwrap_or(Failure::NoQuorum));
         }
@@ -351,4 +372,9 @@ impl Watches {
     fn wait_of(&mut self, id: WatcherId) -> &mut Wait {
         self.watchers[id as usize].wait.as_mut().expect("it is waiting")
     }
+}
+
+/// Never 0, so that its account stays open.
+fn watcher_bytes(keys: usize) -> usize {
+    WATCH_BYTES * keys.max(1)
 }

@@ -74,7 +74,10 @@ impl Requests {
             taken_on: 0,
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
-            watching: Watching::new(node.folder.enclave.random_u128() as u64),
+            watching: Watching::new(
+                node.folder.enclave.random_u128() as u64,
+                pawl_core::deadline_for(node.folder.manifest.round_trip_ms),
+            ),
             audit: node.audit_log.clone().map(Trail::new),
             access: node.access(),
         }

@@ -21,9 +21,11 @@ pub(super) struct Watching {
 }
 
 impl Watching {
-    pub fn new(entropy: u64) -> Watching {
+    pub fn new(entropy: u64, deadline: Micros) -> Watching {
+        let mut watches = Watches::new(entropy);
+        watches.deadline = deadline;
         let (watchers, slots, listeners, access_version) = Default::default();
-        Watching { watches: Watches::new(entropy), watchers, slots, listeners, access_version }
+        Watching { watches, watchers, slots, listeners, access_version }
     }
 
     pub fn begin(
@@ -32,7 +34,7 @@ impl Watching {
         request: WatchRequest,
         now: Micros,
     ) -> Result<(), Refusal> {
-        let id = self.watches.add(&request.keys).ok_or(Refusal::TooManyWatches)?;
+        let id = self.watches.add(request.user, &request.keys).ok_or(Refusal::TooManyWatches)?;
         self.watchers.insert(slot, id);
         self.slots.insert(id, slot);
         self.watches.wait(id, Some(request.timeout), now);

@@ -230,7 +230,7 @@ impl World {
             (Vec::from_iter(program.held.iter().map(watch)), &mut sites[site].watches);
         let (_, id) = *program
             .watcher
-            .get_or_insert_with(|| (site, watches.add(&keys).expect("they are few")));
+            .get_or_insert_with(|| (site, watches.add("user", &keys).expect("they are few")));
         watches.wait(id, timeout, now);
         program.wait = Some((now, timeout));
         self.agenda.add(1, Event::Watch(WatchEvent::Turn(site)));

@@ -38,7 +38,7 @@ impl Site {
     ) -> WatcherId {
         let keys =
             Vec::from_iter(keys.iter().map(|&(shard, key, cursor)| (shard, Key::new(key), cursor)));
-        let watcher = self.watches.add(&keys).unwrap();
+        let watcher = self.watches.add("user", &keys).unwrap();
         self.watches.wait(watcher, timeout, self.now);
         watcher
     }
@@ -303,7 +303,7 @@ fn long_timeouts_share_rounds_that_are_evenly_spread() {
     let (mut watches, mut follows) = (Watches::new(1), Vec::new());
     for now in (0..14 * MEMORY).step_by(1000) {
         if now % 50_000 == 0 {
-            let watcher = watches.add(&keys).unwrap();
+            let watcher = watches.add("user", &keys).unwrap();
             watches.wait(watcher, Some(10 * MEMORY), now);
         }
         let mut operations = Vec::new();
@@ -385,7 +385,7 @@ fn watches_take_bounded_memory_and_give_it_back() {
                 .map(|it| (0, Key::new(&(group << 10 | it).to_be_bytes().repeat(128)), None)),
         )
     };
-    let watchers = Vec::from_iter((0..1024).map_while(|group| watches.add(&keys(group))));
+    let watchers = Vec::from_iter((0..1024).map_while(|group| watches.add("user", &keys(group))));
     assert!(
         (350..pawl_core::MAX_WATCH_BYTES >> 19).contains(&watchers.len()),
         "{}",
@@ -401,5 +401,5 @@ fn watches_take_bounded_memory_and_give_it_back() {
         }
     }
     assert_eq!(watches.wake_at(), None);
-    assert!(watches.add(&keys(0)).is_some());
+    assert!(watches.add("user", &keys(0)).is_some());
 }

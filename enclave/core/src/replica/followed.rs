@@ -15,6 +15,12 @@ impl Replica {
         *position = Some(end);
         keys.unwrap_or_default()
     }
+
+    /// Whether [`crate::Hints::take`] has become worth calling, since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        let State::Serving(serving) = &mut self.state else { return false };
+        serving.feed.as_mut().is_some_and(|feed| std::mem::take(&mut feed.has_news))
+    }
 }
 
 impl Serving {
@@ -23,10 +29,15 @@ impl Serving {
         &mut self,
         since: Option<FeedPosition>,
         interest: &Interest,
+        wants_hints: bool,
         unique: &mut Unique,
     ) -> Excerpt {
         let unsettled = self.unsettled();
-        self.feed(unique).excerpt(since, interest, unsettled.iter().map(Record::key))
+        let feed = self.feed(unique);
+        if wants_hints {
+            feed.want(interest);
+        }
+        feed.excerpt(since, interest, unsettled.iter().map(Record::key))
     }
 
     /// Must be called whenever a register may have settled.

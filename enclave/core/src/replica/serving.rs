@@ -194,8 +194,8 @@ impl Serving {
                 let (page, more) = crate::Listing::page(&self.table, bucket, after.as_deref());
                 Answer::Keys { page, more }
             }
-            Request::Follow { since, interest, .. } => {
-                Answer::Excerpt(Box::new(self.excerpt(since, &interest, unique)))
+            Request::Follow { since, interest, wants_hints } => {
+                Answer::Excerpt(Box::new(self.excerpt(since, &interest, wants_hints, unique)))
             }
         };
         Ok((self.epoch, answer, after))

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Interest;
+use super::follow::{Interest, RecentInterests};
 use crate::timing::{MEMORY, is_due};
 use crate::{Key, Micros};
 
@@ -13,6 +13,8 @@ const RETENTION: Micros = 5 * MEMORY;
 /// A follower that falls further behind than these allow reads all its registers again.
 const MAX_KEYS: usize = 16 << 10;
 const MAX_EXCERPT_BYTES: usize = 256 << 10;
+/// Those that send hints look at the feed at least this often, so that they never fall far behind.
+const MAX_UNSEEN_KEYS: u64 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct FeedPosition {
@@ -37,12 +39,28 @@ pub(crate) struct Feed {
     /// When it is next trimmed, and the count up to which it will be.
     trim: Option<(Micros, u64)>,
     was_asked: bool,
+    /// Of those that want hints.
+    wanted: RecentInterests,
+    /// There may be hints to send. Few writes call for one, so the others wake no thread.
+    pub has_news: bool,
 }
 
 impl Feed {
     pub fn new(name: u128) -> Feed {
         let end = FeedPosition { feed: name, count: 0 };
-        Feed { end, keys: VecDeque::new(), trim: None, was_asked: true }
+        Feed {
+            end,
+            keys: VecDeque::new(),
+            trim: None,
+            was_asked: true,
+            wanted: RecentInterests::default(),
+            has_news: false,
+        }
+    }
+
+    /// For the next few seconds, these keys are news.
+    pub fn want(&mut self, interest: &Interest) {
+        self.wanted.add(interest);
     }
 
     pub fn on_settled(&mut self, key: &[u8]) {
@@ -51,6 +69,8 @@ impl Feed {
         }
         self.keys.push_back(Key::new(key));
         self.end.count += 1;
+        self.has_news |=
+            self.wanted.contains(key) || self.end.count.is_multiple_of(MAX_UNSEEN_KEYS);
     }
 
     /// The keys of interest that have settled since a position, and those of `unsettled`.
@@ -85,6 +105,7 @@ impl Feed {
         self.keys.drain(..self.keys.len().saturating_sub((self.end.count - count) as usize));
         self.keys.shrink_to(2 * self.keys.len());
         self.trim = Some(next);
+        self.wanted.age();
         std::mem::take(&mut self.was_asked)
     }
 }

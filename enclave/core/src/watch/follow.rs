@@ -13,6 +13,8 @@ use crate::{Key, NodeId};
 const MAX_HASHES: usize = 4096;
 /// A union of more than this many is kept as a bit for each hash, which takes 8 KB.
 const MAX_MERGED_HASHES: usize = 1024;
+/// A cache line of hashes.
+const NEAR: usize = 32;
 /// More than any membership has members.
 const MAX_BOOKMARKS: usize = 64;
 
@@ -46,9 +48,13 @@ pub struct Interest(Option<Hashes>);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Hashes(Arc<[u16]>);
 
+/// The interests that have been added in this generation and in the last.
+#[derive(Clone, Default, Hash)]
+pub(super) struct RecentInterests([Option<Interests>; 2]);
+
 /// The union of some interests.
-#[derive(Clone)]
-pub(super) enum Interests {
+#[derive(Clone, Hash)]
+enum Interests {
     Listed(Interest),
     Bits(Box<[u64; 1 << 10]>),
 }
@@ -65,7 +71,7 @@ impl Interest {
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
-        self.hashes().is_none_or(|hashes| hashes.binary_search(&hash(key)).is_ok())
+        self.hashes().is_none_or(|hashes| has(hashes, hash(key)))
     }
 
     fn hashes(&self) -> Option<&[u16]> {
@@ -80,8 +86,27 @@ impl Interest {
     }
 }
 
-impl Interests {
+impl RecentInterests {
     pub fn contains(&self, key: &[u8]) -> bool {
+        self.0.iter().flatten().any(|it| it.contains(key))
+    }
+
+    pub fn add(&mut self, interest: &Interest) {
+        match &mut self.0[0] {
+            Some(held) => held.add(interest),
+            none => *none = Some(Interests::Listed(interest.clone())),
+        }
+    }
+
+    /// Begins a generation. False if none is left.
+    pub fn age(&mut self) -> bool {
+        self.0 = [None, self.0[0].take()];
+        self.0[1].is_some()
+    }
+}
+
+impl Interests {
+    fn contains(&self, key: &[u8]) -> bool {
         match self {
             Interests::Listed(interest) => interest.contains(key),
             Interests::Bits(words) => {
@@ -91,7 +116,7 @@ impl Interests {
         }
     }
 
-    pub fn add(&mut self, other: &Interest) {
+    fn add(&mut self, other: &Interest) {
         let Some(theirs) = other.hashes() else { return *self = Interests::Listed(other.clone()) };
         match self {
             Interests::Bits(words) => {
@@ -129,6 +154,15 @@ impl BorshDeserialize for Hashes {
         reader.read_exact(bytes.as_flattened_mut())?;
         Ok(Hashes(bytes.into_iter().map(u16::from_le_bytes).collect()))
     }
+}
+
+/// Hashes are evenly spread, so it looks first near where this one should be. A plain binary search would miss the
+/// cache at most of its steps, since an interest is used about once a second.
+fn has(hashes: &[u16], hash: u16) -> bool {
+    let guess = (usize::from(hash) * hashes.len()) >> u16::BITS;
+    let near = &hashes[guess.saturating_sub(NEAR)..hashes.len().min(guess + NEAR)];
+    let is_near = near.first() <= Some(&hash) && Some(&hash) <= near.last();
+    if is_near { near } else { hashes }.binary_search(&hash).is_ok()
 }
 
 /// The word of [`Interests::Bits`] that has a hash, and its bit there.

@@ -37,12 +37,12 @@ impl<T: Copy + Ord> Hints<T> {
         Some(*shard)
     }
 
-    /// Those that somebody still listens to.
-    pub fn shards(&mut self, now: Micros) -> impl Iterator<Item = ShardId> {
+    /// Whether somebody still listens to the shard.
+    pub fn has(&mut self, shard: ShardId, now: Micros) -> bool {
         if self.listeners.age(now) {
             self.sent.retain(|&shard, _| self.listeners.has(shard));
         }
-        self.sent.keys().copied()
+        self.sent.contains_key(&shard)
     }
 
     /// The hints for what has settled since the last call.

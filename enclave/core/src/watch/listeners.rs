@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::follow::{Interest, Interests};
+use super::follow::{Interest, RecentInterests};
 use crate::timing::{MEMORY, is_due};
 use crate::{Key, Micros, ShardId};
 
@@ -12,8 +12,8 @@ const GENERATION: Micros = 2 * MEMORY;
 /// `T` names a listener: a peer at a member, or a direct client at the node that coordinates for it.
 #[derive(Clone)]
 pub struct Listeners<T> {
-    /// Each listener's interests in this generation and in the last. One peer may speak for many followers.
-    shards: BTreeMap<ShardId, BTreeMap<T, [Option<Interests>; 2]>>,
+    /// One peer may speak for many followers.
+    shards: BTreeMap<ShardId, BTreeMap<T, RecentInterests>>,
     ages_at: Micros,
 }
 
@@ -25,10 +25,7 @@ impl<T> Default for Listeners<T> {
 
 impl<T: Copy + Ord> Listeners<T> {
     pub fn listen(&mut self, who: T, shard: ShardId, interest: &Interest) {
-        match &mut self.shards.entry(shard).or_default().entry(who).or_default()[0] {
-            Some(held) => held.add(interest),
-            none => *none = Some(Interests::Listed(interest.clone())),
-        }
+        self.shards.entry(shard).or_default().entry(who).or_default().add(interest);
     }
 
     /// To be called often. It forgets those that have stopped following, and says whether it has looked for any.
@@ -37,10 +34,7 @@ impl<T: Copy + Ord> Listeners<T> {
         if is_time {
             self.ages_at = now.saturating_add(GENERATION);
             self.shards.retain(|_, listeners| {
-                listeners.retain(|_, interests| {
-                    *interests = [None, interests[0].take()];
-                    interests[1].is_some()
-                });
+                listeners.retain(|_, interests| interests.age());
                 !listeners.is_empty()
             });
         }
@@ -54,8 +48,7 @@ impl<T: Copy + Ord> Listeners<T> {
     /// Each listener that wants some of these keys, with those.
     pub fn hints(&self, shard: ShardId, keys: &[Key]) -> impl Iterator<Item = (T, Vec<Key>)> {
         self.shards.get(&shard).into_iter().flatten().filter_map(|(&who, interests)| {
-            let is_wanted = |key: &&Key| interests.iter().flatten().any(|it| it.contains(key));
-            let wanted = Vec::from_iter(keys.iter().filter(is_wanted).cloned());
+            let wanted = Vec::from_iter(keys.iter().filter(|key| interests.contains(key)).cloned());
             (!wanted.is_empty()).then_some((who, wanted))
         })
     }

@@ -118,7 +118,6 @@ impl Exchange {
         }
         if was_called {
             self.read_mail();
-            self.send_new_hints();
         }
         Ok(was_called)
     }
@@ -289,9 +288,7 @@ impl Exchange {
                         self.follow_access();
                         self.respond(route, response);
                     } else {
-                        let is_watcher = self.node.shards.take_watchers(shard);
-                        let workers = self.node.workers.iter().enumerate();
-                        workers.filter(|it| is_watcher(it.0)).for_each(|it| it.1.mailbox.wake());
+                        self.wake_watchers(shard);
                     }
                 }
                 (Identity::Node(_) | Identity::Operator, Frame::Access(access)) => {
@@ -407,6 +404,7 @@ impl Exchange {
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
 
                 Mail::Gone(peer) => self.links.give_up(peer),
+                Mail::News(shard) => self.send_hints(shard),
                 Mail::ReleaseMemory => {
                     self.links.shrink_buffers();
                     // No other thread can free the pages that this one has allocated from.
@@ -420,17 +418,23 @@ impl Exchange {
         }
     }
 
-    fn send_new_hints(&mut self) {
-        let Lane::Worker(worker) = self.links.lane() else { return };
-        let has_news = |&shard: &ShardId| !self.node.shards.is_quiet(shard, worker.into());
-        for shard in Vec::from_iter(self.hints.shards(self.links.now).filter(has_news)) {
-            self.send_hints(shard);
+    fn wake_watchers(&self, shard: ShardId) {
+        let [is_watcher, is_listener] = self.node.shards.take_watchers(shard);
+        for (index, worker) in self.node.workers.iter().enumerate() {
+            if is_listener(index) {
+                worker.mailbox.post(Mail::News(shard));
+            } else if is_watcher(index) {
+                worker.mailbox.wake();
+            }
         }
     }
 
-    /// Also asks to be woken when the shard next hears the end of a write.
+    /// Also asks to be told of the shard's next news.
     fn send_hints(&mut self, shard: ShardId) {
         let Lane::Worker(worker) = self.links.lane() else { return };
+        if !self.hints.has(shard, self.links.now) {
+            return;
+        }
         let hints = self.node.shards.listen(shard, worker.into(), |it| self.hints.take(shard, it));
         for (route, hint) in hints.unwrap_or_default() {
             self.links.reply(route, Frame::Message(hint));

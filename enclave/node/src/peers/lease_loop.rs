@@ -69,7 +69,7 @@ impl LeaseLoop {
             match mail {
                 Mail::Accepted(link) => self.links.on_accepted(*link),
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
-                Mail::Gone(_) | Mail::CutOff | Mail::ReleaseMemory => {}
+                Mail::Gone(_) | Mail::CutOff | Mail::News(_) | Mail::ReleaseMemory => {}
             }
         }
     }

@@ -30,6 +30,8 @@ pub(crate) enum Mail {
     Gone(NodeId),
     /// This node has been cut off from some shards.
     CutOff,
+    /// A shard that this worker listens to may have hints to send. It comes once for each time that it listens.
+    News(pawl_core::ShardId),
     /// The node holds much less than it did.
     ReleaseMemory,
 }

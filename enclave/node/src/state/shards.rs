@@ -48,6 +48,8 @@ struct Slot {
     watchers: AtomicU64,
     /// The same, for the workers that pass on hints.
     listeners: AtomicU64,
+    /// The listeners are to be told.
+    has_news: AtomicBool,
     /// Peeks and coordinators' reads, since the last beat.
     reads: AtomicU64,
     /// The stores that it has been sent while it was not serving.
@@ -306,7 +308,11 @@ impl Shards {
         }
         let replica = replica.as_mut()?;
         let refusal = replica.refuse_revoked(from, &message, is_revoked);
-        refusal.or_else(|| replica.receive(from, message, &self.log))
+        let response = refusal.or_else(|| replica.receive(from, message, &self.log));
+        if response.is_none() && replica.take_news() {
+            slot.has_news.store(true, Relaxed);
+        }
+        response
     }
 
     /// See [`Replica::prefetch`]. It holds several shards' locks for a moment, so it waits for none.
@@ -368,12 +374,7 @@ impl Shards {
         peeked
     }
 
-    /// Whether no write has ended at a shard since `worker` last listened to it.
-    pub fn is_quiet(&self, shard: ShardId, worker: usize) -> bool {
-        self.slot(shard).is_none_or(|slot| slot.listeners.load(Relaxed) >> (worker % 64) & 1 == 1)
-    }
-
-    /// Runs `action` on a serving member. `worker` is woken when the next write ends there.
+    /// Runs `action` on a serving member. `worker` is told of its next news.
     pub fn listen<T>(
         &self,
         shard: ShardId,
@@ -386,13 +387,15 @@ impl Shards {
         Some(action(replica.as_mut()?))
     }
 
-    /// Tells which workers to wake, now that a write has ended.
-    pub fn take_watchers(&self, shard: ShardId) -> impl Fn(usize) -> bool + use<> {
+    /// Tells which workers to wake, now that a write has ended, and which to tell of news.
+    pub fn take_watchers(&self, shard: ShardId) -> [impl Fn(usize) -> bool + use<>; 2] {
         let take =
             |bits: &AtomicU64| if bits.load(Relaxed) == 0 { 0 } else { bits.swap(0, Relaxed) };
-        let watchers =
-            self.slot(shard).map_or(0, |slot| take(&slot.watchers) | take(&slot.listeners));
-        move |worker| watchers >> (worker % 64) & 1 == 1
+        let both = self.slot(shard).map_or([0; 2], |slot| {
+            let has_news = slot.has_news.load(Relaxed) && slot.has_news.swap(false, Relaxed);
+            [take(&slot.watchers), if has_news { take(&slot.listeners) } else { 0 }]
+        });
+        both.map(|bits| move |worker: usize| bits >> (worker % 64) & 1 == 1)
     }
 
     pub fn reports(&self) -> Vec<Report> {

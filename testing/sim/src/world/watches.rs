@@ -162,15 +162,24 @@ impl World {
         if let Message::Hint { shard, keys } = message {
             self.on_hint(id.into(), *shard, keys);
             self.pass_on_hint(id, *shard, keys);
-        } else if self.machine(id).hints.on_message(from, message).is_some() {
-            self.take_hints(id, out);
+        } else if let Some(shard) = self.machine(id).hints.on_message(from, message) {
+            self.take_hints_of(id, shard, out);
         }
     }
 
     pub fn take_hints(&mut self, id: NodeId, out: &mut Sent) {
         let (now, machine) = (self.agenda.now(), self.machine(id));
         machine.listeners.age(now);
-        for shard in Vec::from_iter(machine.hints.shards(now)) {
+        for shard in 0..machine.node.replicas.len() {
+            if self.machine(id).node.replicas[shard].as_mut().is_some_and(|it| it.take_news()) {
+                self.take_hints_of(id, shard as ShardId, out);
+            }
+        }
+    }
+
+    fn take_hints_of(&mut self, id: NodeId, shard: ShardId, out: &mut Sent) {
+        let (now, machine) = (self.agenda.now(), self.machine(id));
+        if machine.hints.has(shard, now) {
             let replica = machine.node.replicas[usize::from(shard)].as_mut();
             out.extend(replica.into_iter().flat_map(|replica| machine.hints.take(shard, replica)));
         }

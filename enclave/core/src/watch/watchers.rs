@@ -117,6 +117,10 @@ impl Watches {
         self.count
     }
 
+    pub fn count_of(&self, id: WatcherId) -> usize {
+        self.watchers[id as usize].watches.len()
+    }
+
     /// A cursor of `None` differs from everything. Gives `None` if the user could pass its share of the memory.
     pub fn add(
         &mut self,

@@ -9,6 +9,10 @@ use pawl_resp::{Refusal, WatchRequest};
 use super::Clients;
 use crate::peers::Exchange;
 
+/// A client that watches this many keys goes to the last worker, which takes other clients only when all the
+/// rest are full. Its lists then hold up no reads here, and nor do its polls at the replicas.
+const LONG_LIST: usize = 64;
+
 pub(super) struct Watching {
     watches: Watches,
     /// By slot, and the reverse.
@@ -124,8 +128,13 @@ impl Clients {
         let watching = &mut self.requests.watching;
         let id = watching.watchers.remove(&slot).expect("the client is watching");
         watching.slots.remove(&id);
+        let is_long = watching.watches.count_of(id) >= LONG_LIST;
         watching.watches.remove(id);
         let client = &mut self.all[slot];
+        if is_long {
+            client.moving_to = Some(self.node.workers.len() - 1).filter(|&it| it != self.worker);
+            client.placed_among = self.node.worker_count.active();
+        }
         self.buffers.lend(&mut client.output);
         let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
         let unsent = client.output.len();

@@ -19,6 +19,8 @@ import redis.clients.jedis.exceptions.JedisException;
 public class WatchFences {
     static final ProtocolCommand PAWL_WATCH = () -> "PAWL.WATCH".getBytes(UTF_8);
     static final int TIMEOUT_MS = 1000;
+    // The refusals that end when the cluster is well again.
+    static final String PASSING = "(TRYAGAIN|CLUSTERDOWN|LOADING|LOST).*";
 
     public static void main(String[] args) throws InterruptedException {
         var address = HostAndPort.from(args.length > 0 ? args[0] : "127.0.0.1:6379");
@@ -31,7 +33,7 @@ public class WatchFences {
                     poll(pawl, cursors);
                 }
             } catch (JedisException error) {
-                if (!(error instanceof JedisConnectionException || error.getMessage().startsWith("TRYAGAIN"))) {
+                if (!(error instanceof JedisConnectionException || error.getMessage().matches(PASSING))) {
                     throw error;
                 }
                 // The cursors are still good, so the next reply has whatever changes meanwhile.

@@ -11,12 +11,16 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 )
 
 const timeout = time.Second
+
+// The refusals that end when the cluster is well again.
+var passing = regexp.MustCompile("^(TRYAGAIN|CLUSTERDOWN|LOADING|LOST)")
 
 func main() {
 	address := "127.0.0.1:6379"
@@ -34,7 +38,7 @@ func main() {
 		}
 		changes, err := pawl.Do(context.Background(), command...).Slice()
 		var refusal redis.Error
-		if errors.As(err, &refusal) && !redis.HasErrorPrefix(err, "TRYAGAIN") {
+		if errors.As(err, &refusal) && !passing.MatchString(refusal.Error()) {
 			log.Fatal(err)
 		} else if err != nil {
 			// The cursors are still good, so the next reply has whatever changes meanwhile.

@@ -8,22 +8,29 @@ import sys
 import time
 
 import redis
+from redis.backoff import NoBackoff
+from redis.exceptions import ClusterDownError, TryAgainError
+from redis.retry import Retry
 
 FENCES = ["m:{acme}:fence", "m:{globex}:fence"]
 TIMEOUT_SECONDS = 1
+# The errors that end when the cluster is well again. So does LOST, which has no class.
+PASSING = (redis.ConnectionError, redis.TimeoutError, TryAgainError, ClusterDownError)
 
 
 def main(address: str = "127.0.0.1:6379") -> None:
     host, port = address.rsplit(":", 1)
-    # Only this timer can find out that the proxy itself has stopped answering.
-    pawl = redis.Redis(host, int(port), socket_timeout=TIMEOUT_SECONDS + 2, decode_responses=True)
+    # Only this timer can find out that the proxy itself has stopped answering, and retries would hide it.
+    pawl = redis.Redis(host, int(port), socket_timeout=TIMEOUT_SECONDS + 2, retry=Retry(NoBackoff(), 0), decode_responses=True)
     # The cursor 0 differs from everything, so the first reply has each fence as it is now.
     cursors = dict.fromkeys(FENCES, "0")
     while True:
         pairs = [word for pair in cursors.items() for word in pair]
         try:
             changes = pawl.execute_command("PAWL.WATCH", TIMEOUT_SECONDS * 1000, *pairs)
-        except (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError) as error:
+        except redis.RedisError as error:
+            if not (isinstance(error, PASSING) or str(error).startswith("LOST")):
+                raise
             # The cursors are still good, so the next reply has whatever changes meanwhile.
             print("the fences are unknown for now:", error, file=sys.stderr)
             time.sleep(0.1)

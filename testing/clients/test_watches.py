@@ -17,7 +17,7 @@ import pytest
 import redis
 
 from cluster import BUILD, ROOT, Cluster, Proxy
-from driver import LIBRARIES, Driver, Refused
+from driver import DRIVERS, LIBRARIES, Driver, Refused
 from launcher import run
 
 Server = Cluster | Proxy
@@ -62,6 +62,33 @@ def test_a_watcher_gets_each_state_of_a_register(server: Server, library: str, m
             writer(*write)
             [(name, cursor, *found)] = next_answer(watcher)["reply"]
             assert (name, found) == (key, state)
+
+
+def test_go_watches_at_a_node_and_through_the_proxy(insecure: Cluster, proxy: Proxy, key: str, tmp_path: Path) -> None:
+    settings = ["GO111MODULE=off", "GOPATH=/usr/share/gocode", f"GOCACHE={tmp_path / 'cache'}"]
+    run("env", *settings, "go", "build", "-o", tmp_path / "watch", DRIVERS / "redigo_watch.go")
+    for port in (insecure.ports[0], proxy.ports[0]):
+        with lines_of(tmp_path / "watch", f"127.0.0.1:{port}", key) as lines, redis.Redis(port=port) as writer:
+            assert lines.readline() == "0 nil\n"
+            writer.execute_command("PAWL.SET", key, 7, "on")
+            assert lines.readline() == "7 on\n"
+            writer.execute_command("PAWL.DEL", key, 8)
+            assert lines.readline() == "8 nil\n"
+
+
+def test_a_long_list_goes_on_at_another_worker(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, secure=False)
+    cluster.node_flags = ["--workers=2"]
+    with cluster, Driver("redis-py", cluster, "plain") as watcher, Driver("redis-py", cluster, "plain") as writer:
+        cursors = {f"fence:{number}": "0" for number in range(100)}
+        for value in (None, "on", "off"):
+            watcher.submit("PAWL.WATCH", 2500, *(word for pair in cursors.items() for word in pair))
+            if value:
+                writer("SET", "fence:7", value)
+            changes = next_answer(watcher)["reply"]
+            assert [change[3] for change in changes] == ([value] if value else [None] * 100)
+            cursors.update((change[0], change[1]) for change in changes)
+            assert watcher("GET", "fence:7") == value
 
 
 def test_a_cursor_is_good_at_any_server_and_a_hash_comes_whole(secure: Cluster, proxy: Proxy, key: str) -> None:

@@ -23,9 +23,11 @@ const PHASE: Micros = INTERVAL / 4;
 /// batch holds up this thread's reads for long.
 const MOST_BATCHES: usize = 32;
 const SMALLEST_BATCH: usize = 4;
-/// The shards divide these, so that one which is down holds up no other.
+/// A shard may have as many of these as are left, so that one which is down holds up no other.
 const READS_AT_ONCE: usize = 512;
 const FEWEST_READS_AT_ONCE: usize = 4;
+/// A shard with so many changes waiting to be read is behind.
+const BACKLOG: usize = 2 * FEWEST_READS_AT_ONCE;
 /// What a register takes beside its key, with room for the tables' slack.
 pub(super) const REGISTER_BYTES: usize = 112;
 
@@ -46,6 +48,8 @@ pub(super) struct Tracker {
     running: Slab<Running>,
     /// Registers that lost their last holder. They stay for a round or two, for the next long poll.
     released: Vec<RegisterId>,
+    /// Those that a round has not read since nobody held them, and when each was last confirmed.
+    left_unread: BTreeMap<RegisterId, Micros>,
     moment: Moment,
     /// The rounds to come. Each shard that has registers has one here, or due.
     timetable: BTreeSet<(Micros, ShardId)>,
@@ -61,7 +65,7 @@ pub(super) struct Tracker {
 #[derive(Clone)]
 struct Register {
     key: Box<[u8]>,
-    /// Of the last read, unless that failed.
+    /// Of the last read, unless that failed, or it has been left unread.
     cursor: Option<Cursor>,
     holders: u32,
     /// That of one of its holders, or of the last.
@@ -136,6 +140,7 @@ impl Tracker {
             ready,
             running,
             released,
+            left_unread: BTreeMap::new(),
             moment,
             timetable,
             sweep_at,
@@ -203,6 +208,10 @@ impl Tracker {
         self.shards[&shard].confirmed_at
     }
 
+    pub fn unread_since(&self, id: RegisterId) -> Option<Micros> {
+        self.left_unread.get(&id).copied()
+    }
+
     pub fn failure(&self, shard: ShardId) -> Option<Failure> {
         self.shards[&shard].failure
     }
@@ -235,8 +244,13 @@ impl Tracker {
         self.timetable.insert((now + slack - (now + phase) % slack, shard));
     }
 
+    /// The next round reads the register in any case. So a shard that is behind only brings that forward.
     pub fn on_hint(&mut self, shard: ShardId, key: &[u8]) {
-        self.find(shard, key).into_iter().for_each(|id| self.read(id));
+        if self.shards.get(&shard).is_some_and(Shard::is_behind) {
+            self.confirm(shard);
+        } else if let Some(id) = self.find(shard, key) {
+            self.read(id);
+        }
     }
 
     pub fn wake_at(&self) -> Option<Micros> {
@@ -304,6 +318,7 @@ impl Tracker {
                     Outcome::Read(record) => Ok(record),
                     outcome => Err(failure_of(&outcome)),
                 };
+                self.left_unread.remove(&id);
                 let register = &mut self.registers[id as usize];
                 register.cursor = result.as_ref().ok().map(|record| Cursor::of(record.as_ref()));
                 let shard = register.shard;
@@ -327,6 +342,9 @@ impl Tracker {
         };
         let mut suspects = 0;
         for id in named {
+            if self.shard(shard).is_behind() {
+                self.leave_unread(id);
+            }
             let register = &mut self.registers[id as usize];
             // Without a cursor nobody is told that it is unchanged, until a later read gives it one.
             if register.cursor.is_some() || matches!(register.stage, Stage::Reading { .. }) {
@@ -337,6 +355,17 @@ impl Tracker {
         let shard = self.shard(shard);
         shard.bookmarks = bookmarks;
         shard.round.iter_mut().for_each(|round| round.awaited += suspects);
+    }
+
+    /// Takes a register's cursor away if nobody holds it. Its next holder would read a change again anyway.
+    fn leave_unread(&mut self, id: RegisterId) {
+        let register = &mut self.registers[id as usize];
+        if (register.holders, register.stage) == (0, Stage::Resting)
+            && let Some(confirmed_at) = self.shards[&register.shard].confirmed_at
+            && register.cursor.take().is_some()
+        {
+            self.left_unread.insert(id, confirmed_at);
+        }
     }
 
     fn advance_round(&mut self, shard: ShardId) -> Option<Event> {
@@ -376,10 +405,10 @@ impl Tracker {
     }
 
     fn begin_reads(&mut self, shard: ShardId, into: &mut Vec<(Ticket, ShardId, Operation)>) {
-        let most = FEWEST_READS_AT_ONCE.max(READS_AT_ONCE / self.shards.len().max(8));
         let began = self.next_moment();
         let Some(state) = self.shards.get_mut(&shard) else { return };
-        while state.reads < most
+        while state.reads
+            < FEWEST_READS_AT_ONCE.max(READS_AT_ONCE.saturating_sub(self.running.len()))
             && let Some(id) = state.queues.iter_mut().find_map(VecDeque::pop_front)
         {
             state.reads += 1;
@@ -429,7 +458,7 @@ impl Tracker {
 
     /// Forgets the registers that have had no holder since the last sweep, and the shards that have none left.
     fn sweep(&mut self) {
-        let Tracker { seed, registers, shards, released, accounts, .. } = self;
+        let Tracker { seed, registers, shards, released, left_unread, accounts, .. } = self;
         // The registers that wait for a shard that is down would otherwise stay for as long as it is.
         for shard in shards.values_mut() {
             shard.joining.retain(|&id| {
@@ -452,6 +481,7 @@ impl Tracker {
             let entry = shard.index.find_entry(xxh3_64_with_seed(&key, *seed), |&it| it == id);
             entry.expect("a register is in its shard's index").remove();
             shard.interest = None;
+            left_unread.remove(&id);
             accounts.refund(payer, REGISTER_BYTES + key.len());
             false
         });
@@ -466,6 +496,12 @@ impl Tracker {
 
     fn shard(&mut self, shard: ShardId) -> &mut Shard {
         self.shards.get_mut(&shard).expect("a shard is tracked while it has registers or a round")
+    }
+}
+
+impl Shard {
+    fn is_behind(&self) -> bool {
+        self.queues[0].len() >= BACKLOG
     }
 }
 

@@ -78,6 +78,8 @@ struct Wait {
     excused_until: Micros,
     /// The places of the watches that may differ, and await a read.
     unread: BTreeSet<u32>,
+    /// Their time runs from then.
+    unread_since: Micros,
     /// The moment of its entries in [`Watches::unconfirmed`], and how many there are.
     unconfirmed: (Moment, usize),
     found: BTreeMap<u32, (Cursor, Option<Record>)>,
@@ -175,11 +177,13 @@ impl Watches {
         let slack = SLACKS.into_iter().find(|&it| it <= timeout / 10).unwrap_or(INTERVAL);
         let slack = if timeout == 0 { 0 } else { slack };
         let timeout_at = Some(now.saturating_add(timeout));
-        let mut wait = Wait { began, timeout_at, slack, ..Wait::default() };
+        let mut wait = Wait { began, timeout_at, slack, unread_since: now, ..Wait::default() };
         let watcher = &mut self.watchers[id as usize];
         for (watch, place) in watcher.watches.iter().zip(0..) {
             if watch.cursor.is_none() || watch.cursor != self.tracker.cursor(watch.register) {
                 wait.unread.insert(place);
+                let since = self.tracker.unread_since(watch.register);
+                wait.unread_since = wait.unread_since.min(since.unwrap_or(now));
                 self.tracker.read(watch.register);
             }
         }
@@ -187,7 +191,8 @@ impl Watches {
             self.tracker.confirmed_at(shard).is_some_and(|at| now < at + self.deadline)
         };
         let are_recent = watcher.shards.iter().all(is_recent);
-        wait.excused_until = if are_recent { 0 } else { now + INTERVAL };
+        let has_time = are_recent && now < wait.unread_since + self.deadline;
+        wait.excused_until = if has_time { 0 } else { now + INTERVAL };
         assert!(watcher.wait.replace(wait).is_none(), "a watcher waits once at a time");
         if !are_recent {
             self.await_rounds(id, 0, now);
@@ -309,7 +314,7 @@ impl Watches {
         let confirmed =
             |&shard: &ShardId| (self.tracker.confirmed_at(shard).unwrap_or(wait.began.1), shard);
         let unread = wait.unread.first().map(|&place| watches[place as usize].register);
-        let unread = unread.map(|register| (wait.began.1, self.tracker.shard_of(register)));
+        let unread = unread.map(|register| (wait.unread_since, self.tracker.shard_of(register)));
         let oldest = shards.iter().map(confirmed).chain(unread).min();
         let lapses_at =
             oldest.map_or(Micros::MAX, |(at, _)| at + self.deadline).max(wait.excused_until);

@@ -353,6 +353,62 @@ fn so_does_one_whose_time_runs_out_between_two_commands() {
 }
 
 #[test]
+fn a_distant_watch_has_as_long_as_a_request() {
+    let shard = &mut holding_old();
+    let (mut site, _) = Site::watching(shard);
+    site.watches.deadline = pawl_core::deadline_for(600);
+    site.now += site.watches.deadline - 1;
+    assert_eq!((site.operations().len(), site.answer()), (1, None));
+    site.now += 1;
+    assert_eq!((site.operations().len(), site.answer()), (0, Some(Err(Failure::NoQuorum))));
+}
+
+const BURST: usize = 100;
+
+/// A watcher is between two commands, and all its registers have changed. Each has had two hints and a round.
+fn after_a_burst(shard: &mut Script) -> Site {
+    let mut site = Site { watches: Watches::new(1), now: 10 * MEMORY, reads: 0 };
+    let others = (1..BURST).map(|it| Key::new(&it.to_be_bytes()));
+    let keys = Vec::from_iter(others.chain([Key::new(KEY)]));
+    let watcher = site.add(&Vec::from_iter(keys.iter().map(|key| (0, &**key, None))), None);
+    assert!(matches!(site.run(shard, &ALL), Some(Ok(_))));
+    site.watches.remove(watcher);
+    shard.write(0, "new", &ALL);
+    (site.now, site.reads) = (site.now + MEMORY, 0);
+    (0..2).for_each(|_| site.watches.on_hint(0, &keys));
+    for (ticket, _, operation) in site.operations() {
+        let all = Followed { bookmarks: Vec::new(), keys: Some(keys.clone()) };
+        let is_read = matches!(operation, Operation::Read { .. });
+        site.reads += usize::from(is_read);
+        let outcome = if is_read { Outcome::Read(None) } else { Outcome::Followed(Box::new(all)) };
+        site.watches.on_outcome(ticket, outcome, site.now);
+    }
+    assert_eq!(site.run(shard, &ALL), None);
+    site
+}
+
+#[test]
+fn a_burst_of_changes_is_left_for_the_next_command_to_read() {
+    let shard = &mut holding_old();
+    let old = cursor_now(shard);
+    let mut site = after_a_burst(shard);
+    assert!(site.reads < BURST / 3, "{}", site.reads);
+    site.add(&[(0, KEY, old)], None);
+    assert_eq!(site.run(shard, &ALL), told(&["new"]));
+}
+
+#[test]
+fn that_command_has_no_more_time_than_the_round_had() {
+    let shard = &mut holding_old();
+    let old = cursor_now(shard);
+    let mut site = after_a_burst(shard);
+    site.add(&[(0, KEY, old)], None);
+    site.now += DEADLINE - MEMORY;
+    site.operations();
+    assert_eq!(site.answer(), Some(Err(Failure::NoQuorum)));
+}
+
+#[test]
 fn a_register_that_keeps_changing_does_not_hide_one_that_cannot_be_read() {
     let shard = &mut holding_old();
     let mut site = Site { watches: Watches::new(1), now: 10 * MEMORY, reads: 0 };
@@ -392,7 +448,16 @@ fn watches_take_bounded_memory_and_give_it_back() {
         watchers.len()
     );
 
+    // Nor does a user get more by ending its watches, while their registers linger. But it leaves room for others.
+    let count = watchers.len();
     watchers.into_iter().for_each(|watcher| watches.remove(watcher));
+    let mut fill =
+        |user, first| Vec::from_iter((first..).map_while(|group| watches.add(user, &keys(group))));
+    let [again, second, third] = [fill("user", 1000), fill("second", 2000), fill("third", 3000)];
+    assert!(again.len() < count / 10);
+    assert!(second.len().abs_diff(count / 2) <= 1 && third.len().abs_diff(count / 4) <= 1);
+
+    [again, second, third].concat().into_iter().for_each(|watcher| watches.remove(watcher));
     for second in 1..=4 {
         let mut operations = Vec::new();
         watches.poll(second * MEMORY, &mut operations);

@@ -208,6 +208,11 @@ impl Tracker {
         self.shards[&shard].confirmed_at
     }
 
+    /// When the shard that has gone longest unconfirmed was last confirmed, if all have been.
+    pub fn oldest_confirmation(&self) -> Option<Micros> {
+        self.shards.values().map(|it| it.confirmed_at).min()?
+    }
+
     pub fn unread_since(&self, id: RegisterId) -> Option<Micros> {
         self.left_unread.get(&id).copied()
     }

@@ -233,8 +233,19 @@ impl Watches {
 
     /// Adds the operations that are to begin now. Each must be given one outcome, under its ticket.
     pub fn poll(&mut self, now: Micros, operations: &mut Vec<(Ticket, ShardId, Operation)>) {
+        // Watchers of the same shards fall due together. If no shard is late, one look serves them all.
+        let mut oldest = None;
         while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
-            self.review(id, now);
+            let wait = self.wait_of(id);
+            if wait.unread.is_empty()
+                && wait.timeout_at > Some(now)
+                && let Some(at) = *oldest.get_or_insert_with(|| self.tracker.oldest_confirmation())
+                && now + INTERVAL < at + self.deadline
+            {
+                self.set_timer(id, at + self.deadline);
+            } else {
+                self.review(id, now);
+            }
         }
         self.tracker.take_operations(now, operations);
         if self.tracker.accounts.is_empty() {
@@ -321,6 +332,11 @@ impl Watches {
         if let Some((_, shard)) = oldest.filter(|_| lapses_at <= now) {
             return self.fail(id, shard, self.tracker.failure(shard).unwrap_or(Failure::NoQuorum));
         }
+        self.set_timer(id, lapses_at);
+    }
+
+    fn set_timer(&mut self, id: WatcherId, lapses_at: Micros) {
+        let wait = self.watchers[id as usize].wait.as_mut().expect("it is waiting");
         let timer = wait.timeout_at.map_or(lapses_at, |at| at.min(lapses_at));
         self.timers.remove(&(replace(&mut wait.timer, timer), id));
         self.timers.insert((timer, id));

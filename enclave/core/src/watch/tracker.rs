@@ -48,7 +48,7 @@ pub(super) struct Tracker {
     running: Slab<Running>,
     /// Registers that lost their last holder. They stay for a round or two, for the next long poll.
     released: Vec<RegisterId>,
-    /// Those that a round has not read since nobody held them, and when each was last confirmed.
+    /// Those that were not read because nobody held them, and when each was last confirmed.
     left_unread: BTreeMap<RegisterId, Micros>,
     moment: Moment,
     /// The rounds to come. Each shard that has registers has one here, or due.
@@ -347,9 +347,6 @@ impl Tracker {
         };
         let mut suspects = 0;
         for id in named {
-            if self.shard(shard).is_behind() {
-                self.leave_unread(id);
-            }
             let register = &mut self.registers[id as usize];
             // Without a cursor nobody is told that it is unchanged, until a later read gives it one.
             if register.cursor.is_some() || matches!(register.stage, Stage::Reading { .. }) {
@@ -360,17 +357,6 @@ impl Tracker {
         let shard = self.shard(shard);
         shard.bookmarks = bookmarks;
         shard.round.iter_mut().for_each(|round| round.awaited += suspects);
-    }
-
-    /// Takes a register's cursor away if nobody holds it. Its next holder would read a change again anyway.
-    fn leave_unread(&mut self, id: RegisterId) {
-        let register = &mut self.registers[id as usize];
-        if (register.holders, register.stage) == (0, Stage::Resting)
-            && let Some(confirmed_at) = self.shards[&register.shard].confirmed_at
-            && register.cursor.take().is_some()
-        {
-            self.left_unread.insert(id, confirmed_at);
-        }
     }
 
     fn advance_round(&mut self, shard: ShardId) -> Option<Event> {
@@ -416,8 +402,15 @@ impl Tracker {
             < FEWEST_READS_AT_ONCE.max(READS_AT_ONCE.saturating_sub(self.running.len()))
             && let Some(id) = state.queues.iter_mut().find_map(VecDeque::pop_front)
         {
-            state.reads += 1;
             let register = &mut self.registers[id as usize];
+            // Its next holder would read a change again anyway.
+            if register.holders == 0
+                && let Some(confirmed_at) = state.leave_unread(register)
+            {
+                self.left_unread.entry(id).or_insert(confirmed_at);
+                continue;
+            }
+            state.reads += 1;
             register.stage = Stage::Reading { must_repeat: false };
             let is_for_round = take(&mut register.is_suspect);
             let ticket = self.running.insert(Running::Read { register: id, began, is_for_round });
@@ -507,6 +500,17 @@ impl Tracker {
 impl Shard {
     fn is_behind(&self) -> bool {
         self.queues[0].len() >= BACKLOG
+    }
+
+    /// If the shard is behind, takes a register's cursor away in place of a read. Gives when that was last confirmed.
+    fn leave_unread(&mut self, register: &mut Register) -> Option<Micros> {
+        let confirmed_at = self.confirmed_at.filter(|_| self.is_behind())?;
+        if register.is_suspect {
+            // Only an outcome ends a round.
+            self.round.as_mut().filter(|it| it.awaited > 1)?.awaited -= 1;
+        }
+        (register.cursor, register.stage, register.is_suspect) = (None, Stage::Resting, false);
+        Some(confirmed_at)
     }
 }
 

@@ -11,7 +11,7 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import clusters
@@ -54,19 +54,23 @@ def measure(cluster: clusters.Pawl, rate: int, seconds: int, *flags: object, wai
 
 def compare(plain: Callable[[], Figures], changed: Callable[[], Figures], rounds: int) -> None:
     setups = {"plain": plain, "control": plain, "changed": changed}
-    runs: dict[str, list[Figures]] = {name: [] for name in setups}
+    summarise((name, setups[name]()) for _ in range(rounds) for name in random.sample([*setups], len(setups)))
+
+
+def summarise(results: Iterable[tuple[str, Figures]]) -> None:
+    """Takes as many runs of each name, and pairs them in order."""
+    runs: dict[str, list[Figures]] = {"plain": [], "control": [], "changed": []}
     stolen, began = stolen_seconds(), time.monotonic()
-    for _ in range(rounds):
-        for name in random.sample([*setups], len(setups)):
-            runs[name].append(setups[name]())
-            print(f"{name}:", ", ".join(f"{figure} {short(it)}" for figure, it in runs[name][-1].items()), flush=True)
+    for name, figures in results:
+        runs[name].append(figures)
+        print(f"{name}:", ", ".join(f"{figure} {short(it)}" for figure, it in figures.items()), flush=True)
     for figure in runs["changed"][0]:
-        before, control, after = ([run[figure] for run in runs[name] if figure in run] for name in setups)
+        before, control, after = ([run[figure] for run in runs[name] if figure in run] for name in runs)
         if before:
             print(f"{figure}: {spread(before)}, then {spread(after)}: {change(before, after)}; control {change(before, control)}")
         else:
             print(f"{figure}: {spread(after)}")
-    print(f"{rounds} rounds, {(stolen_seconds() - stolen) / (time.monotonic() - began):.2f} cores stolen", flush=True)
+    print(f"{len(runs['changed'])} pairs, {(stolen_seconds() - stolen) / (time.monotonic() - began):.2f} cores stolen", flush=True)
 
 
 def spread(values: list[float]) -> str:

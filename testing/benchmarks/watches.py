@@ -10,6 +10,7 @@ import contextlib
 import dataclasses
 import functools
 import http.client
+import itertools
 import json
 import os
 import random
@@ -21,6 +22,7 @@ import socket
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import clusters
@@ -32,6 +34,7 @@ FORGETTING_SECONDS = 6
 # The customer's load, which has 20 cores.
 RATE_FOR_A_CORE = 6_300
 KEYS_PER_CONNECTION = 1000
+RUNS_IN_A_BLOCK = 6
 CHANGE = re.compile(rb"\*4\r\n\$\d+\r\n([^\r]*)\r\n\$16\r\n(\w{16})\r\n:(\d+)\r\n(?:\$-1|\$\d+\r\n([^\r]*))\r\n")
 
 
@@ -188,6 +191,13 @@ def usage(pids: list[int]) -> list[tuple[float, int]]:
     return [((int(it[11]) + int(it[12])) / os.sysconf("SC_CLK_TCK"), int(it[21]) * resource.getpagesize()) for it in fields]
 
 
+def await_cursors(watchers: list[PawlWatcher], selector: selectors.BaseSelector) -> None:
+    deadline = time.monotonic() + 30
+    while any(b"0" in it.cursors.values() for it in watchers):
+        assert time.monotonic() < deadline, "some watches were never answered"
+        serve_for(selector, 0.2)
+
+
 @contextlib.contextmanager
 def watching(ports: list[int], count: int) -> Iterator[paired.Wait]:
     """All the keys differ. The watchers arrive over one timeout, so that every second has its share of the repeats."""
@@ -198,10 +208,7 @@ def watching(ports: list[int], count: int) -> Iterator[paired.Wait]:
             watchers.append(PawlWatcher(ports[len(watchers) % len(ports)], keys))
             selector.register(watchers[-1].link, selectors.EVENT_READ, watchers[-1])
             serve_for(selector, max(0.001, opened + first / count * PawlWatcher.timeout_ms / 1000 - time.monotonic()))
-        deadline = time.monotonic() + 30
-        while any(b"0" in it.cursors.values() for it in watchers):
-            assert time.monotonic() < deadline, "some watches were never answered"
-            serve_for(selector, 0.2)
+        await_cursors(watchers, selector)
         yield functools.partial(serve_for, selector)
     if errors := sum(it.errors for it in watchers):
         print(f"the watchers got {errors} errors")
@@ -242,29 +249,63 @@ def million(site: clusters.Site, options: argparse.Namespace, proxy_count: int) 
         rate = RATE_FOR_A_CORE * len(site.server_cores)
         plain = functools.partial(paired.measure, pawl, rate, options.seconds, "--connections=2000")
 
-        def watched() -> paired.Figures:
-            with watching(ports, options.watches) as serve:
-                figures = plain(wait=serve)
-            time.sleep(FORGETTING_SECONDS)
-            return figures
+        def results() -> Iterator[tuple[str, paired.Figures]]:
+            """Watches take long to come and go, so runs are in blocks. Each plain block is the control of the last."""
+            before = [plain() for _ in range(RUNS_IN_A_BLOCK)]
+            for _ in range(options.rounds):
+                with watching(ports, options.watches) as serve:
+                    during = [plain(wait=serve) for _ in before]
+                time.sleep(FORGETTING_SECONDS)
+                after = [plain() for _ in before]
+                for name, block in [("plain", before), ("changed", during), ("control", after)]:
+                    yield from ((name, figures) for figures in block)
+                before = after
 
         cost_at_rest(pawl, ports, options.watches)
         if options.rounds:
             paired.preload(pawl)
             await_checkpoints(pawl)
             plain()
-            paired.compare(plain, watched, options.rounds)
+            paired.summarise(results())
+
+
+def burst(site: clusters.Site, binary: Path, count: int, is_proxied: bool, pattern: bytes) -> None:
+    """An import changes every register that one server's clients watch."""
+    with clusters.Pawl(site, clusters.Shape(), binary, None) as pawl, contextlib.ExitStack() as stack:
+        port = stack.enter_context(proxies(pawl, 1))[0] if is_proxied else pawl.port(1)
+        keys, lists = [pattern % it for it in range(count)], count // KEYS_PER_CONNECTION
+        watchers, selector = list[PawlWatcher](), stack.enter_context(selector_of([]))
+        for first in range(lists):
+            watchers.append(PawlWatcher(port, keys[first::lists]))
+            selector.register(stack.enter_context(watchers[-1].link), selectors.EVENT_READ, watchers[-1])
+            serve_for(selector, 0.02)
+        await_cursors(watchers, selector)
+        file = site.folder / "changes.jsonl"
+        file.write_bytes(b"".join(b'{"key": "%s", "version": 1, "value": "1"}\n' % key for key in keys))
+        began, told = time.monotonic(), 0
+        importing = stack.enter_context(ThreadPoolExecutor()).submit(pawl.pawl, "import", file)
+        while told < count:
+            assert time.monotonic() < began + 60, "a watcher missed a write"
+            for event, _ in selector.select(1):
+                if (versions := event.data.receive()) is not None:
+                    assert all(versions), "an old value"
+                    told += len(versions)
+                    event.data.ask()
+        seconds, errors = time.monotonic() - began, sum(it.errors for it in watchers)
+        importing.result()
+        print(f"{pattern.decode()} at a {'proxy' if is_proxied else 'node'}: all told in {seconds:.1f} s, {errors} errors", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="+", choices=["one", "thousand", "million", "million-through-proxies"])
+    parser.add_argument("cases", nargs="+", choices=["one", "thousand", "million", "million-through-proxies", "burst"])
     parser.add_argument("--pawl", type=Path, help="the binary (builds this tree)")
     parser.add_argument("--etcd", type=Path, help="a folder with etcd and etcdctl (installs them)")
     parser.add_argument("--base-port", type=int, default=21_000)
     parser.add_argument("--watches", type=int, default=1_000_000)
-    parser.add_argument("--rounds", type=int, default=12, help="of a million watches")
-    parser.add_argument("--seconds", type=int, default=3)
+    parser.add_argument("--rounds", type=int, default=4, help="how often the million watches come and go")
+    parser.add_argument("--changes", type=int, default=200_000, help="in a burst")
+    parser.add_argument("--seconds", type=int, default=2)
     parser.add_argument("--timeout-ms", type=int, default=PawlWatcher.timeout_ms, help="of each PAWL.WATCH")
     options = parser.parse_args()
     PawlWatcher.timeout_ms = options.timeout_ms
@@ -281,6 +322,10 @@ def main() -> None:
             shape = clusters.Shape()
             with clusters.Pawl(sites[0], shape, options.pawl, None) as pawl, clusters.Etcd(sites[1], shape) as etcd:
                 compare(pawl, etcd, *((1, 400) if case == "one" else (1000, 20)))
+        elif case == "burst":
+            os.sched_setaffinity(0, others)
+            for is_proxied, pattern in itertools.product([False, True], [b"merchant:{%09d}:fence", b"merchant:{1}%09d:fence"]):
+                burst(sites[0], options.pawl, options.changes, is_proxied, pattern)
         else:
             million(sites[0], options, 0 if case == "million" else 10)
     shutil.rmtree(folder)

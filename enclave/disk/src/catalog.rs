@@ -11,10 +11,16 @@ use pawl_core::ShardId;
 use crate::folder::FileId;
 use crate::format::{Header, SealingKey};
 use crate::section::sections;
+use crate::throttle::Limit;
 
 /// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
 /// where they are for this long, so that the mistake can be undone, unless the node cannot write without their room.
 const KEEP_FOREIGN: Duration = Duration::from_hours(24);
+
+/// A segment is a small part of the log, since room is freed a segment at a time.
+const SEGMENTS_IN_LOG: u64 = 16;
+const SMALLEST_SEGMENT_BYTES: u64 = 240 << 10;
+const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 
 /// A segment that will not be written again.
 #[derive(Clone)]
@@ -54,8 +60,7 @@ pub(crate) struct Catalog {
     pub foreign: HashMap<PathBuf, Instant>,
     /// Files that may hold records which are not in memory. They stay for the next start to load.
     pub aside: HashSet<PathBuf>,
-    /// Writes are held back while the log's closed segments and the backlog add up to more than this.
-    pub limit_bytes: Option<u64>,
+    pub limit: Option<Limit>,
     /// Woken whenever a segment is closed.
     pub checkpointer: Option<Thread>,
 }
@@ -104,6 +109,22 @@ impl Catalog {
     /// Of the log's closed segments.
     pub fn log_bytes(&self) -> u64 {
         self.closed.iter().filter(|it| it.is_log()).map(|it| it.bytes).sum()
+    }
+
+    /// The open segment is closed at this size.
+    pub fn full_segment_bytes(&self) -> u64 {
+        (self.bytes() / SEGMENTS_IN_LOG).clamp(SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES)
+    }
+
+    /// How much more the log may take. One segment comes on top of its limit.
+    pub fn room_bytes(&self) -> Option<i64> {
+        let largest_bytes = self.limit?.refusing_bytes + self.full_segment_bytes();
+        Some(largest_bytes as i64 - (self.log_bytes() + self.open_bytes) as i64)
+    }
+
+    /// See [`Limit::delay`].
+    pub fn delay(&self) -> Duration {
+        self.limit.map_or(Duration::ZERO, |it| it.delay(self.log_bytes() + self.open_bytes))
     }
 
     /// In the place of the segment that had its path, if there is one.

@@ -8,17 +8,18 @@ use pawl_core::{ShardId, Usage};
 
 use crate::Live;
 use crate::catalog::Closed;
-use crate::format::Name;
+use crate::format::{Checkpoint, count_of};
 use crate::log::Shared;
 use crate::section::SECTION_BYTES;
+use crate::throttle::Milestone;
 
 /// Below this, waste is not worth a thought.
 pub(crate) const FLOOR_BYTES: u64 = 512 << 10;
 /// A full disk has a shard written again only if that frees one part in so many.
 const WORTHWHILE_PART: u64 = 16;
 
-/// For each shard, the segments that each of its checkpoints names.
-pub(crate) struct Superseded(HashMap<ShardId, Vec<Arc<HashSet<Name>>>>);
+/// Indexed by shard, the segments that complete its checkpoints.
+pub(crate) struct Superseded(Vec<Vec<Arc<Checkpoint>>>);
 
 pub(crate) struct Census {
     pub segments: Vec<Closed>,
@@ -32,19 +33,20 @@ pub(crate) struct Census {
 
 impl Superseded {
     pub fn by(segments: &[Closed]) -> Superseded {
-        let mut named = HashMap::<_, Vec<_>>::new();
+        let mut by_shard = Vec::<Vec<_>>::new();
         let present = segments.iter().filter(|it| !it.is_lost);
         for checkpoint in present.flat_map(|it| &it.header.checkpoint) {
-            let names = Arc::new(HashSet::from_iter(checkpoint.supersedes.iter().copied()));
-            for &shard in &checkpoint.completes {
-                named.entry(shard).or_default().push(Arc::clone(&names));
+            for shard in checkpoint.completes.iter().copied().map(usize::from) {
+                by_shard.resize_with(by_shard.len().max(shard + 1), Vec::new);
+                by_shard[shard].push(Arc::clone(checkpoint));
             }
         }
-        Superseded(named)
+        Superseded(by_shard)
     }
 
     pub fn has(&self, segment: &Closed, shard: ShardId) -> bool {
-        self.0.get(&shard).into_iter().flatten().any(|it| it.contains(&segment.header.name))
+        let mut checkpoints = self.0.get(usize::from(shard)).into_iter().flatten();
+        checkpoints.any(|it| it.supersedes(segment.header.name))
     }
 }
 
@@ -84,6 +86,11 @@ impl Census {
         shards.filter(|&(shard, _)| self.is_live(segment, shard))
     }
 
+    /// From the last shard back, since checkpoints mostly come to that one last.
+    pub fn is_dead(&self, segment: &Closed) -> bool {
+        !segment.contents.shard_bytes.keys().rev().any(|&shard| self.is_live(segment, shard))
+    }
+
     pub fn dead_bytes_in(&self, segment: &Closed) -> u64 {
         let shards = segment.contents.shard_bytes.iter();
         shards.filter(|it| !self.is_live(segment, *it.0)).map(|it| it.1).sum()
@@ -106,7 +113,42 @@ impl Census {
         shards
     }
 
-    /// Those of them that take more room than they need, the most wasteful first.
+    /// For each segment of the log, as if every shard had entries in it.
+    pub fn milestones(&self) -> Vec<Milestone> {
+        let (mut completed, mut begun) = (HashMap::new(), HashMap::new());
+        for Closed { header, bytes, .. } in self.segments.iter().filter(|it| !it.is_lost) {
+            let (Some(checkpoint), count) = (&header.checkpoint, count_of(header.number)) else {
+                continue;
+            };
+            for &shard in &checkpoint.completes {
+                let latest = completed.entry(shard).or_insert(count);
+                *latest = count.max(*latest);
+            }
+            if let Some(shard) = checkpoint.only_shard {
+                let latest = begun.entry(shard).or_insert((count, 0));
+                *latest = (count, 0).max(*latest);
+                latest.1 += if latest.0 == count { *bytes } else { 0 };
+            }
+        }
+        let mut shards = Vec::from_iter(self.held().map(|shard| {
+            let count = completed.get(&shard).copied().unwrap_or(0);
+            let written_bytes = begun.get(&shard).filter(|it| it.0 > count).map_or(0, |it| it.1);
+            (count, self.bytes_of(shard).unwrap_or(0).saturating_sub(written_bytes))
+        }));
+        shards.sort_unstable_by_key(|&(count, _)| Reverse(count));
+        let (mut work_bytes, mut log_bytes) = (0, 0);
+        let milestone = |segment: &Closed| {
+            while let Some((_, bytes)) = shards.pop_if(|it| it.0 <= count_of(segment.header.number))
+            {
+                work_bytes += bytes;
+            }
+            log_bytes += segment.bytes;
+            Milestone { work_bytes, freed_bytes: log_bytes - segment.bytes }
+        };
+        self.segments.iter().filter(|it| it.is_log()).map(milestone).collect()
+    }
+
+    /// The outdated shards that take more room than they need, the most wasteful first.
     pub fn wasteful(&self) -> Vec<ShardId> {
         let mut on_disk = BTreeMap::<_, u64>::new();
         for (shard, bytes) in self.segments.iter().flat_map(|it| self.live_in(it)) {

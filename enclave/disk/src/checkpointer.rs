@@ -16,6 +16,7 @@ use pawl_core::{DiskStamp, Record, ScanPosition, ShardId, Usage};
 use crate::census::{Census, FLOOR_BYTES};
 use crate::health::means_full;
 use crate::log::Shared;
+use crate::pace::{LONGEST_LAG, Pace};
 use crate::round::Round;
 use crate::sizes::Sizes;
 use crate::{DiskLog, Error};
@@ -25,6 +26,10 @@ const CHECK_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 const SHORT_INTERVAL: Duration = Duration::from_micros(pawl_core::INTERVAL / 2);
 /// How soon it sees that the writes have sped up.
 const PACING_INTERVAL: Duration = Duration::from_micros(pawl_core::INTERVAL);
+/// A segment is scanned in at most an eighth of its time and written in two thirds, so that the speed can rise.
+const SCANNING_SPEEDUP: f64 = 8.0;
+const WRITING_SPEEDUP: f64 = 1.5;
+const DELETING_SPEEDUP: f64 = 8.0;
 const SMALLEST_PART_BYTES: u64 = 8 << 10;
 /// A rebuild shrinks segments once it has made garbage of one part in so many of the data.
 const REBUILD_GARBAGE_PART: u64 = 8;
@@ -35,6 +40,7 @@ pub trait Live: Send + Sync {
     fn usage(&self) -> Vec<Option<Usage>>;
 
     /// See [`Replica::scan`](pawl_core::Replica::scan). The scan of a shard that has left is at its end.
+    /// One that is at its end gives the stamp again.
     fn scan(
         &self,
         shard: ShardId,
@@ -69,6 +75,7 @@ impl Checkpointer {
             makes_good: false,
             has_failed: false,
             speed: None,
+            lag: Duration::ZERO,
             losses: 0,
             to_rebuild: BTreeSet::new(),
             largest_part_bytes: u64::MAX,
@@ -102,6 +109,8 @@ struct Task {
     has_failed: bool,
     /// In bytes a second. There is no limit if the disk lacks records, or writes are about to be held back.
     speed: Option<f64>,
+    /// How much longer segments have taken than that speed allows.
+    lag: Duration,
     /// These losses are made good once those shards have been written.
     losses: u64,
     to_rebuild: BTreeSet<ShardId>,
@@ -162,7 +171,8 @@ impl Task {
         shared.keep_reserve();
         let census = self.census();
         let sizes = Sizes::measure(&shared, &census);
-        shared.edit_catalog(|catalog| catalog.limit_bytes = Some(sizes.limit(catalog.limit_bytes)));
+        let limit = sizes.limit(shared.catalog.lock().limit);
+        shared.edit_catalog(|catalog| catalog.limit = Some(limit));
         if std::mem::replace(&mut self.losses, losses) != losses {
             tracing::warn!("writing the log afresh from memory");
             (self.to_rebuild, self.round) = (census.held().collect(), None);
@@ -173,28 +183,30 @@ impl Task {
         if let Some(segment) = census.segments.iter().find(|it| !it.is_flushed && !it.is_lost) {
             return shared.with_reserve(|| shared.renew(segment)).map(|()| Duration::ZERO);
         }
-        if shared.delete_dead(&census)? {
+        let (is_full, elapsed) = (shared.health.is_full(), self.last_part.began.elapsed());
+        let lacks_records = shared.behind.shards().next().is_some() || !self.to_rebuild.is_empty();
+        let speed = sizes.speed(limit, self.last_part.headroom_bytes, elapsed);
+        self.speed = speed.filter(|_| !is_full && !lacks_records);
+        // The folder does not count as whole again until the deletions are over.
+        let is_awaited = shared.has_unflushed.load(SeqCst) || !shared.is_whole();
+        let pace = if is_awaited { Pace::hurried() } else { self.pace(DELETING_SPEEDUP) };
+        if shared.delete_dead(&census, pace)? {
             return Ok(Duration::ZERO);
         }
         if self.to_rebuild.is_empty() {
             shared.note_whole(losses);
         }
 
-        let is_full = shared.health.is_full();
         if self.round.is_none() {
             self.begin_round(&census, &sizes, is_full);
         }
-        let is_behind = shared.behind.shards().next().is_some();
-        let lacks_records = is_behind || !self.to_rebuild.is_empty();
         if self.round.is_none() && !is_full {
+            self.lag = Duration::ZERO;
             let has_more = lacks_records || shared.reseal(&census)?;
             return Ok(if has_more { SHORT_INTERVAL } else { CHECK_INTERVAL });
         }
-        let (last, elapsed) = (&self.last_part, self.last_part.began.elapsed());
-        let is_hurried = is_full || lacks_records || sizes.is_near_limit();
-        self.speed = (!is_hurried).then(|| sizes.speed(last.headroom_bytes, elapsed));
-        let due_in = self.time_for(last.bytes).unwrap_or_default().saturating_sub(elapsed);
-        if !due_in.is_zero() {
+        let due_in = self.time_for(self.last_part.bytes).saturating_sub(elapsed);
+        if !due_in.is_zero() && self.lag.is_zero() {
             return Ok(due_in.min(PACING_INTERVAL));
         }
 
@@ -255,7 +267,7 @@ impl Task {
                 && self.write_part(census, sizes, room_bytes).is_ok();
             let census = self.census();
             if census.segments.iter().all(|it| it.is_flushed || it.is_lost) {
-                shared.delete_dead(&census)?;
+                shared.delete_dead(&census, Pace::hurried())?;
                 shared.shrink(&self.census(), self.round.as_ref(), &*self.live);
             }
             io::Result::Ok(has_written || shared.catalog.lock().closed_bytes() < before_bytes)
@@ -272,15 +284,16 @@ impl Task {
     fn write_part(&mut self, census: &Census, sizes: &Sizes, full_bytes: u64) -> io::Result<()> {
         let (began, full_bytes) = (Instant::now(), full_bytes.min(self.largest_part_bytes));
         let Some(mut round) = self.round.take() else { return Ok(()) };
-        let part = round.scan(&*self.live, census, full_bytes);
-        // Or a crash could leave records in the checkpoint that no stamp in the log accounts for.
-        self.wait_for_flush();
-        // Not all of its time, so that the pace can rise.
-        let spread = self.time_for(part.bytes / 4 * 3).map(|it| it.saturating_sub(began.elapsed()));
-        let written = round.write(&self.shared, &part, spread);
+        let mut part = round.scan(&*self.live, census, full_bytes, self.pace(SCANNING_SPEEDUP));
+        let flush_log = || _ = self.wait_for_flush();
+        let pace = self.pace(WRITING_SPEEDUP);
+        let written = round.write(&self.shared, &*self.live, &mut part, pace, flush_log);
         self.round = round.shard().and(Some(round));
         self.last_part =
             LastPart { began, bytes: part.bytes, headroom_bytes: sizes.headroom_bytes() };
+        self.lag = (self.lag + began.elapsed())
+            .saturating_sub(self.time_for(part.bytes))
+            .min(2 * LONGEST_LAG);
         let half_bytes = full_bytes.min(part.bytes) / 2;
         if written.as_ref().is_err_and(means_full) && half_bytes >= SMALLEST_PART_BYTES {
             self.largest_part_bytes = half_bytes;
@@ -298,8 +311,12 @@ impl Task {
         Ok(())
     }
 
-    fn time_for(&self, bytes: u64) -> Option<Duration> {
-        self.speed.map(|speed| Duration::from_secs_f64(bytes as f64 / speed))
+    fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(self.speed.map_or(0.0, |speed| bytes as f64 / speed))
+    }
+
+    fn pace(&self, speedup: f64) -> Pace {
+        Pace::at(self.speed.filter(|_| self.lag < LONGEST_LAG).map(|speed| speed * speedup))
     }
 
     fn census(&self) -> Census {
@@ -312,12 +329,12 @@ impl Task {
         let position = queue.appended();
         queue.wake_writer();
         while !(self.shared.health.is_full() || self.must_stop.load(Relaxed)) {
-            if queue.wait_durable(position, Instant::now() + SHORT_INTERVAL) {
+            if queue.wait_written(position, Instant::now() + SHORT_INTERVAL) {
                 break;
             }
             self.shared.health.checkpoint.start();
         }
-        queue.durable() >= position
+        queue.wait_written(position, Instant::now())
     }
 
     /// A failing writer wakes this thread at each attempt, which is no reason to try again.

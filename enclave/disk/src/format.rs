@@ -16,6 +16,7 @@
 //! earlier segments may write under an older manifest than theirs.
 
 use std::io;
+use std::iter::Peekable;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -62,13 +63,36 @@ pub(crate) struct Header {
 
 /// What a segment of a checkpoint says of itself.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(init = sort)]
 pub(crate) struct Checkpoint {
     pub only_shard: Option<ShardId>,
     /// In order, the shards whose checkpoints end in this segment.
     pub completes: Vec<ShardId>,
     /// The segments whose entries of those shards no longer count. It names them one by one, since an
     /// earlier segment that this node had not loaded may have records that no checkpoint has.
-    pub supersedes: Vec<Name>,
+    supersedes: Vec<Name>,
+}
+
+impl Checkpoint {
+    pub fn new(
+        only_shard: Option<ShardId>,
+        completes: Vec<ShardId>,
+        supersedes: Vec<Name>,
+    ) -> Checkpoint {
+        let mut checkpoint = Checkpoint { only_shard, completes, supersedes };
+        checkpoint.sort();
+        checkpoint
+    }
+
+    pub fn supersedes(&self, name: Name) -> bool {
+        self.supersedes
+            .binary_search_by_key(&u64::from_le_bytes(name), |&it| u64::from_le_bytes(it))
+            .is_ok()
+    }
+
+    fn sort(&mut self) {
+        self.supersedes.sort_unstable_by_key(|&it| u64::from_le_bytes(it));
+    }
 }
 
 impl Header {
@@ -169,21 +193,29 @@ impl Cipher {
         out: &mut Vec<u8>,
         mut inspect: impl FnMut(&[u8]),
     ) {
-        // Entries of different shards may be replayed in any order.
-        let mut by_shard = Vec::from_iter(items.iter().map(|item| (item.0, item)));
-        by_shard.sort_by_key(|&(shard, _)| shard);
-        let mut items = by_shard.into_iter().map(|(_, item)| item).peekable();
+        let mut items = by_shard(items);
         while items.peek().is_some() {
-            let frame = out.len();
-            let body = frame + FRAME_PREFIX_BYTES;
-            out.extend(self.marker);
-            out.resize(body, 0);
-            write_frame(&mut items, out);
-            inspect(&out[body..]);
-            self.seal(offset + frame as u64, out, body);
-            let length = (out.len() - body) as u32;
-            out[frame + MARKER_BYTES..body].copy_from_slice(&length.to_le_bytes());
+            self.seal_frame(&mut items, offset, out, &mut inspect);
         }
+    }
+
+    /// The same for as many of the items as one frame holds.
+    pub fn seal_frame<'a>(
+        &self,
+        items: &mut Peekable<impl Iterator<Item = &'a Item>>,
+        offset: u64,
+        out: &mut Vec<u8>,
+        inspect: impl FnOnce(&[u8]),
+    ) {
+        let frame = out.len();
+        let body = frame + FRAME_PREFIX_BYTES;
+        out.extend(self.marker);
+        out.resize(body, 0);
+        write_frame(items, out);
+        inspect(&out[body..]);
+        self.seal(offset + frame as u64, out, body);
+        let length = (out.len() - body) as u32;
+        out[frame + MARKER_BYTES..body].copy_from_slice(&length.to_le_bytes());
     }
 
     fn open_as<T: BorshDeserialize>(&self, offset: u64, sealed: &mut [u8]) -> Result<T, BadHeader> {
@@ -214,6 +246,13 @@ impl Cipher {
         let key = UnboundKey::new(&AES_256_GCM, &secret).expect("AES-256 takes 32 bytes");
         Cipher { key: LessSafeKey::new(key), marker }
     }
+}
+
+/// Entries of different shards may be replayed in any order.
+pub(crate) fn by_shard(items: &[Item]) -> Peekable<impl Iterator<Item = &Item>> {
+    let mut sorted = Vec::from_iter(items.iter().map(|item| (item.0, item)));
+    sorted.sort_by_key(|&(shard, _)| shard);
+    sorted.into_iter().map(|(_, item)| item).peekable()
 }
 
 /// The lowest number from `next` on that has at least the serial and the count of `other`.

@@ -166,7 +166,7 @@ mod tests {
     use crate::format::{Checkpoint, Header};
 
     fn segment(only_shard: Option<ShardId>) -> Closed {
-        let checkpoint = Checkpoint { only_shard, completes: Vec::new(), supersedes: Vec::new() };
+        let checkpoint = Checkpoint::new(only_shard, Vec::new(), Vec::new());
         Closed::new("".into(), Header::new([1; 32], &[0; 32], 0, Some(checkpoint.into())), 0)
     }
 

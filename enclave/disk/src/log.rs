@@ -59,11 +59,12 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn edit_catalog(&self, edit: impl FnOnce(&mut Catalog)) {
+    pub fn edit_catalog<T>(&self, edit: impl FnOnce(&mut Catalog) -> T) -> T {
         let mut catalog = self.catalog.lock();
-        edit(&mut catalog);
-        let room = catalog.limit_bytes.map(|limit| limit as i64 - catalog.log_bytes() as i64);
-        self.room_bytes.store(room.unwrap_or(i64::MAX).min(MAX_BACKLOG_BYTES), Relaxed);
+        let outcome = edit(&mut catalog);
+        let room_bytes = catalog.room_bytes().unwrap_or(i64::MAX);
+        self.room_bytes.store(room_bytes.min(MAX_BACKLOG_BYTES), Relaxed);
+        outcome
     }
 
     /// Says whether the write succeeded, and lets it count toward the disk's health.

@@ -19,7 +19,7 @@ pub(crate) struct Queue {
     waiting: Mutex<Waiting>,
     /// Signalled for the writer: there is work, or the queue has closed.
     filled: Condvar,
-    /// Signalled by the writer: `durable` has moved.
+    /// Signalled by the writer: `durable` or `written` has moved.
     flushed: Condvar,
     durable: AtomicU64,
     backlog_bytes: AtomicU64,
@@ -38,6 +38,8 @@ pub(crate) struct Batch {
 struct Waiting {
     batches: VecDeque<Batch>,
     appended: Position,
+    /// What is on the disk. `durable` lags behind this while writes are throttled.
+    written: Position,
     is_closed: bool,
 }
 
@@ -92,11 +94,23 @@ impl Queue {
         if waiting.is_closed { None } else { waiting.batches.pop_front() }
     }
 
-    pub fn mark_durable(&self, batch: &Batch) {
+    pub fn mark_written(&self, batch: &Batch) {
         self.backlog_bytes.fetch_sub(batch.bytes, Relaxed);
+        self.waiting.lock().written = batch.last;
+        self.flushed.notify_all();
+    }
+
+    /// Whether `position` was on the disk before the deadline.
+    pub fn wait_written(&self, position: Position, deadline: Instant) -> bool {
+        let mut waiting = self.waiting.lock();
+        self.flushed.wait_while_until(&mut waiting, |it| it.written < position, deadline);
+        waiting.written >= position
+    }
+
+    pub fn mark_durable(&self, position: Position) {
         // Under the lock, so that `wait_durable` cannot miss it between its test and its sleep.
         let waiting = self.waiting.lock();
-        self.durable.store(batch.last, Release);
+        self.durable.store(position, Release);
         drop(waiting);
         self.flushed.notify_all();
     }

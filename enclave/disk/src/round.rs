@@ -7,23 +7,25 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pawl_core::{Entry, ScanPosition, ShardId};
 
 use crate::Live;
 use crate::catalog::Closed;
 use crate::census::Census;
+use crate::draft::Draft;
 use crate::format::{Checkpoint, Number, count_of};
 use crate::log::Shared;
-use crate::section::{Item, size_bytes};
-use crate::upkeep::Flushes;
+use crate::pace::Pace;
+use crate::section::{FULL_FRAME_BYTES, Item, size_bytes};
 
 /// Smaller shards share segments, so that one costs no file and no flush.
 pub(crate) const OWN_SEGMENT_BYTES: u64 = 1 << 20;
-/// The log's flushes queue behind a checkpoint's, so those are short and far apart unless it is in a hurry.
-const GENTLE_FLUSH_BYTES: usize = 512 << 10;
-const HURRIED_FLUSH_BYTES: usize = 4 << 20;
+/// A header says which checkpoints its segment completes, so this much is scanned before one is written. If the
+/// shard goes on, the rest streams through the core's cache. That costs one more file, which is worth it only
+/// for a gentle checkpoint of a shard of this size.
+const HEAD_BYTES: u64 = 256 << 10;
+const STREAMED_SHARD_BYTES: u64 = 4 << 20;
 
 pub(crate) struct Round {
     number: Number,
@@ -38,6 +40,8 @@ pub(crate) struct Part {
     pub bytes: u64,
     pub completes: Vec<ShardId>,
     next: ScanPosition,
+    /// It is only the start of a segment, which is scanned up to this size as it is written.
+    streamed_bytes: u64,
 }
 
 impl Round {
@@ -57,18 +61,28 @@ impl Round {
         (self.follows(segment) && self.next > ScanPosition::default()).then_some((shard, self.next))
     }
 
-    pub fn scan(&self, live: &dyn Live, census: &Census, full_bytes: u64) -> Part {
-        let mut part = Part { items: Vec::new(), bytes: 0, completes: Vec::new(), next: self.next };
+    pub fn scan(&self, live: &dyn Live, census: &Census, full_bytes: u64, mut pace: Pace) -> Part {
+        let mut part = Part {
+            items: Vec::new(),
+            bytes: 0,
+            completes: Vec::new(),
+            next: self.next,
+            streamed_bytes: 0,
+        };
         let is_large = |shard| census.bytes_of(shard) >= Some(OWN_SEGMENT_BYTES);
         let mut records = Vec::new();
         while let Some(&shard) = self.shards.get(part.completes.len())
             && part.bytes < full_bytes
             && part.completes.last().is_none_or(|&last| !is_large(last) && !is_large(shard))
         {
+            let streams = pace.is_gentle() && census.bytes_of(shard) >= Some(STREAMED_SHARD_BYTES);
+            if streams && part.bytes >= HEAD_BYTES {
+                part.streamed_bytes = full_bytes;
+                break;
+            }
             let stamp = live.scan(shard, &mut part.next, &mut records);
             for entry in records.drain(..).map(Entry::Keep).chain(stamp.map(Entry::Stamp)) {
-                part.bytes += size_bytes(&entry) as u64;
-                part.items.push((shard, entry));
+                pace.advance(part.push(shard, entry));
             }
             if stamp.is_some() {
                 part.completes.push(shard);
@@ -78,13 +92,17 @@ impl Round {
         part
     }
 
-    /// Takes about as long as `spread`. Without that, it is in a hurry.
+    /// The log is flushed after each scan. Otherwise a crash could leave records in the checkpoint that no
+    /// stamp in the log accounts for, and the segment that the round has cut might not be closed yet.
     pub fn write(
         &mut self,
         shared: &Shared,
-        part: &Part,
-        spread: Option<Duration>,
+        live: &dyn Live,
+        part: &mut Part,
+        pace: Pace,
+        flush_log: impl Fn(),
     ) -> io::Result<()> {
+        flush_log();
         let mut completes = part.completes.clone();
         completes.sort_unstable();
         let mut segments = shared.catalog.lock().closed.clone();
@@ -94,10 +112,15 @@ impl Round {
         });
         let supersedes = segments.iter().map(|it| it.header.name).collect();
         let only_shard = self.shard().filter(|&first| part.items.iter().all(|it| it.0 == first));
-        let checkpoint = Arc::new(Checkpoint { only_shard, completes, supersedes });
-        let bytes = if spread.is_some() { GENTLE_FLUSH_BYTES } else { HURRIED_FLUSH_BYTES };
-        let flushes = Flushes { bytes, spread: spread.unwrap_or_default() };
-        shared.write_whole(None, self.number, Some(checkpoint), &part.items, flushes)?;
+        let checkpoint = Arc::new(Checkpoint::new(only_shard, completes, supersedes));
+        shared.write_whole(None, self.number, Some(checkpoint), pace, |draft| {
+            draft.add(&part.items)?;
+            if let Some(shard) = only_shard.filter(|_| part.streamed_bytes > 0) {
+                part.stream(live, shard, draft)?;
+                flush_log();
+            }
+            Ok(())
+        })?;
         self.shards.drain(..part.completes.len());
         self.next = part.next;
         Ok(())
@@ -105,5 +128,30 @@ impl Round {
 
     fn follows(&self, segment: &Closed) -> bool {
         count_of(segment.header.number) < count_of(self.number)
+    }
+}
+
+impl Part {
+    /// Leaves the stamp to a later segment, whose header can say that it completes the shard.
+    fn stream(&mut self, live: &dyn Live, shard: ShardId, draft: &mut Draft) -> io::Result<()> {
+        let (mut records, mut has_ended) = (Vec::new(), false);
+        while self.bytes < self.streamed_bytes && !has_ended {
+            let full_bytes = self.bytes + FULL_FRAME_BYTES as u64 / 2;
+            self.items.clear();
+            while self.bytes < full_bytes && !has_ended {
+                has_ended = live.scan(shard, &mut self.next, &mut records).is_some();
+                records.drain(..).for_each(|record| _ = self.push(shard, Entry::Keep(record)));
+            }
+            draft.add(&self.items)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the entry's size.
+    fn push(&mut self, shard: ShardId, entry: Entry) -> u64 {
+        let bytes = size_bytes(&entry) as u64;
+        self.bytes += bytes;
+        self.items.push((shard, entry));
+        bytes
     }
 }

@@ -16,7 +16,7 @@ use crate::section::Item;
 use crate::{Folder, Salt};
 
 /// Direct writes must be aligned to this, in the file and in memory.
-const BLOCK_BYTES: usize = 4096;
+pub(crate) const BLOCK_BYTES: usize = 4096;
 pub(crate) const ZEROS_AHEAD_BYTES: usize = 256 << 10;
 /// Zeros double what the disk is given, which pays only if they spare it many updates of metadata.
 const SMALL_WRITE_BYTES: usize = ZEROS_AHEAD_BYTES / 8;
@@ -46,8 +46,7 @@ impl OpenSegment {
         let (cipher, tail) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         // A file system that refuses is written through the page cache, just as safely.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        bypass_cache(&file);
         let id = FileId::of(&file.metadata()?);
         let (tail_offset, file_bytes, flushed_frames, contents) = Default::default();
         Ok(OpenSegment {
@@ -121,8 +120,16 @@ impl OpenSegment {
     }
 }
 
+/// Says whether the file system allows it.
+pub(crate) fn bypass_cache(file: &File) -> bool {
+    #[cfg(target_os = "linux")]
+    return rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).is_ok();
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 /// Pads the buffer's contents with zeros to `length`, and moves them to a block boundary.
-fn align(buffer: &mut Vec<u8>, length: usize) -> &[u8] {
+pub(crate) fn align(buffer: &mut Vec<u8>, length: usize) -> &[u8] {
     buffer.resize(length + BLOCK_BYTES, 0);
     let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
     buffer.copy_within(..length, start);

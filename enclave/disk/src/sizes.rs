@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::census::Census;
 use crate::log::Shared;
+use crate::throttle::{Limit, Milestone, Schedule};
 
 /// Checkpoints begin when the folder is this many times the live data.
 const START_RATIO: f64 = 1.6;
@@ -22,9 +23,8 @@ const TIGHTEST_RATIO: f64 = 1.72;
 
 /// Checkpoints go faster than this only if the writes call for it.
 const GENTLEST_BYTES_PER_SECOND: f64 = 16e6;
-/// They go at the disk's full speed once only one part in so many of the usual slack is left.
-const MARGIN_PART: u64 = 4;
-const SMALLEST_MARGIN_BYTES: u64 = SMALLEST_SLACK_BYTES / 4 * 3;
+/// They go at the disk's full speed once only so much headroom is left.
+const MARGIN_BYTES: u64 = SMALLEST_SLACK_BYTES / 4 * 3;
 
 /// A round holds at most one part in so many of the live data.
 const ROUND_PART: u64 = 16;
@@ -41,11 +41,13 @@ pub(crate) struct Sizes {
     /// Of one segment.
     pub largest_bytes: u64,
     pub free_bytes: u64,
+    milestones: Vec<Milestone>,
 }
 
 impl Sizes {
     pub fn measure(shared: &Shared, census: &Census) -> Sizes {
         let free_bytes = shared.folder.free_bytes().unwrap_or(u64::MAX);
+        let milestones = census.milestones();
         let catalog = shared.catalog.lock();
         Sizes {
             needed_bytes: census.needed_bytes,
@@ -54,6 +56,7 @@ impl Sizes {
             folder_bytes: catalog.bytes(),
             largest_bytes: catalog.largest_bytes(),
             free_bytes,
+            milestones,
         }
     }
 
@@ -75,12 +78,21 @@ impl Sizes {
     }
 
     /// The speed for checkpoints, in bytes a second, if the headroom was `before_bytes` so long ago.
-    ///
-    /// While a hundredth of the data is written, the writes may use a hundredth of the headroom that is left.
-    /// So at any rate of writes, all the data has been written with over a third (1/e) of the headroom to spare.
-    pub fn speed(&self, before_bytes: u64, elapsed: Duration) -> f64 {
-        let used = before_bytes.saturating_sub(self.headroom_bytes()) as f64 / before_bytes as f64;
-        GENTLEST_BYTES_PER_SECOND.max(used * self.needed_bytes as f64 / elapsed.as_secs_f64())
+    /// It is the lowest that can be kept up to the end. `None` if they must go as fast as they can.
+    pub fn speed(&self, limit: Limit, before_bytes: u64, elapsed: Duration) -> Option<f64> {
+        let (schedule, headroom_bytes) = (self.schedule(), self.headroom_bytes());
+        // A quarter of the room is outside the ration, unless the checkpoint has fallen behind.
+        let unrationed =
+            schedule.allowance(limit.bytes.saturating_sub(self.log_bytes)) - limit.ration;
+        let allowance = schedule.allowance(headroom_bytes).min(4.0 * unrationed);
+        let rate = before_bytes.saturating_sub(headroom_bytes) as f64 / elapsed.as_secs_f64();
+        let is_gentle = headroom_bytes >= MARGIN_BYTES && allowance > 0.0;
+        is_gentle.then_some(GENTLEST_BYTES_PER_SECOND.max(rate / allowance))
+    }
+
+    fn schedule(&self) -> Schedule<'_> {
+        let milestones = if self.is_checkpoint_due() { &self.milestones[..] } else { &[] };
+        Schedule { milestones, data_bytes: self.needed_bytes }
     }
 
     /// How much more may be logged before writes are held back. Garbage in checkpoints counts as log.
@@ -91,10 +103,11 @@ impl Sizes {
 
     /// How large the log may grow. It may be over that through no write, as when a shard has moved away.
     /// The limit then follows it down, so that writes go on for as long as checkpoints gain on them.
-    pub fn limit(&self, before: Option<u64>) -> u64 {
+    pub fn limit(&self, before: Option<Limit>) -> Limit {
         let growth = self.cap(self.log_bytes / 8 + SMALLEST_SLACK_BYTES, self.log_bytes);
-        let following = before.unwrap_or(u64::MAX).min(self.log_bytes + growth);
-        following.max(self.needed_bytes + self.slack_bytes()).min(self.fitting_bytes())
+        let following = before.map_or(u64::MAX, |it| it.bytes).min(self.log_bytes + growth);
+        let bytes = following.max(self.needed_bytes + self.slack_bytes()).min(self.fitting_bytes());
+        before.unwrap_or_default().next(bytes, self.log_bytes, self.schedule())
     }
 
     /// The largest log that fits beside the checkpoints that there are.
@@ -119,11 +132,6 @@ impl Sizes {
 
     pub fn part_bytes(&self) -> u64 {
         (self.needed_bytes / SEGMENT_PART).clamp(SMALLEST_PART_BYTES, LARGEST_PART_BYTES)
-    }
-
-    pub fn is_near_limit(&self) -> bool {
-        let margin = SMALLEST_MARGIN_BYTES.max(self.needed_bytes / SLACK_PART / MARGIN_PART);
-        self.headroom_bytes() < margin
     }
 
     fn slack_bytes(&self) -> u64 {

@@ -2,34 +2,29 @@
 //! after each step the folder loads as it did before.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant};
 
 use pawl_core::{Entry, ShardId};
+use rustix::fs::{Mode, OFlags};
 
 use crate::Live;
-use crate::catalog::{Closed, Contents};
+use crate::catalog::Closed;
 use crate::census::Census;
-use crate::folder::{FileId, remove};
+use crate::draft::Draft;
+use crate::folder::remove;
 use crate::format::{Checkpoint, Cipher, FORMAT_VERSION, Header, Number};
 use crate::log::Shared;
+use crate::pace::Pace;
 use crate::round::Round;
 use crate::section::{Item, decode_frame};
 use crate::segment::ZEROS_AHEAD_BYTES;
 
-/// How a segment is written: so much for each flush, with the flushes spread evenly over so long.
-#[derive(Clone, Copy)]
-pub(crate) struct Flushes {
-    pub bytes: usize,
-    pub spread: Duration,
-}
-
-impl Flushes {
-    pub const ONE: Flushes = Flushes { bytes: usize::MAX, spread: Duration::ZERO };
-}
+/// A file system may have the disk discard a file's blocks as it frees them, and the log's flushes wait for that.
+const FREEING_STEP_BYTES: u64 = 1 << 20;
+const GENTLE_DELETION_BYTES: u64 = 8 << 20;
 
 impl Shared {
     /// Writes a segment, which gets its name only once it is flushed. If it `replaces` another, either
@@ -39,14 +34,13 @@ impl Shared {
         replaces: Option<&Closed>,
         number: Number,
         checkpoint: Option<Arc<Checkpoint>>,
-        items: &[Item],
-        flushes: Flushes,
+        pace: Pace,
+        fill: impl FnOnce(&mut Draft) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (folder, mut contents) = (&self.folder, Contents::default());
+        let folder = &self.folder;
         let salt = (folder.draw_salt)();
         let header = Header::new(folder.keys.current(), &salt, number, checkpoint);
-        let (cipher, mut sealed) = Cipher::create(salt, FORMAT_VERSION, &header)?;
-        cipher.seal_frames(items, 0, &mut sealed, |frame| contents.add(frame));
+        let (cipher, start) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let path = replaces.map_or_else(|| folder.segment_path(&header), |it| it.path.clone());
         // A folder that has been swapped in may be in use by the node that it belongs to.
         if !folder.is_locked() {
@@ -57,22 +51,16 @@ impl Shared {
         let draft = folder.draft_path();
         let write = || {
             remove(&draft)?;
-            let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-            let (began, chunks) = (Instant::now(), sealed.chunks(flushes.bytes));
-            let spacing = flushes.spread / chunks.len() as u32;
-            for (index, chunk) in (0..).zip(chunks) {
-                thread::sleep((spacing * index).saturating_sub(began.elapsed()));
-                file.write_all(chunk)?;
-                file.sync_data()?;
-            }
-            let id = FileId::of(&file.metadata()?);
-            fs::rename(&draft, &path).map(|()| id)
+            let mut file = Draft::create(&draft, cipher, start, pace)?;
+            fill(&mut file)?;
+            let written = file.finish()?;
+            fs::rename(&draft, &path).map(|()| written)
         };
-        let id = Some(write().inspect_err(|_| drop(remove(&draft)))?);
+        let (id, bytes, contents) = write().inspect_err(|_| drop(remove(&draft)))?;
         let flushed = folder.sync();
         let is_flushed = flushed.is_ok() || replaces.is_some_and(|it| it.is_flushed);
-        let segment = Closed::new(path, header, sealed.len() as u64);
-        let segment = Closed { id, is_flushed, contents: contents.into(), ..segment };
+        let segment = Closed::new(path, header, bytes);
+        let segment = Closed { id: Some(id), is_flushed, contents: contents.into(), ..segment };
         self.edit_catalog(|catalog| catalog.put(segment));
         flushed.inspect(|()| self.health.checkpoint.start())
     }
@@ -99,25 +87,37 @@ impl Shared {
     }
 
     /// Deletes the segments from which a start would take nothing. Says whether there were any.
-    pub fn delete_dead(&self, census: &Census) -> io::Result<bool> {
+    /// At a gentle pace it leaves the rest once it has deleted a few megabytes.
+    pub fn delete_dead(&self, census: &Census, mut pace: Pace) -> io::Result<bool> {
         // The newest may be all that names the manifest.
         let is_idle = self.catalog.lock().open_bytes == 0;
         let newest = census.segments.iter().map(|it| it.header.number).max().filter(|_| is_idle);
-        let mut has_deleted = false;
-        for segment in census.segments.iter().filter(|it| census.live_in(it).next().is_none()) {
+        let (mut has_deleted, mut unlinked, mut unlinked_bytes) = (false, Vec::new(), 0);
+        for segment in census.segments.iter().filter(|it| census.is_dead(it)) {
             if Some(segment.header.number) == newest {
                 // An empty one can name it as well.
                 if segment.contents.frames > 0 {
                     self.queue.push_nothing();
                 }
-            } else if self.account_for(segment) {
+            } else if unlinked_bytes < GENTLE_DELETION_BYTES && self.account_for(segment) {
+                if pace.is_gentle() && segment.bytes > FREEING_STEP_BYTES {
+                    unlinked.extend(open_to_free(&segment.path));
+                    unlinked_bytes += segment.bytes;
+                }
                 remove(&segment.path)?;
                 self.edit_catalog(|catalog| catalog.closed.retain(|it| it.path != segment.path));
                 self.health.checkpoint.start();
                 has_deleted = true;
             }
         }
-        if has_deleted { self.folder.sync().map(|()| true) } else { Ok(false) }
+        if has_deleted {
+            // First, so that no crash brings back a file that has been cut short.
+            self.folder.sync()?;
+            for file in unlinked {
+                free(&file, &mut pace).ok();
+            }
+        }
+        Ok(has_deleted)
     }
 
     /// Shrinks segments where they are, to what no checkpoint has yet. That takes no more room than one
@@ -174,7 +174,7 @@ impl Shared {
 
     fn replace(&self, segment: &Closed, items: &[Item]) -> io::Result<()> {
         let Header { number, checkpoint, .. } = segment.header.clone();
-        self.write_whole(Some(segment), number, checkpoint, items, Flushes::ONE)
+        self.write_whole(Some(segment), number, checkpoint, Pace::hurried(), |it| it.add(items))
     }
 
     /// The segment's entries, unless it is no longer as the catalog has it.
@@ -190,6 +190,24 @@ impl Shared {
         let expected = segment.contents.frames;
         (frames == expected || (frames > expected && may_have_more)).then_some(items)
     }
+}
+
+/// Neither waits on a FIFO nor follows a link.
+fn open_to_free(path: &Path) -> Option<File> {
+    let flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;
+    rustix::fs::open(path, flags, Mode::empty()).ok().map(File::from)
+}
+
+/// Frees the blocks of a file a step at a time, unless it still has a name, as in a backup made of hard links.
+fn free(file: &File, pace: &mut Pace) -> io::Result<()> {
+    let metadata = file.metadata()?;
+    let bytes =
+        if metadata.nlink() == 0 { metadata.len().min(4 * GENTLE_DELETION_BYTES) } else { 0 };
+    for step in (0..bytes / FREEING_STEP_BYTES).rev() {
+        file.set_len(step * FREEING_STEP_BYTES)?;
+        pace.advance(FREEING_STEP_BYTES);
+    }
+    Ok(())
 }
 
 #[cfg(test)]

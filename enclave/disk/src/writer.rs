@@ -1,5 +1,6 @@
 //! The thread that turns batches into flushed frames, and outlasts a failing disk.
 
+use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,11 +21,6 @@ use crate::segment::{Buffer, OpenSegment, ZEROS_AHEAD_BYTES};
 const FLUSH_SPACING: Duration = Duration::from_micros(pawl_core::GRANULE);
 const WORTH_A_FLUSH_BYTES: u64 = 256 << 10;
 
-/// A segment is a small part of the log, since room is freed a segment at a time.
-const SEGMENTS_IN_LOG: u64 = 16;
-const SMALLEST_SEGMENT_BYTES: u64 = 240 << 10;
-const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
-
 /// An idle disk is tried this often, so that a fault is known before a write depends on it.
 const PROBE_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 
@@ -35,18 +31,31 @@ pub(crate) struct Writer {
     shared: Arc<Shared>,
     segment: Option<OpenSegment>,
     buffer: Buffer,
+    /// Those that [the throttle](crate::throttle) delays, oldest first.
+    unreported: VecDeque<Flush>,
+}
+
+struct Flush {
+    last: Position,
+    started: Instant,
+    ended: Instant,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>) -> Writer {
-        Writer { shared, segment: None, buffer: Buffer::default() }
+        Writer { shared, segment: None, buffer: Buffer::default(), unreported: VecDeque::new() }
     }
 
     pub fn run(mut self, mut on_flush: impl FnMut(Position, Duration)) {
         loop {
-            let Some(mut batch) = self.shared.queue.take(PROBE_INTERVAL) else {
+            let longest = if self.unreported.is_empty() { PROBE_INTERVAL } else { FLUSH_SPACING };
+            let Some(mut batch) = self.shared.queue.take(longest) else {
                 if self.shared.queue.is_closed() {
                     return;
+                }
+                if !self.unreported.is_empty() {
+                    self.report(self.delay(), &mut on_flush);
+                    continue;
                 }
                 // An idle thread would keep the memory of its largest flush.
                 self.buffer = Buffer::default();
@@ -55,14 +64,26 @@ impl Writer {
                 continue;
             };
             let started = Instant::now();
-            if !self.write_until_durable(&mut batch) {
+            if !self.write_until_durable(&mut batch, &mut on_flush) {
                 return;
             }
-            self.shared.queue.mark_durable(&batch);
-            on_flush(batch.last, started.elapsed());
+            self.shared.queue.mark_written(&batch);
+            self.unreported.push_back(Flush { last: batch.last, started, ended: Instant::now() });
+            self.report(self.delay(), &mut on_flush);
             if batch.bytes + self.shared.queue.backlog_bytes() < WORTH_A_FLUSH_BYTES {
                 thread::sleep(FLUSH_SPACING.saturating_sub(started.elapsed()));
             }
+        }
+    }
+
+    fn delay(&self) -> Duration {
+        self.shared.catalog.lock().delay()
+    }
+
+    fn report(&mut self, delay: Duration, on_flush: &mut impl FnMut(Position, Duration)) {
+        while let Some(flush) = self.unreported.pop_front_if(|it| it.ended.elapsed() >= delay) {
+            self.shared.queue.mark_durable(flush.last);
+            on_flush(flush.last, flush.ended - flush.started);
         }
     }
 
@@ -78,7 +99,11 @@ impl Writer {
     }
 
     /// Gives up only when the log is dropped.
-    fn write_until_durable(&mut self, batch: &mut Batch) -> bool {
+    fn write_until_durable(
+        &mut self,
+        batch: &mut Batch,
+        on_flush: &mut impl FnMut(Position, Duration),
+    ) -> bool {
         let (shared, mut pause) = (Arc::clone(&self.shared), FIRST_RETRY);
         loop {
             // The room that the checkpointer has taken from the reserve is not for this batch.
@@ -88,6 +113,7 @@ impl Writer {
             }
             self.close_segment();
             drop(turn);
+            self.report(Duration::ZERO, on_flush);
             thread::park_timeout(pause);
             pause = SLOWEST_RETRY.min(2 * pause);
             if shared.queue.is_closed() {
@@ -116,12 +142,12 @@ impl Writer {
         }
         segment.write(&self.shared.folder, &batch.items, &mut self.buffer)?;
 
-        let mut catalog = self.shared.catalog.lock();
-        catalog.open_bytes = segment.file_bytes();
-        let share = catalog.bytes() / SEGMENTS_IN_LOG;
-        drop(catalog);
-        self.shared.queue.limit_batches(share);
-        if segment.used_bytes() >= share.clamp(SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES) {
+        let full_bytes = self.shared.edit_catalog(|catalog| {
+            catalog.open_bytes = segment.file_bytes();
+            catalog.full_segment_bytes()
+        });
+        self.shared.queue.limit_batches(full_bytes);
+        if segment.used_bytes() >= full_bytes {
             self.close_segment();
         }
         Ok(())

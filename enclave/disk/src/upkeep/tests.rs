@@ -112,10 +112,10 @@ fn stored(path: &Path) -> Vec<Item> {
 /// As on a full disk: a segment of one record, and then whatever that frees.
 fn step(log: &DiskLog, memory: &Memory, round: &mut Round) {
     let census = || Census::take(&log.shared, memory);
-    let part = round.scan(memory, &census(), 1);
-    round.write(&log.shared, &part, None).unwrap();
+    let mut part = round.scan(memory, &census(), 1, Pace::hurried());
+    round.write(&log.shared, memory, &mut part, Pace::hurried(), || ()).unwrap();
     log.shared.shrink(&census(), Some(round), memory);
-    log.shared.delete_dead(&census()).unwrap();
+    log.shared.delete_dead(&census(), Pace::hurried()).unwrap();
 }
 
 fn begin(log: &DiskLog, memory: &Memory) -> Round {

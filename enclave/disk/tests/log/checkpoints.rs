@@ -1,9 +1,9 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pawl_core::{Entry, Log, Record, Tag};
@@ -87,6 +87,38 @@ fn writes_that_heed_the_backlog_cannot_outrun_checkpoints_on_a_slow_disk() {
     assert_shrinks_and_survives(checkpointer, store, state.path());
 }
 
+/// The checkpointer reads a record only when the test lets it, so the writer always outruns it.
+#[test]
+fn after_a_bulk_load_writes_go_on_in_step_with_a_slow_checkpoint() {
+    const REGISTERS: u16 = 16_000;
+    let state = tempdir().unwrap();
+    let store = Store::open(state.path());
+    store.write(0..REGISTERS, 1);
+    let (first, (allow, allowed)) = (files(state.path()).remove(0), mpsc::sync_channel(0));
+    let allowed = Mutex::new(allowed);
+    let hook = move |is_scan: bool| _ = is_scan.then(|| allowed.lock().recv());
+    // The sender is dropped first, or a failure would wait for the checkpointer for ever.
+    let (checkpointer, allow) = (Watched(store.clone(), hook).checkpoint(), allow);
+    allow.send(()).unwrap();
+
+    let mut counter = 1;
+    // Each of the four shards takes two of these steps.
+    for eighth in 0..8 {
+        assert!(first.exists() && !store.log.is_backlogged(), "refused after {eighth} eighths");
+        while !store.log.is_backlogged() {
+            counter += 1;
+            (0..50).for_each(|it| store.append(it % 4, Entry::Keep(record(it, counter))));
+            wait_until(|| store.log.backlog_bytes() == 0);
+        }
+        let began = Instant::now();
+        store.write([100], counter);
+        assert!(began.elapsed() > Duration::from_millis(100), "no write was slowed");
+        (0..REGISTERS / 8).for_each(|_| allow.send(()).unwrap());
+    }
+    drop(allow);
+    assert_shrinks_and_survives(checkpointer, store, state.path());
+}
+
 fn checkpoints(state: &Path) -> Vec<std::path::PathBuf> {
     files(state)
         .into_iter()
@@ -107,6 +139,24 @@ fn a_long_log_becomes_checkpoints_and_damage_to_one_costs_only_a_frame() {
     edit(&checkpoints(state.path())[0], |bytes| bytes[2000] ^= 1);
     let store = Store::open(state.path());
     assert!((4000 - 17..4000).contains(&store.entries) && !store.summary.is_clean());
+}
+
+#[test]
+fn a_gentle_checkpoint_keeps_every_record_and_spares_a_backup_of_hard_links() {
+    let (state, backup) = (tempdir().unwrap(), tempdir().unwrap());
+    let store = Store::open(state.path());
+    store.write(0..9000, 1);
+    let log = files(state.path());
+    for segment in &log {
+        fs::hard_link(segment, backup.path().join(segment.file_name().unwrap())).unwrap();
+    }
+    let checkpointer = store.checkpoint();
+    wait_until(|| log.iter().all(|segment| !segment.exists()));
+    drop(checkpointer);
+    assert!(Store::open(backup.path()).records() == store.records());
+    store.assert_survives_restart(state.path());
+    let store = Store::open(state.path());
+    assert!(store.entries == 9000 && store.summary.is_clean());
 }
 
 #[test]

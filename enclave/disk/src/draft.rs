@@ -1,0 +1,70 @@
+//! The file of a whole segment, which is written a step at a time and gets its name only once it is flushed.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use crate::catalog::Contents;
+use crate::folder::FileId;
+use crate::format::{Cipher, by_shard};
+use crate::pace::Pace;
+use crate::section::Item;
+use crate::segment::{BLOCK_BYTES, align, bypass_cache};
+
+pub(crate) struct Draft {
+    file: File,
+    is_direct: bool,
+    cipher: Cipher,
+    pace: Pace,
+    /// What is not written yet, and where it belongs.
+    sealed: Vec<u8>,
+    offset: u64,
+    contents: Contents,
+}
+
+impl Draft {
+    pub fn create(path: &Path, cipher: Cipher, header: Vec<u8>, pace: Pace) -> io::Result<Draft> {
+        let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        // The page cache would hand the disk all the steps at once.
+        let is_direct = pace.is_gentle() && bypass_cache(&file);
+        let contents = Contents::default();
+        Ok(Draft { file, is_direct, cipher, pace, sealed: header, offset: 0, contents })
+    }
+
+    pub fn add(&mut self, items: &[Item]) -> io::Result<()> {
+        let mut items = by_shard(items);
+        while items.peek().is_some() {
+            let count = |frame: &[u8]| self.contents.add(frame);
+            self.cipher.seal_frame(&mut items, self.offset, &mut self.sealed, count);
+            if self.sealed.len() as u64 >= self.pace.full_step_bytes() {
+                let whole_blocks = self.sealed.len() - self.sealed.len() % BLOCK_BYTES;
+                self.write(whole_blocks)?;
+                if !self.is_direct {
+                    self.file.sync_data()?;
+                }
+                self.pace.advance(whole_blocks as u64);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the file's identity, its length and what it holds.
+    pub fn finish(mut self) -> io::Result<(FileId, u64, Contents)> {
+        self.write(self.sealed.len())?;
+        if self.is_direct {
+            self.file.set_len(self.offset)?;
+        }
+        self.file.sync_data()?;
+        Ok((FileId::of(&self.file.metadata()?), self.offset, self.contents))
+    }
+
+    fn write(&mut self, length: usize) -> io::Result<()> {
+        let (rest, padded) = (self.sealed.split_off(length), length.next_multiple_of(BLOCK_BYTES));
+        let bytes = if self.is_direct { align(&mut self.sealed, padded) } else { &self.sealed };
+        self.file.write_all_at(bytes, self.offset)?;
+        self.sealed.clone_from(&rest);
+        self.offset += length as u64;
+        Ok(())
+    }
+}

@@ -65,6 +65,13 @@ pub trait Log {
         self.append(shard, Entry::Stamp(stamp))
     }
 
+    /// As [`Log::append_stamped`] of a `Keep` for each, of which there must be some. A disk takes them at once.
+    fn append_kept(&self, shard: ShardId, records: &[(&Parts, DiskStamp)]) -> Position {
+        records.iter().fold(0, |_, (record, stamp)| {
+            self.append_stamped(shard, Entry::Keep(record.assemble()), *stamp)
+        })
+    }
+
     /// A recovery asks this before it appends. If the disk cannot keep up, the answer is yes: the records
     /// stay in memory alone, and the shard [is behind](Log::is_behind) until a checkpoint has them.
     fn defer(&self, _shard: ShardId) -> bool {

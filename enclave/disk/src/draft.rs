@@ -9,7 +9,7 @@ use crate::catalog::Contents;
 use crate::folder::FileId;
 use crate::format::{Cipher, by_shard};
 use crate::pace::Pace;
-use crate::section::Item;
+use crate::section::{Item, write_frame};
 use crate::segment::{BLOCK_BYTES, align, bypass_cache};
 
 pub(crate) struct Draft {
@@ -36,7 +36,12 @@ impl Draft {
         let mut items = by_shard(items);
         while items.peek().is_some() {
             let count = |frame: &[u8]| self.contents.add(frame);
-            self.cipher.seal_frame(&mut items, self.offset, &mut self.sealed, count);
+            self.cipher.seal_frame(
+                |out| write_frame(&mut items, out),
+                self.offset,
+                &mut self.sealed,
+                count,
+            );
             if self.sealed.len() as u64 >= self.pace.full_step_bytes() {
                 let whole_blocks = self.sealed.len() - self.sealed.len() % BLOCK_BYTES;
                 self.write(whole_blocks)?;

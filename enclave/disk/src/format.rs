@@ -195,14 +195,14 @@ impl Cipher {
     ) {
         let mut items = by_shard(items);
         while items.peek().is_some() {
-            self.seal_frame(&mut items, offset, out, &mut inspect);
+            self.seal_frame(|out| write_frame(&mut items, out), offset, out, &mut inspect);
         }
     }
 
-    /// The same for as many of the items as one frame holds.
-    pub fn seal_frame<'a>(
+    /// The same for one frame, whose sections `write` adds.
+    pub fn seal_frame(
         &self,
-        items: &mut Peekable<impl Iterator<Item = &'a Item>>,
+        write: impl FnOnce(&mut Vec<u8>),
         offset: u64,
         out: &mut Vec<u8>,
         inspect: impl FnOnce(&[u8]),
@@ -211,7 +211,7 @@ impl Cipher {
         let body = frame + FRAME_PREFIX_BYTES;
         out.extend(self.marker);
         out.resize(body, 0);
-        write_frame(items, out);
+        write(out);
         inspect(&out[body..]);
         self.seal(offset + frame as u64, out, body);
         let length = (out.len() - body) as u32;

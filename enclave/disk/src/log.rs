@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pawl_core::{DiskStamp, Entry, Log, Position, ShardId};
+use pawl_core::{DiskStamp, Entry, Log, Parts, Position, ShardId};
 
 use crate::behind::Behind;
 use crate::catalog::{Catalog, Closed};
@@ -16,6 +16,7 @@ use crate::format::{Number, advance, first_number_under};
 use crate::health::Health;
 use crate::queue::Queue;
 use crate::round::OWN_SEGMENT_BYTES;
+use crate::section::frames_of_kept;
 use crate::writer::Writer;
 use crate::{Error, Folder};
 
@@ -278,6 +279,14 @@ impl Log for DiskLog {
 
     fn append_stamped(&self, shard: ShardId, entry: Entry, stamp: DiskStamp) -> Position {
         let position = self.append_quietly(shard, [entry, Entry::Stamp(stamp)]);
+        self.begin_flush();
+        position
+    }
+
+    /// The caller's thread encodes them, since the one writer could not keep up with a recovery on many cores.
+    fn append_kept(&self, shard: ShardId, records: &[(&Parts, DiskStamp)]) -> Position {
+        let push = |_, frame| self.shared.queue.push_frame(frame);
+        let position = frames_of_kept(shard, records).fold(0, push);
         self.begin_flush();
         position
     }

@@ -30,6 +30,8 @@ pub(crate) struct Queue {
 #[derive(Default)]
 pub(crate) struct Batch {
     pub items: Vec<Item>,
+    /// Entries that are encoded already. Each frame comes after so many of the items.
+    pub frames: Vec<(usize, Vec<u8>)>,
     pub bytes: u64,
     pub last: Position,
 }
@@ -43,22 +45,37 @@ struct Waiting {
     is_closed: bool,
 }
 
+impl Batch {
+    /// The frames keep their places among the rest.
+    pub fn remove_items(&mut self, is_removed: impl Fn(&Item) -> bool) {
+        for (after, _) in &mut self.frames {
+            *after -= self.items[..*after].iter().filter(|it| is_removed(it)).count();
+        }
+        self.items.retain(|it| !is_removed(it));
+    }
+}
+
 impl Queue {
-    /// An idle writer sleeps on until [`Queue::wake_writer`].
+    /// The items share the position, and a flush. An idle writer sleeps on until [`Queue::wake_writer`].
     pub fn push<const N: usize>(&self, items: [Item; N]) -> Position {
-        self.take_position(items)
+        let bytes = items.iter().map(|(_, entry)| size_bytes(entry) as u64).sum();
+        self.take_position(bytes, |batch| batch.items.extend(items))
+    }
+
+    pub fn push_frame(&self, frame: Vec<u8>) -> Position {
+        self.take_position(frame.len() as u64, |batch| {
+            batch.frames.push((batch.items.len(), frame))
+        })
     }
 
     /// Has the writer make a flush, though it may have no entry to write.
     pub fn push_nothing(&self) -> Position {
-        let position = self.take_position([]);
+        let position = self.push([]);
         self.filled.notify_one();
         position
     }
 
-    /// The items share the position, and a flush.
-    fn take_position<const N: usize>(&self, items: [Item; N]) -> Position {
-        let bytes = items.iter().map(|(_, entry)| size_bytes(entry) as u64).sum();
+    fn take_position(&self, bytes: u64, add: impl FnOnce(&mut Batch)) -> Position {
         let mut waiting = self.waiting.lock();
 
         waiting.appended += 1;
@@ -69,7 +86,7 @@ impl Queue {
             waiting.batches.push_back(Batch::default());
         }
         let batch = waiting.batches.back_mut().expect("there is a batch with room");
-        batch.items.extend(items);
+        add(batch);
         batch.bytes += bytes;
         batch.last = position;
         self.backlog_bytes.fetch_add(bytes, Relaxed);
@@ -141,5 +158,24 @@ impl Queue {
 
     pub fn is_closed(&self) -> bool {
         self.waiting.lock().is_closed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_core::Entry;
+
+    use super::*;
+
+    #[test]
+    fn frames_keep_their_places_when_items_are_removed() {
+        let queue = Queue::default();
+        for shard in [0, 1, 0, 2] {
+            queue.push([(shard, Entry::Clear)]);
+            queue.push_frame(Vec::new());
+        }
+        let mut batch = queue.take(Duration::ZERO).unwrap();
+        batch.remove_items(|it| it.0 == 0);
+        assert_eq!(Vec::from_iter(batch.frames.iter().map(|it| it.0)), [0, 1, 1, 2]);
     }
 }

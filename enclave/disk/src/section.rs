@@ -34,9 +34,7 @@ pub(crate) fn write_frame<'a>(
     let full = out.len() + FULL_FRAME_BYTES;
     while let Some(&&(shard, _)) = items.peek().filter(|_| out.len() < full) {
         let (body, mut records, mut stamp) =
-            (out.len() + PREFIX_BYTES, RecordWriter::default(), None);
-        out.extend(shard.to_le_bytes());
-        out.resize(body, 0);
+            (begin_section(shard, out), RecordWriter::default(), None);
         let is_stamp = |entry: &Entry| matches!(entry, Entry::Stamp(_));
         let mut write = |entry, out: &mut Vec<u8>| {
             write_entry(entry, &mut records, out).expect("a vector takes every write")
@@ -47,9 +45,43 @@ pub(crate) fn write_frame<'a>(
             if is_stamp(entry) { stamp = Some(entry) } else { write(entry, out) }
         }
         stamp.into_iter().for_each(|stamp| write(stamp, out));
-        let length = (out.len() - body) as u32;
-        out[body - size_of::<u32>()..body].copy_from_slice(&length.to_le_bytes());
+        end_section(body, out);
     }
+}
+
+/// The frames that [`write_frame`] would make of a `Keep` and a stamp for each of these.
+pub(crate) fn frames_of_kept(
+    shard: ShardId,
+    mut kept: &[(&Parts, DiskStamp)],
+) -> impl Iterator<Item = Vec<u8>> {
+    from_fn(move || {
+        let (mut out, mut records, mut last) = (Vec::new(), RecordWriter::default(), kept.first()?);
+        let body = begin_section(shard, &mut out);
+        while out.len() < FULL_FRAME_BYTES
+            && let Some(next) = kept.split_off_first()
+        {
+            out.push(KEEP);
+            records.write(next.0, &mut out);
+            last = next;
+        }
+        write_entry(&Entry::Stamp(last.1), &mut records, &mut out)
+            .expect("a vector takes every write");
+        end_section(body, &mut out);
+        Some(out)
+    })
+}
+
+/// Says where its body begins.
+fn begin_section(shard: ShardId, out: &mut Vec<u8>) -> usize {
+    let body = out.len() + PREFIX_BYTES;
+    out.extend(shard.to_le_bytes());
+    out.resize(body, 0);
+    body
+}
+
+fn end_section(body: usize, out: &mut [u8]) {
+    let length = (out.len() - body) as u32;
+    out[body - size_of::<u32>()..body].copy_from_slice(&length.to_le_bytes());
 }
 
 /// Each section's shard, and all its bytes.
@@ -181,6 +213,28 @@ mod tests {
         let numbers = [9, 2, 3].map(u64::to_le_bytes);
         assert_eq!(bytes, [&[7, 0, 26, 0, 0, 0, 5], numbers.as_flattened(), &[0]].concat());
         assert_eq!(Vec::from_iter(decode_frame(&bytes)), items);
+    }
+
+    #[test]
+    fn records_that_are_kept_at_once_make_the_same_frames() {
+        let tag = |counter| Tag { counter, ..Tag::NONE };
+        let record = |it| {
+            (
+                Record::new(b"k", tag(it), Some(&[0; 4000])),
+                DiskStamp { digest: it, ..DiskStamp::default() },
+            )
+        };
+        let records = Vec::from_iter((1..100).map(record));
+        let entries = records.iter().flat_map(|it| [Entry::Keep(it.0.clone()), Entry::Stamp(it.1)]);
+        let items = Vec::from_iter(entries.map(|entry| (7, entry)));
+        let parts = Vec::from_iter(records.iter().map(|it| (it.0.parts(), it.1)));
+        let mut items = items.iter().peekable();
+        for frame in frames_of_kept(7, &Vec::from_iter(parts.iter().map(|it| (&it.0, it.1)))) {
+            let mut expected = Vec::new();
+            write_frame(&mut items, &mut expected);
+            assert!(frame == expected);
+        }
+        assert!(items.next().is_none());
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use crate::catalog::{Closed, Contents};
 use crate::folder::{FileId, remove};
 use crate::format::{Cipher, FORMAT_VERSION, Header};
-use crate::section::Item;
+use crate::queue::Batch;
 use crate::{Folder, Salt};
 
 /// Direct writes must be aligned to this, in the file and in memory.
@@ -65,16 +65,18 @@ impl OpenSegment {
 
     /// Seals, writes and flushes. After an error the segment must be closed, not written again:
     /// that would reuse a nonce, and a second flush may claim success for pages that were lost.
-    pub fn write(
-        &mut self,
-        folder: &Folder,
-        items: &[Item],
-        buffer: &mut Buffer,
-    ) -> io::Result<()> {
+    pub fn write(&mut self, folder: &Folder, batch: &Batch, buffer: &mut Buffer) -> io::Result<()> {
         let buffer = &mut buffer.0;
         buffer.clear();
         buffer.extend(&self.tail);
-        self.cipher.seal_frames(items, self.tail_offset, buffer, |frame| self.contents.add(frame));
+        let (cipher, offset, mut done) = (&self.cipher, self.tail_offset, 0);
+        let mut count = |frame: &[u8]| self.contents.add(frame);
+        for &(after, ref frame) in &batch.frames {
+            cipher.seal_frames(&batch.items[done..after], offset, buffer, &mut count);
+            cipher.seal_frame(|out| out.extend_from_slice(frame), offset, buffer, &mut count);
+            done = after;
+        }
+        cipher.seal_frames(&batch.items[done..], offset, buffer, count);
 
         let whole_blocks = buffer.len() - buffer.len() % BLOCK_BYTES;
         let tail = buffer[whole_blocks..].to_vec();

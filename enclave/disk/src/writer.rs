@@ -138,9 +138,9 @@ impl Writer {
         // `Clear`, the next start finds more than this one knew, which a cache may always hold.
         let is_clear = |(_, entry): &Item| *entry == Entry::Clear;
         if batch.items.iter().any(is_clear) && self.shared.catalog.lock().unloaded() > 0 {
-            batch.items.retain(|item| !is_clear(item));
+            batch.remove_items(is_clear);
         }
-        segment.write(&self.shared.folder, &batch.items, &mut self.buffer)?;
+        segment.write(&self.shared.folder, batch, &mut self.buffer)?;
 
         let full_bytes = self.shared.edit_catalog(|catalog| {
             catalog.open_bytes = segment.file_bytes();

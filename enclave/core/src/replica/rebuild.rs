@@ -9,8 +9,8 @@ use super::transfer::Target;
 use crate::register::Summary;
 use crate::table::Table;
 use crate::{
-    Abandoned, Content, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record, Settings,
-    ShardId, Tag, Usage,
+    Abandoned, Content, Entry, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record,
+    Settings, ShardId, Tag, Usage,
 };
 
 /// To share a segment, and free the one that it replaces, is work for each page, which holds about this many records.
@@ -272,19 +272,25 @@ impl Rebuild {
         self.may_defer && self.logged.stamp.horizon == Tag::NONE
     }
 
-    /// Gives the disk a record that has replaced the `held` one among those that are proven, unless the cache has a higher.
-    fn on_proven(&mut self, record: &Parts, held: Option<Summary>, shard: ShardId, log: &dyn Log) {
+    /// Counts a record that has replaced the `held` one among those that are proven, unless the cache has a higher.
+    /// Says whether the caller must append it, with the stamp as it is now.
+    #[must_use]
+    fn on_proven(
+        &mut self,
+        record: &Parts,
+        held: Option<Summary>,
+        shard: ShardId,
+        log: &dyn Log,
+    ) -> bool {
         let on_disk = held.max(self.cached.get(record.key).map(|it| it.summary()));
-        if on_disk.is_none_or(|it| record.rank() > it.rank) {
+        let is_new = on_disk.is_none_or(|it| record.rank() > it.rank);
+        if is_new {
             let superseded = on_disk.map(|it| Usage::of_one(it.size_bytes)).unwrap_or_default();
             self.on_disk =
                 Some(self.usage_on_disk() + Usage::of_one(record.size_bytes()) - superseded);
-            if self.can_defer() && log.defer(shard) {
-                self.logged.note(record.key, Summary::tag_of(on_disk), record.tag);
-            } else {
-                self.logged.keep(&record.assemble(), Summary::tag_of(on_disk), shard, log);
-            }
+            self.logged.note(record.key, Summary::tag_of(on_disk), record.tag);
         }
+        is_new && !(self.can_defer() && log.defer(shard))
     }
 
     /// A peer that missed a delete must not bring the value back, in memory or on the disk. So a key that is
@@ -420,8 +426,10 @@ impl Target for Rebuild {
         let whole = record.is_bare().then(|| self.cached.whole_record(record.key(), record.tag()));
         let record = whole.as_ref().and_then(Option::as_ref).unwrap_or(record);
         let held = self.proven.get(record.key()).map(|it| it.summary());
-        if self.proven.insert(record, is_settled).is_some() {
-            self.on_proven(&record.parts(), held, shard, log);
+        if self.proven.insert(record, is_settled).is_some()
+            && self.on_proven(&record.parts(), held, shard, log)
+        {
+            self.logged.append(Entry::Keep(record.clone()), shard, log);
         }
     }
 
@@ -430,8 +438,15 @@ impl Target for Rebuild {
         if records.iter().any(|it| it.content == Content::Bare || it.tag < horizon) {
             return records.iter().for_each(|it| self.learn(&it.assemble(), true, shard, log));
         }
-        let mut proven = self.proven.take();
-        proven.insert_settled(records, |record, held| self.on_proven(record, held, shard, log));
+        let (mut proven, mut kept) = (self.proven.take(), Vec::new());
+        proven.insert_settled(records, |record, held| {
+            if self.on_proven(record, held, shard, log) {
+                kept.push((record, self.logged.stamp));
+            }
+        });
         self.proven = proven;
+        if !kept.is_empty() {
+            self.logged.position = log.append_kept(shard, &kept);
+        }
     }
 }

@@ -12,10 +12,10 @@ use crate::{Parts, Tag};
 impl Table {
     /// As [`Table::insert`] of each in turn, as settled. `on_newest` gets those that become their register's
     /// newest, each with the record that was.
-    pub fn insert_settled(
+    pub fn insert_settled<'a>(
         &mut self,
-        records: &[Parts],
-        mut on_newest: impl FnMut(&Parts, Option<Summary>),
+        records: &'a [Parts<'a>],
+        mut on_newest: impl FnMut(&'a Parts<'a>, Option<Summary>),
     ) {
         for group in records.chunks(LANES) {
             let mut positions = [0; LANES];

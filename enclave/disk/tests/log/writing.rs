@@ -2,7 +2,7 @@ use std::sync::mpsc;
 use std::{fs, thread};
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log};
+use pawl_core::{DiskStamp, Entry, Log};
 use pawl_disk::{Error, Folder};
 use tempfile::tempdir;
 
@@ -37,6 +37,31 @@ fn each_shard_is_loaded_in_the_order_appended_whatever_the_files_are_called() {
     let summary = loader.load(deliver, finish);
     assert!(summary.is_clean() && finished.into_inner() == [400; 3], "{summary}");
     assert_eq!(shards.into_inner(), vec![(0..400).map(entry).collect::<Vec<_>>(); 3]);
+}
+
+#[test]
+fn records_that_are_appended_at_once_keep_their_place_among_single_ones() {
+    let state = tempdir().unwrap();
+    let open = || Folder::lock(state.path(), KEY, rand::random).unwrap().open(|_, _| ()).unwrap();
+    // Enough for many segments, and for a load on several threads.
+    let records = Vec::from_iter((1..=20_000).map(|counter| record(0, counter)));
+    let (log, _) = open();
+    for (turn, shard) in records.chunks(500).flat_map(|it| [(it, 0), (it, 1)]) {
+        log.append(shard, Entry::Keep(turn[0].clone()));
+        let parts = Vec::from_iter(turn[1..].iter().map(|it| it.parts()));
+        log.append_kept(shard, &Vec::from_iter(parts.iter().map(|it| (it, DiskStamp::default()))));
+    }
+    assert!(log.flush(PATIENCE));
+    drop(log);
+
+    let shards = Mutex::new([Vec::new(), Vec::new()]);
+    let deliver = |shard, entries: pawl_disk::Entries| {
+        shards.lock()[usize::from(shard)]
+            .extend(entries.filter(|it| !matches!(it, Entry::Stamp(_))))
+    };
+    assert!(open().1.load(deliver, drop).is_clean());
+    let expected = Vec::from_iter(records.into_iter().map(Entry::Keep));
+    assert!(shards.into_inner().iter().all(|found| *found == expected));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, DiskStamp, Entry, Gate, Held, Log, Membership, Message, NodeId, PREFETCH_KEYS,
+    Cache, DiskStamp, Entry, Gate, Held, Log, Membership, Message, NodeId, PREFETCH_KEYS, Parts,
     PasswordId, Peeked, Position, Processes, Record, Refusal, Replica, Report, Request, Response,
     ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
 };
@@ -478,6 +478,10 @@ impl Log for LateLog {
 
     fn append_stamped(&self, shard: ShardId, entry: Entry, stamp: DiskStamp) -> Position {
         self.started().append_quietly(shard, [entry, Entry::Stamp(stamp)])
+    }
+
+    fn append_kept(&self, shard: ShardId, records: &[(&Parts, DiskStamp)]) -> Position {
+        self.started().append_kept(shard, records)
     }
 
     fn defer(&self, shard: ShardId) -> bool {

@@ -19,7 +19,7 @@ use pawl_wire::{Frame, Lane};
 use self::agenda::Agenda;
 use self::pacer::Pacer;
 use crate::peers::Exchange;
-use crate::state::Node;
+use crate::state::{Node, give_way};
 
 /// How often every member is polled. While one is not serving, the status loop calls far more
 /// often.
@@ -107,6 +107,7 @@ impl RecoveryLoop {
         if let (Identity::Node(from), Frame::Message(page @ Message::Page { shard, round, .. })) =
             (from, frame)
         {
+            give_way();
             self.node.shards.receive(from, shard, page, |_| false);
             self.pacer.on_page(&self.node, &self.exchange.links, from, shard, round);
             self.agenda.put_back(shard);

@@ -9,6 +9,7 @@ mod reach;
 mod shard_set;
 mod shards;
 mod worker_count;
+mod yielding;
 
 use std::collections::HashMap;
 use std::mem::Discriminant;
@@ -38,6 +39,7 @@ use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
+pub(crate) use self::yielding::give_way;
 use crate::audit::AuditLog;
 use crate::connection::Client;
 use crate::layout::Layout;

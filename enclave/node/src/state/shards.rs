@@ -14,8 +14,8 @@ use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
 use pawl_wire::Alarm;
 
-use super::Leasing;
 use super::shard_set::ShardSet;
+use super::{Leasing, give_way};
 use crate::layout::Layout;
 
 pub(crate) struct Shards {
@@ -283,6 +283,7 @@ impl Shards {
         is_revoked: impl FnOnce(PasswordId) -> bool,
     ) -> Option<Response> {
         if let Message::Pull { round, source, pull, .. } = message {
+            give_way();
             return Some(self.with(shard, |it| it.draft_page(from, round, source, pull))?.finish());
         }
         let slot = self.slot(shard)?;
@@ -433,6 +434,7 @@ impl Live for Shards {
         next: &mut ScanPosition,
         out: &mut Vec<Record>,
     ) -> Option<DiskStamp> {
+        give_way();
         let scan =
             |replica: &mut Replica| (!replica.is_notary()).then(|| replica.begin_scan(*next));
         self.with(shard, scan)

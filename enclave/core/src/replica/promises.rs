@@ -188,6 +188,10 @@ impl Promises {
         self.refuse_versioned_below(self.forgotten);
         forgotten.shrink_to(2 * self.recent.len());
         self.older = std::mem::replace(&mut self.recent, forgotten);
+        // A member at rest is not polled again.
+        if self.older.is_empty() {
+            self.older.shrink_to_fit();
+        }
     }
 
     /// Nobody could later tell an attempt with a lower counter who won its version. The clock usually sees to this,

@@ -79,7 +79,12 @@ impl Checkpointer {
             losses: 0,
             to_rebuild: BTreeSet::new(),
             largest_part_bytes: u64::MAX,
-            last_part: LastPart { began: Instant::now(), bytes: 0, headroom_bytes: 0 },
+            last_part: LastPart {
+                began: Instant::now(),
+                bytes: 0,
+                headroom_bytes: 0,
+                needed_bytes: u64::MAX,
+            },
         };
         let thread = thread::Builder::new().name("checkpointer".into()).spawn(|| task.run());
         let thread = thread.map_err(Error::Thread)?;
@@ -122,8 +127,9 @@ struct Task {
 struct LastPart {
     began: Instant,
     bytes: u64,
-    /// When it was begun.
+    /// Both as they were when it was begun.
     headroom_bytes: u64,
+    needed_bytes: u64,
 }
 
 impl Task {
@@ -186,6 +192,11 @@ impl Task {
         let (is_full, elapsed) = (shared.health.is_full(), self.last_part.began.elapsed());
         let lacks_records = shared.behind.shards().next().is_some() || !self.to_rebuild.is_empty();
         let speed = sizes.speed(limit, self.last_part.headroom_bytes, elapsed);
+        // A recovery that goes through the log needs the disk for itself.
+        let is_recovering = || census.held().any(|shard| self.live.is_recovering(shard));
+        let for_growth = sizes.speed_for_growth(self.last_part.needed_bytes, elapsed);
+        let speed = speed
+            .map(|speed| for_growth.filter(|&it| it > speed && !is_recovering()).unwrap_or(speed));
         self.speed = speed.filter(|_| !is_full && !lacks_records);
         // The folder does not count as whole again until the deletions are over.
         let is_awaited = shared.has_unflushed.load(SeqCst) || !shared.is_whole();
@@ -289,8 +300,12 @@ impl Task {
         let pace = self.pace(WRITING_SPEEDUP);
         let written = round.write(&self.shared, &*self.live, &mut part, pace, flush_log);
         self.round = round.shard().and(Some(round));
-        self.last_part =
-            LastPart { began, bytes: part.bytes, headroom_bytes: sizes.headroom_bytes() };
+        self.last_part = LastPart {
+            began,
+            bytes: part.bytes,
+            headroom_bytes: sizes.headroom_bytes(),
+            needed_bytes: sizes.needed_bytes,
+        };
         self.lag = (self.lag + began.elapsed())
             .saturating_sub(self.time_for(part.bytes))
             .min(2 * LONGEST_LAG);

@@ -34,7 +34,7 @@ const SMALLEST_PART_BYTES: u64 = 256 << 10;
 const LARGEST_PART_BYTES: u64 = 8 << 20;
 
 pub(crate) struct Sizes {
-    needed_bytes: u64,
+    pub needed_bytes: u64,
     registers: u64,
     log_bytes: u64,
     folder_bytes: u64,
@@ -62,15 +62,17 @@ impl Sizes {
 
     /// A long log without garbage is left alone on a disk that has no room for a copy of it.
     pub fn is_checkpoint_due(&self) -> bool {
-        let record_bytes = self.needed_bytes / self.registers.max(1);
         // A log that holds most of the data is written out all the same, as after an import or an upgrade.
-        let short_bytes =
-            record_bytes.saturating_mul(SHORT_LOG_RECORDS).min(self.needed_bytes / 4 * 3);
+        let short_bytes = self.short_log_bytes().min(self.needed_bytes / 4 * 3);
         let long_bytes =
             short_bytes.max(self.needed_bytes / LONG_LOG_PART + SMALLEST_SLACK_BYTES / 2);
         let is_long = self.log_bytes > long_bytes && !self.is_tight();
         let is_in_slack = self.log_bytes > self.needed_bytes + self.slack_bytes() / 4;
         is_long || is_in_slack || self.ratio() > START_RATIO
+    }
+
+    fn short_log_bytes(&self) -> u64 {
+        (self.needed_bytes / self.registers.max(1)).saturating_mul(SHORT_LOG_RECORDS)
     }
 
     fn is_tight(&self) -> bool {
@@ -88,6 +90,13 @@ impl Sizes {
         let rate = before_bytes.saturating_sub(headroom_bytes) as f64 / elapsed.as_secs_f64();
         let is_gentle = headroom_bytes >= MARGIN_BYTES && allowance > 0.0;
         is_gentle.then_some(GENTLEST_BYTES_PER_SECOND.max(rate / allowance))
+    }
+
+    /// The speed that keeps the log to its usual share of the data, if that was `before_bytes` so long ago.
+    /// An import uses no headroom, so nothing else would keep it from leaving most of the data in the log.
+    pub fn speed_for_growth(&self, before_bytes: u64, elapsed: Duration) -> Option<f64> {
+        let rate = self.needed_bytes.checked_sub(before_bytes)? as f64 / elapsed.as_secs_f64();
+        (self.log_bytes > self.short_log_bytes()).then_some(LONG_LOG_PART as f64 * rate)
     }
 
     fn schedule(&self) -> Schedule<'_> {

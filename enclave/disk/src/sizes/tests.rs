@@ -190,12 +190,20 @@ fn a_node_that_starts_with_little_room_delays_no_write_until_it_uses_that() {
 }
 
 #[test]
-fn an_import_does_not_hurry_the_checkpoint_that_would_slow_it() {
+fn an_import_uses_no_headroom() {
     let mut model = Model::imported(LARGE_DISK_BYTES);
     let before_bytes = model.measure().headroom_bytes();
     let speed =
         model.import(30 * MB).speed(model.limit.unwrap(), before_bytes, Duration::from_millis(100));
     assert_eq!(speed.unwrap() as u64, 16 * MB);
+}
+
+#[test]
+fn checkpoints_keep_up_with_an_import_only_if_its_log_would_be_slow_to_load() {
+    let speed = |sizes: &Sizes| sizes.speed_for_growth(DATA_BYTES, Duration::from_secs(1));
+    let sizes = Model::imported(LARGE_DISK_BYTES).import(30 * MB);
+    assert_eq!(speed(&sizes), Some(120e6));
+    assert_eq!(speed(&Sizes { registers: DATA_BYTES / 4096, ..sizes }), None);
 }
 
 #[test]

@@ -53,6 +53,7 @@ class Cluster(PawlNodes):
         self.args = args
         self.binary = args.planned_by or args.pawl
         self.registers: dict[bytes, dict[str, object]] = {}
+        self.hashes: dict[str, dict[str, str]] = {}
         self.logins: list[dict[str, object]] = []
 
     def form(self) -> None:
@@ -85,6 +86,15 @@ class Cluster(PawlNodes):
         self.write(*((b"%s:%d" % (stage, n), n % 2, b"first") for n in range(12)))
         self.write(*((b"%s:%d" % (stage, n), n % 2 * 7, b"second of %d" % n if n < 4 else None) for n in range(8)))
         self.write((b"last stage", 0, stage), (b"last stage, versioned", len(self.registers), stage))
+        if self.args.hashes:
+            self.write_hash(f"hash of {stage.decode()}", 0, {"key": "cl\u00e9", "": "empty name", "empty value": ""})
+            self.write_hash("last hash", len(self.registers), {stage.decode(): "on"})
+
+    def write_hash(self, key: str, version: int, fields: dict[str, str]) -> None:
+        line: dict[str, object] = {"key": key, "fields": fields}
+        line |= {"version": version} if version else {}
+        self.pawl("import", input=json.dumps(line) + "\n")
+        self.hashes[key] = fields
 
     def note_login(self, user: str, role: str, prefix: str = "") -> dict[str, object]:
         password = (self.dir / "clients" / f"{user}.password").read_text().strip()
@@ -169,7 +179,7 @@ class Cluster(PawlNodes):
         self.expect(b"cut short", 7, b"right")
 
     def archive(self, state: str, *more: str) -> None:
-        expected = {"registers": list(self.registers.values()), "logins": self.logins}
+        expected = {"registers": list(self.registers.values()), "hashes": self.hashes, "logins": self.logins}
         (self.folder / "expected.json").write_text(json.dumps(expected, indent=1))
         with tarfile.open(HERE / f"{self.args.name}-{state}.tar.gz", "x:gz") as archive:
             for name in ["plan", "expected.json", *more]:
@@ -220,6 +230,7 @@ def main() -> None:
     parser.add_argument("pawl", help="the release's program")
     parser.add_argument("--planned-by", metavar="PAWL", help="an earlier release, which runs the cluster until its first stop")
     parser.add_argument("--bare-tags", action="store_true", help="lose some values, as only release 0.2 can")
+    parser.add_argument("--hashes", action="store_true", help="write some hashes too, as releases from 0.4 on can")
     parser.add_argument("--clone-safe", action="store_true")
     parser.add_argument("--cut-reset", action="store_true", help="also archive the cluster in the middle of a reset")
     parser.add_argument("--base-port", type=int, default=7000)

@@ -1,6 +1,6 @@
 //! Folders and exports that earlier releases wrote must open whole. `testing/stored` has them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -46,6 +46,7 @@ releases! {
     by_3fe51b93_clone_safe: "3fe51b93-clone-safe",
     by_3fe51b93_after_ad3bd54: "3fe51b93-after-ad3bd54",
     by_0_4_0: "0.4.0",
+    by_0_4_0_with_hashes: "0.4.0-hashes",
 }
 
 /// Side by side, since each mostly waits for the next collection.
@@ -82,6 +83,8 @@ fn a_clone_safe_cluster_of_an_earlier_release_keeps_everything_under_new_keys() 
 #[derive(Deserialize)]
 struct Expected {
     registers: Vec<Register>,
+    #[serde(default)]
+    hashes: BTreeMap<String, BTreeMap<String, String>>,
     logins: Vec<Login>,
 }
 
@@ -160,6 +163,7 @@ fn imports_whole(archive: &str) {
     succeeds(&cluster, &format!("import {}", folder.path().join("export.jsonl").display()));
     let client = &mut connect(&cluster, 0);
     expected.registers.iter().filter(|it| !it.lost).for_each(|it| it.check(client));
+    expected.check_hashes(client);
 }
 
 fn resume(cluster: &Cluster) {
@@ -199,16 +203,25 @@ impl Expected {
             eventually("a ready node", || http_get(cluster, node, "/readyz") == "ready\n");
             let client = &mut log_in(cluster, node, "reader");
             self.registers.iter().for_each(|register| register.check(client));
+            self.check_hashes(client);
             self.logins.iter().for_each(|login| login.check(cluster, node));
         }
 
         let export = cluster.operate(&["export", "--skip-lost"]).unwrap().success().unwrap().stdout;
-        let known = BTreeSet::from_iter(self.registers.iter().map(|it| decode(&it.key)));
+        let mut known = BTreeSet::from_iter(self.registers.iter().map(|it| decode(&it.key)));
+        known.extend(self.hashes.keys().cloned().map(Vec::from));
         for line in export.lines() {
             let line: serde_json::Value = serde_json::from_str(line).unwrap();
             let key =
                 line["key"].as_str().map(Vec::from).or(line["key_base64"].as_str().map(decode));
             assert!(key.is_none_or(|key| known.contains(&key)), "nobody wrote {line}");
+        }
+    }
+
+    fn check_hashes(&self, client: &mut Connection) {
+        for (key, fields) in &self.hashes {
+            let found: BTreeMap<_, _> = redis::cmd("HGETALL").arg(key).query(client).unwrap();
+            assert_eq!(found, *fields, "{key}");
         }
     }
 

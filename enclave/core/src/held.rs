@@ -55,7 +55,7 @@ impl<'a> From<&'a Packed<'a>> for Held<'a> {
 impl BorshSerialize for Held<'_> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.0 {
-            Place::Pages(packed) => packed.with_parts(|parts| parts.serialize(writer)),
+            Place::Pages(packed) => packed.serialize(writer),
             Place::Heap(record) => record.serialize(writer),
         }
     }

@@ -267,7 +267,8 @@ impl Message {
     }
 
     /// The key that a replica will look up for it.
-    pub fn key_to_prefetch(&self) -> Option<(ShardId, &[u8])> {
+    /// A member that [has the digest](crate::Replica::has_digest) will not look the key up.
+    pub fn key_to_prefetch(&self) -> Option<(ShardId, &[u8], Option<Digest>)> {
         let key: &[u8] = match self {
             Message::Settle { key, .. } => key,
             Message::Request { request, .. } => match request {
@@ -275,11 +276,14 @@ impl Message {
                 | Request::Query { key, .. }
                 | Request::Confirm { key, .. } => key,
                 Request::Store { record, .. } => record.key(),
+                Request::Compare { key, digest, .. } => {
+                    return Some((self.shard()?, key, Some(*digest)));
+                }
                 _ => return None,
             },
             _ => return None,
         };
-        Some((self.shard()?, key))
+        Some((self.shard()?, key, None))
     }
 
     pub fn may_hold_up_a_read(&self) -> bool {

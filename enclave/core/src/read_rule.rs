@@ -179,6 +179,10 @@ impl Readings {
         exposed.firm.max(decided.map_or(tag, |decided| tag.min(decided)))
     }
 
+    pub(crate) fn touch(&self) {
+        self.settled.iter().for_each(Record::touch);
+    }
+
     fn of(&self, node: NodeId) -> Option<&Heard> {
         self.heard.iter().find(|heard| heard.node == node)
     }

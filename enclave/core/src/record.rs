@@ -281,7 +281,7 @@ impl Record {
 
     /// Loads its header and the start of its key.
     pub(crate) fn touch(&self) {
-        std::hint::black_box([0, HEADER_BYTES, 2 * 64].map(|at| self.0[at.min(self.0.len() - 1)]));
+        crate::table::fetch_start(&*self.0, crate::table::RECORD_BYTES);
     }
 
     pub(crate) fn size_for(key: &[u8], value: Option<&[u8]>) -> usize {
@@ -387,14 +387,28 @@ impl<'a> Parts<'a> {
     /// If the key or the value is over its limit.
     pub fn assemble(&self) -> Record {
         assert!(self.is_well_formed(), "a key or a value is over its limit");
-        let mut bytes: Arc<[u8]> = repeat_n(0, self.size_bytes()).collect();
+        self.assemble_around(0, [])
+    }
+
+    /// With these pieces, of so many bytes in all, at the end of its body.
+    #[inline]
+    pub(crate) fn assemble_around<'b>(
+        &self,
+        more_bytes: usize,
+        more: impl IntoIterator<Item = &'b [u8]>,
+    ) -> Record {
+        let mut bytes: Arc<[u8]> = repeat_n(0, self.size_bytes() + more_bytes).collect();
         let mut rest = Arc::get_mut(&mut bytes).expect("not shared yet");
-        self.lay_out(&mut rest).expect("the size is exact");
+        self.lay_out(more, &mut rest).expect("the size is exact");
         Record(bytes)
     }
 
     #[inline]
-    fn lay_out(&self, writer: &mut impl Write) -> io::Result<()> {
+    pub(crate) fn lay_out<'b>(
+        &self,
+        more: impl IntoIterator<Item = &'b [u8]>,
+        writer: &mut impl Write,
+    ) -> io::Result<()> {
         let Parts { key, tag, authorship, content, kind, body, ref origins } = *self;
         let content = match content {
             Content::Value => 0,
@@ -409,6 +423,7 @@ impl<'a> Parts<'a> {
         writer.write_all(&[flags])?;
         write_bytes(key, writer)?;
         writer.write_all(body)?;
+        more.into_iter().try_for_each(|piece| writer.write_all(piece))?;
         origins.iter().try_for_each(|origin| writer.write_all(&origin.to_le_bytes()))
     }
 }
@@ -417,7 +432,7 @@ impl<'a> Parts<'a> {
 impl BorshSerialize for Parts<'_> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.size_bytes() as u16).serialize(writer)?;
-        self.lay_out(writer)
+        self.lay_out([], writer)
     }
 }
 

@@ -85,19 +85,18 @@ pub(crate) fn return_free_memory(quota_bytes: u64) -> ! {
     }
 }
 
-/// An event loop keeps the buffers and the pages of its busiest moment for as long as it is idle. So once an
-/// erasure, deletes or a move have taken an eighth of the data, each is told to let go, until no more leaves.
-pub(crate) fn release_after_removals(node: &Node) -> ! {
-    let (mut peak_bytes, mut last_bytes) = (0, 0);
+/// An event loop keeps the buffers and the pages of its busiest moment for as long as it is idle. So once a load,
+/// an erasure or a move has changed the data by an eighth, each is told to let go, until that change has ended.
+pub(crate) fn release_after_bursts(node: &Node) -> ! {
+    let (mut settled_bytes, mut last_bytes) = (0u64, 0u64);
     loop {
         thread::sleep(RELEASE_INTERVAL);
         let bytes = node.view.read().usage_with(&[]).memory_bytes();
-        let has_shrunk = bytes < peak_bytes - peak_bytes / 8;
-        if has_shrunk {
+        if bytes.abs_diff(settled_bytes) > settled_bytes / 8 {
             node.mailboxes().for_each(|mailbox| mailbox.post(Mail::ReleaseMemory));
-        }
-        if bytes > peak_bytes || (has_shrunk && bytes >= last_bytes) {
-            peak_bytes = bytes;
+            if bytes.abs_diff(last_bytes) <= bytes / 1024 {
+                settled_bytes = bytes;
+            }
         }
         last_bytes = bytes;
     }

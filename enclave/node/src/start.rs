@@ -23,7 +23,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::audit::{AuditLog, Closer};
 use crate::capacity::{
-    Cores, Files, default_quota_bytes, release_after_removals, return_free_memory,
+    Cores, Files, default_quota_bytes, release_after_bursts, return_free_memory,
 };
 use crate::layout::check_format;
 use crate::peers::{LeaseLoop, Replaced};
@@ -218,7 +218,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     spawn(&node, "access-saver", move |node| adoption::save_access_lists(&node))?;
     spawn(&node, "keys", move |node| rekeying::follow_folder(&node, disk_keys))?;
     spawn(&node, "era-saver", move |node| adoption::save_eras(&node))?;
-    spawn(&node, "release", move |node| release_after_removals(&node))?;
+    spawn(&node, "release", move |node| release_after_bursts(&node))?;
     spawn(&node, "memory", move |_| return_free_memory(quota_bytes))?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn(&node, "signals", move |_| {

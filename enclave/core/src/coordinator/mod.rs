@@ -16,7 +16,6 @@ mod work;
 mod write;
 
 use std::hash::{Hash, Hasher};
-use std::hint::black_box;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
@@ -182,16 +181,21 @@ impl Coordinator {
 
     /// Makes the calls of [`Coordinator::on_reply`] for these messages quicker, and has no other effect.
     pub fn prefetch<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
-        let mut writes = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        let mut tasks = SmallVec::<[_; PREFETCH_KEYS]>::new();
         for message in messages {
             if let &Message::Reply { round, .. } = message
                 && let Some(task) = self.tasks.get(self.shared.unique.label(round) as usize)
             {
-                black_box((task.started, task.retry.at, task.shard, task.roll.is_some()));
-                writes.extend(task.work.writing());
+                crate::table::fetch(task);
+                tasks.push(task);
             }
         }
-        writes.into_iter().for_each(Writing::touch);
+        for task in tasks {
+            match &task.work {
+                Work::Read(read) => read.touch(),
+                work => work.writing().into_iter().for_each(Writing::touch),
+            }
+        }
     }
 
     /// For [`Replica::wanted_limits`](crate::Replica::wanted_limits). No outcome follows.

@@ -80,6 +80,11 @@ impl Read {
         &self.key
     }
 
+    /// Loads the record that will probably be its answer.
+    pub fn touch(&self) {
+        self.readings.touch();
+    }
+
     pub fn is_finishing(&self) -> bool {
         self.finish.is_some()
     }

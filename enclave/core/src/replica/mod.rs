@@ -599,6 +599,11 @@ impl Replica {
         crate::table::prefetch(keys.map(|(replica, key)| (replica.tables().0, key)));
     }
 
+    /// Whether it would answer a [`Request::Compare`](crate::Request::Compare) from this digest alone.
+    pub fn has_digest(&self, digest: crate::Digest) -> bool {
+        self.tables().0.secret_digest() == digest
+    }
+
     pub fn is_loading(&self) -> bool {
         matches!(self.state, State::Loading(_))
     }

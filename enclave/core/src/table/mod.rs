@@ -6,6 +6,8 @@
 mod bulk;
 mod digest;
 mod directory;
+mod entries;
+mod holes;
 mod index;
 mod lanes;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -31,7 +33,7 @@ use directory::Directory;
 pub use model::check_table;
 pub(crate) use packed::Packed;
 pub use prefetch::PREFETCH_KEYS;
-pub(crate) use prefetch::prefetch;
+pub(crate) use prefetch::{RECORD_BYTES, fetch, fetch_start, prefetch};
 pub use range::HashRange;
 use segment::{Segment, Slot};
 pub use usage::Usage;

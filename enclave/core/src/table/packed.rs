@@ -1,18 +1,28 @@
 //! The form that records take in a segment's pages. It is never stored or sent.
 //!
-//! A record is its key's length, the key, its body's length, the numbers of its shape and of its password, its
-//! version, its counter, its writer, its time less its counter, and its body. All numbers but the counter and the writer are varints.
+//! A record is its key's length, the key, its body's length, its [`Details`], its version if it has one, its writer
+//! and its body. The lengths and the version are varints.
 
+use std::io::{self, Write};
+use std::ops::Range;
+
+use borsh::BorshSerialize;
 use smallvec::SmallVec;
 
+use super::holes::Holes;
 use super::pages::{Address, Pages};
 use crate::record::{Origins, Parts, origins_after_lift};
 use crate::stored::read_varint;
 use crate::{Authorship, Content, Epoch, Kind, MAX_KEY_BYTES, PasswordId, Record, Tag};
 
 const MAX_HEAD_BYTES: usize = MAX_KEY_BYTES + 64;
-/// Records are moved once so small a part of their pages is dead. So a write that changes a record's size
-/// moves about this many others, on average.
+/// As a Unix time in microseconds, it lasts until the year 2112.
+const SHORT_COUNTER_BITS: u32 = 52;
+/// Half a second, either way.
+const SHORT_SKEW: u64 = 1 << 19;
+const SHORT_DETAILS_BYTES: usize = 10;
+const LONG_DETAILS: u8 = u8::MAX;
+/// Records are moved once so small a part of their pages is dead.
 pub(super) const DEAD_PART: usize = 16;
 
 /// The records of one segment, with what they have in common spelt out once.
@@ -22,6 +32,17 @@ pub(super) struct Records {
     shapes: SmallVec<[Shape; 2]>,
     passwords: SmallVec<[PasswordId; 2]>,
     dead_bytes: usize,
+    holes: Holes,
+}
+
+/// A segment has few shapes and passwords, and a counter is usually about the time of its write. These then take
+/// ten bytes, so that a value of the same size fits where the last one was.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Details {
+    shape: u64,
+    password: u64,
+    counter: u64,
+    time: u64,
 }
 
 #[derive(Clone, PartialEq)]
@@ -42,7 +63,7 @@ pub(crate) struct Packed<'a> {
     shape: &'a Shape,
     records: &'a Records,
     password: usize,
-    time_offset: i64,
+    time: u64,
     body_at: Address,
     body_bytes: usize,
 }
@@ -57,36 +78,33 @@ impl Records {
         let page = self.pages.rest_of_page(address);
         let rest = &mut &*page;
         let (key, body_bytes) = (take_key(rest), take_varint(rest) as usize);
-        let (shape, password) =
-            (&self.shapes[take_varint(rest) as usize], take_varint(rest) as usize);
+        let Details { shape, password, counter, time } = Details::take(rest);
+        let (shape, password) = (&self.shapes[shape as usize], password as usize);
         let tag = Tag {
             epoch: shape.epoch,
-            version: take_varint(rest),
-            counter: u64::from_le_bytes(take_array(rest)),
+            version: if shape.is_versioned { take_varint(rest) } else { 0 },
+            counter,
             writer: u128::from_le_bytes(take_array(rest)),
         };
-        let time_offset = leb128::read::signed(rest).expect("it was written whole");
         let body_at = address + page.len() - rest.len();
-        Packed { key, tag, shape, records: self, password, time_offset, body_at, body_bytes }
-    }
-
-    /// Loads what [`Records::get`] needs besides the page.
-    pub fn touch(&self) -> usize {
-        self.pages.len() ^ self.shapes.len() ^ self.passwords.len()
+        Packed { key, tag, shape, records: self, password, time, body_at, body_bytes }
     }
 
     /// Takes the place of the `replaced` record if it can.
     pub fn put(&mut self, parts: &Parts, replaced: Option<Address>) -> Address {
         let mut buffer = [0; MAX_HEAD_BYTES];
-        let head = self.encode_head(parts, &mut buffer);
+        let head = self.encode_head(parts, parts.body.len(), &mut buffer);
+        let size = head.len() + parts.body.len();
         if let Some(address) = replaced {
-            let size = head.len() + parts.body.len();
-            if size <= self.discard(address) && self.pages.overwrite(address, head, parts.body) {
-                self.dead_bytes -= size;
+            if size == self.extent(address).len() && self.pages.overwrite(address, head, parts.body)
+            {
                 return address;
             }
+            self.discard(address);
         }
-        self.pages.append(head, parts.body)
+        let filled = self.holes.fill(size, |at| self.pages.overwrite(at, head, parts.body));
+        self.dead_bytes -= filled.map_or(0, |_| size);
+        filled.unwrap_or_else(|| self.pages.append(head, parts.body))
     }
 
     /// With no record, but with the same numbers for shapes and passwords.
@@ -98,15 +116,20 @@ impl Records {
     /// Adds a record of those from which these were [emptied](Records::emptied), byte for byte.
     pub fn copy(&mut self, from: &Records, address: Address, record: &Packed) -> Address {
         let head = &from.pages.rest_of_page(address)[..record.body_at - address];
-        self.pages.append(head, &from.pages.read(record.body_at, record.body_bytes))
+        self.append(head, record)
     }
 
-    /// Returns the bytes that the record took.
-    pub fn discard(&mut self, address: Address) -> usize {
-        let Packed { body_at, body_bytes, .. } = self.get(address);
-        let size = body_at + body_bytes - address;
-        self.dead_bytes += size;
-        size
+    /// Adds a record of any others.
+    pub fn repack(&mut self, record: &Packed) -> Address {
+        let mut buffer = [0; MAX_HEAD_BYTES];
+        let head = self.encode_head(&record.parts(&[]), record.body_bytes, &mut buffer);
+        self.append(head, record)
+    }
+
+    pub fn discard(&mut self, address: Address) {
+        let extent = self.extent(address);
+        self.dead_bytes += extent.len();
+        self.holes.add(extent);
     }
 
     /// Whether its `live` records should move. Those that are overwritten in place leave only their shapes and passwords behind.
@@ -126,25 +149,82 @@ impl Records {
         self.shapes.iter().any(|it| it.is_versioned_before(below))
     }
 
-    fn encode_head<'a>(&mut self, parts: &Parts, buffer: &'a mut [u8; MAX_HEAD_BYTES]) -> &'a [u8] {
-        let Parts { key, tag, authorship, content, kind, body, ref origins } = *parts;
+    fn append(&mut self, head: &[u8], record: &Packed) -> Address {
+        let mut body = record.body();
+        let address = self.pages.append(head, body.next().unwrap_or_default());
+        body.for_each(|piece| _ = self.pages.append(&[], piece));
+        address
+    }
+
+    fn extent(&self, address: Address) -> Range<Address> {
+        let Packed { body_at, body_bytes, .. } = self.get(address);
+        address..body_at + body_bytes
+    }
+
+    fn encode_head<'a>(
+        &mut self,
+        parts: &Parts,
+        body_bytes: usize,
+        buffer: &'a mut [u8; MAX_HEAD_BYTES],
+    ) -> &'a [u8] {
+        let Parts { key, tag, authorship, content, kind, ref origins, .. } = *parts;
         let (is_versioned, has_time) = (tag.version > 0, authorship.time != 0);
         let origins = Origins::from_slice(origins);
         let shape = Shape { epoch: tag.epoch, origins, content, kind, is_versioned, has_time };
         let rest = &mut &mut buffer[..];
         put_varint(rest, key.len() as u64);
         put_bytes(rest, key);
-        put_varint(rest, body.len() as u64);
-        put_varint(rest, intern(&mut self.shapes, shape));
-        put_varint(rest, intern(&mut self.passwords, authorship.password));
-        put_varint(rest, tag.version);
-        put_bytes(rest, &tag.counter.to_le_bytes());
+        put_varint(rest, body_bytes as u64);
+        let details = Details {
+            shape: intern(&mut self.shapes, shape),
+            password: intern(&mut self.passwords, authorship.password),
+            counter: tag.counter,
+            time: if has_time { authorship.time } else { tag.counter },
+        };
+        details.put(rest);
+        if is_versioned {
+            put_varint(rest, tag.version);
+        }
         put_bytes(rest, &tag.writer.to_le_bytes());
-        // A counter is usually the time of the write.
-        let time_offset = if has_time { authorship.time.wrapping_sub(tag.counter) } else { 0 };
-        leb128::write::signed(rest, time_offset.cast_signed()).expect("there is room");
         let length = MAX_HEAD_BYTES - rest.len();
         &buffer[..length]
+    }
+}
+
+impl Details {
+    #[inline]
+    fn put(self, rest: &mut &mut [u8]) {
+        let Details { shape, password, counter, time } = self;
+        let skew = time.wrapping_sub(counter).wrapping_add(SHORT_SKEW);
+        if shape < 15 && password < 16 && counter < 1 << SHORT_COUNTER_BITS && skew < 2 * SHORT_SKEW
+        {
+            let times = u128::from(skew) << SHORT_COUNTER_BITS | u128::from(counter);
+            let all = times << 8 | u128::from(shape << 4 | password);
+            put_bytes(rest, &all.to_le_bytes()[..SHORT_DETAILS_BYTES]);
+        } else {
+            put_bytes(rest, &[LONG_DETAILS]);
+            put_varint(rest, shape);
+            put_varint(rest, password);
+            put_bytes(rest, &counter.to_le_bytes());
+            leb128::write::signed(rest, time.wrapping_sub(counter).cast_signed())
+                .expect("there is room");
+        }
+    }
+
+    #[inline]
+    fn take(rest: &mut &[u8]) -> Details {
+        let [first] = take_array(rest);
+        if first == LONG_DETAILS {
+            let (shape, password) = (take_varint(rest), take_varint(rest));
+            let counter = u64::from_le_bytes(take_array(rest));
+            let skew = leb128::read::signed(rest).expect("it was written whole");
+            return Details { shape, password, counter, time: counter.wrapping_add_signed(skew) };
+        }
+        let (low, [high]) = (u64::from_le_bytes(take_array(rest)), take_array(rest));
+        let counter = low % (1 << SHORT_COUNTER_BITS);
+        let skew = u64::from(high) << (u64::BITS - SHORT_COUNTER_BITS) | low >> SHORT_COUNTER_BITS;
+        let time = (counter + skew).wrapping_sub(SHORT_SKEW);
+        Details { shape: (first >> 4).into(), password: (first & 15).into(), counter, time }
     }
 }
 
@@ -164,9 +244,8 @@ impl Packed<'_> {
     }
 
     pub fn authorship(&self) -> Authorship {
-        let time = self.tag.counter.wrapping_add_signed(self.time_offset);
         let password = self.records.passwords[self.password];
-        Authorship { password, time: if self.shape.has_time { time } else { 0 } }
+        Authorship { password, time: if self.shape.has_time { self.time } else { 0 } }
     }
 
     /// As [`Record::size_bytes`].
@@ -175,19 +254,37 @@ impl Packed<'_> {
     }
 
     pub fn unpack(&self) -> Record {
-        self.with_parts(|parts| parts.assemble())
+        self.parts(&[]).assemble_around(self.body_bytes, self.body())
     }
 
     pub fn with_parts<T>(&self, take: impl FnOnce(&Parts) -> T) -> T {
-        take(&Parts {
+        take(&self.parts(&self.records.pages.read(self.body_at, self.body_bytes)))
+    }
+
+    #[inline]
+    fn body(&self) -> impl Iterator<Item = &[u8]> {
+        self.records.pages.pieces(self.body_at, self.body_bytes)
+    }
+
+    #[inline]
+    fn parts<'a>(&'a self, body: &'a [u8]) -> Parts<'a> {
+        Parts {
             key: self.key,
             tag: self.tag,
             authorship: self.authorship(),
             content: self.shape.content,
             kind: self.shape.kind,
-            body: &self.records.pages.read(self.body_at, self.body_bytes),
+            body,
             origins: Origins::from_slice(&self.shape.origins),
-        })
+        }
+    }
+}
+
+/// As its record is.
+impl BorshSerialize for Packed<'_> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.size_bytes() as u16).serialize(writer)?;
+        self.parts(&[]).lay_out(self.body(), writer)
     }
 }
 
@@ -225,4 +322,42 @@ fn take_key<'a>(rest: &mut &'a [u8]) -> &'a [u8] {
 
 fn take_array<const N: usize>(rest: &mut &[u8]) -> [u8; N] {
     *rest.split_off(..N).and_then(<[u8]>::first_chunk).expect("it was written whole")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn details_come_back_on_both_sides_of_each_limit_of_the_short_form() {
+        let last = (1 << SHORT_COUNTER_BITS) - 1;
+        let (most, back) = (SHORT_SKEW - 1, SHORT_SKEW.wrapping_neg());
+        let numbers =
+            [(0, 0, true), (14, 15, true), (15, 15, false), (0, 16, false), (300, 300, false)];
+        let counters = [(0, true), (last, true), (last + 1, false), (u64::MAX, false)];
+        let skews = [
+            (0, true),
+            (most, true),
+            (back, true),
+            (most + 1, false),
+            (back - 1, false),
+            (1 << 63, false),
+        ];
+        for (shape, password, are_few) in numbers {
+            for (counter, is_low) in counters {
+                for (skew, is_near) in skews {
+                    let details =
+                        Details { shape, password, counter, time: counter.wrapping_add(skew) };
+                    let mut buffer = [0; 32];
+                    details.put(&mut &mut buffer[..]);
+                    let rest = &mut &buffer[..];
+                    assert_eq!(Details::take(rest), details);
+                    assert_eq!(
+                        32 - rest.len() == SHORT_DETAILS_BYTES,
+                        are_few && is_low && is_near
+                    );
+                }
+            }
+        }
+    }
 }

@@ -1,22 +1,27 @@
 //! A run of bytes in pages of one size, so that a page which any shard frees fits every other's need.
 
 use std::borrow::Cow;
-use std::hint::black_box;
-use std::iter::repeat_n;
+use std::ops::Range;
 use std::sync::Arc;
 
-/// With its reference counts, a page is 7 KiB. mimalloc fits nine of those in 64 KiB, but only seven of 8 KiB.
-const PAGE_BYTES: usize = (7 << 10) - 2 * size_of::<usize>();
-const CACHE_LINE_BYTES: usize = 64;
+use smallvec::SmallVec;
+
+/// The largest size that mimalloc packs without a gap. See journal/bytes-of-a-copy.md.
+const PAGE_BYTES: usize = 2 << 10;
+const GROUP_PAGES: usize = 8;
+const GROUP_BYTES: usize = GROUP_PAGES * PAGE_BYTES;
 
 /// Counts bytes from the beginning of the first page.
 pub(super) type Address = usize;
 
+/// The pages that have one reference count between them.
+type Group = [Option<Box<[u8; PAGE_BYTES]>>; GROUP_PAGES];
+
 /// Copies share their pages, and a page that is shared is never written.
 #[derive(Clone, Default)]
 pub(super) struct Pages {
-    /// The first starts small, since many shards hold next to nothing.
-    pages: Vec<Arc<[u8]>>,
+    /// Those of a segment of small records are inline, which spares a lookup one cache miss.
+    groups: SmallVec<[Arc<Group>; 32]>,
     end: Address,
 }
 
@@ -26,14 +31,24 @@ impl Pages {
     }
 
     /// From this address to the end of its page.
+    #[inline]
     pub fn rest_of_page(&self, address: Address) -> &[u8] {
-        &self.pages[address / PAGE_BYTES][address % PAGE_BYTES..]
+        let page = &self.groups[address / GROUP_BYTES][address / PAGE_BYTES % GROUP_PAGES];
+        &page.as_ref().expect("it has been written")[address % PAGE_BYTES..]
+    }
+
+    /// Loads what [`Pages::rest_of_page`] will need.
+    #[inline]
+    pub fn fetch_entry(&self, address: Address) {
+        super::fetch(&*self.groups[address / GROUP_BYTES]);
     }
 
     /// Loads them in order, which is many times as fast as to miss the cache at each record.
     pub fn touch_all(&self) {
-        let lines = self.pages.iter().flat_map(|page| page.iter().step_by(CACHE_LINE_BYTES));
-        black_box(lines.fold(0, |sum, byte| sum ^ byte));
+        self.groups
+            .iter()
+            .flat_map(|group| group.iter().flatten())
+            .for_each(|it| super::fetch(&**it));
     }
 
     pub fn read(&self, address: Address, length: usize) -> Cow<'_, [u8]> {
@@ -43,11 +58,16 @@ impl Pages {
             return bytes.into();
         }
         let mut bytes = Vec::with_capacity(length);
-        while bytes.len() < length {
-            let rest = self.rest_of_page(address + bytes.len());
-            bytes.extend_from_slice(&rest[..rest.len().min(length - bytes.len())]);
-        }
+        self.pieces(address, length).for_each(|piece| bytes.extend_from_slice(piece));
         bytes.into()
+    }
+
+    /// The same bytes, a page at a time. The later pages begin to load at once.
+    #[inline]
+    pub fn pieces(&self, address: Address, length: usize) -> impl Iterator<Item = &[u8]> {
+        let pieces = by_page(address, length).map(|it| &self.rest_of_page(it.start)[..it.len()]);
+        pieces.clone().skip(1).for_each(|piece| super::fetch_start(piece, super::RECORD_BYTES));
+        pieces
     }
 
     /// The head stays within one page, and the body runs on over as many as it takes.
@@ -55,22 +75,17 @@ impl Pages {
         let address =
             if fits(self.end, head) { self.end } else { self.end.next_multiple_of(PAGE_BYTES) };
         self.end = address + head.len() + body.len();
-        let size = self.end.next_power_of_two().min(PAGE_BYTES);
-        if let [first] = &mut self.pages[..]
-            && first.len() < size
-        {
-            *first = first.iter().copied().chain(repeat_n(0, size - first.len())).collect();
-        }
-        self.pages.resize_with(self.end.div_ceil(PAGE_BYTES), || repeat_n(0, size).collect());
+        self.groups.resize_with(self.end.div_ceil(GROUP_BYTES), Arc::default);
         self.write(address, head, body);
         address
     }
 
     /// Writes over bytes that were appended, unless that would split the head or copy a shared page.
     pub fn overwrite(&mut self, address: Address, head: &[u8], body: &[u8]) -> bool {
-        let pages = address / PAGE_BYTES..(address + head.len() + body.len()).div_ceil(PAGE_BYTES);
+        let groups =
+            address / GROUP_BYTES..(address + head.len() + body.len()).div_ceil(GROUP_BYTES);
         let can =
-            fits(address, head) && self.pages[pages].iter().all(|it| Arc::strong_count(it) == 1);
+            fits(address, head) && self.groups[groups].iter().all(|it| Arc::strong_count(it) == 1);
         if can {
             self.write(address, head, body);
         }
@@ -78,8 +93,10 @@ impl Pages {
     }
 
     fn write(&mut self, address: Address, head: &[u8], body: &[u8]) {
-        let mut pages = self.pages[address / PAGE_BYTES..].iter_mut().map(Arc::make_mut);
-        let first = pages.next().expect("it has been allocated");
+        let places = self.groups[address / GROUP_BYTES..].iter_mut().flat_map(Arc::make_mut);
+        let places = places.skip(address / PAGE_BYTES % GROUP_PAGES);
+        let mut pages = places.map(|it| it.get_or_insert_with(|| Box::new([0; PAGE_BYTES])));
+        let first = pages.next().expect("it has a group");
         let (for_head, rest) = first[address % PAGE_BYTES..].split_at_mut(head.len());
         for_head.copy_from_slice(head);
         let (near, far) = body.split_at(body.len().min(rest.len()));
@@ -92,10 +109,22 @@ impl Pages {
     /// The bytes of the pages that no copy shares.
     #[cfg(test)]
     pub fn own_bytes(&self) -> usize {
-        self.pages.iter().filter(|it| Arc::strong_count(it) == 1).map(|it| it.len()).sum()
+        let own = self.groups.iter().filter(|it| Arc::strong_count(it) == 1);
+        own.flat_map(|group| group.iter().flatten()).count() * PAGE_BYTES
     }
 }
 
 fn fits(address: Address, head: &[u8]) -> bool {
     address % PAGE_BYTES + head.len() <= PAGE_BYTES
+}
+
+/// Cuts these bytes at the ends of pages.
+#[inline]
+fn by_page(mut address: Address, length: usize) -> impl Iterator<Item = Range<Address>> + Clone {
+    let end = address + length;
+    std::iter::from_fn(move || {
+        let piece = address..end.min((address + 1).next_multiple_of(PAGE_BYTES));
+        address = piece.end;
+        (!piece.is_empty()).then_some(piece)
+    })
 }

@@ -49,7 +49,7 @@ impl Segment {
             range,
             last: 0,
             unsettled,
-            index: Index::with_capacity(0),
+            index: Index::new(),
             records,
             totals,
             cells: [0; CELLS],
@@ -58,6 +58,12 @@ impl Segment {
 
     pub fn len(&self) -> usize {
         self.index.len()
+    }
+
+    /// Loads the part of it that a lookup reads.
+    #[inline]
+    pub fn fetch_header(&self) {
+        super::fetch_start(self, std::mem::offset_of!(Segment, totals));
     }
 
     /// Keys are in the order of their positions, and then of their bytes.
@@ -228,8 +234,7 @@ impl Segment {
         self.records.pages.touch_all();
         range.split(1).map(|range| {
             let (mut half, slots) = (Segment::new(range), self.slots(range.positions(), secrets));
-            (half.records, half.index) =
-                (self.records.emptied(), Index::with_capacity(slots.len()));
+            half.records = self.records.emptied();
             let mut group = Vec::with_capacity(LANES);
             for first in slots.clone().step_by(LANES) {
                 group.clear();
@@ -305,9 +310,10 @@ impl Segment {
     /// Moves the live records to new pages, and so frees the old ones.
     pub fn compact(&mut self) {
         let old = std::mem::take(&mut self.records);
+        old.pages.touch_all();
         for slot in 0..self.len() {
             let record = old.get(self.index.address(slot));
-            self.index.set_address(slot, record.with_parts(|parts| self.records.put(parts, None)));
+            self.index.set_address(slot, self.records.repack(&record));
         }
     }
 

@@ -235,7 +235,7 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn prefetch(&self, keys: &[(ShardId, Key)]) {
-        self.requests.node.shards.prefetch(keys.iter().map(|(shard, key)| (*shard, &**key)));
+        self.requests.node.shards.prefetch(keys.iter().map(|(shard, key)| (*shard, &**key, None)));
     }
 
     fn peek(

@@ -32,7 +32,7 @@ pub(crate) enum Mail {
     CutOff,
     /// A shard that this worker listens to may have hints to send. It comes once for each time that it listens.
     News(pawl_core::ShardId),
-    /// The node holds much less than it did.
+    /// The node holds much more or much less than it did.
     ReleaseMemory,
 }
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, DiskStamp, Entry, Gate, Held, Log, Membership, Message, NodeId, PREFETCH_KEYS, Parts,
-    PasswordId, Peeked, Position, Processes, Record, Refusal, Replica, Report, Request, Response,
-    ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, Digest, DiskStamp, Entry, Gate, Held, Log, Membership, Message, NodeId, PREFETCH_KEYS,
+    Parts, PasswordId, Peeked, Position, Processes, Record, Refusal, Replica, Report, Request,
+    Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -317,15 +317,21 @@ impl Shards {
     }
 
     /// See [`Replica::prefetch`]. It holds several shards' locks for a moment, so it waits for none.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (ShardId, &'a [u8])> + Clone) {
+    pub fn prefetch<'a>(
+        &self,
+        keys: impl Iterator<Item = (ShardId, &'a [u8], Option<Digest>)> + Clone,
+    ) {
         if keys.clone().nth(1).is_none() {
             return;
         }
-        let lock = |(shard, _)| Some((shard, self.serving(shard)?.replica.try_lock()?));
+        let lock = |(shard, _, _)| Some((shard, self.serving(shard)?.replica.try_lock()?));
         let mut locked = Vec::with_capacity(PREFETCH_KEYS);
         locked.extend(keys.clone().filter_map(lock));
         let replica = |shard| locked.iter().find(|it| it.0 == shard)?.1.as_deref();
-        Replica::prefetch(keys.filter_map(|(shard, key)| Some((replica(shard)?, key))));
+        Replica::prefetch(keys.filter_map(|(shard, key, digest)| {
+            let needs_key = |replica: &&Replica| digest.is_none_or(|it| !replica.has_digest(it));
+            Some((replica(shard).filter(needs_key)?, key))
+        }));
     }
 
     pub fn peek(

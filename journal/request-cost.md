@@ -177,7 +177,7 @@ These were tried for a few seconds each on noisy machines, and showed no gain: a
 Waking the receiver and copying have about 8% each, and no function of ours has over 3%. The gap grows with the number of registers, which points to the packed table's cache misses, and with the cores.
 
 - With checkpoints paused it served 751, and with them past the page cache 778. With turns of 1,024 operations it served 653, with one write loop 886, and with that and two workers 460. Each is one run, with 1.4 to 3.9 cores stolen.
-- A `send` carries only about four requests, since a pipeline is answered in pieces around its writes. [Holding a pipeline's first replies](patches/gathered-replies.patch) while the worker has a queue gave 940, 783 and 917, against 905, 827 and 960 without. We left it out.
+- A `send` carries only about four requests, since a pipeline is answered in pieces around its writes. Holding a pipeline's first replies while the worker has a queue gave 940, 783 and 917, against 905, 827 and 960 without. We left it out.
 
 ## What each change gains
 

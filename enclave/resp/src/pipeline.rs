@@ -1,6 +1,7 @@
 //! One connection's unanswered commands. They finish in any order and are answered in theirs.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, Write};
 use smallvec::SmallVec;
@@ -20,24 +21,40 @@ pub struct Pipeline<T> {
     finished: u32,
     /// How many commands have left it.
     answered: u64,
+    /// How many steps have begun since input last came.
+    fresh: u32,
     bars: Option<Box<Bars>>,
 }
 
 /// One operation of a command.
+#[derive(Clone)]
 pub struct Step {
     pub shard: ShardId,
     key_hash: Option<u64>,
+    key: Option<Key>,
+    sharing: Sharing,
     outcome: Option<Outcome>,
     halt_check: HaltCheck,
 }
 
+/// See [`Pipeline::read_to_share`].
+#[derive(Clone, Copy, PartialEq)]
+enum Sharing {
+    Never,
+    /// A command's only read, and how many later steps wait for its outcome.
+    Leads(u16),
+    /// With the ticket of that read.
+    Follows(u32),
+}
+
 /// A write is refused if its connection is [outdated](crate::Binding::Outdated). A new connection would not
 /// help in a halt, so its key is read to find out which to say.
+#[derive(Clone, Copy)]
 enum HaltCheck {
     Needless,
     /// The write is bound to an epoch, and may yet find that this has ended. After that time a read would
     /// outlast the client's timeout, and the write has waited long enough to have met a halt itself.
-    IfOutdated(Key, Micros),
+    IfOutdated(Micros),
     /// The operation under way is that read.
     Running,
 }
@@ -46,6 +63,8 @@ enum HaltCheck {
 const MAX_STEPS: usize = 256;
 /// Commands that were shed have no steps, and only keep their place among the replies.
 const MAX_COMMANDS: usize = 1024;
+/// So one outcome makes about 64 KB of replies at most, and the rest of a deep pipeline can still be shed.
+const MAX_FOLLOWERS: u16 = 15;
 const IDLE_CAPACITY: usize = 4;
 
 impl<T> Pipeline<T> {
@@ -56,6 +75,7 @@ impl<T> Pipeline<T> {
             front_ticket: 0,
             finished: 0,
             answered: 0,
+            fresh: 0,
             bars: None,
         }
     }
@@ -85,6 +105,47 @@ impl<T> Pipeline<T> {
         };
         let has_room = self.steps.len() + keys.len() <= MAX_STEPS;
         self.is_empty() || (has_room && !keys.iter().any(is_busy))
+    }
+
+    /// The ticket of a read whose outcome will also do for a read of `keys`, which then need not wait for it.
+    ///
+    /// It began after all the input had come, and nothing else on its key lies between the two. It is a whole
+    /// command, so the two succeed or fail together, and the second never passes a bar that the first sets.
+    pub fn read_to_share(&self, keys: &[&[u8]]) -> Option<u32> {
+        let &[key] = keys else { return None };
+        let hash = Some(xxh3_64(key));
+        let mut fresh = self.steps.iter().enumerate().rev().take(self.fresh as usize);
+        let (index, last) = fresh.find(|(_, step)| step.key_hash == hash)?;
+        let ticket = match last.sharing {
+            Sharing::Never => return None,
+            Sharing::Follows(ticket) if last.outcome.is_none() => ticket,
+            // A follower that has its outcome stands for its leader, which may have left.
+            Sharing::Leads(_) | Sharing::Follows(_) => self.front_ticket.wrapping_add(index as u32),
+        };
+        let has_room = self.steps.len() < MAX_STEPS && self.followers_of(ticket) < MAX_FOLLOWERS;
+        (has_room && last.key.as_deref() == Some(key)).then_some(ticket)
+    }
+
+    /// Takes the place of [`Self::start`], for a ticket from [`Self::read_to_share`].
+    pub fn share(&mut self, command: T, ticket: u32) {
+        let leader = &mut self.steps[ticket.wrapping_sub(self.front_ticket) as usize];
+        if let Sharing::Leads(followers) = &mut leader.sharing {
+            *followers += 1;
+        }
+        let follower = Step { sharing: Sharing::Follows(ticket), ..leader.clone() };
+        self.push(follower);
+        self.commands.push_back((command, 1));
+    }
+
+    pub fn followers_of(&self, ticket: u32) -> u16 {
+        match self.steps.get(ticket.wrapping_sub(self.front_ticket) as usize) {
+            Some(&Step { sharing: Sharing::Leads(followers), .. }) => followers,
+            _ => 0,
+        }
+    }
+
+    pub fn on_input(&mut self) {
+        self.fresh = 0;
     }
 
     /// Why a command on `keys` may not run at all. See [`Bars`].
@@ -118,6 +179,12 @@ impl<T> Pipeline<T> {
         self.bars.as_mut()?.withhold_until(self.answered, arrival(), now)
     }
 
+    /// The numbers of its commands, if it has some and no bars.
+    pub fn unbarred_commands(&self) -> Option<Range<u64>> {
+        let numbers = self.answered..self.answered + self.commands.len() as u64;
+        (!self.is_empty() && self.bars.is_none()).then_some(numbers)
+    }
+
     /// `place` is where the next command begins in the input.
     pub fn lift_bars(&mut self, place: u64) {
         self.bars.take_if(|bars| !bars.lift(place));
@@ -130,16 +197,20 @@ impl<T> Pipeline<T> {
         server: &mut impl Server,
     ) {
         let before = self.steps.len();
+        let is_alone = operations.size_hint() == (1, Some(1));
         for (shard, operation) in operations {
             let key_hash = operation.key().map(|key| xxh3_64(key));
             let ticket = self.front_ticket.wrapping_add(self.steps.len() as u32);
             let halt_check = match &operation {
-                Operation::Write(Write { key, last_epoch: Some(_), .. }) => {
-                    HaltCheck::IfOutdated(key.clone(), server.now() + LONGEST_UNREAD)
+                Operation::Write(Write { last_epoch: Some(_), .. }) => {
+                    HaltCheck::IfOutdated(server.now() + LONGEST_UNREAD)
                 }
                 _ => HaltCheck::Needless,
             };
-            self.steps.push_back(Step { shard, key_hash, outcome: None, halt_check });
+            let is_shareable = is_alone && matches!(operation, Operation::Read { .. });
+            let sharing = if is_shareable { Sharing::Leads(0) } else { Sharing::Never };
+            let key = operation.key().cloned();
+            self.push(Step { shard, key_hash, key, sharing, outcome: None, halt_check });
             server.submit(ticket, shard, operation);
         }
         self.commands.push_back((command, (self.steps.len() - before) as u32));
@@ -158,6 +229,7 @@ impl<T> Pipeline<T> {
         let before = self.steps.len();
         self.start(command, writes.iter().filter_map(read), server);
         self.steps.range_mut(before..).for_each(|step| step.halt_check = HaltCheck::Running);
+        self.steps.range_mut(before..).for_each(|step| step.sharing = Sharing::Never);
     }
 
     /// Gives the outcome to [finish](Self::finish) a step with, or `None` if it has begun a [`HaltCheck`].
@@ -171,11 +243,12 @@ impl<T> Pipeline<T> {
         let index = ticket.wrapping_sub(self.front_ticket) as usize;
         let step = self.steps.get_mut(index).expect("a ticket is completed once");
         match (&step.halt_check, outcome) {
-            (HaltCheck::IfOutdated(key, until), Outcome::Failed(Failure::NoQuorum))
+            (HaltCheck::IfOutdated(until), Outcome::Failed(Failure::NoQuorum))
                 if server.now() <= *until
                     && server.binding(step.shard, connected_at) == Binding::Outdated =>
             {
-                server.submit(ticket, step.shard, Operation::Read { key: key.clone() });
+                let key = step.key.clone().expect("a write has a key");
+                server.submit(ticket, step.shard, Operation::Read { key });
                 step.halt_check = HaltCheck::Running;
                 None
             }
@@ -195,6 +268,11 @@ impl<T> Pipeline<T> {
         mut answer: impl FnMut(T, &[Step]) -> bool,
     ) {
         let index = ticket.wrapping_sub(self.front_ticket) as usize;
+        if self.followers_of(ticket) > 0 {
+            let followers =
+                self.steps.range_mut(index..).filter(|it| it.sharing == Sharing::Follows(ticket));
+            followers.for_each(|it| it.outcome = Some(outcome.clone()));
+        }
         self.steps.get_mut(index).expect("a ticket is completed once").outcome = Some(outcome);
         while self.steps.get(self.finished as usize).is_some_and(|step| step.outcome.is_some()) {
             self.finished += 1;
@@ -240,6 +318,11 @@ impl<T> Pipeline<T> {
     pub fn shrink(&mut self) {
         self.commands.shrink_to(IDLE_CAPACITY);
         self.steps.shrink_to(IDLE_CAPACITY);
+    }
+
+    fn push(&mut self, step: Step) {
+        self.fresh = self.fresh.saturating_add(1);
+        self.steps.push_back(step);
     }
 }
 

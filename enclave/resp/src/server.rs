@@ -75,6 +75,9 @@ pub trait Server {
     /// Counts a command that has been taken, whatever becomes of it.
     fn on_command(&mut self) {}
 
+    /// A read has been taken on that needs no operation of its own.
+    fn on_shared_read(&mut self) {}
+
     /// Whether it knows that no read of `shard` can be answered. This is only ever reported.
     fn is_down(&self, _shard: ShardId) -> bool {
         false

@@ -7,6 +7,7 @@
 //! its input.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::{iter, mem};
 
 use pawl_core::{
@@ -137,6 +138,7 @@ impl Session {
 
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
     pub fn receive(&mut self, bytes: &[u8], server: &mut impl Server, out: &mut Vec<u8>) {
+        self.pipeline.on_input();
         if self.leftover.is_empty() {
             self.connection.is_in_a_pipeline &= !self.is_idle();
             let used = self.run(bytes, server, out);
@@ -222,6 +224,11 @@ impl Session {
         if self.pipeline.is_empty() {
             self.pipeline.shrink();
         }
+    }
+
+    /// How many later reads will be given the outcome of this operation too.
+    pub fn followers_of(&self, ticket: u32) -> u16 {
+        self.pipeline.followers_of(ticket)
     }
 
     /// Ends a watch that this session asked for, with the replica's second reply if there is one.
@@ -350,6 +357,16 @@ impl Session {
             && self.pipeline.is_empty()
             && self.unanswered() == 0
             && self.watch.is_none()
+    }
+
+    /// The numbers of the commands whose replies will follow those in `out`. It is empty unless a stock
+    /// client's pipeline is running smoothly.
+    pub fn replies_to_come(&self) -> Range<u64> {
+        match (self.pipeline.unbarred_commands(), self.awaiting) {
+            (Some(started), Awaiting::Input) => started,
+            (Some(started), Awaiting::Pipeline) => started.start..started.end + 1,
+            _ => 0..0,
+        }
     }
 
     /// How many operations have been submitted for commands that have no reply yet.
@@ -610,7 +627,14 @@ impl Session {
             self.pipeline.bar(keys, was_barred);
             return Ok(());
         } else if !self.pipeline.admits(keys) {
-            return Err(NotRun::Yet);
+            // A proxy's reads are of two kinds, and its library does the sharing and counting.
+            let is_plain_read = !verb.writes() && !server.is_proxy();
+            let read =
+                self.pipeline.read_to_share(keys).filter(|_| is_plain_read).ok_or(NotRun::Yet)?;
+            let (asked, _) = keyed::parse(verb, arguments, &self.connection.login, server)?;
+            self.pipeline.share(Running::Keyed(asked), read);
+            server.on_shared_read();
+            return Ok(());
         }
         let login = &self.connection.login;
         let (asked, mut operations) = keyed::parse(verb, arguments, login, server)?;

@@ -23,6 +23,7 @@ use slab::Slab;
 
 use self::address_round::AddressRound;
 use self::buffers::Buffers;
+use self::follow_ups::Caller;
 pub(crate) use self::listener::Listener;
 use self::reply_wait::ReplyWait;
 use self::requests::{Purpose, Requests};
@@ -230,7 +231,9 @@ impl Clients {
         }
         for (ticket, outcome) in outcomes.drain(..) {
             let outcome = self.requests.qualify(ticket, outcome, exchange);
-            let (slot, ticket) = match self.requests.finish(ticket, &outcome, exchange.links.now) {
+            let followers = |(slot, ticket): Caller| self.all[slot].session.followers_of(ticket);
+            let purpose = self.requests.finish(ticket, &outcome, exchange.links.now, followers);
+            let (slot, ticket) = match purpose {
                 Purpose::Client(caller) => caller,
                 Purpose::Watches(ticket) => {
                     self.requests.watching.on_outcome(ticket, outcome, exchange.links.now);
@@ -294,6 +297,7 @@ impl Clients {
             }
         }
         let mut answered = None;
+        let is_strained = self.node.worker_count.is_strained();
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
             // When the number of workers changes, a client moves only to a newcomer or from one
@@ -307,7 +311,8 @@ impl Clients {
             client.is_touched = false;
             client.review_busy(now);
             let unsent = client.output.len();
-            let until = client.withholds_until(now);
+            let gathers_until = client.gathers_until(is_strained, now);
+            let until = gathers_until.or_else(|| client.withholds_until(now));
             self.withheld.extend(until.map(|until| (until, slot)));
             let is_sent = until.is_none() && client.send();
             if is_sent {
@@ -316,8 +321,9 @@ impl Clients {
                     answered = Some(slot);
                 }
             }
-            let lag = client.lag(needs_login, is_sent, client.output.len() < unsent, now);
-            let filled = lag.filter(|lag| !is_sent && lag.since == now);
+            let keeps_up = is_sent || gathers_until.is_some();
+            let lag = client.lag(needs_login, keeps_up, client.output.len() < unsent, now);
+            let filled = lag.filter(|lag| !keeps_up && lag.since == now);
             self.withheld.extend(filled.map(|lag| (lag.settles_at(), slot)));
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();

@@ -115,8 +115,14 @@ impl Requests {
         if has_room { Outcome::Failed(Failure::NoQuorum) } else { outcome }
     }
 
-    /// Counts an outcome, and says whose it is.
-    pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Purpose {
+    /// Counts an outcome, once more for each read that `followers` says has shared it, and says whose it is.
+    pub fn finish(
+        &mut self,
+        ticket: Ticket,
+        outcome: &Outcome,
+        now: Micros,
+        followers: impl FnOnce(Caller) -> u16,
+    ) -> Purpose {
         let Pending { purpose, began, login, .. } = self.pending.remove(ticket as usize);
         if let Some(audit) = &mut self.audit {
             audit.on_outcome(ticket as u32, outcome);
@@ -124,8 +130,12 @@ impl Requests {
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);
         }
-        if let Purpose::Client(_) = purpose {
+        if let Purpose::Client(caller) = purpose {
             self.meter().count_outcome(outcome, now - began);
+            for _ in 0..followers(caller) {
+                self.meter().count_outcome(outcome, now - began);
+                self.meter().shared.add(matches!(outcome, Outcome::Read(_)).into());
+            }
         }
         purpose
     }
@@ -330,6 +340,11 @@ impl pawl_resp::Server for Serving<'_> {
             self.requests.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
         }
         is_shed
+    }
+
+    fn on_shared_read(&mut self) {
+        self.requests.shedder.on_operation(self.backlog, self.exchange.links.now);
+        self.requests.taken_on += 1;
     }
 
     fn is_out_of_time(&self) -> bool {

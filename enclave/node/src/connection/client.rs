@@ -5,6 +5,7 @@ use mio::event::Event;
 use pawl_core::{LONGEST_UNREAD, Micros};
 use pawl_resp::{Activity, Lag, Session, Transport};
 
+use super::gathering::Gathering;
 use super::shedder::Backlog;
 use super::{Stream, TLS_BYTES};
 
@@ -14,6 +15,7 @@ pub(crate) struct Client {
     pub stream: Option<Stream>,
     pub session: Session,
     pub output: Vec<u8>,
+    gathering: Gathering,
     pub lag: Option<Lag>,
     pub backlog: Backlog,
     /// The client has sent all that it will, but may still be reading.
@@ -39,6 +41,7 @@ impl Client {
             session: Session::new(id).at(stream.peer_address()),
             stream: Some(stream),
             output: Vec::new(),
+            gathering: Gathering::default(),
             lag: None,
             backlog: Backlog::default(),
             is_finished: false,
@@ -170,6 +173,13 @@ impl Client {
         will_be_read
             && (is_recent || self.activity.read_at() <= Some(lag.since))
             && stream.unread().in_socket > 0
+    }
+
+    /// See [`Gathering::until`].
+    pub fn gathers_until(&mut self, is_strained: bool, now: Micros) -> Option<Micros> {
+        let may_wait = is_strained && self.lag.is_none();
+        let unanswered = if may_wait { self.session.replies_to_come() } else { 0..0 };
+        self.gathering.until(unanswered, self.output.len(), now)
     }
 
     pub fn withholds_until(&mut self, now: Micros) -> Option<Micros> {

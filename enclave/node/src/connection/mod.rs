@@ -2,6 +2,7 @@
 //! between threads, so nothing here knows which event loop has one.
 
 mod client;
+mod gathering;
 mod link;
 mod records;
 mod shedder;

@@ -7,7 +7,7 @@
 //! it cannot keep up is the length of its turns, which is what its clients wait. What shows that it can be
 //! spared is its *load*: the time spent on clients' own requests, which does not shrink as batches grow.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use pawl_core::{Micros, ShardId};
 
@@ -31,6 +31,7 @@ pub(crate) struct WorkerCount {
     most: usize,
     is_of_write_loops: bool,
     active: AtomicUsize,
+    is_strained: AtomicBool,
     /// Of all workers together, since the last review.
     load: AtomicU64,
     changed_at: AtomicU64,
@@ -56,6 +57,7 @@ impl WorkerCount {
             most,
             is_of_write_loops: false,
             active,
+            is_strained: AtomicBool::new(false),
             load: zero(),
             changed_at: zero(),
             reviewed_at: zero(),
@@ -70,6 +72,11 @@ impl WorkerCount {
     /// Workers with an index below this take clients. The others still answer peers.
     pub fn active(&self) -> usize {
         self.active.load(Relaxed)
+    }
+
+    /// Whether the load has called in the last worker, and still needs them all.
+    pub fn is_strained(&self) -> bool {
+        self.is_strained.load(Relaxed)
     }
 
     /// Which of the active threads has this shard. Clients choose a coordinator by the shard's number too,
@@ -99,6 +106,11 @@ impl WorkerCount {
         let capacity = (now - last_review) / 100 * COMFORTABLE_PERCENT;
         let load = self.load.swap(0, Relaxed);
         let needed = (load.div_ceil(capacity) as usize).max(self.dedicated).max(1);
+        if load < capacity * (self.most as u64 - 1).max(1)
+            && self.changed_at.load(Relaxed) <= last_review
+        {
+            self.is_strained.store(false, Relaxed);
+        }
         if needed < self.active() && self.changed_at.load(Relaxed) <= last_review {
             self.resize(needed, now);
         } else if self.is_of_write_loops && needed > self.active() {
@@ -113,6 +125,7 @@ impl WorkerCount {
         if active < self.most && now >= self.changed_at.load(Relaxed) + SETTLING_TIME {
             self.resize((active + active.div_ceil(2)).min(self.most), now);
         }
+        self.is_strained.store(self.active() == self.most, Relaxed);
     }
 
     fn resize(&self, active: usize, now: Micros) {
@@ -183,9 +196,9 @@ mod tests {
         work(&worker_count, 90, 1..5);
         assert_eq!(worker_count.active(), 1);
         work(&worker_count, 2_000, 5..6);
-        assert_eq!(worker_count.active(), 8);
+        assert_eq!((worker_count.active(), worker_count.is_strained()), (8, true));
         work(&worker_count, 200, 6..40);
-        assert_eq!(worker_count.active(), 3);
+        assert_eq!((worker_count.active(), worker_count.is_strained()), (3, false));
         work(&worker_count, 0, 40..60);
         assert_eq!(worker_count.active(), 1);
     }

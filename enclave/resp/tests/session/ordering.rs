@@ -28,6 +28,42 @@ fn a_read_waits_even_for_a_read_of_its_key() {
 }
 
 #[test]
+fn reads_of_one_key_that_came_together_share_an_operation() {
+    let mut client = Client::new();
+    client.ask("SET a 1");
+    client.send(encode("GET a;GET b;GET a;EXISTS a"));
+    assert_eq!((client.node.running.len(), client.session.followers_of(1)), (2, 2));
+    assert!(client.session.wants_input());
+    assert_eq!(client.settle(), "$1\r\n1\r\n$-1\r\n$1\r\n1\r\n:1\r\n");
+}
+
+#[test]
+fn a_read_shares_none_that_began_before_it_came() {
+    let mut client = Client::new();
+    client.ask("SET a 1");
+    client.send(encode("GET a"));
+    client.send(encode("GET a"));
+    // As if the register had been written between the two.
+    client.end(0, Outcome::Read(None));
+    assert_eq!(client.settle(), "$-1\r\n$1\r\n1\r\n");
+}
+
+#[test]
+fn a_read_shares_none_from_before_a_write_of_its_key() {
+    assert_eq!(Client::new().ask("GET a;SET a 1;GET a"), "$-1\r\n+OK\r\n$1\r\n1\r\n");
+}
+
+#[test]
+fn a_read_is_refused_with_the_command_before_it_on_its_key() {
+    for first in ["GET a", "MGET b a"] {
+        let mut client = Client::new();
+        client.send(encode(&format!("{first};GET a;SET a 1")));
+        client.end(0, Outcome::Failed(Failure::NoQuorum));
+        assert_eq!(words(&mut client), "-TRYAGAIN -TRYAGAIN -TRYAGAIN");
+    }
+}
+
+#[test]
 fn a_client_that_does_not_read_gets_about_a_megabyte() {
     let mut client = Client::new();
     let value = "v".repeat(4096);

@@ -1,6 +1,6 @@
 //! The room that replaced records have left in a segment's pages.
 //!
-//! Filling it again makes compactions several times rarer where values change size. Each of those copies a
+//! Values that change size fill it again. Otherwise they would keep forcing compactions, each of which copies a
 //! whole segment while the shard's readers wait.
 
 use std::ops::Range;
@@ -39,6 +39,27 @@ impl Holes {
         }
         address
     }
+
+    pub fn has_one_of(&self, size: usize) -> bool {
+        self.0.iter().any(|hole| hole.len() >= size)
+    }
+
+    /// The shortest stretch whose holes add up to this size.
+    pub fn densest(&self, size: usize) -> Option<Range<Address>> {
+        let (mut first, mut sum) = (0, 0);
+        let ending_with = |last: &Range<u32>| {
+            sum += last.len();
+            while sum - self.0[first].len() >= size {
+                (first, sum) = (first + 1, sum - self.0[first].len());
+            }
+            (sum >= size).then(|| self.0[first].start as Address..last.end as Address)
+        };
+        self.0.iter().filter_map(ending_with).min_by_key(Range::len)
+    }
+
+    pub fn forget(&mut self, stretch: &Range<Address>) {
+        self.0.retain(|hole| !stretch.contains(&(hole.start as Address)));
+    }
 }
 
 #[cfg(test)]
@@ -51,6 +72,10 @@ mod tests {
         [0..100, 200..300, 1000..1150, 2000..2100, 100..200]
             .into_iter()
             .for_each(|it| holes.add(it));
+        assert_eq!(
+            [150, 301, 551].map(|it| holes.densest(it)),
+            [Some(1000..1150), Some(0..1150), None]
+        );
         assert_eq!(holes.fill(100, |_| false), None);
         let filled = [301, 100, 290, 50, 28].map(|size| holes.fill(size, |_| true));
         assert_eq!(filled, [None, Some(1000), Some(0), Some(1100), None]);

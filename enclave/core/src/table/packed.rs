@@ -10,6 +10,7 @@ use borsh::BorshSerialize;
 use smallvec::SmallVec;
 
 use super::holes::Holes;
+use super::index::Index;
 use super::pages::{Address, Pages};
 use crate::record::{Origins, Parts, origins_after_lift};
 use crate::stored::read_varint;
@@ -24,6 +25,9 @@ const SHORT_DETAILS_BYTES: usize = 10;
 const LONG_DETAILS: u8 = u8::MAX;
 /// Records are moved once so small a part of their pages is dead.
 pub(super) const DEAD_PART: usize = 16;
+/// Beyond this part, a record that fits no hole moves a few others before it takes new pages.
+const TOLERATED_PART: usize = 3 * DEAD_PART;
+const MOST_MOVED_BYTES: usize = 64 << 10;
 
 /// The records of one segment, with what they have in common spelt out once.
 #[derive(Clone, Default)]
@@ -31,7 +35,8 @@ pub(super) struct Records {
     pub pages: Pages,
     shapes: SmallVec<[Shape; 2]>,
     passwords: SmallVec<[PasswordId; 2]>,
-    dead_bytes: usize,
+    /// It leaves out the padding at the ends of pages, so it is negative if records have filled some of that too.
+    dead_bytes: isize,
     holes: Holes,
 }
 
@@ -90,8 +95,8 @@ impl Records {
         Packed { key, tag, shape, records: self, password, time, body_at, body_bytes }
     }
 
-    /// Takes the place of the `replaced` record if it can.
-    pub fn put(&mut self, parts: &Parts, replaced: Option<Address>) -> Address {
+    /// Takes the place of the `replaced` record if it can. Others of the `index` may move to make room.
+    pub fn put(&mut self, parts: &Parts, replaced: Option<Address>, index: &mut Index) -> Address {
         let mut buffer = [0; MAX_HEAD_BYTES];
         let head = self.encode_head(parts, parts.body.len(), &mut buffer);
         let size = head.len() + parts.body.len();
@@ -102,8 +107,12 @@ impl Records {
             }
             self.discard(address);
         }
+        if replaced.is_some() && self.is_dead_beyond(TOLERATED_PART) && !self.holes.has_one_of(size)
+        {
+            self.merge_holes(size, replaced, index);
+        }
         let filled = self.holes.fill(size, |at| self.pages.overwrite(at, head, parts.body));
-        self.dead_bytes -= filled.map_or(0, |_| size);
+        self.dead_bytes -= filled.map_or(0, |_| size.cast_signed());
         filled.unwrap_or_else(|| self.pages.append(head, parts.body))
     }
 
@@ -128,14 +137,13 @@ impl Records {
 
     pub fn discard(&mut self, address: Address) {
         let extent = self.extent(address);
-        self.dead_bytes += extent.len();
+        self.dead_bytes += extent.len().cast_signed();
         self.holes.add(extent);
     }
 
     /// Whether its `live` records should move. Those that are overwritten in place leave only their shapes and passwords behind.
     pub fn is_wasteful(&self, live: usize) -> bool {
-        self.dead_bytes * DEAD_PART > self.pages.len()
-            || self.shapes.len().max(self.passwords.len()) > 2 * live
+        self.is_dead_beyond(DEAD_PART) || self.shapes.len().max(self.passwords.len()) > 2 * live
     }
 
     /// Lifts the versioned records of epochs before `below`, and touches no page.
@@ -154,6 +162,32 @@ impl Records {
         let address = self.pages.append(head, body.next().unwrap_or_default());
         body.for_each(|piece| _ = self.pages.append(&[], piece));
         address
+    }
+
+    /// Makes one hole of this size, by sliding down the records between several.
+    fn merge_holes(&mut self, size: usize, discarded: Option<Address>, index: &mut Index) {
+        let can_move =
+            |it: &Range<Address>| it.len() <= MOST_MOVED_BYTES && self.pages.owns(it.clone());
+        let Some(stretch) = self.holes.densest(size).filter(can_move) else { return };
+        let is_inside = |&(address, _): &(Address, usize)| {
+            stretch.contains(&address) && Some(address) != discarded
+        };
+        let mut inside = Vec::from_iter(
+            (0..index.len()).map(|slot| (index.address(slot), slot)).filter(is_inside),
+        );
+        inside.sort_unstable();
+        let mut free = stretch.start;
+        for (address, slot) in inside {
+            let (extent, head_bytes) = (self.extent(address), self.get(address).body_at - address);
+            index.set_address(slot, self.pages.slide(extent.clone(), head_bytes, free));
+            free = index.address(slot) + extent.len();
+        }
+        self.holes.forget(&stretch);
+        self.holes.add(free..stretch.end);
+    }
+
+    fn is_dead_beyond(&self, part: usize) -> bool {
+        self.dead_bytes > (self.pages.len() / part).cast_signed()
     }
 
     fn extent(&self, address: Address) -> Range<Address> {

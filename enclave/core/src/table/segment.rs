@@ -324,7 +324,8 @@ impl Segment {
         parts: &Parts,
         unsettled: Option<Box<Unsettled>>,
     ) -> usize {
-        let address = self.records.put(parts, slot.ok().map(|slot| self.index.address(slot)));
+        let replaced = slot.ok().map(|slot| self.index.address(slot));
+        let address = self.records.put(parts, replaced, &mut self.index);
         match slot {
             Ok(slot) => self.index.set_address(slot, address),
             Err(slot) => {

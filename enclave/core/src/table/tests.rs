@@ -100,6 +100,58 @@ fn the_pages_follow_the_data_and_the_quota_counts_them() {
 }
 
 #[test]
+fn the_quota_counts_the_pages_of_keys_of_any_length() {
+    for length in [8, 98, 130, 230, 390, crate::MAX_KEY_BYTES] {
+        let mut table = filled(0);
+        for counter in 1..=10_000 {
+            let key = format!("{counter:0length$}");
+            table.insert(
+                &Record::new(key.as_bytes(), Tag { counter, ..Tag::NONE }, Some(b"1")),
+                true,
+            );
+        }
+        assert!(own_bytes(&table) as u64 <= table.usage().memory_bytes(), "{length}");
+    }
+}
+
+#[test]
+fn values_that_change_size_stay_whole_and_seldom_force_a_compaction() {
+    let mut random = blake3::Hasher::new().finalize_xof();
+    let mut draw = |below: usize| {
+        let mut bytes = [0; 4];
+        random.fill(&mut bytes);
+        u32::from_le_bytes(bytes) as usize % below
+    };
+    let (mut table, mut model) = (filled(0), std::collections::HashMap::new());
+    let (mut compactions, mut copies) = (0, Vec::new());
+    for counter in 1..=30_000 {
+        // Later a few long keys bring large pages.
+        let key = draw(if counter < 20_000 { 900 } else { 930 });
+        let name = key.to_le_bytes().repeat(if key < 900 { 1 } else { 60 });
+        let size = [64, 128, 512 + draw(3585)][key % 3];
+        let value = Vec::from_iter((0..size).map(|at| ((at as u64 + counter) % 251) as u8));
+        let record = Record::new(&name, Tag { counter, ..Tag::NONE }, Some(&value));
+        let pages =
+            |table: &Table| Vec::from_iter(segments(table).map(|it| it.records.pages.len()));
+        let before = pages(&table);
+        table.insert(&record, true);
+        compactions += usize::from(pages(&table) < before);
+        model.insert(key, record);
+        if counter % 5_000 == 0 {
+            copies.push((table.clone(), model.clone()));
+        }
+        if counter % 100 == 0 {
+            assert!(model.values().all(|it| table.newest(it.key()).as_ref() == Some(it)));
+        }
+    }
+    for (table, model) in copies {
+        assert!(model.values().all(|it| table.newest(it.key()).as_ref() == Some(it)));
+    }
+    // If holes were filled but never merged, there would be over a hundred.
+    assert!(compactions < 30, "{compactions}");
+}
+
+#[test]
 fn the_totals_do_not_depend_on_the_way_to_a_state() {
     let (mut direct, mut roundabout) = (filled(0), filled(0));
     direct.insert(&record(2), true);

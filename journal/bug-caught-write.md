@@ -33,3 +33,17 @@ It also changes what a reply to a read means, for nodes and for the library, and
 
 **Which test shows it.** `testing/bugs/caught_write_unreadable.py` shows the bug. The two runs are `three_survivors_cannot_tell_a_write_that_was_acknowledged_from_one_that_is_not_in_force`,
 in `testing/sim/tests/scripted/deciders.rs`.
+
+## Notaries do not help
+
+At [a quarter of the target](quarter-of-the-target.md#the-rack-loses-power), a rack took one replica from each zone, and up to 77,000 reads failed. Two replicas and three notaries can survive that, which is five members of eight. They still cannot answer.
+
+A and B are in one zone, C and D in another, and E in the third. A coordinates, and B, D and the notaries have confirmed. In one run C and A then confirm, the write is acknowledged, and A, C and E die.
+In another those three are only cut off, before they confirm. They are a read quorum, and go on answering "old". The five hold the same in both.
+These runs are `two_replicas_and_all_the_notaries_cannot_tell_either`.
+
+| Idea | Why not |
+|---|---|
+| Say "new" once the lost members' leases must have lapsed | They may be cut off from the survivors alone, and keep their leases through other voters. A process that regains its lease also keeps its memory, and would say "old" |
+| Count a member that has restarted as a holder, since it must recover from the survivors | Its refusal does not say whether it has already copied the register. It would also help only after the power is back |
+| Let the notaries decide. They confirm only after a write quorum of replicas has, so two of them can always finish a write or rule it out | It looks sound, and would answer these reads. But it adds a round trip to every write, in which the replicas hold up readers. A notary must also tell such a confirmation from one of 0.4.0, which takes a new peer format |

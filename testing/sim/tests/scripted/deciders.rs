@@ -34,6 +34,26 @@ fn three_survivors_cannot_tell_a_write_that_was_acknowledged_from_one_that_is_no
     assert_eq!(unfinished.read(&[A, B]), value("old"));
 }
 
+/// A, C and E are one from each zone. They may only be cut off, and are a read quorum by themselves.
+#[test]
+fn two_replicas_and_all_the_notaries_cannot_tell_either() {
+    let (mut unfinished, left) = (Script::with_notaries([0, 0, 1, 1, 2]), [B, D, N1, N2, N3]);
+    unfinished.home = Some(A);
+    let write = unfinished.begin_write(0, "new", &EVERYONE);
+    unfinished.deliver(Store, &[N1, N2, N3, B, D, A, C]);
+    unfinished.deliver(Confirm, &left);
+    let mut finished = unfinished.clone();
+    finished.deliver(Confirm, &[C, A]);
+    [&mut unfinished, &mut finished].into_iter().for_each(Script::lose_messages);
+    let survivors = |shard: &Script| (left.map(|node| shard.peek(node)), shard.reports(&left));
+    assert_eq!(survivors(&finished), survivors(&unfinished));
+
+    assert!(finished.is_acknowledged(write));
+    assert_eq!(finished.read(&left), None);
+    assert_eq!(unfinished.read(&left), None);
+    assert_eq!(unfinished.read(&[A, C, E]), value("old"));
+}
+
 #[test]
 fn the_decider_is_asked_last() {
     let (mut shard, write) = write_through(A, "new");

@@ -244,7 +244,7 @@ def million(site: clusters.Site, options: argparse.Namespace, proxy_count: int) 
     cut = len(site.load_cores) // 2
     os.sched_setaffinity(0, site.load_cores[cut:])
     site = dataclasses.replace(site, load_cores=site.load_cores[: cut or None])
-    with clusters.Pawl(site, clusters.Shape(), options.pawl, None) as pawl, contextlib.ExitStack() as stack:
+    with clusters.Pawl(site, clusters.Shape(), options.pawl, options.workers) as pawl, contextlib.ExitStack() as stack:
         ports = stack.enter_context(proxies(pawl, proxy_count)) if proxy_count else [*map(pawl.port, pawl.nodes)]
         rate = RATE_FOR_A_CORE * len(site.server_cores)
         plain = functools.partial(paired.measure, pawl, rate, options.seconds, "--connections=2000")
@@ -302,6 +302,7 @@ def main() -> None:
     parser.add_argument("--pawl", type=Path, help="the binary (builds this tree)")
     parser.add_argument("--etcd", type=Path, help="a folder with etcd and etcdctl (installs them)")
     parser.add_argument("--base-port", type=int, default=21_000)
+    parser.add_argument("--workers", type=int, help="of each node that has the million watches (by its cores)")
     parser.add_argument("--watches", type=int, default=1_000_000)
     parser.add_argument("--rounds", type=int, default=4, help="how often the million watches come and go")
     parser.add_argument("--changes", type=int, default=200_000, help="in a burst")

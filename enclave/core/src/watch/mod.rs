@@ -15,6 +15,7 @@ mod cursor;
 pub(crate) mod feed;
 mod follow;
 mod hints;
+mod links;
 mod listeners;
 mod tracker;
 mod watchers;

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::Cursor;
 use super::accounts::AccountId;
+use super::links::{Link, Links};
 use super::tracker::{Event, Moment, REGISTER_BYTES, ROUND_INTERVAL, RegisterId, Tracker};
 use crate::timing::{DEADLINE, INTERVAL};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
@@ -39,8 +40,7 @@ pub struct Watches {
     pub deadline: Micros,
     tracker: Tracker,
     watchers: Slab<Watcher>,
-    /// Of each register: its watchers, and its place among the watches of each.
-    links: Vec<SmallVec<[(WatcherId, u32); 2]>>,
+    links: Links,
     /// Those that wait for a round of a shard to begin after a moment.
     unconfirmed: BTreeSet<(ShardId, Moment, WatcherId)>,
     timers: BTreeSet<(Micros, WatcherId)>,
@@ -138,10 +138,7 @@ impl Watches {
         let mut last = None;
         let watches = keys.iter().zip(0..).map(|((shard, key, cursor), place)| {
             let register = *last.insert(self.tracker.hold(*shard, key, last, account));
-            self.links.resize_with(self.links.len().max(register as usize + 1), SmallVec::new);
-            let links = &mut self.links[register as usize];
-            links.push((id, place));
-            Watch { register, link: links.len() as u32 - 1, cursor: *cursor }
+            Watch { register, link: self.links.push(register, (id, place)), cursor: *cursor }
         });
         let shards = BTreeSet::from_iter(keys.iter().map(|key| key.0)).into_iter().collect();
         self.watchers.insert(Watcher { account, watches: watches.collect(), shards, wait: None });
@@ -155,14 +152,14 @@ impl Watches {
         let account = self.watchers[id as usize].account;
         for place in 0..self.watchers[id as usize].watches.len() {
             let Watch { register, link, .. } = self.watchers[id as usize].watches[place];
-            let links = &mut self.links[register as usize];
-            links.swap_remove(link as usize);
-            if let Some(&(moved, place)) = links.get(link as usize) {
+            if let Some((moved, place)) = self.links.swap_remove(register, link) {
                 self.watchers[moved as usize].watches[place as usize].link = link;
-            } else if links.is_empty() {
-                links.shrink_to_fit();
             }
-            let payer = links.first().map_or(account, |it| self.watchers[it.0 as usize].account);
+            let payer = self
+                .links
+                .of(register)
+                .first()
+                .map_or(account, |it| self.watchers[it.0 as usize].account);
             self.tracker.release(register, payer);
         }
         let count = self.watchers.remove(id as usize).watches.len();
@@ -265,7 +262,7 @@ impl Watches {
         result: &Result<Option<Record>, Failure>,
     ) {
         let (shard, cursor) = (self.tracker.shard_of(register), self.tracker.cursor(register));
-        for (id, place) in self.links.get(register as usize).cloned().unwrap_or_default() {
+        for (id, place) in SmallVec::<[Link; 2]>::from_slice(self.links.of(register)) {
             let Watcher { watches, wait: Some(wait), .. } = &mut self.watchers[id as usize] else {
                 continue;
             };

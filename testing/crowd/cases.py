@@ -8,6 +8,7 @@ from typing import Callable
 import deploys
 import logins
 import outages
+import saturation
 import shortages
 import size
 import targets
@@ -23,6 +24,8 @@ class Case:
     packets: int | None = size.packets(6000)
     # How many the load's connections are spread over.
     proxies: int = size.PROXIES
+    # If there are any, the load goes through so many instances of the library instead.
+    instances: int = 0
     # Changes to the usual load, for the whole case. See testing/workloads/customer.toml.
     load: dict = field(default_factory=dict)
     # Changes to it for the main phase. If there are several, they take turns of `turn_s`.
@@ -69,6 +72,11 @@ def outage(name, description, event):
 def deploy(name, description, target, during_moves):
     event = partial(deploys.restarts, during_moves=during_moves)
     return Case(name, description, target, least_s=20, event=event, apart=deploys.FIFTH)
+
+
+def saturated(name, description, event, load=saturation.LOAD, **more):
+    more |= {"proxies": 0, "instances": size.INSTANCES, "least_s": saturation.SECONDS}
+    return Case(name, description, targets.saturation, event=event, load=load, tail_s=0, **more)
 
 
 # Merchants from here on are usually idle, so all of a hot one's traffic is new.
@@ -145,6 +153,30 @@ _ALL = [
         partial(outages.slow, packets=size.packets(8000)),
     ),
     outage("node-flapping", "One node loses its packets in every other second", outages.flapping),
+    saturated(
+        "saturated",
+        "Instances with covers send too much from the start, and then a zone fails and returns",
+        saturation.and_an_outage,
+    ),
+    saturated(
+        "saturated-slowly",
+        "As saturated, but the load grows from the usual until the zone fails",
+        saturation.and_an_outage,
+        load={},
+        phases=saturation.RAMP,
+        turn_s=1,
+    ),
+    saturated(
+        "saturated-replies",
+        "As saturated, but packets to peers go ahead of those to clients",
+        partial(saturation.and_an_outage, peers_first=True),
+    ),
+    saturated(
+        "saturated-clients",
+        "As saturated, but it is the instances' own link that is full",
+        partial(saturation.and_an_outage, own_packets=size.packets(6000) * size.NODES),
+        packets=None,
+    ),
     Case("move", "Shards move to a new node", targets.calm, event=deploys.move),
     deploy(
         "deploy",

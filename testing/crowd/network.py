@@ -1,5 +1,6 @@
 """A loopback of our own, on which each node may send only so many packets a second."""
 
+import contextlib
 import ctypes
 import json
 import os
@@ -11,8 +12,9 @@ CLONE_NEWNET = 0x40000000
 PACKET_BYTES = 10_000
 BURST_PACKETS = 40
 UNLIMITED = 10_000_000
-# The cluster's 20 nodes, and two that a case may add.
-NODES = range(22)
+# The cluster's 20 nodes, two that a case may add, and one link that all the library's instances share.
+NODES = range(23)
+INSTANCES = NODES[-1]
 
 
 def gid(node):
@@ -48,6 +50,21 @@ class Network:
         shape = f"htb rate {bits}bit burst {burst} cburst {burst} quantum 60000"
         _tc(f"class replace dev {_device(node)} parent 1: classid 1:1 {shape}" for node in nodes)
 
+    def limit_instances(self, packets_per_s):
+        """Their queue holds a second's packets."""
+        self.limit(packets_per_s, [INSTANCES])
+        _tc([f"qdisc change dev {_device(INSTANCES)} parent 1:1 pfifo limit {packets_per_s or 5000}"])
+
+    @contextlib.contextmanager
+    def put_last(self, ports):
+        """What leaves these ports waits for all of its node's other packets, as in a fair queue."""
+        for device in map(_device, NODES[:-1]):
+            run("ip", "link", "set", device, "txqueuelen", 5000)
+            _tc([f"qdisc replace dev {device} parent 1:1 pfifo_fast"])
+        _nft(f"insert rule netdev narrow out tcp sport {_set(ports)} meta priority set 0:2")
+        yield
+        _tc(f"qdisc replace dev {_device(node)} parent 1:1 pfifo limit 5000" for node in NODES[:-1])
+
     def silence(self, nodes, ports):
         """Loses all that the nodes send, and all that is sent to them. They listen on `ports`."""
         _lose(f"meta skgid {_set(map(gid, nodes))}", f"tcp dport {_set(ports)}")
@@ -64,7 +81,7 @@ class Network:
     def queues(self):
         """For each node: the `packets` that it has sent, its `drops`, and `qlen` now waiting."""
         queues = json.loads(run("tc", "-s", "-j", "qdisc", "show"))
-        by_device = {queue["dev"]: queue for queue in queues if queue["kind"] == "pfifo"}
+        by_device = {queue["dev"]: queue for queue in queues if queue["kind"].startswith("pfifo")}
         return [by_device[_device(node)] for node in NODES]
 
 

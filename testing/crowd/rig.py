@@ -13,10 +13,12 @@ from pathlib import Path
 import cores
 import size
 from launcher import joined, spawn
+from network import INSTANCES, gid
 from servers import PATIENCE_S, TIED, Nodes, Proxies
 
 USUAL_LOAD = tomllib.loads((Path(__file__).parents[1] / "workloads" / "crowd.toml").read_text())
 WARMUP_S = 2
+RAMP_S = 10
 
 
 class WrongAnswer(Exception):
@@ -24,10 +26,11 @@ class WrongAnswer(Exception):
 
 
 class Rig:
-    def __init__(self, network, options, proxy_count):
+    def __init__(self, network, options, proxy_count, instances):
         self.network = network
         self.options = options
         self.proxy_count = proxy_count
+        self.instances = instances
         self.histories = []
         # Set once a case has disturbed it, since the proxies go on shunning nodes that were slow.
         self.is_spent = False
@@ -46,7 +49,7 @@ class Rig:
                 for name in ("pawl", "proxy_pawl", "bench")
             )
             self.network.limit(None)
-            self.nodes = stack.enter_context(Nodes(self.folder, pawl))
+            self.nodes = stack.enter_context(Nodes(self.folder, pawl, self.instances))
             with self._bench({}, "--preload", "--duration", 0, "--timeout", 30) as preload:
                 self.report_of(preload)
             proxies = Proxies(self.folder, proxy_pawl, self.nodes.dir, self.proxy_count)
@@ -59,7 +62,8 @@ class Rig:
         self.cleanup.__exit__(*error)
 
     def suits(self, case):
-        return not self.is_spent and case.proxies == self.proxy_count
+        crowd = self.proxy_count, self.instances
+        return not self.is_spent and (case.proxies, case.instances) == crowd
 
     def settle(self):
         """Waits until every node is ready, and the last queues have drained."""
@@ -81,8 +85,10 @@ class Rig:
     @contextlib.contextmanager
     def load(self, changes, seconds, *flags):
         """Sends the usual load with these changes. The block begins as the warm-up ends."""
-        way = ["--proxies", joined(self.proxies.addresses()), "--threads", size.LOAD_THREADS]
-        span = ["--warmup", WARMUP_S, "--duration", seconds]
+        way = ["--proxies", joined(self.proxies.addresses())]
+        if self.instances:
+            way = ["--instances", self.instances, "--ramp", RAMP_S]
+        span = ["--threads", size.LOAD_THREADS, "--warmup", WARMUP_S, "--duration", seconds]
         with self._bench(changes, *way, *span, *flags) as load:
             said = load.stderr.readline()
             if not said.startswith("measuring"):
@@ -112,12 +118,15 @@ class Rig:
         settings = size.load(USUAL_LOAD | changes).items()
         workload.write_text("".join(f"{name} = {_toml(value)}\n" for name, value in settings))
         self.histories.append(self.folder / f"{len(self.histories)}.history")
+        tied, own = TIED, cores.LOAD
+        if self.instances:
+            tied, own = [*TIED, "--regid", gid(INSTANCES), "--clear-groups"], cores.PROXIES + own
         command = [
-            *(*TIED, self.bench, "bench", "--yes", "--dir", self.nodes.dir, "--workload", workload),
+            *(*tied, self.bench, "bench", "--yes", "--dir", self.nodes.dir, "--workload", workload),
             *("--json", "--no-check", "--history", self.histories[-1], *flags),
         ]
         pipe = subprocess.PIPE
-        with spawn(command, cores.LOAD, stdout=pipe, stderr=pipe, text=True) as load:
+        with spawn(command, own, stdout=pipe, stderr=pipe, text=True) as load:
             try:
                 yield load
             finally:

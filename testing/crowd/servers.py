@@ -23,9 +23,12 @@ def zone(node):
 
 
 class Nodes(PawlNodes):
-    def __init__(self, folder, binary):
+    def __init__(self, folder, binary, instances):
         super().__init__(folder, base_port=7000, count=size.NODES)
         self.binary = binary
+        # So the instances keep covers, as ten times as many do under the limit on open files.
+        if instances:
+            self.node_flags = "--max-clients", round(instances * size.COVER_ROOM)
 
     def form(self):
         shards = 10 * size.NODES

@@ -8,6 +8,9 @@ NODES = 9 if IS_SMALL else 20
 PROXIES = 50 * NODES
 # Of each node's packets and load. With much less, the heartbeat alone would take a large part.
 NODE_SHARE = 0.5 if IS_SMALL else 1
+# Of the library, and the share of them that a node has room for.
+INSTANCES = round(200 * NODES * NODE_SHARE)
+COVER_ROOM = 0.7 if IS_SMALL else 0.6
 LOAD_THREADS = 2 if IS_SMALL else 8
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import size
 from figures import KINDS
+from rig import USUAL_LOAD
 
 
 def nothing_fails(result):
@@ -58,6 +59,20 @@ def shortage(result: dict) -> Iterator[dict]:
         served = result["summary"][kind]["completed_per_s"]
         share = served / result["load"]["workload"][f"{kind}s_per_s"]
         yield _line(f"At least 40% of the {kind}s are served", share >= 0.4, f"{share:.0%}")
+    yield _no_lease_lapses(result)
+
+
+def saturation(result: dict) -> Iterator[dict]:
+    main = _span(result, 0, result["main_s"])
+    for kind in KINDS:
+        usual = size.load(USUAL_LOAD)[f"{kind}s_per_s"]
+        served = [second[kind]["completed"] for second in main]
+        fewest = min(sum(served[at : at + 3]) / 3 for at in range(len(served) - 2))
+        target = f"The usual {usual:,} {kind}s a second are served in every 3 s"
+        yield _line(target, fewest >= usual, f"{fewest:,.0f} at worst")
+    p99_ms = result["summary"]["read"]["median_p99_ms"]
+    target = "Read p99 is under 250 ms in the median second"
+    yield _line(target, 0 < p99_ms < 250, f"{p99_ms:,.1f} ms")
     yield _no_lease_lapses(result)
 
 

@@ -120,6 +120,18 @@ fn nor_does_one_of_twenty_times() {
     assert!(failed == 0, "{failed} requests failed 3 s after the flood");
 }
 
+/// Most reads must be relayed while the zone is out, and its clients all dial when it returns.
+#[test]
+fn a_crowd_that_was_too_much_from_the_start_is_still_served_when_a_zone_fails_and_returns() {
+    let trial =
+        Trial { load: 3.0, clients: 4_000, full_percent: 80, ..Trial::of(Case::Saturated, 9) };
+    let run = play(trial);
+    for second in seconds(0..9).map(|at| run.over(at..at + 1)) {
+        assert!(second.reads.served.len() > 15_000 && second.writes.served.len() > 750);
+    }
+    assert_eq!(run.over(seconds(12..14)).failed(), 0);
+}
+
 #[test]
 fn a_stall_is_soon_forgotten() {
     let run = play(Trial::of(Case::Stall, 1));

@@ -40,6 +40,8 @@ struct Link {
     /// When it last failed, if that is since the node's last reply.
     broken_at: Option<Micros>,
     failures: u32,
+    /// When the first reply came after its last failure. An earlier request may have been lost.
+    mended_at: Micros,
     /// By the node's last store reply, for any shard.
     is_at_quota: bool,
 }
@@ -64,7 +66,9 @@ impl Choice {
 
     pub fn on_reply(&mut self, node: NodeId, round: RoundId, now: Micros) {
         let Some(link) = self.links.get_mut(usize::from(node)) else { return };
-        link.broken_at = None;
+        if link.broken_at.take().is_some() {
+            link.mended_at = now;
+        }
         self.peers.on_reply(node, round, now);
     }
 
@@ -150,6 +154,12 @@ impl Choice {
     /// Whether replies from `node` are still coming in, however old their requests.
     pub fn is_answering(&self, node: NodeId, now: Micros) -> bool {
         self.broken_at(node).is_none() && self.peers.is_answering(node, now)
+    }
+
+    /// Whether a request that left at this time, and has had no reply, is in a long queue.
+    pub fn is_on_its_way(&self, node: NodeId, sent_at: Micros, now: Micros) -> bool {
+        let link = &self.links[usize::from(node)];
+        link.broken_at.is_none() && link.mended_at <= sent_at && self.peers.is_backed_up(node, now)
     }
 
     /// A link that is in use fails again with each dial. An old failure may be of a restart that this

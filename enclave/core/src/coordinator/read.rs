@@ -28,6 +28,8 @@ pub(super) struct Read {
     /// The register's tag in this node's replica, if it was at rest, and that replica's digest.
     at_rest: Option<(Tag, Digest)>,
     asked: Voters,
+    /// Those that have not replied since they were last asked.
+    awaited: Voters,
     /// Those asked that the read is counting on: they have given a useful reply, or may yet.
     hopeful: Voters,
     /// Those to ask once this node's own replica has answered, last first.
@@ -50,6 +52,7 @@ impl Read {
             readings: Readings::default(),
             at_rest: None,
             asked: Voters::default(),
+            awaited: Voters::default(),
             hopeful: Voters::default(),
             planned: Route::new(),
             outstanding: 0,
@@ -137,18 +140,39 @@ impl Read {
         if self.timeouts <= TIMEOUTS_IN_A_QUEUE && self.is_only_queued(context) {
             return;
         }
-        let membership = context.membership;
-        let needs_only_a_value = !self.has_heard_a_replica(context)
-            && self.readings.verdict(membership) != Verdict::TooFew;
-        let wants_notaries = std::mem::replace(&mut self.hedged, true) && !needs_only_a_value;
-        for &node in if wants_notaries { membership.members() } else { membership.replicas() } {
-            self.ask(node, self.readings.settled_tag(), context);
-        }
+        self.hedge(context);
         let Some(finish) = &mut self.finish else { return };
         // Whoever outbid it has probably settled the register, and a proposal would disturb the next writer.
         self.has_looked_again = finish.is_pausing() && !self.has_looked_again;
         if !self.has_looked_again {
             finish.retry(context);
+        }
+    }
+
+    /// Behind long queues, it asks only the replicas that have none. Nor is it then a reason to finish a write.
+    fn hedge(&mut self, context: &mut Context) {
+        let membership = context.membership;
+        let is_coming = |node| {
+            self.awaited.contains(node) && context.is_on_its_way(node) && !context.is_absent(node)
+        };
+        let is_only_slow = self.awaited.iter().any(is_coming)
+            && membership.can_read(|node| self.readings.includes(node) || is_coming(node));
+        let needs_only_a_value = !self.has_heard_a_replica(context)
+            && self.readings.verdict(membership) != Verdict::TooFew;
+        let wants_notaries =
+            !is_only_slow && std::mem::replace(&mut self.hedged, true) && !needs_only_a_value;
+        for &node in if wants_notaries { membership.members() } else { membership.replicas() } {
+            let is_vain = match is_only_slow {
+                true => {
+                    self.asked.contains(node)
+                        || context.is_on_its_way(node)
+                        || context.is_absent(node)
+                }
+                false => self.awaited.contains(node) && context.is_on_its_way(node),
+            };
+            if !is_vain {
+                self.ask(node, self.readings.settled_tag(), context);
+            }
         }
     }
 
@@ -165,6 +189,7 @@ impl Read {
 
     fn hear(&mut self, reply: Reply, context: &Context) {
         self.outstanding = self.outstanding.saturating_sub(1);
+        self.awaited.remove(reply.from);
         if let Some((_, Answer::AtRest(reading, digest))) = &reply.answer {
             self.at_rest = Some((reading.exposed.firm, *digest));
         }
@@ -290,6 +315,7 @@ impl Read {
 
     fn ask(&mut self, node: NodeId, have: Tag, context: &mut Context) {
         self.asked.insert(node);
+        self.awaited.insert(node);
         self.outstanding = self.outstanding.min(u8::MAX - 1) + 1;
         let key = self.key.clone();
         let request = match self.at_rest {

@@ -19,6 +19,7 @@ pub(super) struct Reply {
 #[derive(Clone, Default, Hash)]
 pub(super) struct Retry {
     pub at: Micros,
+    began_at: Micros,
     interval: Micros,
     /// Since the round began.
     timeouts: u8,
@@ -82,7 +83,8 @@ impl Context<'_> {
         let members = if advice.is_all_well() { &[] } else { self.membership.members() };
         let pace = members.iter().map(|&node| advice.pace_between(me, node)).max();
         let interval = (interval + 2 * pace.unwrap_or(0)).min(INTERVAL);
-        *self.retry = Retry { at: self.now.saturating_add(interval), interval, timeouts: 0 };
+        let (at, began_at) = (self.now.saturating_add(interval), self.now);
+        *self.retry = Retry { at, began_at, interval, timeouts: 0 };
     }
 
     pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
@@ -106,7 +108,13 @@ impl Context<'_> {
     /// 8th and 16th timeouts none is taken to be waiting.
     pub fn is_queued_at(&self, node: NodeId) -> bool {
         let may_be_lost = self.retry.timeouts >= 4 && self.retry.timeouts.is_power_of_two();
-        !may_be_lost && self.shared.choice.is_answering(node, self.now)
+        self.is_on_its_way(node)
+            || (!may_be_lost && self.shared.choice.is_answering(node, self.now))
+    }
+
+    /// The same, where the queue is too long to leave any doubt.
+    pub fn is_on_its_way(&self, node: NodeId) -> bool {
+        self.shared.choice.is_on_its_way(node, self.retry.began_at, self.now)
     }
 
     pub fn tell_all(&mut self, message: &Message) {

@@ -19,6 +19,8 @@ use crate::{Breadth, Micros, NodeId};
 
 /// After this long, a node is dialled once although it is called away. The advice may be wrong.
 const LONGEST_DEFERRAL: Micros = 10 * MEMORY;
+/// A login costs as much as many reads, so a crowd lets its turns pass while nodes shed or its reads are slow.
+const MOST_TURNS_MISSED: Micros = 3;
 const SHORTEST_REVIEW: Micros = 5 * MEMORY;
 
 #[derive(Clone)]
@@ -45,7 +47,7 @@ pub(super) struct Dials {
     has_asked: bool,
     /// Since the last review.
     was_busy: bool,
-    /// The last review found room to make up the quorums that have lost a node.
+    /// The last review found room, and no pressure, to make up the quorums that have lost a node.
     may_replace: bool,
 }
 
@@ -138,7 +140,8 @@ impl Dials {
             self.review_at = Some(now + BRIEF_WAIT);
             return;
         }
-        self.may_replace = self.allowed(nodes).0 >= Breadth::Quorums;
+        let is_calm = nodes.connected().all(|node| nodes.peers.advice.of(node).pressure == 0);
+        self.may_replace = is_calm && self.allowed(nodes).0 >= Breadth::Quorums;
         self.fit_breadth(map, nodes, now);
         // One that is not being dialled would stay lost for ever.
         self.lost.retain(|node, _| self.wanted.contains(node));
@@ -150,8 +153,13 @@ impl Dials {
     pub fn take_due(&mut self, nodes: &mut Nodes, now: Micros) -> Option<(NodeId, u32)> {
         loop {
             let (node, due_at) = self.next_dial(nodes, now).filter(|&(_, due_at)| due_at <= now)?;
+            let condition = nodes.peers.advice.of(node);
+            let is_costly = nodes.was_slow() || condition.shed_percent() > 0;
+            let can_wait = is_costly && !self.is_short(nodes, now);
+            let deferral = if can_wait { MOST_TURNS_MISSED * nodes.dial_window } else { 0 };
+            let deferral = deferral.max(if condition.is_away { LONGEST_DEFERRAL } else { 0 });
             let dial = self.waiting.get_mut(&node).expect("it is waiting");
-            if nodes.peers.advice.of(node).is_away && now < dial.wanted_at + LONGEST_DEFERRAL {
+            if now < dial.wanted_at + deferral {
                 dial.earliest = now + INTERVAL;
                 dial.turn = dial.earliest + nodes.draw_below(nodes.dial_window);
                 continue;

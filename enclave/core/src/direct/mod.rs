@@ -2,7 +2,7 @@
 //!
 //! It asks a read quorum of replicas at once, and another replica if one is late, so no node can
 //! hold it up. Only replies to that one read count, and nothing is cached. Whatever else there is
-//! to do, it hands to a node to coordinate.
+//! to do, it hands to a node to coordinate. So it does with a crowd's reads when packets are scarce.
 
 mod call;
 mod cover;
@@ -97,13 +97,13 @@ pub struct DirectCounts {
     pub peeked: u64,
     /// Rounds of reading that were handed to a node, because the replicas' replies gave no answer.
     pub relayed: u64,
-    /// Rounds of reading that were sent through another node, because the replicas were busy.
+    /// Rounds of reading that were sent through one node, because the replicas were busy or slow.
     pub diverted: u64,
     /// Requests that were refused without being sent, because no node had room.
     pub shed: u64,
     /// Reads that joined another read's round.
     pub shared: u64,
-    /// Rounds of reading that waited to begin, because their key had enough under way.
+    /// Rounds of reading that waited to begin, for their batch or because their key had enough under way.
     pub held: u64,
     /// Second replies from replicas that had met a write.
     pub follow_ups: u64,
@@ -489,7 +489,14 @@ impl DirectClient {
     }
 
     fn begin_or_queue(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
+        let batch_at = self.batch_at(&self.tasks[slot].0, now);
         let task = &mut self.tasks[slot].0;
+        if let Some((key, until)) = task.read_key().zip(batch_at) {
+            self.counts.held += 1;
+            self.rounds.on_held(key, task.id);
+            (task.stage, task.is_batched) = (Stage::Held(until), true);
+            return self.apply(slot, now, out, |_, _| None);
+        }
         let admission = &mut self.admissions[task.kind()];
         if admission.admit_at_once(task.shard, now) {
             return self.begin(slot, now, out);
@@ -497,6 +504,14 @@ impl DirectClient {
         task.stage = Stage::Queued(admission.push(task.shard, task.id, now));
         task.read_key().into_iter().for_each(|key| self.rounds.on_held(key, task.id));
         self.apply(slot, now, out, |_, _| None);
+    }
+
+    /// Until when a read waits for others to leave with. One that is to be shed is not kept waiting for that.
+    fn batch_at(&self, task: &Task, now: Micros) -> Option<Micros> {
+        let until = task.read_key().and(self.nodes.hold(now - task.age(now), now))?;
+        let (shard, is_behind) = (task.shard, self.is_behind(task.kind(), now));
+        let way = self.nodes.choose_way(shard, &self.memberships[shard], false, is_behind, now);
+        (!way.is_shut).then_some(until)
     }
 
     fn begin(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
@@ -559,6 +574,7 @@ impl DirectClient {
         if had_begun {
             self.admissions[task.kind()].on_ended(shard);
         }
+        task.sent_at.into_iter().for_each(|sent_at| nodes.batching.on_ended(sent_at, now));
         task.relayed_read().map(|key| relayed.remove(key));
         let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
         self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));

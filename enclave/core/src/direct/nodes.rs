@@ -8,13 +8,17 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Ask, Call, CallId, Calls, MAX_LISTINGS, SOUNDING, ShardMap, cover};
-use crate::timing::{DEADLINE, Draw, INTERVAL, MEMORY, Peers, Welcome, is_due};
+use crate::timing::{
+    BRIEF_WAIT, Batching, DEADLINE, Draw, INTERVAL, MEMORY, Peers, Welcome, is_due,
+};
 use crate::{
     Advice, Breadth, Key, Membership, MembershipNumber, Micros, NodeId, RackId, Room, ShardId,
 };
 
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
+/// One batch in so many goes to the replicas, since it may be only the relays that are slow.
+const BATCHES_PER_RETRIAL: u64 = 16;
 /// A relay takes at most this many times an even share of the reads that look for one. Otherwise the whole
 /// crowd would fall on the last node with room, before any of them had heard that it had none left.
 const MOST_RELAY_SHARES: usize = 3;
@@ -26,6 +30,9 @@ type Few = SmallVec<[NodeId; 8]>;
 #[derive(Clone)]
 pub(super) struct Nodes {
     pub peers: Peers,
+    pub batching: Batching,
+    /// The node that has been given a read that has yet to leave. The rest of its batch go there too.
+    pub courier: Option<NodeId>,
     /// Indexed by node.
     all: Vec<Node>,
     /// Indexed by node: its rack, if it is a member of any shard. One that is not may have been retired.
@@ -75,12 +82,12 @@ pub(super) enum Fault {
 }
 
 /// How a read is to reach its shard.
-pub(super) enum Way {
-    Direct,
-    /// This node has more room than the replicas, and shares its rounds among all who ask it.
-    Through(NodeId),
+#[derive(Default)]
+pub(super) struct Way {
+    /// A relay takes one packet where peeks take two, and its node shares packets and rounds among all who ask it.
+    pub through: Option<NodeId>,
     /// Nobody has room. A refusal would cost a node as much as an answer, so the client makes it.
-    HeldBack,
+    pub is_shut: bool,
 }
 
 impl Nodes {
@@ -89,6 +96,8 @@ impl Nodes {
         peers.is_quiet = true;
         Nodes {
             peers,
+            batching: Batching::default(),
+            courier: None,
             all: Vec::new(),
             racks: Vec::new(),
             advised_at: None,
@@ -174,6 +183,7 @@ impl Nodes {
     pub fn on_disconnected(&mut self, node: NodeId) {
         self.all.get_mut(usize::from(node)).map(std::mem::take);
         self.peers.forget(node);
+        self.courier = None;
         self.quorums.clear();
     }
 
@@ -186,9 +196,13 @@ impl Nodes {
     }
 
     /// Only a peek is answered at once, so only a peek shows whether a node is alive or gets advice about the
-    /// others. A node that owes one, or has just been asked, needs no other.
+    /// others. A node that owes one, or has just been asked, needs no other. Where packets are scarce,
+    /// a crowd's soundings would otherwise outnumber its reads.
     pub fn sound(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
-        if !self.peers.owes_a_reply(node) && self.peers.unasked_for(node, now) >= INTERVAL {
+        let is_scarce =
+            self.is_of_a_crowd() && (self.peers.advice.of(node).pressure > 0 || self.pace(now) > 0);
+        let gap = if is_scarce { BRIEF_WAIT } else { INTERVAL };
+        if !self.peers.owes_a_reply(node) && self.peers.unasked_for(node, now) >= gap {
             self.on_peek(node, SOUNDING, now);
             self.in_touch_at = now;
             // The empty key is of the first shard, and no membership of that is newer than this one.
@@ -326,7 +340,7 @@ impl Nodes {
             && !self.all[usize::from(node)].has_answered_accusers
     }
 
-    /// Only pressure turns a read aside. Any other fault is for the read itself to find.
+    /// Only pressure or slowness turns a read aside. Any other fault is for the read itself to find.
     ///
     /// A share alone bounds no queue until the nodes have found the right one, and never if the caller has a
     /// backlog, since each refusal then brings the next request at once. So a client that `is_behind` sends
@@ -339,38 +353,102 @@ impl Nodes {
         is_behind: bool,
         now: Micros,
     ) -> Way {
-        if self.peers.advice.is_all_well() || !self.peers.is_quiet {
-            return Way::Direct;
+        let is_a_batch =
+            self.pace(now) > 0 && !self.luck(u64::MAX / 2).is_multiple_of(BATCHES_PER_RETRIAL);
+        if (self.peers.advice.is_all_well() && !is_a_batch) || !self.peers.is_quiet {
+            return Way::default();
         }
         let draw = if is_write { self.draw().for_a_write() } else { self.draw() };
         let draw = if is_behind { draw.when_behind() } else { draw };
-        let welcome = |node| self.peers.advice.of(node).welcome(draw);
-        let is_up = |node| membership.is_replica(node) && self.is_promising(node, now);
-        // If too few replicas seem to be up, the read will try the others too.
-        let needs_all = !membership.is_read_quorum(is_up);
-        let has_quorum = |worst: &Welcome| {
-            let is_asked = |node| is_up(node) || (needs_all && membership.is_replica(node));
-            membership.is_read_quorum(|node| is_asked(node) && welcome(node) <= *worst)
+        let direct = self.welcome_of_a_quorum(membership, draw, |it| self.is_promising(it, now));
+        if direct == Some(Welcome::Gladly) && !is_a_batch {
+            return Way::default();
+        }
+        let advice = &self.peers.advice;
+        let is_hot = advice.is_hot(shard);
+        // Once most replicas shed, a relay takes so long that TCP's acknowledgement costs what was saved.
+        let shedding = membership.replicas().iter().filter(|&&it| advice.of(it).shed_percent() > 0);
+        let most_shed = 2 * shedding.count() > membership.replicas().len();
+        let is_relay_best = match direct {
+            Some(_) => is_a_batch || !(is_hot || most_shed),
+            None => self.is_quorum_out_of_reach(membership, now),
         };
-        let direct =
-            [Welcome::Gladly, Welcome::IfNeedBe, Welcome::Not].into_iter().find(has_quorum);
-        // A relay costs a hop, which pays only if it has many reads to share a round among.
-        let is_bearable =
-            if self.peers.advice.is_hot(shard) { Welcome::Gladly } else { Welcome::IfNeedBe };
-        let Some(direct) = direct.filter(|&direct| direct > is_bearable) else {
-            return Way::Direct;
-        };
+        let courier = (is_relay_best && !is_write && self.is_of_a_crowd())
+            .then(|| {
+                self.courier
+                    .filter(|_| is_a_batch)
+                    .or_else(|| self.choose_courier(membership, draw, now))
+            })
+            .flatten();
+        // If too few replicas seem to be up, the others will be tried too.
+        let of_replicas = (direct.filter(|_| courier.is_none()))
+            .or_else(|| {
+                self.welcome_of_a_quorum(membership, draw, |it| !self.peers.is_away(it, now))
+            })
+            .or_else(|| self.welcome_of_a_quorum(membership, draw, |_| true));
+        let welcome = of_replicas.max(courier.map(|node| advice.of(node).welcome(draw)));
+        // A node that is no replica has to ask two, which pays only if it has many reads to share a round among.
+        let bearable = if is_hot { Welcome::Gladly } else { Welcome::IfNeedBe };
+        match (welcome > Some(bearable)).then(|| self.choose_one_with_room(draw, now)).flatten() {
+            None => Way { through: courier, is_shut: welcome == Some(Welcome::Not) },
+            through => Way { through, is_shut: false },
+        }
+    }
+
+    /// The best that some read quorum of these replicas would give.
+    fn welcome_of_a_quorum(
+        &self,
+        membership: &Membership,
+        draw: Draw,
+        may_ask: impl Fn(NodeId) -> bool,
+    ) -> Option<Welcome> {
+        [Welcome::Gladly, Welcome::IfNeedBe, Welcome::Not].into_iter().find(|&worst| {
+            membership.is_read_quorum(|node| {
+                membership.is_replica(node)
+                    && may_ask(node)
+                    && self.peers.advice.of(node).welcome(draw) <= worst
+            })
+        })
+    }
+
+    fn choose_one_with_room(&self, draw: Draw, now: Micros) -> Option<NodeId> {
         let has_room = |&node: &NodeId| {
             let is_prompt = self.is_promising(node, now) && !self.peers.is_late(node, now);
-            is_prompt && self.is_in_use(node) && welcome(node) == Welcome::Gladly
+            let welcome = self.peers.advice.of(node).welcome(draw);
+            is_prompt && self.is_in_use(node) && welcome == Welcome::Gladly
         };
         let relays = SmallVec::<[_; 32]>::from_iter(self.connected().filter(has_room));
         let shares = relays.len().max(self.connected().count().div_ceil(MOST_RELAY_SHARES));
-        match relays.get(self.luck(u64::MAX) as usize % shares.max(1)) {
-            Some(&node) => Way::Through(node),
-            None if direct == Welcome::Not => Way::HeldBack,
-            None => Way::Direct,
-        }
+        relays.get(self.luck(u64::MAX) as usize % shares.max(1)).copied()
+    }
+
+    /// A replica if there is one, since it has only one other to ask.
+    fn choose_courier(&self, membership: &Membership, draw: Draw, now: Micros) -> Option<NodeId> {
+        let is_fit = |&node: &NodeId| self.is_promising(node, now) && self.is_in_use(node);
+        let best = |nodes: &mut dyn Iterator<Item = NodeId>| {
+            let ranked = self.rank(nodes.filter(is_fit), |node| !membership.contains(node), now);
+            ranked
+                .into_iter()
+                .min_by_key(|&it| self.peers.advice.of(it).welcome(draw) == Welcome::Not)
+        };
+        best(&mut membership.replicas().iter().copied()).or_else(|| best(&mut self.connected()))
+    }
+
+    fn is_of_a_crowd(&self) -> bool {
+        self.peers.is_quiet && self.dial_window > 0
+    }
+
+    /// The least time between two batches of reads.
+    pub fn pace(&self, now: Micros) -> Micros {
+        if self.is_of_a_crowd() { self.batching.pace(now) } else { 0 }
+    }
+
+    pub fn was_slow(&self) -> bool {
+        self.is_of_a_crowd() && self.batching.was_slow()
+    }
+
+    pub fn hold(&self, came_at: Micros, now: Micros) -> Option<Micros> {
+        self.batching.hold(came_at, now).filter(|_| self.is_of_a_crowd())
     }
 
     /// Lower is better. A refusal is worse than any slowness. The two ends of a cut call each other away, so
@@ -444,6 +522,7 @@ impl Nodes {
     /// way, and share their packets.
     pub fn draw_again(&mut self) {
         self.quorums.clear();
+        self.courier = None;
         self.random = xxh3_64(&self.random.to_le_bytes());
         self.all.iter_mut().for_each(|it| it.backlog = it.unanswered.len() as u64);
     }

@@ -266,6 +266,7 @@ impl Relay {
             let for_distance = context.deadline.saturating_sub(DEADLINE) / 2;
             let for_distance = if copy.is_write() { for_distance } else { for_distance / 3 };
             wait = (patience << self.awaited.iter().count().min(3)) + for_distance;
+            wait += 2 * context.nodes.pace(context.now);
             self.awaited.insert(node);
             self.copies += 1;
             context.call(node, Ask::Run(copy));

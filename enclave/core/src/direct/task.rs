@@ -26,7 +26,7 @@ const PLAIN_WRITE_OVERTIME: Micros = 2 * INTERVAL;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
-    /// Its key has enough rounds under way. It waits for one to end, but no longer than until then.
+    /// It waits for its batch, or for one of its key's rounds to end, but no longer than until then.
     Held(Micros),
     /// Its shard has enough under way. It is refused at this time unless it has been admitted.
     Queued(Micros),
@@ -41,6 +41,10 @@ pub(super) struct Task {
     pub tickets: SmallVec<[Ticket; 1]>,
     started: Micros,
     pub stage: Stage,
+    /// It was let through, and has then waited for other reads.
+    pub is_batched: bool,
+    /// When its first calls left, if it is a read.
+    pub sent_at: Option<Micros>,
     longest_wait: Micros,
     /// When to look whether the node that has its listing is still alive.
     watch_at: Micros,
@@ -74,6 +78,8 @@ impl Task {
             tickets: [ticket].into(),
             started: now,
             stage: Stage::Held(now),
+            is_batched: false,
+            sent_at: None,
             longest_wait: deadline + if is_plain_write { PLAIN_WRITE_OVERTIME } else { 0 },
             watch_at: now.saturating_add(DEADLINE / 2),
             operation,
@@ -108,19 +114,20 @@ impl Task {
             ),
         ) {
             _ if context.is_outdated() => return Some(Outcome::Failed(Failure::NoQuorum)),
-            (_, Way::HeldBack) => {
+            (_, Way { is_shut: true, .. }) if !self.is_batched => {
                 context.counts.shed += self.tickets.len() as u64;
                 return Some(Outcome::Failed(Failure::Overloaded));
             }
-            (Operation::Read { .. }, Way::Through(node)) => {
+            (Operation::Read { .. }, Way { through: Some(node), .. }) => {
+                context.nodes.courier = Some(node);
                 context.counts.diverted += 1;
                 let relay = Relay::begin(self.operation.clone(), Some(node), context);
                 self.relay = Some(Box::new(relay));
             }
             // It would only wait for a replica that is away, and then be relayed.
-            (Operation::Read { .. }, Way::Direct)
+            (Operation::Read { .. }, _)
                 if context.nodes.is_quorum_out_of_reach(context.membership, context.now) => {}
-            (Operation::Read { key }, Way::Direct) => {
+            (Operation::Read { key }, _) => {
                 self.peek = Some(Peek::for_a_read(key.clone(), context))
             }
             (Operation::Write(write), _) => {
@@ -143,6 +150,10 @@ impl Task {
                 self.peek = Some(Peek::before_a_write(write.key.clone(), coordinator, context));
             }
             _ => {}
+        }
+        if self.read_key().is_some() {
+            self.sent_at = Some(context.now);
+            context.nodes.batching.on_sent(context.deadline, context.now);
         }
         None
     }

@@ -6,16 +6,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::pressure::BEARABLE;
 use super::{GRANULE, INTERVAL, MEMORY, Micros, Room, TARGET};
 use crate::{NodeId, ShardId};
 
 /// Fewer clients may all dial at once. Counting in steps also keeps the advice from changing with each.
-const CROWD_STEP: u64 = 256;
+pub(super) const CROWD_STEP: u64 = 256;
 /// A crowd that dials a node gives it a login this often.
 const LOGIN_PACE: Micros = 2 * GRANULE;
 /// Logins at that pace take most of a narrow link, and a small crowd loses little by taking longer.
 const SHORTEST_WINDOW: Micros = 3 * MEMORY;
+/// A write waits for a packet six times, and a relayed read twice. TCP acknowledges a request in a packet of its
+/// own if the reply takes 40 ms.
+const LONGEST_PACE: Micros = 3 * TARGET;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Advice {
@@ -138,14 +140,11 @@ impl Condition {
 
     /// A second packet that joined the same queue would arrive little sooner than if it had waited.
     /// Waiting longer than that slows writes and their readers, which pays only while requests are shed.
-    ///
-    /// A surge is shed once its queue is unbearable. So a longer one that sheds nothing may be only a network
-    /// that has slowed, and waiting as long again at each hop would use up a write's time.
     pub(super) fn pace(self) -> Micros {
         if self.shed_percent() > 0 {
-            return self.queue().max(BEARABLE);
+            return LONGEST_PACE;
         }
-        let full = self.queue().clamp(TARGET, BEARABLE);
+        let full = self.queue().clamp(TARGET, LONGEST_PACE);
         full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
     }
 
@@ -160,7 +159,7 @@ impl Condition {
 
 impl Draw {
     /// Only a node that sheds over a third turns this away. The hedges after a stall seldom bring that about.
-    const FLOODED: u8 = Condition::FULL / 3;
+    pub const FLOODED: u8 = Condition::FULL / 3;
 
     pub fn of(random: u64) -> Draw {
         Draw((random % u64::from(Condition::FULL)) as u8)
@@ -187,7 +186,7 @@ mod tests {
     fn a_delay_that_sheds_nothing_leaves_a_distant_write_its_time() {
         let slowed = Condition { pressure: Condition::FULL, is_away: false, queue_ms: 100 };
         assert!(5 * 240_000 + 6 * slowed.pace() < DEADLINE);
-        assert_eq!(Condition { pressure: Condition::FULL + 1, ..slowed }.pace(), slowed.queue());
+        assert_eq!(Condition { pressure: Condition::FULL + 1, ..slowed }.pace(), LONGEST_PACE);
     }
 
     #[test]

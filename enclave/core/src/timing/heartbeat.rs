@@ -18,7 +18,7 @@
 //! Silence is counted in beats that this node has made, so a pause of its own, however long, counts
 //! as one beat against its peers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::iter::repeat_n;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -80,7 +80,8 @@ pub struct Heartbeat {
     hot_shard: Option<ShardId>,
     /// Of the round trips since the last beat, by how little one was longer than its path's quickest.
     least_delay: Option<Micros>,
-    beat_at: Micros,
+    /// When it made its last beats, newest first.
+    beat_times: VecDeque<Micros>,
     /// When this process last went on after being held up. A probe from before then has not timed a queue.
     woke_at: Micros,
 }
@@ -177,7 +178,7 @@ impl Heartbeat {
             room: Room::default(),
             hot_shard: None,
             least_delay: None,
-            beat_at: 0,
+            beat_times: VecDeque::from([0]),
             woke_at: 0,
         }
     }
@@ -342,15 +343,20 @@ impl Heartbeat {
     pub fn on_echo(&mut self, from: NodeId, echo: Probe, now: Micros) {
         self.on_answer(from);
         self.notice_pause(now);
-        let is_timed = echo.sent_at >= self.woke_at;
+        let has_paused = echo.sent_at < self.woke_at;
+        let beats = self.beat_times.iter().take_while(|&&at| at > echo.sent_at).count() as Beats;
         let Some(peer) = self.note(from, echo) else { return };
         peer.echoed = echo.sent_at;
-        if !is_timed {
+        let took =
+            if has_paused { beats.saturating_sub(1) * BEAT } else { now.abs_diff(echo.sent_at) };
+        if !has_paused {
+            peer.quickest[0] = peer.quickest[0].min(took);
+        }
+        let delay = took.saturating_sub(peer.quickest[0].min(peer.quickest[1]));
+        // Beats are too coarse to time a short queue. But on a busy machine every probe in a long one meets a pause.
+        if has_paused && delay < 2 * BEAT {
             return;
         }
-        let took = now.abs_diff(echo.sent_at);
-        peer.quickest[0] = peer.quickest[0].min(took);
-        let delay = took - peer.quickest[0].min(peer.quickest[1]);
         self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
     }
 
@@ -383,7 +389,9 @@ impl Heartbeat {
 
     pub fn beat(&mut self, load: Load, time: Micros) -> Beat {
         self.notice_pause(time);
-        (self.beats, self.beat_at) = (self.beats + 1, time);
+        self.beats += 1;
+        self.beat_times.truncate(GONE as usize);
+        self.beat_times.push_front(time);
         let now = self.beats;
         let before = self.condition();
         let unechoed = self.unechoed_delay(time);
@@ -483,7 +491,7 @@ impl Heartbeat {
     }
 
     fn notice_pause(&mut self, now: Micros) {
-        if now.abs_diff(self.beat_at) > BEAT + TARGET {
+        if now.abs_diff(self.beat_times[0]) > BEAT + TARGET {
             self.woke_at = now;
         }
     }
@@ -657,12 +665,34 @@ mod tests {
         (0..100).for_each(|_| beat(node, 50, true));
         (0..2).for_each(|_| beat(node, 400, false));
         assert_eq!(shedding(node), 20);
-        let (now, echo) = (node.beat_at, Probe { sent_at: node.beat_at, ..Probe::default() });
+        let (now, echo) =
+            (node.beat_times[0], Probe { sent_at: node.beat_times[0], ..Probe::default() });
         node.on_echo(7, echo, now);
         assert_eq!((shedding(node), node.advice().of(7)), (19, Condition::default()));
         // That echo was prompt, so it was only a stall.
         beat(node, 400, true);
         assert_eq!(shedding(node), 0);
+    }
+
+    #[test]
+    fn a_node_that_is_often_held_up_sees_a_long_queue_but_takes_no_pause_for_one() {
+        let is_busy = |queue_beats: usize, pause: Micros| {
+            let (node, mut sent, mut time) = (&mut cluster(20).remove(0), Vec::new(), 0);
+            node.on_echo(1, Probe::default(), 0);
+            for beat in 0..40_usize {
+                time += if beat % 3 == 0 { BEAT + pause } else { BEAT };
+                if let Some(earlier) = beat.checked_sub(queue_beats) {
+                    node.on_echo(1, sent[earlier], time);
+                }
+                sent.push(node.beat(Load::default(), time).probe);
+                if queue_beats == 1 && beat % 3 != 2 {
+                    node.on_echo(1, sent[beat], time);
+                }
+            }
+            node.advice().of(0).pressure > 0
+        };
+        assert!(is_busy(12, 2 * TARGET));
+        assert!(!is_busy(1, MEMORY));
     }
 
     #[test]

@@ -8,12 +8,14 @@
 //! | When is a reply late, and a node silent? | [`Peers`], by RFC 6298 |
 //! | May another node be asked as well? | [`Budget`] |
 //! | How much may be under way at once? | [`Admission`], by Little's law |
+//! | How often may a client of a crowd send? | [`Batching`], by Nagle's rule |
 //! | Which nodes are gone, and which are busy? | [`Heartbeat`], whose findings are [`Advice`] |
 //! | How busy is this node? | `Pressure`, by CoDel's test for a standing queue |
 //! | How many connections may a client keep? | [`Room`] |
 
 mod admission;
 mod advice;
+mod batching;
 mod budget;
 mod heartbeat;
 mod peers;
@@ -24,6 +26,7 @@ mod round_trip;
 pub(crate) use self::admission::Admission;
 pub use self::advice::{Advice, Condition};
 pub(crate) use self::advice::{Draw, Welcome};
+pub(crate) use self::batching::Batching;
 pub(crate) use self::budget::Budget;
 pub use self::heartbeat::{Beat, Heartbeat, Probe};
 pub(crate) use self::peers::Peers;

@@ -12,6 +12,8 @@ type RequestId = u128;
 
 /// A reply from a busy node may wait for a whole write, each of whose messages waits for a packet.
 const PACED_HOPS: Micros = 10;
+/// A node that owes no more replies than this may only have lost the requests.
+const FEW_OWED: u32 = 16;
 
 #[derive(Clone, Default)]
 pub(crate) struct Peers {
@@ -34,6 +36,8 @@ struct Peer {
     /// The last request, until it is answered, and since when the node has owed one and been silent.
     /// A connection keeps its order, so with that reply the node has answered everything.
     owed: Option<(RequestId, Micros)>,
+    /// How many replies it owes, and how many of those are to requests that left after the timed one.
+    backlog: [u32; 2],
     asked_at: Micros,
     heard_at: Micros,
 }
@@ -42,7 +46,11 @@ impl Peers {
     /// Only for a request that is answered at once, and not after a flush or a round of its own.
     pub fn on_request(&mut self, node: NodeId, id: RequestId, now: Micros) {
         let peer = self.entry(node);
-        peer.timed.take_if(|&mut (_, at)| now.abs_diff(at) >= DEADLINE);
+        if peer.timed.take_if(|&mut (_, at)| now.abs_diff(at) >= DEADLINE).is_some() {
+            peer.round_trip.last = DEADLINE;
+        }
+        peer.backlog = peer.backlog.map(|count| count.saturating_add(1));
+        peer.backlog[1] *= u32::from(peer.timed.is_some());
         peer.timed.get_or_insert((id, now));
         peer.owed = Some((id, peer.owed.map_or(now, |(_, since)| since)));
         peer.asked_at = now;
@@ -52,8 +60,11 @@ impl Peers {
         let peer = self.entry(node);
         peer.heard_at = now;
         peer.owed = peer.owed.filter(|&(last, _)| last != id).map(|(last, _)| (last, now));
+        peer.backlog[0] = peer.owed.map_or(0, |_| peer.backlog[0].saturating_sub(1));
         let timed = peer.timed.take_if(|(timed, _)| *timed == id || peer.owed.is_none());
         if let Some((_, sent_at)) = timed.filter(|&(timed, _)| timed == id) {
+            // Any that left earlier have been lost.
+            peer.backlog[0] = peer.backlog[0].min(peer.backlog[1]);
             peer.round_trip.record(now.abs_diff(sent_at));
             self.newest = self.newest.max(Some((sent_at, now.abs_diff(sent_at))));
         }
@@ -113,6 +124,13 @@ impl Peers {
     /// Whether replies are still coming in, however old their requests.
     pub fn is_answering(&self, node: NodeId, now: Micros) -> bool {
         self.quiet_for(node, now) < self.patience(node).min(INTERVAL)
+    }
+
+    /// Whether it is slow, and owes so many replies that it has a queue, and has not just lost a request.
+    pub fn is_backed_up(&self, node: NodeId, now: Micros) -> bool {
+        let Peer { backlog, timed, round_trip, .. } = self.of(node);
+        let waited = timed.map_or(0, |(_, sent_at)| now.abs_diff(sent_at));
+        backlog[0] > FEW_OWED && waited.max(round_trip.last) >= INTERVAL
     }
 
     pub fn quiet_for(&self, node: NodeId, now: Micros) -> Micros {

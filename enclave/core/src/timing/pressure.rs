@@ -7,8 +7,11 @@
 //! remedies harm nobody: messages share packets, and reads go by other nodes. Only when those are spent
 //! are clients told to hold requests back, and then no more than the *surge*, which is the load beyond
 //! what this node has carried with ease. So a network that has merely slowed costs no request.
+//!
+//! But what a node can carry may fall. So one whose queue stands at [`SWAMPED`] forgets what it has carried.
 
-use super::{BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, Room, TARGET};
+use super::advice::{CROWD_STEP, Draw};
+use super::{BEAT, BRIEF_WAIT, Condition, INTERVAL, MEMORY, Micros, Room, TARGET};
 use crate::ShardId;
 
 /// Clients have heard of a rise by then, and acted on it.
@@ -16,13 +19,17 @@ const ADVICE_LAG: Micros = 3 * INTERVAL;
 /// How long a calm takes to undo the whole of a node's business. Shedding takes twice as long.
 const EASING: Micros = 3 * MEMORY;
 /// No node begins to shed for a shorter queue.
-pub(super) const BEARABLE: Micros = BEAT;
-/// Any node can carry this many arrivals in a beat, though it may never have been given them.
+const BEARABLE: Micros = BEAT;
+/// A write cannot end in time if each of its round trips is delayed by so much.
+const SWAMPED: Micros = 10 * BEARABLE;
+/// A node is taken to carry this many arrivals in a beat, though it may never have been given them.
 const FEW: f32 = 25.0;
 /// Once its messages share packets, a node can take this much more than it has carried with ease.
 const HEADROOM: f32 = 4.0 / 3.0;
 /// So many times the load that was carried with ease leave no doubt about a queue's cause.
 const FLOOD: f32 = 2.0;
+/// A flood is at first cut to so many times that load, which shared packets and relays can carry.
+const FIRST_CUT: f32 = 2.5;
 /// What a stall has held up, and the hedges that a queue has caused, arrive within this time.
 const AFTERMATH: Micros = 2 * INTERVAL;
 
@@ -31,14 +38,22 @@ const AFTERMATH: Micros = 2 * INTERVAL;
 pub struct Load {
     /// See [`hot_shard`].
     pub hot_shard: Option<ShardId>,
-    /// The least time that its clients' input waited to be read.
+    /// The least time that its clients' input waited to be read, or their replies to be delivered.
     pub least_wait: Micros,
-    /// How many times it found requests in a client's input.
+    /// See [`Load::arrivals_of`].
     pub arrivals: u64,
     pub clients: u64,
     pub room: Room,
     /// It is recovering or stopping, so clients should go elsewhere.
     pub is_unready: bool,
+}
+
+impl Load {
+    /// What it counts for that requests were found in a client's input. Each of the library's `relays` counts
+    /// like a quorum of peeks, so that a load does not seem to fall when its clients save packets.
+    pub fn arrivals_of(relays: u64) -> u64 {
+        (2 * relays).max(1)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -53,6 +68,8 @@ pub(super) struct Pressure {
     /// The least delay in each of the last beats that had a sample, newest first.
     leasts: [Micros; (INTERVAL / BEAT) as usize],
     standing: Micros,
+    /// For how long no delay has been under [`SWAMPED`].
+    swamped: Micros,
     /// For how long the queue has been too short to make the node busy, and too short to shed for.
     calm: [Micros; 2],
     /// How long the clients still need to act on the last cut.
@@ -63,6 +80,8 @@ pub(super) struct Pressure {
     last_arrivals: f32,
     arrivals: f32,
     carried: f32,
+    /// The share of [`FEW`] that a crowd has lately shown this node to lack.
+    doubt: f32,
 }
 
 impl Pressure {
@@ -75,6 +94,7 @@ impl Pressure {
         let sustained = arrivals.min(std::mem::replace(&mut self.last_arrivals, arrivals));
         self.arrivals += (arrivals - self.arrivals) * beat_in(BRIEF_WAIT);
         self.lag = self.lag.saturating_sub(BEAT);
+        self.swamped += self.swamped.min(BEAT);
         self.follow_aftermath(least_delay.unwrap_or(unechoed), load);
         let is_flood = self.is_a_leap(sustained) && self.aftermath == 0;
         let is_onset = is_flood && sustained > FLOOD * self.arrivals;
@@ -83,7 +103,9 @@ impl Pressure {
         // A leap that comes long after the last echo is not the cause of the silence, but its hedges.
         let is_foreseen = is_onset && self.shed == 0.0 && (TARGET..INTERVAL).contains(&unechoed);
         self.foreseen = if is_foreseen { self.share_over(FLOOD, sustained) } else { 0.0 };
-        let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
+        let wait = Some(load.least_wait).filter(|&wait| wait > TARGET);
+        let Some(least) = least_delay.max(wait) else { return };
+        self.swamped = if least < SWAMPED { 0 } else { self.swamped.max(BEAT) };
 
         self.leasts.rotate_right(1);
         self.leasts[0] = least;
@@ -112,10 +134,11 @@ impl Pressure {
                 1.0
             };
             let with_ease = self.arrivals / gain;
+            self.doubt -= self.doubt * beat_in(MEMORY);
             self.carried += (with_ease - self.carried).max(0.0) * beat_in(MEMORY);
-        } else if lasting >= DEADLINE / 2 {
-            // Requests will soon fail, so the node can no longer carry what it once did.
+        } else if self.swamped >= BRIEF_WAIT {
             self.carried = self.carried.min(self.arrivals / 2.0);
+            self.doubt = if load.clients >= CROWD_STEP { 0.9 } else { 0.0 };
         }
         let is_unbearable = lasting > self.bearable(is_flood);
         self.calm[0] = if self.standing > TARGET { 0 } else { self.calm[0] + BEAT };
@@ -165,8 +188,13 @@ impl Pressure {
         Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
     }
 
+    /// The arrivals in a beat that are known to do no harm.
+    fn capacity(&self) -> f32 {
+        self.carried.max(FEW * (1.0 - self.doubt))
+    }
+
     fn is_a_leap(&self, arrivals: f32) -> bool {
-        arrivals > FLOOD * self.carried.max(FEW)
+        arrivals > FLOOD * self.capacity()
     }
 
     /// A flood comes before its queue. A leap that follows a queue, a lull or this node's return is their effect.
@@ -185,8 +213,9 @@ impl Pressure {
     fn bearable(&self, is_flood: bool) -> Micros {
         let smallness = (1.0 - 1.0 / HEADROOM) / self.surge().max(f32::EPSILON);
         match () {
-            _ if self.shed > 0.0 => TARGET,
-            _ if is_flood => BEARABLE,
+            // Short of a flood, a refusal is worse than a wait, and a noisy network is often this slow.
+            _ if self.shed * f32::from(Condition::FULL) > f32::from(Draw::FLOODED) => 2 * TARGET,
+            _ if is_flood || self.shed > 0.0 => BEARABLE,
             _ => (BEARABLE as f32 * smallness.max(1.0)) as Micros,
         }
     }
@@ -197,7 +226,7 @@ impl Pressure {
         let excess = self.standing as f32 / (self.standing + ADVICE_LAG / 2) as f32;
         // The delay is known a queue late, so a flood's first cut goes by its size.
         let first = flood.filter(|_| self.shed == 0.0);
-        let cut = first.map_or(excess, |flood| excess.max(self.share_over(FLOOD, flood)));
+        let cut = first.map_or(excess, |flood| excess.max(self.share_over(FIRST_CUT, flood)));
         // Most of a hot shard's load comes through other nodes, and so is not among the arrivals.
         let most = if is_hot && self.shed > 0.0 { 1.0 } else { self.surge() };
         if most > 0.0 {
@@ -223,7 +252,7 @@ impl Pressure {
 
     /// The share of `arrivals` that is beyond so many `times` what the node has carried.
     fn share_over(&self, times: f32, arrivals: f32) -> f32 {
-        1.0 - times * self.carried.max(FEW) / arrivals.max(1.0)
+        1.0 - times * self.capacity() / arrivals.max(1.0)
     }
 }
 
@@ -267,5 +296,25 @@ mod tests {
     fn a_small_surge_is_shed_only_for_a_long_queue() {
         assert!(!sheds(&[(40, 58); 100]));
         assert!(sheds(&[(150, 58); 100]));
+    }
+
+    #[test]
+    fn a_swamped_node_sheds_what_it_once_carried_but_not_for_a_stall_or_a_slower_network() {
+        assert!(sheds(&[(300, 40); 20]));
+        assert!(!sheds(&[(240, 40); 400]));
+        assert!(!sheds(&Vec::from_iter((0..20).rev().map(|beats| (25 * beats, 40)))));
+    }
+
+    #[test]
+    fn a_crowds_waiting_replies_are_shed_for_without_an_echo_and_noise_does_not_prolong_that() {
+        let mut pressure = Pressure::default();
+        let mut shed_after = |beats, delay, least_wait| {
+            let load = Load { arrivals: 20, clients: 1_000, least_wait, ..Load::default() };
+            (0..beats).for_each(|_| pressure.beat(delay, 0, load));
+            pressure.condition().shed_percent()
+        };
+        assert_eq!(shed_after(400, Some(0), 0), 0);
+        assert!(shed_after(20, None, 300_000) > 30);
+        assert_eq!(shed_after(200, Some(8_000), 0), 0);
     }
 }

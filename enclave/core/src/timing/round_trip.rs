@@ -7,7 +7,7 @@ pub(super) struct RoundTrip {
     /// `None` until the first sample.
     mean: Option<Micros>,
     deviation: Micros,
-    last: Micros,
+    pub last: Micros,
 }
 
 impl RoundTrip {

@@ -274,3 +274,24 @@ fn a_read_that_cannot_finish_a_record_hears_the_other_replicas_before_it_is_refu
     rig.coordinator.on_reply(2, round, Ok((1, settled())), rig.now, &mut rig.out);
     assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
 }
+
+/// Every peer has a queue of a second. The requests would otherwise be sent to them all in each interval.
+#[test]
+fn reads_behind_long_queues_cost_no_more_requests_than_prompt_ones() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    let mut queue = std::collections::VecDeque::<(Micros, NodeId, RoundId)>::new();
+    let (mut requests, mut outcomes) = (0, Vec::new());
+    for key in 0..3_000 {
+        rig.now += MILLISECOND;
+        while let Some((_, node, round)) = queue.pop_front_if(|(due_at, ..)| *due_at <= rig.now) {
+            rig.coordinator.on_reply(node, round, Ok((1, settled())), rig.now, &mut rig.out);
+        }
+        rig.coordinator.tick(rig.now, &mut rig.out);
+        rig.submit(read_of(key));
+        requests += if key < 2_000 { 0 } else { rig.asked.len() };
+        queue.extend(rig.asked.iter().map(|it| (rig.now + 1_000 * MILLISECOND, it.0, it.1)));
+    }
+    rig.coordinator.take_outcomes(&mut outcomes);
+    assert!(outcomes.len() == 2_000 && outcomes.iter().all(|it| it.1.is_success()));
+    assert!(requests < 2_200, "{requests} requests for 1,000 reads");
+}

@@ -80,3 +80,19 @@ fn a_node_that_is_called_away_is_dialled_once_it_is_back_or_after_long() {
         assert_eq!(rig.dials_within(SECOND), 1);
     }
 }
+
+#[test]
+fn one_of_a_crowd_whose_last_read_was_slow_puts_its_dials_off_for_a_time() {
+    let mut rig = advised(&[0, 1, 2], Advice::default().for_a_crowd_of(CROWD), 20);
+    rig.submit(read());
+    rig.now += 150 * MILLISECOND;
+    rig.show_all(&settled(1));
+    let mut dials_in = |seconds| -> usize {
+        let in_a_moment = |_| {
+            rig.show_all(&settled(1));
+            rig.dials_within(50 * MILLISECOND)
+        };
+        (0..20 * seconds).map(in_a_moment).sum()
+    };
+    assert_eq!([dials_in(55), dials_in(30)], [0, 17]);
+}

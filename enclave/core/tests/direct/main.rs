@@ -1,6 +1,7 @@
 //! A direct client alone, with the test playing the nodes: whom it asks, and what it concludes.
 //! Runs with real replicas are in `pawl-sim`.
 
+mod batches;
 mod choice;
 mod covers;
 mod crowd;

@@ -168,6 +168,7 @@ impl Clients {
             // Not by the time of this turn, since the process may have been paused after it began.
             client.on_turn(since, self.node.now());
             let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
+            let coordinated = self.requests.coordinated;
             self.buffers.lend(&mut client.output);
             if client.can_resume() {
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
@@ -208,7 +209,13 @@ impl Clients {
             }
             // A login or a goodbye is no load that advice could hold back.
             if self.requests.taken_on > taken_on {
-                (arrivals, last_came_at) = (arrivals + 1, since);
+                let relays = self.requests.coordinated - coordinated;
+                arrivals += pawl_core::Load::arrivals_of(if client.session.is_direct() {
+                    relays
+                } else {
+                    0
+                });
+                last_came_at = since;
             }
             self.on_replies(slot, unsent, exchange.links.now);
         }

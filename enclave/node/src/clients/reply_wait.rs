@@ -3,6 +3,8 @@
 //! A link that shares itself fairly lets the few packets for peers past the many for clients. So the round
 //! trips to peers can be short while every reply takes a second. Only TCP's acknowledgements show that queue.
 
+use std::collections::BTreeSet;
+
 use pawl_core::{DEADLINE, Micros, TARGET};
 use pawl_trust::Delivery;
 
@@ -17,6 +19,9 @@ pub(super) struct ReplyWait {
     round: Vec<Timed>,
     /// When all of those were last seen to be on their way. So a stall of this node is not taken for theirs.
     seen_at: Micros,
+    /// The clients and the least wait of the last rounds, while those have had too few witnesses. Behind a
+    /// link that drops packets, most clients are owed earlier replies, and so cannot be timed.
+    too_few: Option<(BTreeSet<usize>, Micros)>,
     /// Its wait, and when it ended.
     last_round: (Micros, Micros),
 }
@@ -46,8 +51,14 @@ impl ReplyWait {
             now > reply.sent_at + DEADLINE || !delivery(reply.slot).is_some_and(is_on_its_way)
         };
         if let Some(quickest) = self.round.iter().rfind(is_over) {
-            self.last_round = (self.wait_of(quickest, now), now);
-            self.round.clear();
+            let (mut clients, wait) = self.too_few.take().unwrap_or((BTreeSet::new(), Micros::MAX));
+            let wait = wait.min(self.wait_of(quickest, now));
+            clients.extend(self.round.drain(..).map(|it| it.slot));
+            if wait == 0 || clients.len() >= WITNESSES {
+                self.last_round = (wait, now);
+            } else {
+                self.too_few = Some((clients, wait));
+            }
         }
         self.seen_at = now;
         if self.round.iter().all(|it| it.slot != slot) {
@@ -59,12 +70,13 @@ impl ReplyWait {
 
     pub fn least(&self, now: Micros) -> Micros {
         let (wait, ended_at) = self.last_round;
-        let so_far = self.round.first().map_or(0, |oldest| self.wait_of(oldest, now));
+        let oldest = self.round.first().filter(|_| self.round.len() >= WITNESSES);
+        let so_far = oldest.map_or(0, |oldest| self.wait_of(oldest, now));
         so_far.max(if now < ended_at + DEADLINE { wait } else { 0 })
     }
 
     fn wait_of(&self, reply: &Timed, now: Micros) -> Micros {
-        if self.round.len() < WITNESSES || now > self.seen_at + DEADLINE {
+        if now > self.seen_at + DEADLINE {
             return 0;
         }
         let distance = reply.before.least_round_trip;

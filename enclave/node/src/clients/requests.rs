@@ -27,6 +27,8 @@ pub(super) struct Requests {
     pending: Slab<Pending>,
     /// Counts operations and peeks.
     pub taken_on: u64,
+    /// Counts operations, but only one for each run of a client's that are of one shard, as those of a fetch are.
+    pub coordinated: u64,
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
     pub watching: Watching,
@@ -42,6 +44,7 @@ pub(super) struct Serving<'a> {
     slot: usize,
     backlog: &'a mut Backlog,
     exchange: &'a mut Exchange,
+    last_shard: Option<ShardId>,
     gate: OnceCell<Gate>,
     checked_at: OnceCell<Micros>,
 }
@@ -72,6 +75,7 @@ impl Requests {
             writes: node.write_loops.iter().map(|_| Vec::new()).collect(),
             pending: Slab::new(),
             taken_on: 0,
+            coordinated: 0,
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
             watching: Watching::new(
@@ -170,8 +174,8 @@ impl Requests {
         backlog: &'a mut Backlog,
         exchange: &'a mut Exchange,
     ) -> Serving<'a> {
-        let (gate, checked_at) = Default::default();
-        Serving { requests: self, slot, backlog, exchange, gate, checked_at }
+        let (gate, checked_at, last_shard) = Default::default();
+        Serving { requests: self, slot, backlog, exchange, gate, checked_at, last_shard }
     }
 }
 
@@ -181,6 +185,7 @@ impl Serving<'_> {
         let now = self.exchange.links.now;
         self.requests.shedder.on_operation(self.backlog, now);
         self.requests.taken_on += 1;
+        self.requests.coordinated += u64::from(self.last_shard.replace(shard) != Some(shard));
         self.requests.begin(Purpose::Client((self.slot, ticket)), shard, now)
     }
 

@@ -42,6 +42,8 @@ pub enum Case {
     Noisy,
     /// One node has a quarter of its packets
     NodeSlow,
+    /// The load is there from the start. A zone stands still for the middle third, and then restarts
+    Saturated,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -96,7 +98,11 @@ impl Trial {
         if self.client_cores > 0 {
             crowd.limit_client_cores(self.client_cores);
         }
-        let before = if matches!(self.case, Case::HotFromIdle | Case::Noisy) { 0.05 } else { 1.0 };
+        let before = match self.case {
+            Case::HotFromIdle | Case::Noisy => 0.05,
+            Case::Saturated => self.load,
+            _ => 1.0,
+        };
         crowd.run(LEAD_IN as u64, Traffic::usual(before));
         for second in 0..self.seconds {
             let traffic = self.disturb(&mut crowd, second);
@@ -143,6 +149,12 @@ impl Trial {
             Case::Noisy if second == self.seconds / 2 => {
                 zone.for_each(|node| crowd.freeze(node, (self.seconds - second) * SECOND))
             }
+            Case::Saturated if second == self.seconds / 3 => {
+                zone.for_each(|node| crowd.freeze(node, self.seconds / 3 * SECOND))
+            }
+            Case::Saturated if second == self.seconds / 3 * 2 => {
+                zone.for_each(|node| crowd.restart_node(node))
+            }
             Case::NodeSlow => crowd.link(1).packets_a_second = Some(self.packets / 4),
             Case::Steady
             | Case::Stall
@@ -150,7 +162,8 @@ impl Trial {
             | Case::ZoneReturns
             | Case::ZoneRestarts
             | Case::Deploy
-            | Case::Noisy => {}
+            | Case::Noisy
+            | Case::Saturated => {}
         }
         usual
     }

@@ -112,7 +112,14 @@ impl Crowd {
 
     pub(super) fn node_receives(&mut self, id: NodeId, way: Way, payloads: Vec<Payload>) {
         let (now, mut out) = (self.now(), Out::default());
-        self.machine(id).arrivals += u64::from(matches!(payloads[..], [Payload::Call(_), ..]));
+        if let [Payload::Call(_), ..] = payloads[..] {
+            let mut shards = Vec::from_iter(payloads.iter().filter_map(|payload| match payload {
+                Payload::Call(Call { ask: Ask::Run(_), shard, .. }) => Some(shard),
+                _ => None,
+            }));
+            shards.dedup();
+            self.machine(id).arrivals += Load::arrivals_of(shards.len() as u64);
+        }
         for payload in payloads {
             match (way.from, payload) {
                 (End::Node(from), Payload::Message(message)) => {

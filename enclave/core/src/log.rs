@@ -39,6 +39,9 @@ impl<R> Entry<R> {
     }
 }
 
+/// Marks a disk that has gained no versioned record from before its epoch. No ballot has this bit.
+pub(crate) const UNMIXED: Epoch = 1 << 63;
+
 /// What a replica held after some entry. If the records that are loaded match the last stamp, the host
 /// has dropped nothing before it. It may still have dropped all that came after.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -46,7 +49,7 @@ pub struct DiskStamp {
     /// The last epoch in which the replica served. 0 if it has not since its disk was found not to be whole.
     pub epoch: Epoch,
     /// The ballot of the last gathering that it has finished since, or 0. Only the operator knows whether that
-    /// opened an epoch.
+    /// opened an epoch. In place of 0 it may be the digest with `UNMIXED` set.
     pub gathered: Epoch,
     /// Tombstones up to this tag may have been forgotten.
     pub horizon: Tag,

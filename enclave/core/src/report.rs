@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::log::UNMIXED;
 use crate::{
     Digest, Epoch, Era, Fingerprint, Incarnation, Life, Membership, MembershipNumber, NodeId,
     Period, ShardId, Usage,
@@ -36,7 +37,8 @@ pub struct Report {
     pub written_epoch: Epoch,
     /// Of what `digest` covers, and of its horizon.
     pub fingerprint: Fingerprint,
-    /// Of the epoch that it serves in, or 0.
+    /// Of the epoch that it serves in. Otherwise it is the ballot of a gathering that it has finished since its
+    /// `disk_epoch`, or 0. A fenced member adds the bit `UNMIXED`, if that is true of it.
     pub era: Era,
     /// The last epoch that it served in, by its memory or by its disk's last stamp. 0 if its disk did not
     /// prove itself whole, until it serves again.
@@ -140,8 +142,19 @@ impl Report {
         match self.standing {
             Standing::Fenced { ballot, .. } => ballot,
             Standing::Serving { .. } => self.obeyed,
+            _ if self.last_gathering() > self.disk_epoch => self.last_gathering(),
             Standing::Loading | Standing::Recovering { .. } | Standing::Unadmitted { .. } => 0,
         }
+    }
+
+    /// Whether this epoch is known to have opened with each of its versioned records from earlier ones.
+    pub(crate) fn revives_nothing_in(&self, epoch: Epoch) -> bool {
+        self.disk_epoch == epoch && self.era >= UNMIXED
+    }
+
+    /// The last epoch or ballot whose opening state it has held.
+    pub(crate) fn last_gathering(&self) -> Epoch {
+        self.disk_epoch.max(self.era & !UNMIXED)
     }
 
     pub(crate) fn has_tags_of(&self, other: &Report) -> bool {

@@ -16,7 +16,7 @@ pub(crate) const FULL_FRAME_BYTES: usize = 64 << 10;
 /// The shard and the length.
 const PREFIX_BYTES: usize = 6;
 /// What a section takes beyond its records, if its stamp has no horizon.
-pub(crate) const SECTION_BYTES: usize = PREFIX_BYTES + 18;
+pub(crate) const SECTION_BYTES: usize = PREFIX_BYTES + 26;
 
 const KEEP: u8 = 0;
 const REPLACE: u8 = 1;

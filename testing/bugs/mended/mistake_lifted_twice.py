@@ -36,8 +36,12 @@ def scenario(rig):
     if not CONTROL:
         rig.must("stop")
         rig.kill(*rig.nodes)
+        rig.snapshot("stopped", *rig.nodes)
         rig.start(*rig.nodes)
         rig.must("resume")
+        # With a disk of the last epoch, the salvage would lift nothing.
+        rig.kill(*rig.nodes)
+        rig.restore("stopped", *rig.nodes)
     rig.kill(*rig.nodes)
     salvage(rig)
     say("a power cut, and a salvage")

@@ -1,13 +1,13 @@
-"""Five nodes are at their --max-memory, in a cluster that has had a planned stop. After a power cut, `pawl salvage` must not
-take a node to nearly twice its memory, as it did when it lifted every shard at once.
+"""Five nodes are at their --max-memory. After a power cut, no disk is of the last epoch, and one has an old version of every register.
+`pawl salvage` must not take a node to nearly twice its memory, as it did when it kept a copy of what it lifted or replaced.
 
-In the control there has been no planned stop, so the salvage lifts nothing.
+In the control there has been no planned stop, so the salvage lifts and replaces nothing.
 """
 
 import time
 from pathlib import Path
 
-from rig import CONTROL, main, say, until
+from rig import CONTROL, main, option, say, until
 
 COUNT, SIZE = 25000, 4000
 DATA_MIB = COUNT * SIZE >> 20
@@ -18,18 +18,29 @@ def mib(process):
     return next(int(it.split()[1]) >> 10 for it in lines if it.startswith("RssAnon"))
 
 
+def stop_and_resume(rig, snapshot, *nodes):
+    rig.must("stop")
+    rig.kill(*rig.nodes)
+    rig.snapshot(snapshot, *nodes)
+    rig.start(*rig.nodes)
+    rig.must("resume")
+
+
 def scenario(rig):
-    rig.form(shards=20)
+    shards = option("shards", 20)
+    rig.form(shards=shards)
     rig.load(COUNT, SIZE)
     if not CONTROL:
-        rig.must("stop")
+        stop_and_resume(rig, "old", 0)
+        rig.load(COUNT, SIZE, version=2)
+        stop_and_resume(rig, "new", 1, 2, 3, 4)
         rig.kill(*rig.nodes)
-        rig.start(*rig.nodes)
-        rig.must("resume")
+        rig.restore("new", 1, 2, 3, 4)
+        rig.restore("old", 0)
     rig.kill(*rig.nodes)
     rig.start(*rig.nodes, flags=["--max-memory", DATA_MIB])
     rig.await_listening(*rig.nodes)
-    assert until(lambda: "  shard 19 " in rig.pawl("salvage", "--dry-run")[1], 60), "the shards did not halt"
+    assert until(lambda: f"  shard {shards - 1} " in rig.pawl("salvage", "--dry-run")[1], 60), "the shards did not halt"
 
     most = lambda: max(map(mib, rig.running.values()))
     before = peak = most()

@@ -48,7 +48,7 @@ pub struct Args {
     #[arg(long)]
     pub redo: bool,
     /// The last salvage was right, so a key that only the disks from before it have was deleted since
-    #[arg(long, conflicts_with = "redo")]
+    #[arg(long, conflicts_with_all = ["redo", "despite_stop"])]
     pub no_redo: bool,
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
@@ -75,6 +75,10 @@ pub enum OtherHistory {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    ensure!(
+        !(args.no_redo && args.other_history == Some(OtherHistory::Keep)),
+        "--other-history=keep brings back the keys that --no-redo would drop: leave one of them out"
+    );
     let mut fleet = Fleet::connect(&args.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
@@ -123,6 +127,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             show_older_disks(&fleet.survey, &ledgers, &left);
             if !args.no_redo {
                 refuse_to_guess_at_deletes(&fleet.survey, &ledgers, &left)?;
+                refuse_to_guess_at_vouch(&fleet.survey, &ledgers, &left)?;
             }
         }
         show_assumptions(&fleet.survey, &ledgers, &left);
@@ -146,6 +151,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             history::merge(&mut fleet, &mut ledgers, &left)?;
         }
         history::begin(&mut fleet, &mut ledgers)?;
+        if args.no_redo {
+            let mut told = ledgers.shards().to_vec();
+            left.iter().for_each(|&it| told[usize::from(it)].accept_gathering(&shown.reports(it)));
+            ledgers.save(told)?;
+        }
         fleet.survey.retain_reports(|node, report| was_agreed_to(&shown, node, report));
         let procedure = |shard| match fleet.survey.membership(shard) {
             membership if is_redone => Procedure::redo_salvage(membership, shard),
@@ -330,14 +340,11 @@ fn show_other_history(
 }
 
 fn show_older_disks(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
-    let older = |shard| ledgers.shards()[usize::from(shard)].older_than_era(&survey.reports(shard));
-    let found = shards.iter().map(|&shard| (shard, older(shard))).filter(|it| !it.1.is_empty());
-    let groups = words::group(found);
-    for (nodes, shards) in groups.iter().cloned() {
-        let (nodes, shards) = (words::list("node", nodes), words::list("shard", shards));
-        println!("  From BEFORE THE LAST SALVAGE or reset: {shards} on {nodes}.");
+    let lines = list_members(survey, ledgers, shards, Ledger::older_than_era);
+    for line in &lines {
+        println!("  From BEFORE THE LAST SALVAGE or reset: {line}.");
     }
-    if !groups.is_empty() {
+    if !lines.is_empty() {
         println!(
             "  Their hashes and conditional writes will be passed over, and then erased. If the last salvage\n  \
              was made from the wrong disks, and these are the right ones, run this with --redo."
@@ -351,13 +358,7 @@ fn refuse_to_guess_at_deletes(
     ledgers: &Ledgers,
     shards: &[ShardId],
 ) -> anyhow::Result<()> {
-    let at_odds =
-        |shard| ledgers.shards()[usize::from(shard)].at_odds_with_salvage(&survey.reports(shard));
-    let found = shards.iter().map(|&shard| (shard, at_odds(shard))).filter(|it| !it.1.is_empty());
-    let lines = words::group(found).into_iter().map(|(nodes, shards)| {
-        format!("{} on {}", words::list("shard", shards), words::list("node", nodes))
-    });
-    let lines = Vec::from_iter(lines);
+    let lines = list_members(survey, ledgers, shards, Ledger::at_odds_with_salvage);
     ensure!(
         lines.is_empty(),
         "some copies are from before an earlier salvage: {}.\n  \
@@ -367,6 +368,43 @@ fn refuse_to_guess_at_deletes(
         lines.join("; ")
     );
     Ok(())
+}
+
+/// One guess would replace a conditional write that clients have read, and the other would drop acknowledged ones.
+fn refuse_to_guess_at_vouch(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    let lines = list_members(survey, ledgers, shards, |ledger, reports| {
+        ledger.gathering_in_doubt(reports).unwrap_or_default().1
+    });
+    ensure!(
+        lines.is_empty(),
+        "some copies missed a salvage or resume, and this folder cannot tell whether that was finished: {}.\n  \
+         If it was made from the right disks, run this again with --no-redo, which keeps what it chose.\n  \
+         If not, use --redo, which takes all that these copies have.\nNothing was changed.",
+        lines.join("; ")
+    );
+    Ok(())
+}
+
+/// Each line names some shards, and the members that were found in each of them.
+fn list_members(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+    find: impl Fn(&Ledger, &[(NodeId, Report)]) -> Vec<NodeId>,
+) -> Vec<String> {
+    let found = shards
+        .iter()
+        .map(|&it| (it, find(&ledgers.shards()[usize::from(it)], &survey.reports(it))));
+    let groups = words::group(found.filter(|it| !it.1.is_empty())).into_iter();
+    groups
+        .map(|(nodes, shards)| {
+            format!("{} on {}", words::list("shard", shards), words::list("node", nodes))
+        })
+        .collect()
 }
 
 /// A stop leaves its state on a write quorum of disks, so a read quorum of true ones has one that matches.

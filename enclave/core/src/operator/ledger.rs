@@ -29,7 +29,7 @@ pub enum Action {
     /// Stop serving and recovering. What was gathered under the ballot `opened` has been vouched for.
     Fence { opened: Epoch, abandoned: Abandoned },
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
-    /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
+    /// an epoch, which may be 0, and older versioned records are lifted into this ballot.
     /// The records of resets are added before that. One of this ballot outranks any version of an earlier epoch.
     Gather {
         sources: Vec<NodeId>,
@@ -304,6 +304,12 @@ impl Ledger {
             .map_or(0, |it| if it.members.is_empty() { self.ballot } else { it.epoch })
     }
 
+    /// Whether some member holds no older versioned record that the last epoch never saw. If that is so once they
+    /// all hold a salvage's union, the salvage revives no more than a resume does, and need lift nothing.
+    pub(super) fn has_unmixed_member(&self, reports: Reports) -> bool {
+        reports.iter().any(|it| it.1.revives_nothing_in(self.highest_possible_epoch()))
+    }
+
     /// The last that was vouched for, or 0.
     pub(super) fn last_epoch(&self) -> Epoch {
         self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
@@ -379,6 +385,30 @@ impl Ledger {
         let horizon = reports.iter().map(|it| it.1.horizon_epoch).max().unwrap_or(0);
         let is_at_odds = |it: &Report| self.salvage_since(it).is_some_and(|it| it <= horizon);
         reports.iter().filter(|it| is_at_odds(&it.1)).map(|it| it.0).collect()
+    }
+
+    /// For a copy that has caught up from halted members: a gathering that some disks have finished, if it
+    /// cannot tell whether that was vouched for. With it come the members that hold something and missed it.
+    pub fn gathering_in_doubt(&self, reports: Reports) -> Option<(Epoch, Vec<NodeId>)> {
+        self.vouch.as_ref().filter(|it| it.era == 0)?;
+        let ballot =
+            reports.iter().map(|it| it.1.last_gathering()).filter(|it| self.is_ours(it)).max()?;
+        let is_in_doubt =
+            ballot >= self.last_epoch() && reports.iter().all(|it| it.1.disk_epoch != ballot);
+        let missed = reports
+            .iter()
+            .filter(|(_, it)| it.last_gathering() != ballot && it.usage.registers > 0);
+        Some((ballot, Vec::from_iter(missed.map(|it| it.0))))
+            .filter(|it| is_in_doubt && !it.1.is_empty())
+    }
+
+    /// On the operator's word that such a gathering was right, it counts as having opened an epoch.
+    pub fn accept_gathering(&mut self, reports: Reports) {
+        if let Some(((ballot, _), vouch)) =
+            self.gathering_in_doubt(reports).zip(self.vouch.as_mut())
+        {
+            (vouch.epoch, vouch.era) = (ballot, ballot);
+        }
     }
 
     fn pending_reset(&self, epoch: Epoch) -> Option<Record> {

@@ -127,7 +127,7 @@ pub struct Procedure {
     spent: bool,
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 struct Attempt {
     ballot: Epoch,
     members: Vec<(NodeId, Incarnation)>,
@@ -135,6 +135,8 @@ struct Attempt {
     /// The members that gather from a replica that is equal to the source, each with that replica.
     stand_ins: Vec<(NodeId, NodeId)>,
     outdated: Option<(Epoch, Vec<NodeId>)>,
+    /// A salvage first tries to do without. See [`Ledger::has_unmixed_member`].
+    lifts: bool,
     /// The first salvage that some member's disk missed.
     missed_salvage: Option<Epoch>,
     /// See [`Ledger::superseded`].
@@ -223,6 +225,12 @@ impl Procedure {
     /// to wait for, so a wrong list is safe.
     pub fn set_failing_disks(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.failing = nodes.into_iter().filter(|&node| self.membership.is_replica(node)).collect();
+    }
+
+    /// Whether a member may hold the shard twice while it gathers. That takes a disk from before an earlier
+    /// salvage, whose records must be kept beside the union's until they have been judged.
+    pub fn may_double_memory(&self) -> bool {
+        self.goal == Goal::Salvage && self.attempt.iter().any(|it| it.missed_salvage.is_some())
     }
 
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
@@ -365,17 +373,9 @@ impl Procedure {
         self.attempt = Some(Attempt {
             ballot: ledger.next_ballot(self.issuer),
             members,
-            sources: None,
-            stand_ins: Vec::new(),
-            outdated: None,
-            missed_salvage: None,
             superseded: ledger.superseded(&connected).filter(|_| self.is_redone),
             earlier_losses: self.lossy_links.len(),
-            silent: Stopwatch::default(),
-            late: Stopwatch::default(),
-            cut: Stopwatch::default(),
-            slow: Stopwatch::default(),
-            has_left_out_laggards: false,
+            ..Attempt::default()
         });
         self.spent = self.goal == Goal::Salvage;
         self.advance(ledger, reports)
@@ -444,11 +444,13 @@ impl Procedure {
             }
             attempt.outdated =
                 ledger.outdated(&present).filter(|_| self.goal == Goal::Salvage && !self.is_redone);
-            attempt.missed_salvage =
-                present.iter().filter_map(|it| ledger.salvage_since(&it.1)).min();
+            attempt.lifts |= !ledger.has_unmixed_member(&present);
+            let missed = present.iter().filter_map(|it| ledger.salvage_since(&it.1));
+            attempt.missed_salvage = missed.chain(attempt.missed_salvage).min();
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
-        let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
+        let below = if attempt.lifts { ledger.highest_possible_epoch() } else { 0 };
+        let lift_below = (self.goal == Goal::Salvage).then_some(below);
         let resets = ledger.resets(self.goal, attempt.ballot);
         let mistake = attempt.missed_salvage.filter(|_| self.is_redone);
         let gather = |sources| Action::Gather {
@@ -496,6 +498,12 @@ impl Procedure {
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
             ledger.reset = self.reset.clone().map(StoredRecord);
             ledger.erasure = self.erased.clone();
+            return Ok(Step::Send(Vec::new()));
+        }
+        // It goes on as after a salvage that was cut short, with members that all hold the union.
+        if self.goal == Goal::Salvage && !attempt.lifts && !ledger.has_unmixed_member(members) {
+            let ballot = ledger.next_ballot(self.issuer);
+            self.attempt = Some(Attempt { ballot, sources: None, lifts: true, ..attempt });
             return Ok(Step::Send(Vec::new()));
         }
         if let (Goal::Salvage, Some(missed)) = (self.goal, attempt.missed_salvage) {

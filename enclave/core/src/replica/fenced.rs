@@ -8,6 +8,7 @@ use super::rivals::{Ending, Look, Rivals};
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
+use crate::log::UNMIXED;
 use crate::table::Table;
 use crate::timing::{BRIEF_WAIT, DEADLINE};
 use crate::{
@@ -34,6 +35,8 @@ pub(super) struct Fenced {
     pub may_open: bool,
     /// Its gathering erases some keys.
     pub is_erasing: bool,
+    /// At the end of its gathering, whose ballot has taken the place of the disk's mark.
+    was_unmixed: bool,
     stage: Stage,
     /// Counts the pages that have brought something or have got further through a source, and the turns at its own tables.
     pub progress: u64,
@@ -91,6 +94,7 @@ impl Fenced {
             may_be_brief: intact.is_some(),
             may_open: false,
             is_erasing: false,
+            was_unmixed: false,
             stage: Stage::Idle,
             progress: 0,
             lost_page_from: None,
@@ -168,6 +172,12 @@ impl Fenced {
         self.progress = self.progress.saturating_add(1);
     }
 
+    /// See [`Report::era`](crate::Report::era).
+    pub fn reported_era(&self) -> Epoch {
+        let is_unmixed = self.was_unmixed || self.rebuild.logged.is_unmixed();
+        self.rebuild.logged.gathered() | if is_unmixed { UNMIXED } else { 0 }
+    }
+
     pub fn standing(&self) -> Standing {
         // Nobody is told to copy from it until it says that it is fenced.
         if matches!(self.stage, Stage::Lowering(..)) {
@@ -179,7 +189,7 @@ impl Fenced {
 
     /// Begins to replace this replica's state with the union of the sources'.
     ///
-    /// A source that has finished offers the union in place of its own state. That changes nothing
+    /// A source comes to offer the union, or part of it, in place of its own state. That changes nothing
     /// for one that is still copying, which is bound for the same union. Nor does the order of the sources.
     pub fn gather(
         &mut self,
@@ -244,6 +254,9 @@ impl Fenced {
             None => transfer.on_page(arrival, rebuild),
         }
         let has_learnt = stock(&self.rebuild, rivals.as_deref()) != before;
+        if has_learnt && rivals.is_some() {
+            self.rebuild.update_cache_again();
+        }
         // A comparison may bring nothing for a long time. One that only repeats itself gets no further.
         let left = transfer.positions_left();
         let is_further = left < *fewest_left;
@@ -272,9 +285,12 @@ impl Fenced {
             rivals,
         } = &mut self.stage
         {
-            let next = transfer.as_ref().zip(*turned_at).and_then(|(transfer, turned_at)| {
-                next_source(transfer, sources, turned_at, *departures, context)
-            });
+            let takes_turns = !rivals.as_ref().is_some_and(|it| it.is_further_look());
+            let next = transfer.as_ref().filter(|_| takes_turns).zip(*turned_at).and_then(
+                |(transfer, turned_at)| {
+                    next_source(transfer, sources, turned_at, *departures, context)
+                },
+            );
             // The slow source's turn comes again, and by then it may have nothing to add.
             if let Some(place) = sources.iter().position(|&peer| Some(peer) == next) {
                 sources.rotate_left(place + 1);
@@ -283,7 +299,8 @@ impl Fenced {
             }
             while let Some(&peer) = sources.last() {
                 let since = *turned_at.get_or_insert(context.now);
-                let is_over = sources.len() > 1 && is_turn_over(since, *departures, context);
+                let is_over =
+                    takes_turns && sources.len() > 1 && is_turn_over(since, *departures, context);
                 let current = transfer.get_or_insert_with(|| {
                     Transfer::new(Puller::new(
                         peer,
@@ -355,6 +372,7 @@ impl Fenced {
     }
 
     fn begin_flush(&mut self, shard: ShardId, log: &dyn Log) -> Stage {
+        self.was_unmixed = self.rebuild.logged.is_unmixed();
         if self.may_open {
             self.rebuild.logged.on_gathered(self.ballot, shard, log);
         }

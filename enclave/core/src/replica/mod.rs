@@ -571,10 +571,9 @@ impl Replica {
                 || self.logged().is_some_and(|it| it.named_at > self.own(log).durable()),
             era: match &self.state {
                 State::Serving(serving) => serving.era,
-                State::Fenced(_)
-                | State::Loading(_)
-                | State::Recovering(_)
-                | State::Crossing(_) => 0,
+                State::Recovering(recovering) => recovering.rebuild.logged.gathered(),
+                State::Fenced(fenced) => fenced.reported_era(),
+                State::Loading(_) | State::Crossing(_) => 0,
             },
         }
     }

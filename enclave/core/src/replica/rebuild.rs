@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::logged::Logged;
 use super::range_set::RangeSet;
 use super::transfer::Target;
-use crate::register::Summary;
+use crate::register::{Register, Summary};
 use crate::table::Table;
 use crate::{
     Abandoned, Content, Entry, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record,
@@ -120,6 +120,12 @@ impl Rebuild {
         }
     }
 
+    /// The same for a union, to which each source may add anywhere. So it goes round and round.
+    pub fn update_cache_again(&mut self) {
+        self.updated_to.get_or_insert(0);
+        self.update_cache();
+    }
+
     /// Accepts the whole disk, on the operator's word.
     pub fn trust_cache(&mut self) {
         self.proven.adopt(&self.cached);
@@ -223,7 +229,9 @@ impl Rebuild {
             let (range, work) = next_step(from, &self.cached, &[]);
             let registers = self
                 .cached
-                .range(range)
+                .of_epochs(range, |epoch, is_lifted| {
+                    is_abandoned(Tag::horizon(epoch, 0), is_lifted)
+                })
                 .filter(|it| is_abandoned(it.newest_tag(), it.packed().is_lifted()));
             for record in Vec::from_iter(registers.map(|it| it.newest())) {
                 let lowered = successors(record.lowered(), Record::lowered)
@@ -327,18 +335,25 @@ impl Rebuild {
 
     /// The cached records that are above what is proven.
     fn unproven(&self, range: HashRange) -> Vec<Record> {
+        let unproven =
+            self.differing(range).filter(|(cached, proven)| cached.newest_tag() > *proven);
+        unproven.map(|(it, _)| it.newest()).collect()
+    }
+
+    /// The cached registers for which another tag is proven, each with that tag.
+    pub fn differing(&self, range: HashRange) -> impl Iterator<Item = (Register<'_>, Tag)> {
+        let differs = |part: &HashRange| !self.cached.has_same_tags(&self.proven, *part);
         let bits = (self.cached.range_len(range) / self.settings().leaf_keys()).checked_ilog2();
-        let parts = range.split(bits.map_or(0, |bits| bits as u8 + 1));
-        let differing = parts.filter(|&part| !self.cached.has_same_tags(&self.proven, part));
-        let unproven = differing.flat_map(|part| {
+        let parts = range.split(bits.filter(|_| differs(&range)).map_or(0, |bits| bits as u8 + 1));
+        parts.filter(differs).flat_map(move |part| {
             // Both are in the same order, so a key needs a lookup only after one that the other lacks.
             let mut proven = self.proven.range(part).peekable();
-            self.cached.range(part).filter(move |cached| {
+            self.cached.range(part).filter_map(move |cached| {
                 let next = proven.next_if(|it| it.key() == cached.key()).map(|it| it.newest_tag());
-                cached.newest_tag() > next.unwrap_or_else(|| self.proven.newest_tag(cached.key()))
+                let tag = next.unwrap_or_else(|| self.proven.newest_tag(cached.key()));
+                (cached.newest_tag() != tag).then_some((cached, tag))
             })
-        });
-        unproven.map(|it| it.newest()).collect()
+        })
     }
 
     pub fn settings(&self) -> Arc<Settings> {

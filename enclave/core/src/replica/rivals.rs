@@ -18,7 +18,9 @@ use super::rebuild::{Rebuild, next_step, take_turn};
 use super::transfer::Target;
 use crate::register::Register;
 use crate::table::Table;
-use crate::{Epoch, HashRange, Key, Limits, Log, NodeId, Proposal, Record, Removals, ShardId, Tag};
+use crate::{
+    Epoch, HashRange, Key, Limits, Log, NodeId, Parts, Proposal, Record, Removals, ShardId, Tag,
+};
 
 #[derive(Clone, Hash)]
 pub(super) struct Rivals {
@@ -73,6 +75,11 @@ impl Rivals {
         }
     }
 
+    /// Each source must then be gone through whole, since nothing that one gives is compared with the next.
+    pub fn is_further_look(&self) -> bool {
+        self.found.is_some()
+    }
+
     pub fn tables(&self) -> impl Iterator<Item = &Table> {
         self.found.iter().chain([&self.held_back])
     }
@@ -114,9 +121,8 @@ impl Look<'_> {
             None => {
                 let union = [self.rebuild.proven(), &self.rivals.held_back];
                 union
-                    .into_iter()
-                    .flat_map(|table| table.range(range))
-                    .any(|it| it.packed().is_lifted())
+                    .iter()
+                    .any(|it| it.of_epochs(range, |_, is_lifted| is_lifted).next().is_some())
             }
         };
         self.rivals.found = found;
@@ -125,7 +131,12 @@ impl Look<'_> {
 
     /// Adds the rivals that this member has, and has each record yield. Says whether any did.
     fn put_in_place(&mut self, found: &mut Table, range: HashRange) -> bool {
-        let own = self.rebuild.cached().range(range).chain(self.rebuild.proven().range(range));
+        // No record is its own rival, so only those count that may not be the union's.
+        let tables = [self.rebuild.cached(), self.rebuild.proven()];
+        let contested =
+            self.rivals.held_back.range(range).chain(self.rebuild.proven().bare_tags(range));
+        let contested = contested.flat_map(|it| tables.map(|table| table.get(it.key()))).flatten();
+        let own = self.rebuild.differing(range).map(|it| it.0).chain(contested);
         for register in own.filter(|it| self.is_rival(it.key(), it.rank())) {
             found.insert(&register.newest(), true);
         }
@@ -145,6 +156,10 @@ impl Look<'_> {
     fn best(&self, key: &[u8]) -> Option<Register<'_>> {
         let both = [self.rebuild.proven(), &self.rivals.held_back];
         both.into_iter().filter_map(|table| table.get(key)).max_by_key(|it| it.rank())
+    }
+
+    fn must_hold_back(&self, key: &[u8], tag: Tag) -> bool {
+        tag.version < self.rebuild.cached().newest_tag(key).version
     }
 
     fn is_rival(&self, key: &[u8], rank @ (tag, _): (Tag, bool)) -> bool {
@@ -198,16 +213,28 @@ impl Target for Look<'_> {
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
         let (key, tag) = (record.key(), record.tag());
-        let is_rival = self.is_rival(key, record.rank());
+        let is_rival = self.rivals.is_further_look() && self.is_rival(key, record.rank());
         if let Some(found) = &mut self.rivals.found {
             if is_rival {
                 found.insert(record, true);
             }
-        } else if tag.version < self.rebuild.cached().newest_tag(key).version {
+        } else if self.must_hold_back(key, tag) {
             let absent = self.rebuild.hold_place(key);
             absent.iter().chain([record]).for_each(|it| _ = self.rivals.held_back.insert(it, true));
         } else {
             self.rebuild.learn(record, is_settled, shard, log);
+        }
+    }
+
+    fn learn_settled(&mut self, records: &[Parts], shard: ShardId, log: &dyn Log) {
+        let is_further_look = self.rivals.is_further_look();
+        if !is_further_look && !records.iter().any(|it| self.must_hold_back(it.key, it.tag)) {
+            return self.rebuild.learn_settled(records, shard, log);
+        }
+        for record in records {
+            if !is_further_look || self.is_rival(record.key, record.rank()) {
+                self.learn(&record.assemble(), true, shard, log);
+            }
         }
     }
 }

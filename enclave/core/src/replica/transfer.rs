@@ -213,7 +213,14 @@ impl Transfer {
             self.differing.insert(range, true);
             return;
         }
-        let others = Vec::from_iter(others.iter().map(|it| Key::new(it.key())));
+        // To replace a record where it lies is far quicker than to take it out first. Both lists are in hash order.
+        let mut rest = &settled[..];
+        let others = others.iter().filter(|ours| {
+            let Some(at) = rest.iter().position(|it| it.key == ours.key()) else { return true };
+            rest = &rest[at..];
+            rest[0].tag <= ours.newest_tag()
+        });
+        let others = Vec::from_iter(others.map(|it| Key::new(it.key())));
         target.confirm(range, &others);
         if let Some(horizon) = self.horizon(target).filter(|_| !others.is_empty()) {
             let sent = BTreeSet::from_iter(

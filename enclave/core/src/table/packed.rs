@@ -157,6 +157,11 @@ impl Records {
         self.shapes.iter().any(|it| it.is_versioned_before(below))
     }
 
+    /// The epochs that its records may have, each with whether a lift put them there.
+    pub fn epochs(&self) -> impl Iterator<Item = (Epoch, bool)> {
+        self.shapes.iter().map(|it| (it.epoch, !it.origins.is_empty()))
+    }
+
     fn append(&mut self, head: &[u8], record: &Packed) -> Address {
         let mut body = record.body();
         let address = self.pages.append(head, body.next().unwrap_or_default());

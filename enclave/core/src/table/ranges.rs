@@ -78,6 +78,19 @@ impl Table {
         parts.flat_map(|part| self.range(part)).filter(|it| it.content() == Content::Bare)
     }
 
+    /// The registers whose newest record passes a test of its epoch, and of whether a lift put it there.
+    /// It reads no segment that has none.
+    pub fn of_epochs(
+        &self,
+        range: HashRange,
+        test: impl Fn(Epoch, bool) -> bool + Copy,
+    ) -> impl Iterator<Item = Register<'_>> {
+        self.overlapping(range)
+            .filter(move |it| it.records.epochs().any(|(epoch, is_lifted)| test(epoch, is_lifted)))
+            .flat_map(move |it| self.range(narrower(it.range, range)))
+            .filter(move |it| test(it.newest_tag().epoch, it.packed().is_lifted()))
+    }
+
     /// The first range from this position on that may have a tombstone. It has at most a page of registers,
     /// and comes within as many segments.
     pub fn next_with_tombstones(&self, position: u64) -> Option<HashRange> {

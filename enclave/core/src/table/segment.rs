@@ -293,12 +293,16 @@ impl Segment {
     ) -> Segment {
         let mut lifted = self.clone();
         lifted.records.lift(below, epoch);
-        for slot in 0..self.len() {
-            let (old, tag) = (self.register(slot), lifted.newest(slot).tag);
-            if tag != old.newest_tag() {
-                let change = secrets.digests_of_register(&old) ^ secrets.digests(old.key(), tag);
-                lifted.forget_unsettled(slot);
-                let new = lifted.newest(slot).unpack();
+        let is_lifted = |&slot: &usize| lifted.newest(slot).tag != self.newest(slot).tag;
+        for slots in Vec::from_iter((0..self.len()).filter(is_lifted)).chunks(LANES) {
+            let pair = |&slot| (self.register(slot), lifted.newest(slot).unpack());
+            let pairs = Vec::from_iter(slots.iter().map(pair));
+            let were =
+                secrets.digests_of_each(pairs.iter().map(|(it, _)| (it.key(), it.newest_tag())));
+            let are = secrets.digests_of_each(pairs.iter().map(|(_, it)| (it.key(), it.tag())));
+            for (at, (old, new)) in pairs.into_iter().enumerate() {
+                let change = secrets.digests_with_newest(&old, were[at]) ^ are[at];
+                lifted.forget_unsettled(slots[at]);
                 let (before, after) = (Totals::counts_of(&old), Totals::counts_with(&new, None));
                 lifted.account(secrets.position(old.key()), before, after, change);
                 on_lifted(old, new);

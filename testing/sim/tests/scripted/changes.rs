@@ -330,6 +330,33 @@ fn the_winner_stands_though_no_disk_has_heard_of_the_vouch() {
     }
 }
 
+/// The same, under a copy of the ledger that cannot tell whether there was a vouch, and so asks.
+#[test]
+fn the_winner_stands_under_a_ledger_that_has_caught_up_from_halted_members() {
+    let mut shard = Script::serving(5, 3);
+    let writes = [swap("old", "low"), swap("old", "high")];
+    let [low, high] = writes.map(|write| shard.begin_change(write, &[C, D, E]));
+    shard.deliver_for(low, Store, &[A]);
+    shard.deliver_for(high, Store, &[D, E]);
+    shard.lose_messages();
+    shard.roll_back(&ALL, &shard.disks());
+    let copy = shard.ledger.clone();
+    let vouch = shard.withhold_vouch(&mut shard.procedure(Goal::Salvage), &[A, B, C]);
+    let disks = shard.disks();
+    shard.obey(&vouch, &[A, B, C]);
+    assert_eq!(shard.read(&[A, B, C]), value("low"));
+
+    shard.roll_back(&ALL, &disks);
+    let reports = shard.reports(&ALL);
+    assert_eq!(shard.ledger.gathering_in_doubt(&reports), None);
+    shard.ledger = copy;
+    shard.ledger.catch_up(&reports, false);
+    assert_eq!(shard.ledger.gathering_in_doubt(&reports), Some((vouch[0].1.ballot, vec![D, E])));
+    shard.ledger.accept_gathering(&reports);
+    assert_eq!(shard.operate(Goal::Salvage, &[D, E, A, B, C]), Step::Done);
+    assert_eq!(shard.read(&ALL), value("low"));
+}
+
 /// The salvage of A, B and C gathers, and is never vouched for. So the change that they lack is not passed over.
 #[test]
 fn a_gathering_without_a_vouch_makes_no_disk_outdated() {

@@ -5,7 +5,7 @@ use pawl_core::{Entry, Obstacle, Procedure, Record, ShardState, Step, Tag};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, abandon_salvage, redo_salvage, value};
+use crate::{WRITTEN, abandon_salvage, force_a_lift, redo_salvage, value};
 
 #[test]
 fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
@@ -67,6 +67,7 @@ fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
     assert_eq!(shard.read(&[B, C]), value("five"));
 
     shard.roll_back(&ALL, &shard.disks());
+    force_a_lift(&mut shard);
     abandon_salvage(&mut shard);
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A], &stray);
@@ -238,9 +239,64 @@ fn a_salvage_rewrites_only_versioned_records_of_earlier_epochs() {
         }
         let disks = shard.disks();
         shard.roll_back(&ALL, &disks);
+        force_a_lift(&mut shard);
         assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
         let added = crate::without_stamps(shard.disk(A).split_off(disks[0].len()));
         assert_eq!(added.len(), rewritten);
+    }
+}
+
+#[test]
+fn a_salvage_that_revives_nothing_rewrites_nothing() {
+    let mut shard = Script::serving(5, 4);
+    shard.write(1, "retired", &ALL);
+    let old = shard.disks();
+    shard.write(2, "two", &ALL);
+    shard.operate(Stop, &ALL);
+    shard.operate(Resume, &ALL);
+    let before = crate::without_stamps(shard.disk(A));
+    for _ in 0..2 {
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&[C, D], &old);
+        shard.restart(E, EMPTY);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        assert_eq!(shard.read(&[D, E]), value("two"));
+    }
+    assert_eq!(crate::without_stamps(shard.disk(A)), before);
+}
+
+/// The salvage that finishes sees only disks of the last epoch. One that was cut short has put version 5 on them.
+#[test]
+fn a_version_that_an_unfinished_salvage_spread_is_lifted() {
+    for is_by_an_old_release in [false, true] {
+        let mut shard = strays_in_two_epochs();
+        let before = shard.disks();
+        shard.roll_back(&ALL, &before);
+        let (mut salvage, reached) = (shard.procedure(Salvage), [B, C, D, E]);
+        for _fence_and_gather in 0..2 {
+            let orders = shard.next_orders(&mut salvage, &reached);
+            shard.obey(&orders, &reached);
+        }
+        for node in [B, C, D] {
+            // Version 5 and its stamp.
+            let mut disk = shard.disk(node);
+            disk.truncate(before[usize::from(node)].len() + 2);
+            let (Some((_, Entry::Stamp(found))), Some((_, Entry::Stamp(last)))) =
+                (before[usize::from(node)].last(), disk.last_mut())
+            else {
+                panic!("a disk ends with a stamp");
+            };
+            // Release 0.4.0 leaves the mark as it found it.
+            if is_by_an_old_release {
+                last.gathered = found.gathered;
+            }
+            shard.restart(node, disk);
+        }
+        shard.restart(E, EMPTY);
+
+        assert_eq!(shard.operate(Salvage, &reached), Step::Done);
+        assert_eq!(shard.read(&[B, C]), value("five"));
+        assert_either_salvage_keeps_five(shard);
     }
 }
 
@@ -268,6 +324,7 @@ fn a_member_that_has_lifted_still_matches_those_that_have_not() {
     shard.operate(Stop, &ALL);
     shard.operate(Resume, &ALL);
     shard.roll_back(&ALL, &shard.disks());
+    force_a_lift(&mut shard);
     let mut salvage = shard.procedure(Salvage);
     let fences = shard.next_orders(&mut salvage, &ALL);
     shard.obey(&fences, &ALL);

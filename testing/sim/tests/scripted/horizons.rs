@@ -211,6 +211,24 @@ fn a_value_that_a_salvage_holds_back_is_not_taken_for_absent() {
 }
 
 #[test]
+fn nor_is_it_if_an_earlier_source_lacked_the_key() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(5, "versioned", &ALL), WRITTEN);
+    reset_to_plain(&mut shard, &ALL_BUT_E);
+    put(&mut shard, KEY, Some("live"), &ALL_BUT_E);
+    raise_horizons(&mut shard, &ALL_BUT_E);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.restart(A, EMPTY);
+    let mut salvage = shard.procedure(Goal::Salvage);
+    let fences = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&fences, &ALL);
+    let gatherings = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&gatherings[usize::from(E)..], &ALL);
+    assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[E, A]), value("live"));
+}
+
+#[test]
 fn a_salvage_does_not_repeat_a_reset_whose_key_has_been_forgotten() {
     let mut shard = Script::serving(5, 4);
     reset_to_plain(&mut shard, &ALL);

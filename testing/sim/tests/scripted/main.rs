@@ -45,15 +45,15 @@ mod tombstones;
 mod transfers;
 mod watches;
 
-use pawl_core::{Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};
-use pawl_sim::script::{Job, KEY, Script};
+use pawl_core::{Entry, Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};
+use pawl_sim::script::{ALL, Job, KEY, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
 /// A, B and C share a rack, so D and E are a write quorum of the replicas.
 const ONE_BIG_RACK: [RackId; 5] = [0, 0, 0, 1, 2];
 
 fn without_stamps(mut disk: pawl_sim::Image) -> pawl_sim::Image {
-    disk.retain(|(_, entry)| !matches!(entry, pawl_core::Entry::Stamp(_)));
+    disk.retain(|(_, entry)| !matches!(entry, Entry::Stamp(_)));
     disk
 }
 
@@ -90,12 +90,32 @@ fn redo_salvage(shard: &mut Script) {
     assert_eq!(shard.carry_on(&mut redo, &members), Step::Done);
 }
 
-/// Every member gathers and lifts, and the operator never takes the step that would vouch.
-fn abandon_salvage(shard: &mut Script) {
-    let members = shard.membership().members().to_vec();
-    let mut salvage = shard.procedure(Goal::Salvage);
-    for _fence_and_gather in 0..2 {
-        let orders = shard.next_orders(&mut salvage, &members);
-        shard.obey(&orders, &members);
+/// Restarts the replicas on their disks as release 0.4.0 would have stamped them, so that the next salvage lifts.
+fn force_a_lift(shard: &mut Script) {
+    for node in ALL {
+        let mut disk = shard.disk(node);
+        for (_, entry) in &mut disk {
+            if let Entry::Stamp(stamp) = entry
+                && stamp.gathered >> 63 == 1
+            {
+                stamp.gathered = 0;
+            }
+        }
+        shard.restart(node, disk);
     }
+}
+
+/// Every member gathers, and lifts if it must, and the operator never takes the step that would vouch.
+fn abandon_salvage(shard: &mut Script) {
+    let members = &shard.membership().members().to_vec();
+    let mut salvage = shard.procedure(Goal::Salvage);
+    for _ in 0..30 {
+        let ledger = shard.ledger.clone();
+        let orders = shard.next_orders(&mut salvage, members);
+        if orders.iter().any(|it| it.1.action.is_vouch()) {
+            return shard.ledger = ledger;
+        }
+        shard.obey(&orders, members);
+    }
+    panic!("the salvage never gathered");
 }

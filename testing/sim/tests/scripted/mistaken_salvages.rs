@@ -5,7 +5,7 @@ use pawl_core::{Entry, Outcome, Procedure, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
 use pawl_sim::{Dice, Image};
 
-use crate::{WRITTEN, abandon_salvage, reset_to_version_1, value};
+use crate::{WRITTEN, abandon_salvage, force_a_lift, reset_to_version_1, value};
 
 #[test]
 fn a_salvage_that_is_redone_does_not_deliver_the_vouch_of_the_first() {
@@ -46,6 +46,7 @@ fn nor_do_they_after_further_salvages() {
         for left in (0..further).rev() {
             open_an_epoch(&mut shard);
             shard.roll_back(&ALL, &shard.disks());
+            force_a_lift(&mut shard);
             if left == 0 && is_last_abandoned {
                 abandon_salvage(&mut shard);
             } else {
@@ -125,6 +126,7 @@ fn members_that_disagree_about_a_first_epoch_agree_at_the_second_attempt() {
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     open_an_epoch(&mut shard);
     shard.roll_back(&ALL, &shard.disks());
+    force_a_lift(&mut shard);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     let mut disks = shard.disks();
     for (_, entry) in &mut disks[usize::from(A)] {
@@ -236,6 +238,7 @@ fn a_lifted_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
     shard.operate(Stop, &ALL);
     shard.operate(Resume, &ALL);
     shard.roll_back(&ALL, &shard.disks());
+    force_a_lift(&mut shard);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
 
     shard.roll_back(&ALL, &shard.disks());

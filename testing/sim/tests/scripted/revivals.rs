@@ -40,6 +40,7 @@ fn it_is_not_listed_if_one_disk_has_a_later_write() {
 fn it_is_listed_though_an_earlier_salvage_has_lifted_the_version_before_it() {
     let (mut shard, old) = with_a_dropped_write();
     shard.roll_back(&ALL, &shard.disks());
+    crate::force_a_lift(&mut shard);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     shard.roll_back(&ALL, &shard.disks());
     shard.restart(E, old);

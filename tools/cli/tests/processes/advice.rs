@@ -133,10 +133,20 @@ pub fn await_advice(cluster: &Cluster, phrase: &str) {
 
 /// Plays a command on shard 0 that dies with its ledger saved, just before it would send such an order.
 fn cut_short(cluster: &Cluster, goal: Goal, is_too_late: fn(&Action) -> bool) {
+    cut_short_among(5, cluster, goal, is_too_late);
+}
+
+/// The same, for a command that reaches only the first so many nodes.
+pub fn cut_short_among(
+    nodes: u16,
+    cluster: &Cluster,
+    goal: Goal,
+    is_too_late: fn(&Action) -> bool,
+) {
     let folder = OperatorFolder::open(&cluster.dir()).unwrap();
     let mut stored = Ledgers::read(&folder);
     let mut procedure = Procedure::new(folder.manifest.membership(0), 0, goal);
-    let mut links = ALL.map(|node| link_to(&folder, node as u16).unwrap());
+    let mut links = Vec::from_iter((0..nodes).map(|node| link_to(&folder, node).unwrap()));
     eventually("the command to get that far", || {
         let reports = Vec::from_iter((0..).zip(links.iter_mut().map(|it| survey(it).reports[0])));
         let Step::Send(orders) = procedure.step(&mut stored.shards[0], &reports) else {

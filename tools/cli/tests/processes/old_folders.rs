@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ShardState};
+use pawl_core::{Action, Goal};
 
+use crate::advice::cut_short_among;
 use crate::support::*;
 
 const OLD: &str = "is an old copy";
@@ -61,6 +63,33 @@ fn a_stop_is_not_resumed_twice_though_no_disk_shows_a_write() {
     stop_and_start(&cluster);
     succeeds(&cluster, "resume");
     heals(&mut connect(&cluster, 4), "GET key", "current");
+}
+
+#[test]
+fn a_backup_that_is_accepted_asks_about_a_salvage_that_may_have_been_finished() {
+    let cluster = launch();
+    // The key is in shard 0.
+    assert_eq!(ask(&mut connect(&cluster, 4), "SET b value"), "OK");
+    stop_and_start(&cluster);
+    let backup = fs::read(ledgers(&cluster)).unwrap();
+    let await_halt = || {
+        eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4)
+    };
+    await_halt();
+    cut_short_among(4, &cluster, Goal::Salvage, Action::is_vouch);
+    fs::write(ledgers(&cluster), backup).unwrap();
+    cluster.kill(&ALL[..4]);
+    start(&cluster, &ALL[..4]);
+    await_halt();
+
+    assert_says(&fails(&cluster, "salvage --yes"), OLD);
+    assert_says(&fails(&cluster, "resume --accept-old-folder --no-clone-safe"), "pawl salvage");
+    assert_says(&fails(&cluster, "salvage --yes"), "whether that was finished: shard 0 on node 4");
+    for redoes in ["--despite-stop", "--other-history=keep"] {
+        assert_says(&fails(&cluster, &format!("salvage --yes --no-redo {redoes}")), redoes);
+    }
+    succeeds(&cluster, "salvage --yes --no-redo");
+    heals(&mut connect(&cluster, 4), "GET b", "value");
 }
 
 #[test]

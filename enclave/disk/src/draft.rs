@@ -10,11 +10,10 @@ use crate::folder::FileId;
 use crate::format::{Cipher, by_shard};
 use crate::pace::Pace;
 use crate::section::{Item, write_frame};
-use crate::segment::{BLOCK_BYTES, align, bypass_cache};
+use crate::segment::BLOCK_BYTES;
 
 pub(crate) struct Draft {
     file: File,
-    is_direct: bool,
     cipher: Cipher,
     pace: Pace,
     /// What is not written yet, and where it belongs.
@@ -26,10 +25,8 @@ pub(crate) struct Draft {
 impl Draft {
     pub fn create(path: &Path, cipher: Cipher, header: Vec<u8>, pace: Pace) -> io::Result<Draft> {
         let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        // The page cache would hand the disk all the steps at once.
-        let is_direct = pace.is_gentle() && bypass_cache(&file);
         let contents = Contents::default();
-        Ok(Draft { file, is_direct, cipher, pace, sealed: header, offset: 0, contents })
+        Ok(Draft { file, cipher, pace, sealed: header, offset: 0, contents })
     }
 
     pub fn add(&mut self, items: &[Item]) -> io::Result<()> {
@@ -45,7 +42,9 @@ impl Draft {
             if self.sealed.len() as u64 >= self.pace.full_step_bytes() {
                 let whole_blocks = self.sealed.len() - self.sealed.len() % BLOCK_BYTES;
                 self.write(whole_blocks)?;
-                if !self.is_direct {
+                if self.pace.is_gentle() {
+                    begin_writeback(&self.file);
+                } else {
                     self.file.sync_data()?;
                 }
                 self.pace.advance(whole_blocks as u64);
@@ -57,19 +56,27 @@ impl Draft {
     /// Gives the file's identity, its length and what it holds.
     pub fn finish(mut self) -> io::Result<(FileId, u64, Contents)> {
         self.write(self.sealed.len())?;
-        if self.is_direct {
-            self.file.set_len(self.offset)?;
-        }
         self.file.sync_data()?;
         Ok((FileId::of(&self.file.metadata()?), self.offset, self.contents))
     }
 
     fn write(&mut self, length: usize) -> io::Result<()> {
-        let (rest, padded) = (self.sealed.split_off(length), length.next_multiple_of(BLOCK_BYTES));
-        let bytes = if self.is_direct { align(&mut self.sealed, padded) } else { &self.sealed };
-        self.file.write_all_at(bytes, self.offset)?;
-        self.sealed.clone_from(&rest);
+        self.file.write_all_at(&self.sealed[..length], self.offset)?;
+        self.sealed.drain(..length);
         self.offset += length as u64;
         Ok(())
     }
 }
+
+/// Or the page cache would hand the disk all the steps at once. Any error shows when the file is flushed.
+/// Neither the standard library nor `rustix` has this call.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn begin_writeback(file: &File) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: The call takes no pointer, and the file stays open until it returns.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn begin_writeback(_: &File) {}

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 /// A core or a disk is done with so much in about the time of one flush of the log.
-const GENTLE_STEP_BYTES: u64 = 128 << 10;
+const GENTLE_STEP_BYTES: u64 = 64 << 10;
 const HURRIED_STEP_BYTES: u64 = 4 << 20;
 /// Work that has fallen this far behind its speed is hurried, since small steps are too slow for the disk.
 pub(crate) const LONGEST_LAG: Duration = Duration::from_micros(pawl_core::TICK);

@@ -46,7 +46,8 @@ impl OpenSegment {
         let (cipher, tail) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         // A file system that refuses is written through the page cache, just as safely.
-        bypass_cache(&file);
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
         let id = FileId::of(&file.metadata()?);
         let (tail_offset, file_bytes, flushed_frames, contents) = Default::default();
         Ok(OpenSegment {
@@ -122,16 +123,8 @@ impl OpenSegment {
     }
 }
 
-/// Says whether the file system allows it.
-pub(crate) fn bypass_cache(file: &File) -> bool {
-    #[cfg(target_os = "linux")]
-    return rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).is_ok();
-    #[cfg(not(target_os = "linux"))]
-    false
-}
-
 /// Pads the buffer's contents with zeros to `length`, and moves them to a block boundary.
-pub(crate) fn align(buffer: &mut Vec<u8>, length: usize) -> &[u8] {
+fn align(buffer: &mut Vec<u8>, length: usize) -> &[u8] {
     buffer.resize(length + BLOCK_BYTES, 0);
     let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
     buffer.copy_within(..length, start);

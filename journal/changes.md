@@ -55,7 +55,7 @@ At first a disk named its epoch only once it served in it, and nothing waited fo
 | Keep the gathering's ballot beside the epoch, and let the next fence say whether it was vouched for | Built. It shares the gathering's flush, and adds one to a resume that had nothing to write |
 
 A recovery still waits for no stamp, so that a replica with a full disk can serve reads. It reports its disk as behind until the stamp is flushed.
-A ledger that has caught up from halted nodes does not know which ballot was vouched for, and goes by the epochs alone.
+A ledger that has caught up from halted nodes does not know which ballot was vouched for, and went by the epochs alone. It [now asks](large-salvages.md#the-other-wrong-answers).
 
 ## Cost
 

@@ -28,6 +28,17 @@ It starts second copies of nodes, and chooses which copy each caller reaches.
 Some trials are *controls*. They do what the documents say will break the promises, and pass only if the judge notices. Before every run, the
 judge must also reject 25 doctored histories, and agree with trying every order on 20,000 small random ones.
 
+## The six trials again, at 80fb11c9
+
+The six that failed at 0.4.0 were played five times each after [the fixes](writes-in-doubt.md). No answer was wrong, and no write that raced at a healthy node ended early as `UNCERTAIN`.
+With four cores to themselves, all 12 plays passed. On four cores that builds and other tests shared, 12 of 18 did:
+
+| Trial | What failed |
+|---|---|
+| `rolling-restart:zones`, `change-rules:w4` | Three `PAWL.SET`s of hot keys through a proxy were `UNCERTAIN`, just as a node was stopped or killed. That fits the known case of a write whose node fails, and which is then overtaken. The audit does not excuse it |
+| `grow-and-shrink`, three times | The slowed command did not reach its stage within 30 s. On two cores, 0.4.0 also missed that |
+| `grow-and-shrink:leased-racks` | 20 operations failed when writes ran out of time. All eight shards' writes stalled together while reads went on, so we suspect the shared disk |
+
 ## Release 0.4.0
 
 These are of commit 6ea23afd, with the default seed, from one run of 40 minutes on 16 cores. For most of it the simulator ran on those cores too, at idle priority.
@@ -40,8 +51,7 @@ These are of commit 6ea23afd, with the default seed, from one run of 40 minutes 
 | `rack-outage:racks` | One `SET` was `UNCERTAIN` | 2.4 s after the rack's restart |
 | `rolling-restart:zones` | One `SET` got `TRYAGAIN`, after 0.4 s | Just after another node's clean stop |
 
-The uncertain writes were to keys that other clients write too, and ended after 0.15 to 0.8 s, so none ran out of time. The cause has not been traced.
-We suspect that such a write is outbid, and that members who have just joined or recovered cannot tell it whether its first attempt took effect.
+The uncertain writes were to keys that other clients write too, and ended after 0.15 to 0.8 s, so none ran out of time. [The causes](writes-in-doubt.md) were traced later.
 
 Of [the 11 trials that failed at 3fe51b93](audit-failures.md), ten passed. `grow-and-shrink:safe-zones` now reaches every stage, and failed only as above.
 

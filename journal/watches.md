@@ -91,11 +91,72 @@ Small phases cost more CPU through proxies, since their rounds go to different n
 | At the nodes | 0.057 to 0.067 | 95 to 112 | 1,474 (947 to 4,643) | 812 (624 to 2,649) | -49% (-63 to +71) | -23% (-85 to +613) | 0.21 |
 | Through ten proxies | 0.043 to 0.047 | -92 to -57 | 1,192 (782 to 2,283) | 625 (526 to 741) | -44% (-72 to -31) | -44% (-63 to -1) | 0.04 |
 
-**This does not show the 10% either.** Watches cannot speed reads up, so the pairs were biased. The runs without watches began straight after the preload, and the others 15 s later. The script now waits as long in both, but has not been run since.
+**This does not show the 10% either.** Watches cannot speed reads up, so the pairs were biased. The runs without watches began straight after the preload, and the others 15 s later.
 Against the very best run without watches, the median run with them is 14% higher at the nodes and 8% higher through proxies.
 The nodes also gave back the preload's memory meanwhile, as the negative bytes show. So a watch at a node may take up to 92 bytes more than the table says.
 
-`testing/clients/test_watches.py` covers stock clients, limits, prefixes and revocation. The audit's `watches` trial and [independent testing](testing-watches-and-salvages.md) cover faults. No test runs the Go and Java examples.
+### Measured soundly, 0.4.0 missed
+
+The script now weighs the watches on a new cluster, which has no memory to give back. It then preloads, waits out the checkpoint, and times reads on that one cluster while the watches come and go.
+These runs had a quiet machine of 32 cores: four for each node, 126,000 requests a second, and disks in memory. At most 0.03 cores were stolen.
+
+| | Pairs | Read p99 in µs, without | With | Change | The control's change | Change in p50 | Cores at rest | Bytes a watch |
+|---|---|---|---|---|---|---|---|---|
+| 0.4.0, at the nodes | 8 | 736 (643 to 916) | 984 (833 to 2,649) | +45% (+3 to +275) | +17% (-20 to +33) | +18% | 0.051 | 179 |
+| 0.4.0, through proxies | 6 | 741 (643 to 2,279) | 934 (657 to 1,296) | +3% (-52 to +86) | -1% (-49 to +15) | +4% | 0.048 | 17 |
+| `4dadb4d7`, at the nodes | 18 | 754 (657 to 914) | 782 (691 to 9,367) | **+3.3% (-2.3 to +15.0)** | -0.6% (-6.4 to +12.8) | +2% | 0.053 | 201 |
+| `4dadb4d7`, through proxies | 18 | 683 (559 to 976) | 734 (625 to 1,000) | **+7.9% (-6.9 to +20.4)** | +5.3% (-9.6 to +17.3) | +7% | 0.050 | 28 |
+
+Both medians are now under 10%, but **neither interval excludes it.** The last two rows are of `watches.py million million-through-proxies --rounds 3`, whose runs come in blocks of six. The machine drifts between blocks, so the true intervals are wider.
+The run of 9,367 µs is unexplained. The next worst was 934. With two cores a node, on a busy machine, 12 pairs gave +6% (-51 to +63).
+
+Four changes came together. Runs differ by more than any one could gain, so only the profile tells them apart.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Every write in a watched shard woke a worker, which looked at all 200 shards and at each listener's interest | From the code | The feed knows what its listeners want, and names the shard to a worker only for those keys |
+| A binary search of a cold interest missed the cache at most steps | The hottest instruction that watches added | The search begins where an evenly spread hash should be |
+| Lists of a thousand keys, and their polls, queued ahead of reads. A watcher that changed workers also had all its keys read again | From the code | A client with 64 keys or more goes to the last worker after its answer. A node of two cores has only one |
+| All watchers fell due together, and each looked at its 200 shards | 2.5 ms a second | One look serves them all |
+
+Moving a client before its first command would spare one read of each key. But its input would then wait in memory, under the budget for slow clients, and a crowd that reconnected would be dropped.
+
+The move raised a watch to 201 bytes. Making the first worker return its free pages changed nothing. Keeping a register's only watcher in 8 bytes, where it took 24, gave 182 and 176 bytes in runs that alternated with 202 and 201 (`million --rounds 0 --workers 3`, on 16 cores).
+A client with a long list is now served by one thread of its node, however many cores that has.
+
+## A burst of changes
+
+An import changed all 200,000 registers that 200 clients watched at one server, with two cores a node. `watches.py burst` does the same.
+Each change was read up to four times: for two hints, for the round, and for the client's next command. A failed command lost what it had found, and its repeat read that again.
+
+| `TRYAGAIN`s in each run | At a node | The same, in one shard | At a proxy | The same, in one shard |
+|---|---|---|---|---|
+| 0.4.0 | 976 to 2,212 | 2,851 to 6,387 | 180 to 3,612 | 5,105 to 6,917 |
+| A shard that is behind ignores hints and polls at once. A round skips registers that nobody holds. One busy shard may have 256 reads under way | 0 | 448 | 13 | 0 |
+| **The same, but skipping at the head of the queue** | **0, 0** | **0, 0** | **0, 0** | **0, 0** |
+
+The last watcher was told 0.2 to 0.7 s after the import ended, where it had been 0.7 to 4.4 s. A skipped register keeps the time of its last confirmation, so the next command gets no new 1.8 s for it.
+
+## Distance
+
+A watch had 1.8 s whatever the plan said, and through a proxy its first answer takes three round trips or more. It now has a request's deadline.
+At 600 ms, three keys were first answered in 1.8 to 3.6 s. 1,024 keys of one shard took 8.0 s of the 9 allowed.
+
+## Sharing the memory
+
+An equal share for each user would shrink with every user added, and fixed shares run out. So a user may hold as much as is left free, of a pool twice the old limit. A lone user still gets 256 MiB.
+A register is charged to one of its holders, and to the last one while it lingers. On real nodes one user was refused after 409,500 keys of 512 bytes, and another then watched as usual.
+Several users together can still take nearly all of it.
+
+## Go, Java and the tests
+
+The three examples ran at two nodes and a proxy, through a write, a delete, a killed node, a restarted and a frozen proxy, a lost quorum, and a stop and resume.
+The first Go example exited at the stop's `CLUSTERDOWN`, and the others had the same flaw. redis-py's own retries hid a frozen node. Once mended, all got every value.
+go-redis 9.24.1 and Jedis 5.2.0 were built from their sources, with Debian 12's versions of their dependencies. Jedis 7 needs a library that Debian lacks, and Debian has no Redis client for Java, so no test uses one.
+
+`testing/clients/test_watches.py` covers stock clients, limits, prefixes and revocation. The audit's `watches` trial and [independent testing](testing-watches-and-salvages.md) cover faults.
+The simulator has too few keys to fall behind. Its seeds also passed with `BACKLOG` at 0 and at 1.
+A watcher that never read its replies took 4 MiB, at a node and at a proxy, and was dropped after 10 s.
 
 ## What is left
 

@@ -19,7 +19,8 @@ use crate::{Breadth, Micros, NodeId};
 
 /// After this long, a node is dialled once although it is called away. The advice may be wrong.
 const LONGEST_DEFERRAL: Micros = 10 * MEMORY;
-/// A login costs as much as many reads, so a crowd lets its turns pass while nodes shed or its reads are slow.
+/// A login costs as much as many reads, so a crowd puts off its return to a node that sheds, or while its reads
+/// are slow. A new client does not wait, since it is the lack of connections that makes its reads slow.
 const MOST_TURNS_MISSED: Micros = 3;
 const SHORTEST_REVIEW: Micros = 5 * MEMORY;
 
@@ -155,7 +156,7 @@ impl Dials {
             let (node, due_at) = self.next_dial(nodes, now).filter(|&(_, due_at)| due_at <= now)?;
             let condition = nodes.peers.advice.of(node);
             let is_costly = nodes.was_slow() || condition.shed_percent() > 0;
-            let can_wait = is_costly && !self.is_short(nodes, now);
+            let can_wait = is_costly && self.lost.contains_key(&node) && !self.is_short(nodes, now);
             let deferral = if can_wait { MOST_TURNS_MISSED * nodes.dial_window } else { 0 };
             let deferral = deferral.max(if condition.is_away { LONGEST_DEFERRAL } else { 0 });
             let dial = self.waiting.get_mut(&node).expect("it is waiting");

@@ -82,11 +82,12 @@ fn a_node_that_is_called_away_is_dialled_once_it_is_back_or_after_long() {
 }
 
 #[test]
-fn one_of_a_crowd_whose_last_read_was_slow_puts_its_dials_off_for_a_time() {
-    let mut rig = advised(&[0, 1, 2], Advice::default().for_a_crowd_of(CROWD), 20);
+fn one_of_a_crowd_whose_last_read_was_slow_puts_off_only_its_redials() {
+    let mut rig = advised(&[0, 1, 2, 10, 11], Advice::default().for_a_crowd_of(CROWD), 20);
     rig.submit(read());
     rig.now += 150 * MILLISECOND;
     rig.show_all(&settled(1));
+    (10..12).for_each(|node| rig.disconnect(node));
     let mut dials_in = |seconds| -> usize {
         let in_a_moment = |_| {
             rig.show_all(&settled(1));
@@ -94,5 +95,5 @@ fn one_of_a_crowd_whose_last_read_was_slow_puts_its_dials_off_for_a_time() {
         };
         (0..20 * seconds).map(in_a_moment).sum()
     };
-    assert_eq!([dials_in(55), dials_in(30)], [0, 17]);
+    assert_eq!([dials_in(55), dials_in(30)], [15, 2]);
 }

@@ -366,8 +366,9 @@ impl Nodes {
         }
         let advice = &self.peers.advice;
         let is_hot = advice.is_hot(shard);
-        // Once most replicas shed, a relay takes so long that TCP's acknowledgement costs what was saved.
-        let shedding = membership.replicas().iter().filter(|&&it| advice.of(it).shed_percent() > 0);
+        // Once most replicas shed, relays would all fall on the last that does not. A cover leaves no such choice.
+        let sheds = |&&it: &&NodeId| self.is_connected(it) && advice.of(it).shed_percent() > 0;
+        let shedding = membership.replicas().iter().filter(sheds);
         let most_shed = 2 * shedding.count() > membership.replicas().len();
         let is_relay_best = match direct {
             Some(_) => is_a_batch || !(is_hot || most_shed),

@@ -81,8 +81,8 @@ Each row is one run, in which nine nodes returned with old disks. An *overtaken*
 | 420,000 from 40,000 | **12.5 million of 24** | **70%** | 99,663 | 1,878 ms | Not by the end |
 
 **The last row is a collapse.** The cluster served 320,000 reads a second before the fault, 150,000 when the power returned, and 17,000 when the load ended 24 s later.
-Only 1.9 million reads were shed on the nodes' advice. The instances relayed 16 million, and sent 4.2 million hedges. We did not trace it.
-Our guess is that a load which is too much from its first second is never seen as a surge, and that relays and hedges then multiply the packets.
+Only 1.9 million reads were shed on the nodes' advice. The instances relayed 16 million, and sent 4.2 million hedges. [A later study](saturated-crowd.md) traced it.
+Our guess was that a load which is too much from its first second is never seen as a surge, and that relays and hedges then multiply the packets.
 The first cluster, with no fault, served 304,000 reads a second at that load with a p99 of 1.4 s, and shed all the rest. So [the stricter rule for beginning to shed](page-window.md) may have made this case worse.
 
 ### The rack loses power

@@ -1,6 +1,6 @@
 apiVersion: v2
 name: pawl
 description: A replicated register store whose replicas do not trust their own disks
-version: 0.4.0
-appVersion: 0.4.0
+version: 0.4.1
+appVersion: 0.4.1
 kubeVersion: ">=1.29.0-0"

@@ -173,11 +173,58 @@ These were tried for a few seconds each on noisy machines, and showed no gain: a
 | 300,000, with up to 1 stolen | 1,072, 937, 1,025 | 940, 783, 917, with all three patches |
 | 300,000, on two cores a node of a busy machine | 513, 446, 442 | 452, 444, 439, with paced checkpoints |
 
-**We did not find one cause, and have not mended it.** At full size a request costs 19 to 21 µs against 14 to 17. Workers have 69% of that, write loops 21%, checkpoints 7% and the log 3%.
+**Profiles showed no one cause.** [Counts did better](#counting-the-regression). At full size a request costs 19 to 21 µs against 14 to 17. Workers have 69% of that, write loops 21%, checkpoints 7% and the log 3%.
 Waking the receiver and copying have about 8% each, and no function of ours has over 3%. The gap grows with the number of registers, which points to the packed table's cache misses, and with the cores.
 
 - With checkpoints paused it served 751, and with them past the page cache 778. With turns of 1,024 operations it served 653, with one write loop 886, and with that and two workers 460. Each is one run, with 1.4 to 3.9 cores stolen.
 - A `send` carries only about four requests, since a pipeline is answered in pieces around its writes. Holding a pipeline's first replies while the worker has a queue gave 940, 783 and 917, against 905, 827 and 960 without. We left it out.
+
+## Counting the regression
+
+We compared the two releases, and switched single changes on and off in one running cluster. **We did not bisect the commits between them,** and these machines count no instructions. [`counts.py`](../testing/benchmarks/counts.py) repeats the comparison.
+
+Reads alone had not regressed. This is `pipelined` with 2 million registers, in three runs of 3 s each. All three clusters were up throughout, and the runs began soon after their preloads. The host took 0.1 to 2.0 cores with writes, and at most 0.1 without.
+
+| | `3fe51b93` | 0.4.0 | Now |
+|---|---|---|---|
+| Reads alone, thousands a second | 1,361, 1,355, 1,507 | 1,448, 1,321, 1,490 | **1,798, 1,795, 1,957** |
+| With the writes | 850, 935, 969 | 710, 671, 714 | 939, 809, 895 |
+| Workers' CPU for a request | 13.5 to 14.9 | 15.0 to 15.6 | 11.5 to 12.4 |
+| Write loops' | 3.2 to 3.6 | 4.9 to 5.1 | 4.5 to 4.9 |
+| Checkpoints' | 0 | 2.3 to 3.3 | 1.3 to 2.2 |
+| Segments | 0.76 to 0.83 | 0.80 to 0.90 | 0.50 to 0.53 |
+| Switches of thread; moves between cores | 0.033; 0.001 | 0.066; 0.005 | 0.067; 0.005 |
+
+So the regression is the checkpoints and dearer writes, with twice the switches. On 16 cores 0.4.0 also made 0.36 sends for a request against 0.31, and woke another loop 0.034 times against 0.014. **Most of that remains.** We won the time back from the workers:
+
+| Thousands a second, on another machine of that type, with 0.1 to 1.1 cores stolen | Three runs of 2 s |
+|---|---|
+| `3fe51b93` | 993, 1,080, 1,102 |
+| 0.4.0 | 733, 773, 780 |
+| [The new table](bytes-of-a-copy.md), and a prefetch for the partner's lookup | 746, 767, 779 |
+| And a pipeline's reads of one key share a round | 736, 904, 870 |
+| And its replies are gathered | 871, 1,009, 929 |
+
+- **A repeated key stalled its pipeline** until the first read was answered, and the hottest node sets the pace. A read now shares the outcome of one that began after it arrived, if nothing else on that key lies between. Without a limit of 15 sharers, the test of shedding failed, since nothing was left to shed.
+- **Replies wait for the rest of their pipeline,** for up to 25 ms, once a node has called in its last worker. The earlier attempt waited only while input was queued, which it seldom is. So did our first, which gave 691, 767 and 797. The price is read p50 at saturation: 26 to 33 ms against 19 to 22, while p99 falls from about 165 to 105.
+
+With no core stolen, in four runs each:
+
+| | `3fe51b93` | 0.4.0 | Now |
+|---|---|---|---|
+| `one-core-saturated` with 150,000 registers, thousands a second | 168, 177, 179, 151 | 159, 161, 195, 157 | 155, 176, 175, 185 |
+| 126,000 a second over 2,000 connections, with 300,000 registers: read p50 | 261, 259, 254, 249 | 300, 262, 325, 234 | 297, 289, 317, 271 |
+| Read p99 | 559, 577, 585, 558 | 1,011, 882, 1,147, 822 | 626, 694, 773, 620 |
+
+**Read p50 is not mended.** The gain in p99 comes with rarer compactions and gentler checkpoints, which were not timed apart.
+
+These were tried too:
+
+- **No worker takes the write loop's turns.** Read p50 was 218 to 249 against 275 to 320, and p99 565 to 662 against 643 to 968, before holes were merged. But write p50 rose from about 2,700 to 3,700, and CPU by 9%. We left it out.
+- **Turns of 64 operations** gained as much as gathering, and nothing on top of it. They cost `one-core-saturated` an eighth.
+- **One write loop** saved 1.2 µs a request, which the workers then spent. A beat of 300 µs for three loops gained nothing on 16 cores.
+- **No prefetching,** in case its locks caused the switches, served 717 to 841 thousand on 16 cores, against 842 to 934.
+- **The prefetch instruction** in place of plain loads moved the waiting within the profile, and showed no gain. The new table was timed only with it, so it stays.
 
 ## What each change gains
 

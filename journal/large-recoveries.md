@@ -1,5 +1,7 @@
 # Healing with 32 million registers a node
 
+[The last table](#where-each-target-stands) has every target and its present figure. The sections before it are in the order of the work.
+
 ## The problem
 
 With [the packed table](packed-table.md), [checkpoints](checkpoints.md) and [the new transfer](transfer.md#with-32-million-registers-a-node), three restarts of five still kept writes away for 8 s, or 18 s with empty disks.
@@ -151,7 +153,7 @@ The recovery is over long before the refusals. They fit the log's limit, though 
 After a fill no segment of the log can go until every shard has a checkpoint. The slack is a quarter of the data, or 310 MB here, which is 12.5 s of writes. The refusals began after about 14 s of them.
 So checkpoints must go at four times the rate of the writes, and five nodes need 625 MB a second from their disk. In the first run it gave 1,200. In the second, write p50 was 23 ms against 4, which suggests that it had less to give.
 
-A disk that is too slow must hold some writes back. The flaw is that it holds back all of them, until the last shard is written. **That is not mended.**
+A disk that is too slow must hold some writes back. The flaw is that it holds back all of them, until the last shard is written. It has [since been mended](checkpoint-tail.md#writers-that-outrun-the-disk).
 The limit could rise by half of what checkpoints have superseded in the log. Writes would then go on in step with the checkpoint, but a folder could reach 2.75 times its data. It was not built.
 
 All four checked loads, these and one of small values, were linearizable by themselves. So the read of values from an earlier load did not recur. A failed benchmark now leaves its histories and the nodes' logs behind.
@@ -208,3 +210,145 @@ And whether a section is superseded now takes two lookups, where it took a searc
 
 In both of the first rows about 100 MB lies beyond what the table takes alone. That weighs less in a larger node, as the 131 to 136 B with 32 million show. The last row won back a quarter of it, and was not kept.
 For 4 KB the floor of this layout is about 3%: 1% for the tag and the index, and 1.8% for the fit of pages in the allocator's blocks. [Other sizes of page](packed-table.md) were worse.
+
+## A third look
+
+Unless it says otherwise, a figure here is from five nodes of three cores, with under 0.5 cores stolen while the machine's other cores were busy. Restarts there had their folders in memory.
+`recovery.py --usage` gives each restart's CPU by thread, and its bytes from the disk.
+
+### A long log
+
+**The cause was the checkpoints' pace.** An import uses none of the log's headroom, so they stayed at their gentlest 16 MB a second. That was meant to spare the import, and left it 3.4 GB of log beside 2.2 GB of checkpoints.
+They now go at four times the rate at which the data grows, while the log has over 2 million records. The same fill leaves 1.1 GB of log beside 3.2.
+
+**Roofline.** The large machine's one disk read 1.9 to 2.9 GB a second. So three cold folders of 4.4 GB take 4.6 to 7 s, and a third of that with a disk each. The cores need [1.5 to 2 s](#loading-and-copying).
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| The log is replayed while it is still read, with one lookup for each section. A split copies its records' bytes | 8 million in the log, three cores | 3.95, 3.31 s | 2.59, 2.35 |
+| The replay alone | The same, on busy cores | 5.2 s | 3.9 |
+| The log is read past the page cache | Six readers of `dd`, on a busy machine | 0.9 GB/s, for 2.8 s of CPU | 1.9, for 0.3 |
+| All of those | Healing at 32 million. The host took 3.4 cores on average | 11 s | 9.5 |
+| And checkpoints that keep up | The same, on a quiet host | | 5.0 |
+| [Sort each 4,096 records, and move each index once for them all](patches/index-merged-by-batch.patch). Not kept | 8 million, in CPU | 8.3, 8.3 s | 8.0, 8.3 |
+
+The stolen cores keep us from saying how the gain divides between the fourth row and the fifth. Reading past the cache was not timed alone in a node.
+
+**Profile.** A record from the log costs 0.9 µs, and one from a checkpoint 0.46. Copying is 18%, digests 9 and the search of the index 6. Splits are 23%, with their share of those.
+We blamed the copying on index entries, which the last row disproved. It is mostly the first write to a page that has left the processor's cache.
+
+We also tried room for a quarter of the log to wait in memory. The peak rose by 24%, since the table did not reuse what was freed. With a sixteenth it is 4%.
+To size the segments beforehand would spare the splits. But a log that came shard by shard would mislead any estimate, so it was not built.
+
+### An old disk that has forgotten deletes
+
+Such a disk [may leave nothing to a checkpoint](tombstones.md#what-a-second-look-found). The case `ancient` gives three nodes such disks from before the fill, so all their data goes through the log.
+**That broke the promise of 10 s.** At 32 million the nodes were ready after 29 s, on the host that took 3.4 cores. The recovery loops allocated each record and took the queue's lock for it, and the one writer encoded them all.
+The loops now encode a page into frames, and the writer only seals them. Each frame still ends with its stamp.
+
+| Ten shards of a million | Ready after, s | Recovery loops' CPU, s | The writer's |
+|---|---|---|---|
+| Before | 7.0 | 11.8 | 3.5 |
+| After | 4.0 | 6.3 | 1.4 |
+| Empty disks, to compare | 2.8 | 4.3 | 0.1 |
+
+**Roofline.** Writes return when two of the three have a shard, which is 8.3 GB at 32 million. The one disk wrote 1.5 GB a second, so that is 5.6 s, and 8.4 s for all three.
+**Profile** of the loops: the kernel 26%, copying 8, the stamp's hash and counts 6, and encoding 4.
+
+### Reads beside a copy, again
+
+Recovery keeps every core busy, and the kernel's tick is 4 ms. So a worker that woke waited for that, or for a thread that had lost its core with a lock in hand.
+Recovery loops and the checkpointer now [yield](../enclave/node/src/state/yielding.rs) between pages, where they hold no lock. They give away half their time at most, so that cores which are never idle cannot starve them.
+
+| [Each setting](patches/import-and-scheduling-switches.patch) in one run, with 5 million | Read p99, ms | Writes back, s |
+|---|---|---|
+| Workers and write loops with a time slice of 0.1 ms | 7.2 | 1.3 |
+| That, and recovery at nice 5 | 6.9 | 1.3 |
+| One recovery loop fewer | 5.8 | 1.5 |
+| **Yielding** | 2.6 | 1.2 |
+
+A caught write spoiled that series' run with no change. With ten shards of a million, yielding took p99 from 6.1 ms to 1.3, and writes returned after 2.0 s against 1.8.
+**The floor** is one step between yields. A page of small records takes about 0.5 ms.
+
+**The worst second was still 240 to 720 ms in four of 13 restarts with empty disks,** and two or three reads failed in three of the other restarts. We take these for [caught writes](bug-caught-write.md), as before, and did not look at their keys.
+No pair of survivors can answer for such a register. So the floor is the time until its shard writes again: the end of the old processes, the start of the new, and 100 ms of one core to copy 160,000 registers.
+That shard [already goes first](#why-reads-failed). Only another protocol would meet the target in that second.
+
+### Larger values
+
+| Share of the profile, % | Kernel | Copying | Decrypting | Splits |
+|---|---|---|---|---|
+| Loading ten shards after a fill | 19 | 24 | 3 | Under 3 |
+| Loading the customer's mix after a fill | 37 | 14 | 4 | 4 |
+| Copying it to an empty disk | 48 | 9 | 5 | |
+| Loading 4 KB values after a fill | 46 | 17 | 5 | 6 |
+| Copying them | 54 | 9 | 7 | |
+
+The kernel's part is mostly new memory and sockets. The earlier misses with ten shards and with the customer's mix did not recur. But those runs had a shared disk, and these had their folders in memory.
+
+With 4 KB values, a log of a million records is left at the gentle pace, since checkpoints at four times such an import's rate would take the whole disk.
+Three nodes then read 14.2 GB in 5.9 s, which is **the shared disk's rate**. Reads beside their copy are still slow, and we have not found why. Yielding does not reach the kernel's half of that work, which is our guess.
+
+### Import, again
+
+**The write loops are the limit.** Samples found nine of the ten runnable, and under 2% of them waiting for a lock. Logs in memory gained nothing.
+
+| | Write loops | Workers | Log | Checkpoints | Client |
+|---|---|---|---|---|---|
+| µs for a register | 38 to 48 | 8 to 11 | 4 to 6 | 3 to 4 | 17 to 21 |
+
+**Profile** of the loops: copying 15%, promises 7, dispatch 4, prefetches 4, and the allocator 4. No other function has 3%. Much of it seems to be first touches of memory, since a register takes 34 messages.
+
+| [Each setting](patches/import-and-scheduling-switches.patch), for a million lines | Thousands a second | Client, µs | Nodes |
+|---|---|---|---|
+| As released: 8 clients, with 2,048 under way each | 119, 152, 138, 154, 147 | 17 to 21 | 55 to 70 |
+| No announcement before a write, beside the first of those | 119 | 22 | 68 |
+| 4 clients with 1,024, and a queue that lets the file be read ahead | 151, 151 | 16 | 55 |
+| With 2,048 | 148, 147 | 16 | 56, 57 |
+| [With 4,000, and lines handed over in batches](patches/import-fewer-lanes.patch) | 124, 137 | 19, 18 | 67, 62 |
+| 3 clients, and three write loops always | 129 | 17 | 64 |
+| 4 clients with 2,048, each with shards of its own | 149, 163 | 15, 14 | 54, 51 |
+| The same with about 4,000, on three write loops and on two | 168, 182 | 15 | 54, 52 |
+
+None was kept. Only the last is outside the noise. It would give a file that is ordered by shard one client at a time, and no client could tell that every shard had [stopped serving](bug-import-stops-at-one-shard.md).
+
+**Roofline.** At 72 µs, 32 cores do 440,000 a second if none is ever idle. A third of their time is idle here, so the target needs about 45 µs.
+No setting comes near that, so it takes new messages. This design was not built, and its figures are estimates from the profile:
+
+1. The query, store, confirm and settle each name a run of keys of one shard, under one proposal. A replica applies today's rules to each key, and replies with the exceptions. A key that any member excepts goes on as a single write. That leaves about 39 µs on the nodes and 15 in the client, and is a new peer format.
+2. The client peeks at a run and sends it in one call. That leaves about 30 and 3, and is a new direct format.
+
+## Where each target stands
+
+Misses are in bold. Each figure is one restart of three nodes of five, under the load of [the targets](#the-targets), with every answer checked and none wrong. Read p99 is that of the median second, as a multiple of the healthy figure.
+
+- **L** is the large machine: six cores a node, and one disk for all. It ran `97138c39`, which wrote gentle checkpoints past the page cache. The host took under 0.1 cores.
+- **S** is three cores a node, with the folders in memory.
+- **E** is an earlier figure, from 0.4.0 or before, that was not measured again.
+
+| | Target | Now | From | Roofline, profile and attempts |
+|---|---|---|---|---|
+| Memory for a copy | Valkey's | 128 B at 32 million. With 8 million, 129 against Valkey's 134 | L | [Bytes of a copy](bytes-of-a-copy.md) has the second |
+| With a 4 KB value | 5% over | 3.7% at rest, and **7.8%** straight after the fill | L | [Bytes of a copy](bytes-of-a-copy.md) has the first |
+| `--max-memory 128` with changing sizes | 15% over | 145 MiB, of which an empty node has 10 | E | |
+| 32 million: true disks | 5 s | 2.9 | L | |
+| Straight after the fill | 5 s | 5.0, with no margin | L | [A long log](#a-long-log) |
+| Not in the page cache | 5 s | 3.1 | L | |
+| Old disks | 5 s | 4.1 to 4.5 | E | |
+| Old disks, not in the page cache | 5 s | **6.2** | E | [A long log](#a-long-log) has the disk's rate |
+| Empty disks | 10 s | 4.4 | L | |
+| Disks from before the fill, which have forgotten deletes | 5 s as old ones, or 10 as empty | **7.7**, and all three were ready after **17** | L | [Its section](#an-old-disk-that-has-forgotten-deletes) |
+| Read p99 meanwhile | 5 times | 1.1 to 1.4, and 2.3 with empty disks | L | |
+| In the worst second | 5 times | 2.1 to **5.9 ms** against 0.8, and once **720** | L | [Reads beside a copy](#reads-beside-a-copy-again) |
+| Bytes to catch up | 5 times | 2.3 | E | |
+| `stop`; `resume` | 10 s each | 0.8 to 1.1; 5.8 to 8.1 | E | |
+| Import | 500,000 a second | **154,000** on 16 cores, with a disk | S | [Import](#import-again) |
+| Export | 1 million | 1.3 million | E | |
+| A move | 200,000, unseen | 250,000, with read p99 at 1.4 ms against 0.9 | E | |
+| 40 MB across 100 ms | 3 s | 2.6 | E | |
+| Ten shards of a million: after the fill; true; old; empty; ancient | 5 s, or 10 if empty | 3.1; 1.8; 2.4; 2.0; 3.0. Read p99 1.8 to 3.2 times | S | |
+| Eight nodes with notaries, 4 million: true; old; empty | The same | 2.6 each. Read p99 2.9 to 4.9 times | E | |
+| 4 million of the customer's mix: after the fill; empty | The same | 3.2; 3.1. Read p99 1.4 and 2.1 times, and **626 ms** in the worst second | S | [Reads beside a copy](#reads-beside-a-copy-again) |
+| 1 million of 4 KB: after the fill; true; empty | The same | **5.9**; 1.9; 2.8. Read p99 2.4, 3.3 and **8.6** times | L | [Larger values](#larger-values) |
+| Skewed writes | The same | Every row has them | | |
+| Growth from 2 million to 32 | No faster than the data | Memory falls from 156 B a copy to 128. Empty disks take 0.5 s on three cores, and 4.4 on six | E, L | |

@@ -9,7 +9,7 @@ All runs here are of five nodes on one virtual machine with AMD EPYC cores and o
 
 ## Where requests waited
 
-**For a core.** The checkpointer scanned and sealed 8 MiB without a rest, and the kernel often wakes a worker on a core that is in use. These are from `perf record -e sched:sched_switch -e sched:sched_waking` over the nodes' cores, under `compare.py customer`.
+**For a core.** The checkpointer scanned and sealed 8 MiB without a rest, and the kernel often wakes a worker on a core that is in use. These are from `perf record -e sched:sched_switch -e sched:sched_waking` over the nodes' cores, under `compare.py customer`. The host stole 0.2 cores from the first run, and 1.4 from the second.
 
 | µs | The checkpointer's runs: p99; longest | A worker's waits behind one: p99; longest | All such waits |
 |---|---|---|---|
@@ -45,7 +45,33 @@ Small steps may be too slow for a disk with a long round trip. A checkpoint that
 
 ## The result
 
-RESULT
+**Read p99 is a third lower than in 0.4.0, but not yet that of `3fe51b93`.** By the medians it is 11% higher than there, write p99 is 15% higher, and read p99.9 is twice as high.
+
+The three builds took turns on 32 cores, in a rotating order and with a new cluster each time. `compare.py --seconds 30 customer` was followed by 3 s of `pipelined`, and `one-core-saturated` had `--seconds 3 --scale 0.1`.
+No request failed. The host stole at most 0.01 cores from `customer`, 0.7 from the first `pipelined` of `3fe51b93`, and under 0.2 otherwise. Release 0.4.1 also has [changes to the table and the request path](request-cost.md).
+
+| µs | 0.4.1 | 0.4.0 | `3fe51b93` |
+|---|---|---|---|
+| Read p50 | 336; 291; 313 | 335; 308; 306 | 300; 283; 320 |
+| Read p99 | 1,045; 731; 841 | 1,475; 1,286; 1,214 | 757; 698; 826 |
+| In the median second | 966; 715; 760 | 1,401; 1,084; 1,101 | 691; 660; 772 |
+| In the worst second | 2,551; 1,176; 1,557 | 2,097; 22,559; 6,991 | 1,395; 1,636; 1,129 |
+| Read p99.9 | 2,799; 2,355; 2,809 | 3,611; 18,511; 2,711 | 1,361; 1,130; 1,307 |
+| Write p50 | 2,959; 2,611; 2,751 | 3,003; 2,799; 2,799 | 2,655; 2,553; 2,809 |
+| Write p99 | 5,615; 4,939; 5,423 | 6,559; 5,939; 5,831 | 4,727; 4,567; 5,035 |
+| CPU | 54.4; 62.0; 63.4 | 66.0; 52.6; 54.8 | 49.3; 49.7; 50.6 |
+| `pipelined`, thousands a second | 863; 1,023; 937 | 859; 958; 845 | 1,085; 1,340; 1,196 |
+| `one-core-saturated`, likewise | 153; 170; 154 | 158; 156; 164 | 129; 185; 155 |
+
+These runs end before the checkpoint does, so they show neither the deletion of the log nor a time without a checkpoint. We did not trace the higher CPU of two runs.
+
+With `--scale 0.35` on 16 cores of a busy machine, runs of 14 s followed the host more than the build. The stolen cores are in brackets.
+
+| Read p99, µs | |
+|---|---|
+| With these changes | 611 (0.05); 1,281 (0.19); 1,235 (0.21); 2,679 (1.01) |
+| 0.4.0 | 2,165 (0.23); 1,943 (0.29); 2,777 (0.51); 2,611 (0.55); 3,351 (1.06) |
+| `3fe51b93` | 611 (0.09); 1,016 (0.22); 2,069 (0.59); 2,685 (1.03); 3,731 (1.86) |
 
 ## The roofline
 

@@ -109,6 +109,8 @@ The next three sections use `customer` and `pipelined` on five nodes of four cor
 
 ## Pacing checkpoints by the writes
 
+This is the rule of 0.4.0, which [has been replaced](checkpoint-tail.md).
+
 Two rules sent the checkpoint after an import to full speed. One applied once a quarter of the slack was gone. The other doubled the speed for each 0.06 by which the folder passed 1.6 times the data, which the checkpoint's own bytes brought about.
 
 One rule replaces them: while a hundredth of the data is written, the writes may use a hundredth of the headroom that is left. A whole checkpoint then ends with 37% of the slack to spare, at 4 to 11 times the rate of the writes.

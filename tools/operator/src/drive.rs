@@ -5,7 +5,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, Micros, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step};
+use pawl_core::{
+    Action, Goal, Micros, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step,
+};
 use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};
@@ -84,8 +86,9 @@ pub(crate) fn drive_procedures(
                 headroom.release(shard);
                 return false;
             };
-            if !procedure.may_double_memory() || headroom.admit(shard) {
-                for (node, order) in sends {
+            for (node, order) in sends {
+                let lifts = matches!(order.action, Action::Gather { lift_below: Some(_), .. });
+                if !lifts || headroom.admit(shard) {
                     orders.entry(node).or_default().replicas.push(order);
                 }
             }

@@ -1,7 +1,7 @@
 //! Has the shards of a salvage take turns, so that a node needs little more memory than it has in use.
 //!
-//! A member with a disk from before an earlier salvage may hold both that and the union. So such a shard's
-//! order to gather is held back until all its members have room for that. Fences are never held back, so every
+//! While it gathers, a member with an old disk holds both that and the union. So a shard's order to
+//! gather is held back until all its members have room for that. Fences are never held back, so every
 //! shard is bound to the members that were shown. And the protocol allows any order to be late.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -227,12 +227,6 @@ impl Procedure {
         self.failing = nodes.into_iter().filter(|&node| self.membership.is_replica(node)).collect();
     }
 
-    /// Whether a member may hold the shard twice while it gathers. That takes a disk from before an earlier
-    /// salvage, whose records must be kept beside the union's until they have been judged.
-    pub fn may_double_memory(&self) -> bool {
-        self.goal == Goal::Salvage && self.attempt.iter().any(|it| it.missed_salvage.is_some())
-    }
-
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
     /// keeps what the members of its first step hold, so show those to the operator.
     ///

@@ -57,6 +57,11 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Where a flood waits](where-a-flood-waits.md): a longer pace, and a client's window that was not kept.
 - [Large recoveries](large-recoveries.md): why reads failed, how loading and copying got faster, and each target for 32 million registers a node.
 - [The page window](page-window.md): why a zone's return and a move failed reads, and how recovery now shares a link.
+- [A saturated crowd](saturated-crowd.md): why it collapsed, and the rules that keep it served.
+- [Checkpoints and the tail](checkpoint-tail.md): where requests waited, and slowing writers that outrun the disk.
+- [The bytes of a copy](bytes-of-a-copy.md): where a register's memory goes.
+- [Large salvages](large-salvages.md): when a salvage need rewrite nothing.
+- [Writes in doubt](writes-in-doubt.md): telling racing writes their outcome after a restart or a move.
 - [Floods at full size](floods-at-full-size.md): floods, a zone's return and deploys in the whole crowd, and a proxy's CPU.
 - [A stated round trip](stated-round-trip.md): giving requests more time between distant sites.
 
@@ -106,6 +111,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
 - Release 0.4.0: [the check of its promises](release-check.md), [its slow suites](release-suites.md) and [its timing](release-figures.md).
 - [A quarter of the target](quarter-of-the-target.md): 125 million registers and 40,000 clients on 25 machines, and what that changed in recovery.
+- [The collapse on separate machines](collapse-on-machines.md): a queue that nodes could not see, and the runs before and after.
 - [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.
 - [Testing key rotation](keys-independent-test.md): what independent testing found, and what held.
 - [Testing watches, salvages and large recoveries](testing-watches-and-salvages.md): the same for those.

@@ -50,9 +50,22 @@ Real nodes of both releases were tried together:
 ## The other causes
 
 A look keeps to its source. A transfer replaces a record where it lies. The passes skip segments without the epochs in question, and ranges whose digests agree. A lift hashes 16 records at a time.
-A member frees the records that it has replaced as it goes, as a recovery does. So shards take turns only if some disk missed an earlier salvage, since its records may have to be held back beside the union's.
+A member frees the records that it has replaced as it goes, as a recovery does.
+
+We guessed that shards then need take turns only if some disk had missed an earlier salvage. That was wrong. In `salvage_doubles_memory.py`, with 20 shards of 4 KB values, a node of about 110 MiB grew by 33 to 80 MiB without turns, and by 10 to 17 with them. So they always take turns.
 
 ## Figures
+
+These are of the release, with a million registers on 8 cores of a busy machine, in turn.
+
+| Seconds | 0.4.0 | 0.4.1 | Memory rose by, 0.4.0 | 0.4.1 |
+|---|---|---|---|---|
+| A salvage after a power cut | 2.1, 1.7, 2.0 | 0.5, 0.4, 0.4 | 16% | 2% |
+| With two old disks | 8.8, 6.9, 9.2 | 1.0, 0.8, 1.0 | 15 to 16% | 4 to 5% |
+| One that lifts | 1.9, 2.7, 2.3 | 1.6, 1.7, 1.8 | 17 to 18% | **32 to 41%**, which is not traced |
+| With two disks from before that lift | 9.9, 8.3, 8.9 | 3.8, 4.0, 4.5 | 6 to 16% | 8 to 15% |
+
+**The rest are of the build that seldom took turns,** so the release is slower in their first and third rows.
 
 `salvage.py` gave five nodes 20 shards of versioned registers, and checked every register at the end. The times are the command's, after the disks were read. That took 1.1 to 1.6 s with 3 million, and 3 to 4 s with 10.
 

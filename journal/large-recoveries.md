@@ -284,7 +284,8 @@ That shard [already goes first](#why-reads-failed). Only another protocol would 
 | Loading 4 KB values after a fill | 46 | 17 | 5 | 6 |
 | Copying them | 54 | 9 | 7 | |
 
-The kernel's part is mostly new memory and sockets. The earlier misses with ten shards and with the customer's mix did not recur. But those runs had a shared disk, and these had their folders in memory.
+The kernel's part is mostly new memory and sockets. With their folders in memory, ten shards and the customer's mix met their targets. Ten shards were not run again on a disk.
+**On the shared disk the customer's mix still misses,** with 6.2 s after a fill of 4 million. Its three logs hold about 11 GB, which that disk reads in 3.8 to 5.8 s. Its read p99 missed there too. The host took a core in that run, and we did not find the cause.
 
 With 4 KB values, a log of a million records is left at the gentle pace, since checkpoints at four times such an import's rate would take the whole disk.
 Three nodes then read 14.2 GB in 5.9 s, which is **the shared disk's rate**. Reads beside their copy are still slow, and we have not found why. Yielding does not reach the kernel's half of that work, which is our guess.
@@ -323,14 +324,15 @@ No setting comes near that, so it takes new messages. This design was not built,
 Misses are in bold. Each figure is one restart of three nodes of five, under the load of [the targets](#the-targets), with every answer checked and none wrong. Read p99 is that of the median second, as a multiple of the healthy figure.
 
 - **L** is the large machine: six cores a node, and one disk for all. It ran `97138c39`, which wrote gentle checkpoints past the page cache. The host took under 0.1 cores.
+- **F** is that machine with `713c081a`. The host took 1.0 cores on average.
 - **S** is three cores a node, with the folders in memory.
 - **E** is an earlier figure, from 0.4.0 or before, that was not measured again.
 
 | | Target | Now | From | Roofline, profile and attempts |
 |---|---|---|---|---|
-| Memory for a copy | Valkey's | 128 B at 32 million. With 8 million, 129 against Valkey's 134 | L | [Bytes of a copy](bytes-of-a-copy.md) has the second |
+| Memory for a copy | Valkey's | 128 B at 32 million. With 8 million, 129 at rest against Valkey's 134, and **135** straight after the fill | L, F | [Bytes of a copy](bytes-of-a-copy.md) has the second |
 | With a 4 KB value | 5% over | 3.7% at rest, and **7.8%** straight after the fill | L | [Bytes of a copy](bytes-of-a-copy.md) has the first |
-| `--max-memory 128` with changing sizes | 15% over | 145 MiB, of which an empty node has 10 | E | |
+| `--max-memory 128` with changing sizes | 15% over | 147 MiB, of which an empty node has 10 | | [Bytes of a copy](bytes-of-a-copy.md) |
 | 32 million: true disks | 5 s | 2.9 | L | |
 | Straight after the fill | 5 s | 5.0, with no margin | L | [A long log](#a-long-log) |
 | Not in the page cache | 5 s | 3.1 | L | |
@@ -342,13 +344,14 @@ Misses are in bold. Each figure is one restart of three nodes of five, under the
 | In the worst second | 5 times | 2.1 to **5.9 ms** against 0.8, and once **720** | L | [Reads beside a copy](#reads-beside-a-copy-again) |
 | Bytes to catch up | 5 times | 2.3 | E | |
 | `stop`; `resume` | 10 s each | 0.8 to 1.1; 5.8 to 8.1 | E | |
-| Import | 500,000 a second | **154,000** on 16 cores, with a disk | S | [Import](#import-again) |
-| Export | 1 million | 1.3 million | E | |
+| Import | 500,000 a second | **200,000**, for 2 million lines | F | [Import](#import-again) |
+| Export | 1 million | 1.7 million | F | |
 | A move | 200,000, unseen | 250,000, with read p99 at 1.4 ms against 0.9 | E | |
 | 40 MB across 100 ms | 3 s | 2.6 | E | |
 | Ten shards of a million: after the fill; true; old; empty; ancient | 5 s, or 10 if empty | 3.1; 1.8; 2.4; 2.0; 3.0. Read p99 1.8 to 3.2 times | S | |
 | Eight nodes with notaries, 4 million: true; old; empty | The same | 2.6 each. Read p99 2.9 to 4.9 times | E | |
-| 4 million of the customer's mix: after the fill; empty | The same | 3.2; 3.1. Read p99 1.4 and 2.1 times, and **626 ms** in the worst second | S | [Reads beside a copy](#reads-beside-a-copy-again) |
+| 4 million of the customer's mix: after the fill; empty | The same | **6.2**; 4.2. Read p99 **6.3** and **9.5** times, and **263 ms** in the worst second | F | [Larger values](#larger-values) |
+| The same, with the folders in memory | The same | 3.2; 3.1. Read p99 1.4 and 2.1 times, and **626 ms** in the worst second | S | [Reads beside a copy](#reads-beside-a-copy-again) |
 | 1 million of 4 KB: after the fill; true; empty | The same | **5.9**; 1.9; 2.8. Read p99 2.4, 3.3 and **8.6** times | L | [Larger values](#larger-values) |
 | Skewed writes | The same | Every row has them | | |
 | Growth from 2 million to 32 | No faster than the data | Memory falls from 156 B a copy to 128. Empty disks take 0.5 s on three cores, and 4.4 on six | E, L | |

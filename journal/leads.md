@@ -55,6 +55,8 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - A proxy that can reach only nodes that are notaries alone serves nothing, since it never dials them.
 - Scans in a pipeline take 2.8 s each to fail at a silent cluster, so a `SET` behind four waited 11 s for its refusal.
 - A revoked password's stranded write did not come back in a resume that was given the old disk, nor in a salvage from true disks. It [does in a salvage with that disk](bug-removed-users-write-lands.md#what-is-still-open).
+- On too few cores, the audit's `mistaken-salvage` kills the first salvage after it has opened some shards, and then [reports wrong answers](check-of-0.4.1.md).
+- A deleted segment is truncated in steps, so a copy of a running node's folder can have a file that is cut short. The manual allows only snapshots.
 
 ## Rare bugs
 

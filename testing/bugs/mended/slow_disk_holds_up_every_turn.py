@@ -1,5 +1,5 @@
-"""Five nodes are past their --max-memory, and one has a disk from before an earlier salvage. So the twenty shards of a salvage go one at a time.
-One node takes a second over each flush. The command may wait for it a little, but not in every turn, which took 30 s.
+"""Five nodes are past their --max-memory, so the twenty shards of a salvage go one at a time. One node takes a second over each flush.
+The command may wait for it a little, but not in every turn, which took 30 s.
 
 In the control no disk is slow.
 """
@@ -12,13 +12,11 @@ from rig import CONTROL, main, say, until
 def scenario(rig):
     rig.form(shards=20)
     rig.load(2000, 1000)
+    rig.must("stop")
     rig.kill(*rig.nodes)
-    rig.snapshot("old", 0)
     rig.start(*rig.nodes)
-    rig.await_listening(*rig.nodes)
-    rig.must("salvage", "--yes")
+    rig.must("resume")
     rig.kill(*rig.nodes)
-    rig.restore("old", 0)
     rig.start(*rig.nodes, flags=["--max-memory", 1])
     rig.await_listening(*rig.nodes)
     assert until(lambda: "  shard 19 " in rig.pawl("salvage", "--dry-run")[1], 60), "the shards did not halt"

@@ -52,3 +52,7 @@ Past the bound it can differ for the worse. In 4 of 18,733 chains it lost a vers
 - Unreadable or slow disks, wrong clocks and memory quotas.
 - The customer's rates, a crowd that fills its links, and more than 1.5 million registers.
 - Cluster clients, two operators, a folder that has caught up from halted nodes, and each user's share of watches.
+
+## The slow suites
+
+On the release's code, 50,000 seeds of the simulator passed, and all 525 mutations were caught. The whole audit, the fuzzers and the packages' tests were not run again.

@@ -76,7 +76,16 @@ To keep write p99 under 250 ms in the simulated floods, links are now paced at 1
 | All proxies restart: p99 in each second | 1,126, 752, 409, 248, 55 | 1,027, 496, 109, 100, 3 |
 
 **Two deploys on a machine with 3 and 10 cores stolen failed 81,000 and 44,000 reads, and had not recovered after 13 s.** We blamed the first on the dials that were put off, but the second had that mended.
-We have no run of 0.4.0 under such conditions, so a regression there is not ruled out. Both moves met stolen time too, and failed reads.
+Both moves met stolen time too, and failed reads. We have no move of 0.4.0 under such conditions.
+
+Deploys of both releases then ran in turn on 32 cores, while a busy loop took a fifth of each core in bursts. Those large failures did not recur, so their cause is unknown.
+
+| | 0.4.0 | 0.4.1 |
+|---|---|---|
+| Failed reads | 5,508; 2,607; 4,247 | 5,608; 6,533; 5,203 |
+| Through proxies that kept running | 0; 0; 0 | **69**; 0; 0 |
+| Read p99 in ms | 1,219; 631; 837 | 886; 1,238; 967 |
+| Cores stolen besides | 9.9; 4.6; 8.3 | 10.3; 11.8; 9.8 |
 
 ### 100,000 instances
 

@@ -158,6 +158,8 @@ go-redis 9.24.1 and Jedis 5.2.0 were built from their sources, with Debian 12's 
 The simulator has too few keys to fall behind. Its seeds also passed with `BACKLOG` at 0 and at 1.
 A watcher that never read its replies took 4 MiB, at a node and at a proxy, and was dropped after 10 s.
 
+With no watches, `pawl dev` was profiled at 60,000 requests a second. The functions of watches and feeds had 64 of its nodes' 151,000 samples, or 0.04%. That leaves out any tests that were inlined.
+
 ## What is left
 
 - A thread sends a follow for each watched shard each second. That is cheap for a few keys, or a few threads. 100,000 proxies that each watched 100 shards would send ten million a second. Registering them at one node would be the cure.

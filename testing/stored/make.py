@@ -165,6 +165,27 @@ class Cluster(PawlNodes):
         self.pawl(*command)
         wait_for("every member", self.is_whole)
 
+    def erase(self, prefix: str) -> None:
+        keys = [b"%s%d" % (prefix.encode(), n) for n in range(8)]
+        self.write(*((key, n % 2 * 9, b"erased") for n, key in enumerate(keys)))
+        self.pawl("erase", prefix, "--yes")
+        for key in keys:
+            self.expect(key, 0, None)
+        wait_for("every member", self.is_whole)
+
+    def restore(self) -> None:
+        """Copies every folder at a stop, goes on writing, and then goes back to the copy."""
+        self.stop()
+        backup = shutil.copytree(self.dir, self.folder / "backup")
+        expected = dict(self.registers), dict(self.hashes)
+        self.come_back("resume")
+        self.write_some(b"left behind")
+        self.kill(*self.nodes)
+        shutil.rmtree(self.dir)
+        backup.rename(self.dir)
+        self.registers, self.hashes = expected
+        self.come_back("resume")
+
     def cut_a_reset_short(self) -> None:
         """Kills the command once its decision is in the ledger."""
         self.write((b"cut short", HIGHEST_VERSION, b"mistake"))
@@ -191,6 +212,8 @@ def live(cluster: Cluster, args: argparse.Namespace) -> None:
     cluster.write((b"", 0, b"empty key"), (b"empty value", 3, b""), (b"\0\xff\r\n", 0, bytes(range(256))))
     cluster.write((b"k" * 512, HIGHEST_VERSION, b"v" * 4096), ("m:{acme}:cl\u00e9".encode(), 2, b"key-2"))
     cluster.change_users("early")
+    ledgers = cluster.dir / "operator" / "ledgers.json"
+    first_ledgers = ledgers.read_bytes()
     cluster.reset("reset early", 7)
     cluster.replace_node_0()
     cluster.write_some(b"moved")
@@ -200,6 +223,9 @@ def live(cluster: Cluster, args: argparse.Namespace) -> None:
     cluster.stop()
     cluster.binary = args.pawl
     cluster.come_back("resume")
+    if args.old_ledger:
+        ledgers.write_bytes(first_ledgers)
+        cluster.pawl("resume")
     for stage in [b"salvaged once", b"salvaged twice", b"salvaged thrice"]:
         cluster.kill(*cluster.nodes)
         cluster.come_back("salvage", "--yes")
@@ -207,6 +233,9 @@ def live(cluster: Cluster, args: argparse.Namespace) -> None:
     cluster.change_users("late")
     cluster.reset("reset late", 7)
     cluster.reset("reset to plain", 0)
+    if args.erase_and_restore:
+        cluster.erase("m:gone:")
+        cluster.restore()
     cluster.write_some(b"before the crash")
     cluster.kill(*cluster.nodes)
     cluster.archive("crashed")
@@ -231,6 +260,8 @@ def main() -> None:
     parser.add_argument("--planned-by", metavar="PAWL", help="an earlier release, which runs the cluster until its first stop")
     parser.add_argument("--bare-tags", action="store_true", help="lose some values, as only release 0.2 can")
     parser.add_argument("--hashes", action="store_true", help="write some hashes too, as releases from 0.4 on can")
+    parser.add_argument("--erase-and-restore", action="store_true", help="as releases from 0.4 on can")
+    parser.add_argument("--old-ledger", action="store_true", help="after the first resume, have the first ledger catch up")
     parser.add_argument("--clone-safe", action="store_true")
     parser.add_argument("--cut-reset", action="store_true", help="also archive the cluster in the middle of a reset")
     parser.add_argument("--base-port", type=int, default=7000)

@@ -47,6 +47,8 @@ releases! {
     by_3fe51b93_after_ad3bd54: "3fe51b93-after-ad3bd54",
     by_0_4_0: "0.4.0",
     by_0_4_0_with_hashes: "0.4.0-hashes",
+    by_0_4_1: "0.4.1",
+    by_0_4_1_after_3fe51b93: "0.4.1-after-3fe51b93",
 }
 
 /// Side by side, since each mostly waits for the next collection.
@@ -62,6 +64,7 @@ fn the_tombstones_of_every_release_are_forgotten() {
 #[test]
 fn a_reset_that_was_cut_short_takes_effect() {
     opens_whole("3fe51b93-resetting", salvage);
+    opens_whole("0.4.1-resetting", salvage);
 }
 
 #[test]

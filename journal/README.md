@@ -227,6 +227,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A stop gave up on a gathering that copied only values](bug-stop-gives-up-on-values.md): values now count as progress.
 - [With one lost register, no node was ready while any member was off](bug-one-lost-register-unreadies-all.md): what a member has shown is now remembered.
 - [A key stayed barred on a busy connection, and was freed too soon on a slow one](bug-bar-ends-at-the-wrong-place.md).
+- [Two values got OK for one version if a move copied from the notaries](bug-two-winners-after-copy-from-notaries.md).
+- [A write that had waited behind watches or failures replaced a later one](bug-write-behind-watches.md).
+- [A connection from just before a reset undid it](bug-young-connection-outlives-reset.md).
 - [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).

@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use crate::{Epoch, Era, FIRST_ERA, LONGEST_UNREAD, Micros, NodeId, Period, ShardId};
+use crate::{Epoch, Era, FIRST_ERA, Micros, NodeId, Period, ShardId};
 
 /// What a node or a proxy has seen of each shard's epoch.
 #[derive(Clone, Default)]
@@ -32,8 +32,6 @@ const UNSEEN: Sighting = Sighting { period: Period::FIRST, first_seen: 0, before
 /// What one connection may write in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Binding {
-    /// The connection is too young to carry a write that its client has given up on.
-    Free,
     To(Period),
     /// The era that it began in has ended, or may have.
     Outdated,
@@ -57,15 +55,16 @@ impl Epochs {
     }
 
     /// Takes up this epoch even if it is the lower, as it is after a restore from backups. A connection would
-    /// otherwise name one that is lost, and write nothing.
-    pub fn on_current(&mut self, shard: ShardId, period: Period, now: Micros) {
+    /// otherwise name one that is lost, and write nothing. Its era had begun by `since`.
+    pub fn on_current(&mut self, shard: ShardId, period: Period, since: Micros) {
         let entry = self.entry(shard);
         if period.matches(entry.period) {
             entry.period.advance_to(period);
         } else {
             let before = (entry.period.lasting_era(), entry.unreset_since());
-            *entry = Sighting { period, first_seen: now, before };
+            *entry = Sighting { period, first_seen: since, before };
         }
+        entry.first_seen = entry.first_seen.min(since);
     }
 
     /// A member reports that it serves in this epoch. It may lag behind the others, but it goes back from
@@ -85,18 +84,15 @@ impl Epochs {
         &mut self.latest[index]
     }
 
-    /// By shard. It may end before the last.
-    pub fn latest(&self) -> Vec<Period> {
-        self.latest.iter().map(|it| it.period).collect()
+    /// By shard, each with the least age that its era can have. It may end before the last.
+    pub fn latest(&self, now: Micros) -> Vec<(Period, Micros)> {
+        self.latest.iter().map(|it| (it.period, now.saturating_sub(it.unreset_since()))).collect()
     }
 
-    /// An era that was seen while the connection was young had opened before its client could give up on
-    /// any write. One that is out of date does no harm, since the coordinator checks it.
-    pub fn binding(&self, shard: ShardId, connected_at: Micros, now: Micros) -> Binding {
-        let young_until = connected_at + LONGEST_UNREAD;
+    /// An epoch that is out of date does no harm, since the coordinator checks it.
+    pub fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
         match self.latest.get(usize::from(shard)).unwrap_or(&UNSEEN) {
-            _ if now <= young_until => Binding::Free,
-            latest if latest.unreset_since() > young_until => Binding::Outdated,
+            latest if latest.unreset_since() > connected_at => Binding::Outdated,
             latest => Binding::To(latest.period),
         }
     }
@@ -106,6 +102,6 @@ impl Sighting {
     /// No reset has opened an epoch between that time and this epoch's opening.
     fn unreset_since(&self) -> Micros {
         let (era, known_since) = self.before;
-        if era == self.period.era { known_since } else { self.first_seen }
+        if era == self.period.era { known_since.min(self.first_seen) } else { self.first_seen }
     }
 }

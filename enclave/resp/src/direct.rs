@@ -11,8 +11,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Held, Key, MAX_HASH_BYTES,
-    MAX_KEY_BYTES, MAX_LISTINGS, MAX_VERSION, NodeId, Operation, Outcome, PREFETCH_KEYS, Peeked,
-    Period, ShardId, ShardMap, Tag, Write, WriteName,
+    MAX_KEY_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS,
+    Peeked, Period, ShardId, ShardMap, Tag, Write, WriteName,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -24,7 +24,7 @@ use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
-pub const DIRECT_FORMAT: &str = "4";
+pub const DIRECT_FORMAT: &str = "5";
 
 /// Room for the largest write.
 const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (1 << 10);
@@ -85,7 +85,7 @@ pub trait Replicas {
     fn advice(&self) -> &Arc<Advice>;
 
     /// See [`crate::Epochs::latest`].
-    fn epochs(&self) -> Vec<Period>;
+    fn epochs(&self) -> Vec<(Period, Micros)>;
 
     /// See [`pawl_core::Coordinator::prepare`].
     fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation);
@@ -309,7 +309,7 @@ impl Direct {
             }
             Ask::Epochs => {
                 let all = (0..=ShardId::MAX).zip(replicas(server).epochs());
-                CallReply::Epochs(all.filter(|&(_, epoch)| epoch != Period::FIRST).collect())
+                CallReply::Epochs(all.filter(|&(_, (epoch, _))| epoch != Period::FIRST).collect())
             }
             Ask::Run(ref operation) if !is_permitted(operation, login) => {
                 report_denied(&ask, login, server);

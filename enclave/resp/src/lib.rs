@@ -13,6 +13,7 @@ mod denial;
 mod direct;
 mod glob;
 mod hang_up;
+mod hold_up;
 mod info;
 mod inline;
 mod keyed;

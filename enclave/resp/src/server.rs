@@ -1,6 +1,6 @@
 //! What a session needs from the node or the proxy that runs it.
 
-use pawl_core::{Membership, Micros, NodeId, Operation, ShardId};
+use pawl_core::{Membership, Micros, NodeId, Operation, Period, ShardId};
 use pawl_trust::Access;
 
 use crate::{Binding, Refusal, Replicas, WatchRequest};
@@ -48,7 +48,12 @@ pub trait Server {
 
     /// See [`crate::Epochs::binding`].
     fn binding(&self, _shard: ShardId, _connected_at: Micros) -> Binding {
-        Binding::Free
+        Binding::To(Period::FIRST)
+    }
+
+    /// Whether writes wait for it to learn of recent resets. It calls [`crate::Session::resume`] afterwards.
+    fn is_learning_eras(&self) -> bool {
+        false
     }
 
     /// `None` for a server that takes no direct clients.

@@ -20,6 +20,7 @@ use crate::bars::Arrival;
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
 use crate::direct::{Direct, check_of_logins};
+use crate::hold_up::HoldUp;
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
@@ -44,17 +45,13 @@ pub struct Session {
     place: u64,
     /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
     rights: Option<Result<(), Box<Refusal>>>,
-    watch: Option<Watching>,
-}
-
-/// A `PAWL.WATCH` that has no reply yet. The pipeline is empty meanwhile.
-struct Watching {
-    /// Since when other input has waited behind it.
-    blocks_since: Option<Micros>,
+    /// A `PAWL.WATCH` has no reply yet. The pipeline is empty meanwhile.
+    is_watching: bool,
+    hold_up: HoldUp,
 }
 
 /// The input that has reached this machine, and that a session has not been given.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Unread {
     pub in_socket: usize,
     /// The start of a TLS record whose end has not been read.
@@ -117,7 +114,8 @@ impl Session {
             stride: scan::Stride::default(),
             place: 0,
             rights: None,
-            watch: None,
+            is_watching: false,
+            hold_up: HoldUp::NONE,
         }
     }
 
@@ -166,7 +164,7 @@ impl Session {
         let outcome = self.pipeline.check_for_halt(ticket, outcome, self.connected_at, server);
         let Some(outcome) = outcome else { return };
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
-        let (mut answered, mut unfinished) = (false, None);
+        let (mut answered, mut is_held_up, mut unfinished) = (false, false, None);
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
             let is_keyed = matches!(running, Running::Keyed(_));
@@ -209,12 +207,16 @@ impl Session {
                 Running::PutOff(refusal) => Err(refusal),
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
+            is_held_up |= self.hold_up.on_answer(is_open, || server.now());
             result.unwrap_or_else(|refusal| {
                 denial::report(&refusal, &[], login, server);
                 replies.error(refusal)
             });
             is_keyed && is_open
         });
+        if is_held_up {
+            self.on_held_up();
+        }
         if let Some(scan) = unfinished {
             self.start_batch(scan, server);
         } else if answered && self.awaiting == Awaiting::Pipeline {
@@ -251,12 +253,12 @@ impl Session {
         server: &mut impl Server,
         out: &mut Vec<u8>,
     ) {
-        let Watching { blocks_since } = self.watch.take().expect("a watch is answered once");
+        assert!(mem::take(&mut self.is_watching), "a watch is answered once");
         self.connection.login.refresh(server.access());
         let answer = self.connection.login.require().and(answer);
         let replies = &mut self.connection.replies(out);
         answer.and_then(|it| watch::answer(it, replies)).unwrap_or_else(|it| replies.error(it));
-        if blocks_since.is_some_and(|since| server.now() > since + LONGEST_UNREAD) {
+        if self.hold_up.on_answer(true, || server.now()) {
             self.on_held_up();
         }
         self.resume(server, out);
@@ -324,12 +326,9 @@ impl Session {
 
     /// To be asked each time before `out` is sent. If it gives a time, ask again then, even if `out` is
     /// empty, and go on reading.
-    pub fn withholds_until(
-        &mut self,
-        unread: impl FnOnce() -> Unread,
-        now: Micros,
-    ) -> Option<Micros> {
+    pub fn withholds_until(&mut self, unread: impl Fn() -> Unread, now: Micros) -> Option<Micros> {
         let unused = self.leftover.len() - self.leftover_start;
+        self.hold_up.end_if(|| unused == 0 && unread() == Unread::default());
         let arrival = || {
             let Unread { in_socket, undecrypted } = unread();
             let is_in_a_request =
@@ -356,7 +355,7 @@ impl Session {
         self.awaiting == Awaiting::Input
             && self.pipeline.is_empty()
             && self.unanswered() == 0
-            && self.watch.is_none()
+            && !self.is_watching
     }
 
     /// The numbers of the commands whose replies will follow those in `out`. It is empty unless a stock
@@ -431,6 +430,7 @@ impl Session {
                 }
             }
         };
+        self.hold_up.set_waiting(self.awaiting == Awaiting::Pipeline, || server.now());
         self.close_if_turned_away();
         used
     }
@@ -461,8 +461,7 @@ impl Session {
             }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
-        if let Some(watch) = &mut self.watch {
-            watch.blocks_since.get_or_insert(server.now());
+        if self.is_watching {
             return Ok(Err(Awaiting::Pipeline));
         }
         if matches!(
@@ -548,6 +547,9 @@ impl Session {
                 return Err(Refusal::Stopping.into());
             }
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
+            Verb::Keyed(verb) if verb.writes() && server.is_learning_eras() => {
+                return Err(NotRun::Yet);
+            }
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
             Verb::Scan(verb) => {
                 self.await_empty_pipeline()?;
@@ -561,7 +563,7 @@ impl Session {
             Verb::Watch => {
                 self.await_empty_pipeline()?;
                 server.begin_watch(watch::parse(arguments, &self.connection.login, shards)?)?;
-                self.watch = Some(Watching { blocks_since: None });
+                self.is_watching = true;
             }
             Verb::Direct => {
                 self.await_empty_pipeline()?;
@@ -642,7 +644,6 @@ impl Session {
             login.stamp(operation);
             let Operation::Write(Write { last_epoch, .. }) = operation else { break };
             match server.binding(*shard, self.connected_at) {
-                Binding::Free => {}
                 Binding::To(epoch) => *last_epoch = Some(epoch),
                 Binding::Outdated => {
                     // A command gets the refusal of its first step.

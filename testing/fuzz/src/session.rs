@@ -133,8 +133,8 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<pawl_core::Period> {
-        vec![pawl_core::Period::FIRST]
+    fn epochs(&self) -> Vec<(pawl_core::Period, pawl_core::Micros)> {
+        vec![(pawl_core::Period::FIRST, 0)]
     }
 
 

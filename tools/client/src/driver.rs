@@ -166,11 +166,7 @@ impl Driver {
                 CallReply::Hint(shard, keys) => self.watching.watches.on_hint(*shard, keys),
                 CallReply::Revoked => revoked = self.links.password(node),
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
-                CallReply::Epochs(given) => {
-                    for &(shard, epoch) in given {
-                        self.epochs.send_if_modified(|known| known.advance(shard, epoch));
-                    }
-                }
+                CallReply::Epochs(given) => self.epochs.send_modify(|known| known.learn(given)),
                 _ => {}
             }
             self.core.on_reply(node, id, reply, now, &mut self.links);
@@ -296,10 +292,10 @@ impl Driver {
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         for (shard, epoch) in self.core.take_fallen_epochs() {
-            self.epochs.send_if_modified(|known| known.set(shard, epoch));
+            self.epochs.send_if_modified(|known| known.set(shard, epoch, Duration::ZERO));
         }
         for (shard, epoch) in self.core.take_new_epochs() {
-            self.epochs.send_if_modified(|known| known.advance(shard, epoch));
+            self.epochs.send_if_modified(|known| known.advance(shard, epoch, Duration::ZERO));
         }
         self.core.take_outcomes(&mut self.outcomes);
         let is_recent = |at| now < at + self.core.deadline;

@@ -22,6 +22,10 @@ const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_micros(pawl_core::MI
 /// A node that has just started, or has been held up, counts as absent to its peers for a moment.
 pub(crate) const LINK_PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
+/// A server refuses writes until it has heard of a new epoch, and may then end the connections that it has. A
+/// program that connects once the command has ended should meet neither.
+const NEWS_OF_AN_EPOCH: Duration = Duration::from_micros(2 * pawl_core::TICK);
+
 pub(crate) type Procedures = BTreeMap<ShardId, Procedure>;
 
 /// The first step is taken on the fleet's survey as it stands, so what was shown is what is used.
@@ -100,6 +104,9 @@ pub(crate) fn drive_procedures(
         if running.is_empty() {
             refuse_if_blocked(&fleet.survey, goal, blocked)?;
             mention_failing_disks(&failing);
+            if matches!(goal, Goal::Resume | Goal::Reset | Goal::Salvage) {
+                thread::sleep(NEWS_OF_AN_EPOCH);
+            }
             return Ok(());
         }
         if running.len() < before {

@@ -61,6 +61,7 @@ struct Operations {
     /// value that has been read is counted only once the session has it.
     running: VecDeque<(u32, Instant, Pending)>,
     watcher: Option<Watcher>,
+    knows_eras: bool,
 }
 
 impl Connection {
@@ -82,6 +83,7 @@ impl Connection {
                 address,
                 running: VecDeque::new(),
                 watcher: None,
+                knows_eras: false,
             },
             output: Vec::new(),
             withheld_until: None,
@@ -102,16 +104,18 @@ impl Connection {
         self.session.on_connected(connected_at);
         self.unread_since = Some(connected_at);
         self.activity.on_read(connected_at);
-        worker.new_connection.notify_one();
         worker.await_first_attempt().await;
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
             let mut stream = socket.register()?;
-            let mut stop = pin!(worker.stop.wait());
+            let (mut stop, mut eras) = (pin!(worker.stop.wait()), pin!(worker.learn_eras()));
             poll_fn(|context| {
                 let is_stopping = worker.is_stopping() || stop.as_mut().poll(context).is_ready();
                 let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
                 let mut connection = connection.ok_or_else(dropped)?;
+                if !connection.operations.knows_eras && eras.as_mut().poll(context).is_ready() {
+                    connection.on_eras_known();
+                }
                 let turn = connection.take_turn(&mut stream, context);
                 let lag = connection.lag.filter(|_| turn.is_pending());
                 let review_at = lag.map(|lag| {
@@ -182,6 +186,12 @@ impl Connection {
         self.operations.running.shrink_to(IDLE_OPERATIONS);
         let is_over = self.is_finished || self.session.should_close();
         if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn on_eras_known(&mut self) {
+        self.operations.knows_eras = true;
+        self.look_for_stall();
+        self.session.resume(&mut self.operations, &mut self.output);
     }
 
     /// True if the session's watch has been answered.
@@ -360,7 +370,11 @@ impl Server for Operations {
 
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
         let client = self.worker.client().expect("a session writes nothing until it is connected");
-        self.worker.bindings.lock().of(shard, connected_at, client, now())
+        self.worker.bindings.of(shard, connected_at, client)
+    }
+
+    fn is_learning_eras(&self) -> bool {
+        !self.knows_eras && self.worker.client().is_some()
     }
 
     fn is_out_of_time(&self) -> bool {
@@ -404,4 +418,8 @@ pub(crate) fn instant(at: Micros) -> tokio::time::Instant {
 
 pub(crate) fn now() -> Micros {
     STARTED.elapsed().as_micros() as Micros
+}
+
+pub(crate) fn micros(at: Instant) -> Micros {
+    at.saturating_duration_since(*STARTED).as_micros() as Micros
 }

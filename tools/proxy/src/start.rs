@@ -77,7 +77,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
             thread.spawn(Arc::clone(worker).keep_pulse());
             thread.spawn(Arc::clone(worker).follow_epochs());
-            thread.spawn(Arc::clone(worker).ask_for_epochs());
             if args.metrics.is_some() {
                 thread.spawn(Arc::clone(worker).watch_readiness());
             }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_client::{Client, Config, ConnectError, Stats};
-use pawl_core::{BRIEF_WAIT, DirectCounts};
+use pawl_core::DirectCounts;
 use pawl_metrics::ClientLimit;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use crate::bindings::Bindings;
@@ -41,8 +41,7 @@ pub(crate) struct Worker {
     /// How many of the connections are owed a reply.
     pub busy: AtomicUsize,
     pub laggards: Mutex<Laggards<Box<Connection>>>,
-    pub bindings: Mutex<Bindings>,
-    pub new_connection: Notify,
+    pub bindings: Bindings,
     /// Once this is set, it reads no more from its clients. A little later it is out of time to start what it has read.
     pub stop: SetOnce<()>,
     pub is_out_of_time: AtomicBool,
@@ -117,17 +116,12 @@ impl Worker {
         let mut client = self.client.wait().await.clone();
         loop {
             client.epoch_changed().await;
-            self.bindings.lock().follow(&client, connection::now());
+            self.bindings.follow(&client);
         }
     }
 
-    /// The wait lets the nodes hear of a reset that has just ended, and many connections share one question.
-    pub async fn ask_for_epochs(self: Arc<Self>) {
-        loop {
-            self.new_connection.notified().await;
-            sleep(Duration::from_micros(BRIEF_WAIT)).await;
-            self.client.wait().await.ask_for_epochs();
-        }
+    pub async fn learn_eras(&self) {
+        self.bindings.learn_eras(self.client.wait().await).await
     }
 
     /// So that a program which starts together with the proxy is not refused.

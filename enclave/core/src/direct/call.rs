@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Advice, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Period, Processes,
-    Reading, Record, Roll, ShardId,
+    Advice, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, Period,
+    Processes, Reading, Record, Roll, ShardId,
 };
 
 /// Never used for two operations by one client. Replies repeat it, and may come in any order.
@@ -63,8 +63,9 @@ pub enum CallReply {
     /// Ahead of a reply, if the node's advice is not what it last gave on this connection. Until
     /// the first, all is well.
     Advice(Advice),
-    /// An epoch that has opened, for each shard that has left its first. It may be out of date, so it ranks no write.
-    Epochs(Vec<(ShardId, Period)>),
+    /// An epoch that has opened, and the least age of its era, for each shard that has left its first. It may be
+    /// out of date, so it ranks no write.
+    Epochs(Vec<(ShardId, (Period, Micros))>),
     /// The password of this connection has been revoked, and the node is about to hang up.
     Revoked,
     /// These registers have just settled. It comes unasked, for a few seconds after a follow of the shard.

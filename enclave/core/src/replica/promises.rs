@@ -147,9 +147,6 @@ impl Promises {
         if !is_a_change && self.get(key, tag.version).is_none() {
             return proposal >= self.minimum(tag.version);
         }
-        if tag.version > 0 {
-            self.above_accepted = self.above_accepted.max(proposal.counter + 1);
-        }
         let entry = self.entry(key, tag.version);
         let is_high_enough = proposal >= entry.promised;
         if is_high_enough && tag.version > 0 {
@@ -158,6 +155,14 @@ impl Promises {
         let sent = entry.note(proposal, parent);
         sent.is_accepted |= is_high_enough;
         sent.is_accepted
+    }
+
+    /// A notary must be told too, since a move may copy a read quorum of those alone.
+    pub fn on_stored(&mut self, tag: Tag) {
+        if tag.version > 0 {
+            let above = Proposal::of(tag, self.epoch).counter + 1;
+            self.above_accepted = self.above_accepted.max(above);
+        }
     }
 
     /// The highest record of this version that it has taken, if it is sure to know of any from `since` on.

@@ -180,6 +180,7 @@ impl Serving {
                 {
                     self.logged.append(Entry::Keep(held), me.shard, log);
                 }
+                self.promises.on_stored(record.tag());
                 self.learn(&record, false, me.shard, log);
                 after = self.logged.position;
                 self.store_limits(limits, me)

@@ -288,8 +288,8 @@ impl pawl_resp::Replicas for Serving<'_> {
         &self.exchange.links.advice
     }
 
-    fn epochs(&self) -> Vec<Period> {
-        self.requests.node.view.read().epochs.latest()
+    fn epochs(&self) -> Vec<(Period, Micros)> {
+        self.requests.node.view.read().epochs.latest(self.exchange.links.now)
     }
 
     fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation) {
@@ -361,9 +361,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
-        let node = &self.requests.node;
-        // Not by the time of this turn, since the process may have been paused after it began.
-        node.view.read().epochs.binding(shard, connected_at, node.now())
+        self.requests.node.view.read().epochs.binding(shard, connected_at)
     }
 
     fn access(&self) -> Option<&Access> {

@@ -115,6 +115,10 @@ impl Client {
     }
 
     pub fn review_busy(&mut self, now: Micros) {
+        // It is not read until it has moved, and a watch can put that off for an hour.
+        if self.moving_to.is_some() && self.stream.as_ref().is_some_and(Stream::is_readable) {
+            self.unread_since.get_or_insert(now);
+        }
         let is_busy = !self.session.is_idle() || self.can_read();
         self.activity.set_busy(is_busy, || now);
     }
@@ -229,6 +233,25 @@ mod tests {
             client.on_turn(2 * START, 2 * START + waited);
             assert_eq!(client.session.is_held_up(), is_refused);
         }
+    }
+
+    #[test]
+    fn so_is_that_of_a_client_whose_move_has_waited_for_a_watch() {
+        let [mut old, new] = [(); 2].map(|()| Poll::new().unwrap());
+        let (mut client, mut far) = settled(&old);
+        client.moving_to = Some(1);
+        std::io::Write::write_all(&mut far, b"SET a 1\r\n").unwrap();
+        let mut events = mio::Events::with_capacity(1);
+        while !client.stream.as_ref().unwrap().is_readable() {
+            old.poll(&mut events, None).unwrap();
+            events.iter().for_each(|event| client.on_event(event, 2 * START));
+        }
+        client.review_busy(2 * START);
+        let now = 2 * START + LONGEST_UNREAD + 1;
+        client.leave(old.registry(), now);
+        client.join(new.registry(), 0, now);
+        client.on_turn(now, now);
+        assert!(client.session.is_held_up());
     }
 
     #[test]

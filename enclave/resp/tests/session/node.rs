@@ -9,8 +9,8 @@ use pawl_core::{
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
-    Binding, Epochs, Identity, Isolation, Replicas, Server, Session, Topology, Unread, shard_of,
-    slot,
+    Binding, Epochs, Identity, Isolation, Refusal, Replicas, Server, Session, Topology, Unread,
+    WatchRequest, shard_of, slot,
 };
 use pawl_trust::Access;
 
@@ -187,8 +187,8 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<Period> {
-        self.epochs.latest()
+    fn epochs(&self) -> Vec<(Period, Micros)> {
+        self.epochs.latest(self.clock)
     }
 
     fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
@@ -217,7 +217,7 @@ impl Server for Node {
     }
 
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
-        self.epochs.binding(shard, connected_at, self.clock)
+        self.epochs.binding(shard, connected_at)
     }
 
     fn replicas(&mut self) -> Option<&mut dyn Replicas> {
@@ -226,6 +226,10 @@ impl Server for Node {
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         self.running.push((ticket, shard, operation));
+    }
+
+    fn begin_watch(&mut self, _: WatchRequest) -> Result<(), Refusal> {
+        Ok(())
     }
 
     fn shed(&mut self) -> bool {

@@ -413,6 +413,7 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
         open_epoch(&mut client, 1);
         client.node.clock = LONGEST_UNREAD;
         open_epoch(&mut client, 2);
+        client.session.on_connected(client.node.clock);
         client.node.clock += 1;
         client.send(encode("SET a 1"));
         assert!(matches!(
@@ -430,6 +431,59 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
             assert!(client.settle().contains("connect again"));
         }
         assert!(client.session.should_close());
+    }
+}
+
+#[test]
+fn a_connection_from_just_before_a_reset_writes_nothing_after_it() {
+    for wait in [0, 3 * LONGEST_UNREAD] {
+        let mut client = Client::new();
+        client.node.clock = 1;
+        open_epoch(&mut client, 2);
+        client.node.clock += wait;
+        assert!(client.ask("SET a 1").contains("connect again"));
+    }
+}
+
+#[test]
+fn a_write_waits_only_so_long_behind_all_the_watches_before_it() {
+    const WATCH: &str = "PAWL.WATCH 600 fence 0";
+    let end_watch = |client: &mut Client, in_socket| {
+        client.node.clock += 600_000;
+        client.session.end_watch(Ok(Ok(Vec::new())), &mut client.node, &mut client.out);
+        client.withholds_until(in_socket);
+    };
+    let mut client = Client::new();
+    client.send(encode(&format!("{WATCH};PING;{WATCH};SET a 1")));
+    (0..2).for_each(|_| end_watch(&mut client, 0));
+    assert_eq!(words(&mut client), "*0 +PONG *0 -TRYAGAIN");
+
+    // The write is still in the socket at the end of the first watch, or has yet to come.
+    let write = encode("SET a 1");
+    for (in_socket, expected) in [(write.len(), "*0 *0 -TRYAGAIN"), (0, "*0 *0 +OK")] {
+        let mut client = Client::new();
+        client.send(encode(&format!("{WATCH};{WATCH}")));
+        end_watch(&mut client, in_socket);
+        client.send(&write);
+        end_watch(&mut client, 0);
+        assert_eq!(words(&mut client), expected);
+    }
+}
+
+#[test]
+fn a_write_waits_only_so_long_behind_failures_but_a_bulk_load_may_take_its_time() {
+    for (is_failing, last) in [(true, "-TRYAGAIN"), (false, "+OK")] {
+        let mut client = Client::new();
+        client.send(encode("SET a 1;PING;SET b 1;PING;SET c 1"));
+        for _ in 0..2 {
+            client.node.clock += 600_000;
+            if is_failing {
+                client.end(0, Outcome::Failed(Failure::NoQuorum))
+            } else {
+                client.apply(0)
+            }
+        }
+        assert!(words(&mut client).ends_with(&format!("+PONG {last}")));
     }
 }
 
@@ -546,12 +600,12 @@ fn a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it() {
     let (mut epochs, old) = (Epochs::default(), 2 * LONGEST_UNREAD);
     epochs.on_report(0, 0, 9.into(), 0);
     epochs.on_report(1, 0, 7.into(), 0);
-    assert_eq!(epochs.binding(0, 0, old), Binding::To(9.into()), "node 1 only lags");
+    assert_eq!(epochs.binding(0, 0), Binding::To(9.into()), "node 1 only lags");
     epochs.on_report(1, 0, 2.into(), old);
-    assert_eq!(epochs.binding(0, 0, 2 * old), Binding::Outdated);
-    assert_eq!(epochs.binding(0, old, 2 * old), Binding::To(2.into()));
+    assert_eq!(epochs.binding(0, 0), Binding::Outdated);
+    assert_eq!(epochs.binding(0, old), Binding::To(2.into()));
     epochs.on_report(1, 0, 4.into(), 2 * old);
-    assert_eq!(epochs.binding(0, old, 2 * old), Binding::Outdated);
+    assert_eq!(epochs.binding(0, old), Binding::Outdated);
 }
 
 #[test]
@@ -569,12 +623,13 @@ fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
         // After a restore from backups, a reset has opened the same number.
         (Some(period(4, 70)), &[period(4, 80)], false),
     ];
-    for (while_young, later, may_write) in cases {
+    for (earlier, later, may_write) in cases {
         let mut epochs = Epochs::default();
-        while_young.into_iter().for_each(|period| _ = epochs.on_report(0, 0, period, 0));
+        earlier.into_iter().for_each(|period| _ = epochs.on_report(0, 0, period, 0));
         later.iter().for_each(|&period| _ = epochs.on_report(0, 0, period, old));
-        let binding = if may_write { Binding::To(epochs.latest()[0]) } else { Binding::Outdated };
-        assert_eq!(epochs.binding(0, 0, old), binding, "{while_young:?}, then {later:?}");
+        let binding =
+            if may_write { Binding::To(epochs.latest(0)[0].0) } else { Binding::Outdated };
+        assert_eq!(epochs.binding(0, 0), binding, "{earlier:?}, then {later:?}");
     }
 }
 
@@ -585,6 +640,6 @@ fn an_era_that_a_node_knew_before_it_restarted_is_older_than_its_connections() {
     for (era, may_write) in [(70, true), (80, false)] {
         let (mut epochs, period) = (Epochs::knowing(&before.eras()), Period { epoch: 8, era });
         epochs.on_report(0, 1, period, old);
-        assert_eq!(epochs.binding(1, 0, old) == Binding::To(period), may_write);
+        assert_eq!(epochs.binding(1, 0) == Binding::To(period), may_write);
     }
 }

@@ -1,13 +1,13 @@
 //! A recovery or a move outbids the writes that are under way. Each must still learn its outcome, and never guess it.
 
-use pawl_core::Write;
+use pawl_core::{Mover, Write};
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
 
 use crate::changes::{
     LOST_THE_RACE, UNCERTAIN, YES, forget, race, run, set, stamped, swap, with_a_limit,
 };
-use crate::moves::{JOINT, NEW, NODES, PREPARING, X, Y, moving};
+use crate::moves::{JOINT, MOVED, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::tombstones::{collect_among, leave_a_high_tombstone};
 use crate::{WRITTEN, value};
 
@@ -80,6 +80,24 @@ fn a_replica_that_stays_in_a_move_does_not_say_who_won_before() {
     shard.announce(&NODES);
     shard.update(slow);
     assert_eq!(shard.finish(slow, &[C, X]), UNCERTAIN);
+}
+
+/// The new replicas cannot reach the old ones, and the notaries hold only a higher version.
+#[test]
+fn a_replica_that_has_copied_the_notaries_does_not_say_who_won_before() {
+    let mut shard = moving(&NEW, &NOTARIES, PREPARING);
+    shard.announce(&NODES);
+    shard.connect(&NODES);
+    let old = [A, B, C, N1, N2, N3];
+    let [slow, quick] = race(&mut shard, &old);
+    assert_eq!(shard.finish(quick, &old), WRITTEN);
+    assert_eq!(shard.write(8, "eight", &old), WRITTEN);
+    shard.lose_messages();
+    let mut mover = Mover::new(0);
+    while shard.move_on(&mut mover, &[&old, &[X, Y, Z, N1, N2, N3]]) {}
+    assert_eq!(shard.membership().number(), MOVED);
+    shard.update(slow);
+    assert_eq!(shard.finish(slow, &NODES), UNCERTAIN);
 }
 
 #[test]

@@ -136,6 +136,41 @@ fn a_connection_that_is_older_than_a_reset_writes_nothing_after_it() {
 }
 
 #[test]
+fn nor_does_it_however_young_it_was() {
+    let cluster = launch_one_shard();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let mut youngest = None;
+    std::thread::scope(|scope| {
+        let mut connect_if_unreset = || {
+            let mut connections = [connect(&cluster, 0), proxy.connect()];
+            if connections.iter_mut().all(|it| ask(it, "GET key") == "first") {
+                youngest = Some(connections);
+            }
+        };
+        eventually("a read", || ask(&mut proxy.connect(), "GET key") == "first");
+        connect_if_unreset();
+        let reset = scope.spawn(|| succeeds(&cluster, "reset key reset --version=8 --yes"));
+        while !reset.is_finished() {
+            connect_if_unreset();
+            sleep(LONG / 50);
+        }
+    });
+    youngest.expect("the key was read before the reset").iter_mut().for_each(assert_writes_nothing);
+}
+
+/// The proxy has heard nothing of the reset. On a busy machine a node's answer may come too late, but not every time.
+#[test]
+fn a_connection_that_is_newer_than_a_reset_writes_at_once() {
+    let cluster = launch_one_shard();
+    let proxy = Proxy::ready(&cluster, &[]);
+    eventually("a first write", || {
+        succeeds(&cluster, "reset key reset --version=8 --yes");
+        let mut connections = [proxy.connect(), connect(&cluster, 0)];
+        connections.iter_mut().all(|it| ask(it, "PAWL.SET key 9 nine") == "OK")
+    });
+}
+
+#[test]
 fn nor_does_it_at_a_proxy_that_has_never_touched_the_shard() {
     let cluster = launch_one_shard();
     let proxy = Proxy::ready(&cluster, &[]);

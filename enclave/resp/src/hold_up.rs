@@ -1,0 +1,37 @@
+//! How long a connection's input has been held up by its own earlier commands.
+//!
+//! Only the time behind watches and failures counts. A bulk load waits as long behind commands that succeed.
+
+use pawl_core::{LONGEST_UNREAD, Micros};
+
+/// Since the connection last had no input waiting.
+pub struct HoldUp {
+    total: Micros,
+    /// Since when the input has waited for the command that is now the oldest, or else [`NEVER`].
+    since: Micros,
+}
+
+const NEVER: Micros = Micros::MAX;
+
+impl HoldUp {
+    pub const NONE: HoldUp = HoldUp { total: 0, since: NEVER };
+
+    pub fn set_waiting(&mut self, is_waiting: bool, now: impl FnOnce() -> Micros) {
+        self.since = if is_waiting { self.since.min(now()) } else { NEVER };
+    }
+
+    /// The oldest command has been answered. Says whether the writes that wait are now to be refused.
+    pub fn on_answer(&mut self, counts: bool, now: impl FnOnce() -> Micros) -> bool {
+        let since = std::mem::replace(&mut self.since, NEVER);
+        if counts {
+            self.total += now().saturating_sub(since);
+        }
+        counts && self.total > LONGEST_UNREAD
+    }
+
+    pub fn end_if(&mut self, has_caught_up: impl FnOnce() -> bool) {
+        if self.total > 0 && has_caught_up() {
+            self.total = 0;
+        }
+    }
+}

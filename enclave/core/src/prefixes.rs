@@ -3,6 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::Content;
+use crate::register::Register;
+
 /// In order, and none begins with another.
 #[derive(
     Clone, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -30,6 +33,14 @@ impl Prefixes {
     pub fn matches(&self, key: &[u8]) -> bool {
         let up_to_key = &self.0[..self.0.partition_point(|prefix| prefix.as_slice() <= key)];
         up_to_key.last().is_some_and(|prefix| key.starts_with(prefix))
+    }
+
+    /// A plain tombstone is all that an erasure leaves, so there is nothing in it to remove.
+    pub(crate) fn would_remove(&self, register: &Register) -> bool {
+        let is_empty = register.is_settled()
+            && register.content() == Content::Tombstone
+            && register.newest_tag().version == 0;
+        !is_empty && self.matches(register.key())
     }
 }
 

@@ -26,6 +26,12 @@ pub enum Inquiry {
         after: Option<Key>,
     },
     Records(Vec<Key>),
+    /// The records that an erasure would remove, from after this key of this bucket.
+    Matching {
+        prefixes: crate::Prefixes,
+        bucket: u16,
+        after: Option<Key>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -150,6 +156,20 @@ fn records(
 impl Inquiry {
     pub(crate) fn answer(self, table: &Table, is_revoked: impl Fn(PasswordId) -> bool) -> Finding {
         match self {
+            Inquiry::Matching { prefixes, mut bucket, mut after } => {
+                let (mut found, mut room) = (Vec::new(), PAGE);
+                while room > 0 && bucket < table.settings().buckets {
+                    let (page, has_more) = table.page(bucket, after.as_deref(), room);
+                    room -= page.len();
+                    after = page.last().filter(|_| has_more).map(|it| Key::new(it.key()));
+                    bucket += u16::from(!has_more);
+                    let matching = page.iter().filter(|it| prefixes.would_remove(it));
+                    found.extend(matching.map(|it| header(&it.newest())));
+                }
+                let has_more = bucket < table.settings().buckets;
+                let rest = has_more.then_some(Inquiry::Matching { prefixes, bucket, after });
+                Finding::Records(found, rest)
+            }
             Inquiry::Fingerprints => Finding::Fingerprints(table.fingerprints().collect()),
             Inquiry::Records(keys) => {
                 let horizon = Some(table.horizon()).filter(|&it| it != Tag::NONE);

@@ -1,14 +1,16 @@
 //! `pawl erase`.
 
+mod count;
+mod prefix_list;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsString;
-use std::io::Read;
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, bail, ensure};
-use pawl_core::{Goal, MAX_KEY_BYTES, Prefixes, Procedure, ShardId};
+use anyhow::{anyhow, bail, ensure};
+use pawl_core::{Goal, Prefixes, Procedure, ShardId};
 
+use crate::command_log::{self, ErasedPrefixes};
 use crate::drive::{Procedures, await_start, drive_procedures, reopen};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
@@ -17,18 +19,20 @@ use crate::{Consent, words};
 
 /// So many shards are held still at once, unless their prefixes would take more than one order may.
 const SHARDS_AT_ONCE: usize = 16;
-const PREFIXES_SHOWN: usize = 5;
 
 /// Remove every register under some prefixes, versions included, as for a merchant who has left
 ///
 /// Each shard that may hold one refuses requests for the moment that it takes. A prefix with a whole
-/// {hash tag} has one shard, and any other has them all. It changes nothing until you agree.
+/// {hash tag} has one shard, and any other has them all. It shows how many registers each
+/// prefix matches, and changes nothing until you agree. If one matches nothing, the others are erased
+/// and the command fails, unless this folder has erased that prefix before.
 #[derive(clap::Args)]
 pub struct Args {
     /// Such as 'm:{42}:'. It is matched as it is, with no wildcards
     #[arg(value_name = "PREFIX", required_unless_present = "file")]
     prefixes: Vec<OsString>,
-    /// Take further prefixes from this file, one on a line, or from standard input if it is -
+    /// Take further prefixes from this file, one on a line, or from standard input if it is -. Each
+    /// must end in : / | or }, so that a heading or a cut line erases nothing
     #[arg(long, value_name = "FILE")]
     file: Option<PathBuf>,
     /// The operator's folder, from `pawl plan` or `pawl dev`
@@ -39,24 +43,46 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let prefixes = read_prefixes(args)?;
+    let prefixes = prefix_list::read(&args.prefixes, args.file.as_deref())?;
     let mut fleet = Fleet::connect(&args.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
-    let mut waiting = by_shard(&prefixes, ledgers.shards().len());
+    let asked = by_shard(prefixes.iter().map(Vec::as_slice), ledgers.shards().len());
     let resume = words::command("resume", &args.dir);
     let is_stopped = |&shard: &ShardId| ledgers.shards()[usize::from(shard)].stopped().is_some();
-    let stopped = Vec::from_iter(waiting.keys().copied().filter(is_stopped));
+    let stopped = Vec::from_iter(asked.keys().copied().filter(is_stopped));
     ensure!(
         stopped.is_empty(),
         "a planned stop holds {}: run `{resume}` first",
         words::list("shard", stopped)
     );
+    let counts = count_matches(&mut fleet, &ledgers, &asked)
+        .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
+    let earlier = ErasedPrefixes::read(&args.dir);
+    let (mut wanted, mut unmatched) = (Vec::new(), Vec::new());
+    println!("Every register whose key begins with one of these will be erased, version and all:");
+    for (&prefix, &count) in &counts {
+        // The earlier run may have been interrupted with its shards held still, so this one does it all again.
+        let is_repeat = count == 0 && earlier.contains(prefix);
+        let remark = if is_repeat { ", after an earlier erasure" } else { "" };
+        println!("  {}  {}{remark}", prefix.escape_ascii(), words::registers(count));
+        if count > 0 || is_repeat { wanted.push(prefix) } else { unmatched.push(prefix) }
+    }
+    if wanted.is_empty() {
+        let is_dry_run = !args.consent.without_asking();
+        return if is_dry_run { Ok(()) } else { fail_if_any(&unmatched, "Nothing was changed.") };
+    }
+    let mut waiting = by_shard(wanted.iter().copied(), ledgers.shards().len());
     let shards = words::list("shard", waiting.keys().copied());
-    describe(&prefixes, &shards);
+    println!(
+        "This cannot be undone, and it gives up what the versions protect: a writer that sends a \
+         retired version again will succeed. Stop the writers of these keys first.\n\
+         For a moment, {shards} will refuse requests. Connections that write there must then be made again."
+    );
     if !args.consent.ask("erase them")? {
         return Ok(());
     }
 
+    command_log::note_erasure(&wanted);
     let mut state = "Nothing was changed.";
     while !waiting.is_empty() {
         // The first step acts on the survey as it stands.
@@ -75,68 +101,35 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
     }
     println!("Erased, from {shards}.");
+    fail_if_any(&unmatched, "The other prefixes were erased.")
+}
+
+/// Waits for the shards as the erasure would, and fails in the same words.
+fn count_matches<'a>(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    waiting: &Waiting<'a>,
+) -> anyhow::Result<BTreeMap<&'a [u8], u64>> {
+    count::matches(fleet, waiting).or_else(|shard| {
+        fleet.poll_afresh();
+        let procedures = next_procedures(&mut [(shard, waiting[&shard].clone())].into(), fleet);
+        await_start(fleet, ledgers, Goal::Reset, &procedures)?;
+        count::matches(fleet, waiting)
+            .map_err(|shard| anyhow!("too few replicas of shard {shard} say what they hold"))
+    })
+}
+
+fn fail_if_any(unmatched: &[&[u8]], state: &str) -> anyhow::Result<()> {
+    let lines = String::from_iter(unmatched.iter().map(|it| format!("  {}\n", it.escape_ascii())));
+    ensure!(unmatched.is_empty(), "no register begins with:\n{lines}{state}");
     Ok(())
-}
-
-fn describe(prefixes: &Prefixes, shards: &str) {
-    println!("Every register whose key begins with one of these will be erased, version and all:");
-    for prefix in prefixes.iter().take(PREFIXES_SHOWN) {
-        println!("  {}", prefix.escape_ascii());
-    }
-    if let more @ 1.. = prefixes.iter().len().saturating_sub(PREFIXES_SHOWN) {
-        println!("  and {more} more");
-    }
-    println!(
-        "This cannot be undone, and it gives up what the versions protect: a writer that sends a \
-         retired version again will succeed. Stop the writers of these keys first.\n\
-         For a moment, {shards} will refuse requests. Connections that write there must then be made again."
-    );
-}
-
-fn read_prefixes(args: &Args) -> anyhow::Result<Prefixes> {
-    let given = args.prefixes.iter().map(|it| check(it.as_encoded_bytes()).map(Vec::from));
-    let mut prefixes = given.collect::<anyhow::Result<Vec<_>>>()?;
-    if let Some(path) = &args.file {
-        let lines = read(path).map_err(anyhow::Error::from).and_then(|bytes| parse_lines(&bytes));
-        prefixes.extend(lines.with_context(|| format!("cannot use {}", path.display()))?);
-    }
-    ensure!(!prefixes.is_empty(), "the file has no prefix");
-    Ok(Prefixes::from_iter(prefixes))
-}
-
-fn read(path: &Path) -> io::Result<Vec<u8>> {
-    if path != Path::new("-") {
-        return fs::read(path);
-    }
-    let mut bytes = Vec::new();
-    io::stdin().read_to_end(&mut bytes).map(|_| bytes)
-}
-
-fn parse_lines(bytes: &[u8]) -> anyhow::Result<Vec<Vec<u8>>> {
-    let text = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
-    let text = text.context("it is not UTF-8 text")?.trim_start_matches('\u{feff}');
-    let lines = (1..).zip(text.lines().flat_map(|line| line.split('\r')));
-    let parse = |(number, line): (u64, &str)| {
-        // To drop the space would widen the prefix, and to keep it would probably erase nothing.
-        ensure!(line == line.trim(), "line {number} begins or ends with a space");
-        ensure!(!line.starts_with(['"', '\'']), "line {number} is in quotes");
-        check(line.as_bytes()).map(Vec::from).with_context(|| format!("line {number}"))
-    };
-    lines.filter(|(_, line)| !line.trim().is_empty()).map(parse).collect()
-}
-
-fn check(prefix: &[u8]) -> anyhow::Result<&[u8]> {
-    ensure!(!prefix.is_empty(), "an empty prefix would erase every register");
-    ensure!(prefix.len() <= MAX_KEY_BYTES, "a prefix has at most {MAX_KEY_BYTES} bytes");
-    ensure!(!prefix.ends_with(b"*"), "a prefix takes no wildcard: leave out the *");
-    Ok(prefix)
 }
 
 type Waiting<'a> = BTreeMap<ShardId, VecDeque<&'a [u8]>>;
 
-fn by_shard(prefixes: &Prefixes, shards: usize) -> Waiting<'_> {
+fn by_shard<'a>(prefixes: impl Iterator<Item = &'a [u8]>, shards: usize) -> Waiting<'a> {
     let mut waiting = Waiting::new();
-    for prefix in prefixes.iter() {
+    for prefix in prefixes {
         for shard in pawl_resp::shards_of_prefix(prefix, shards) {
             waiting.entry(shard).or_default().push_back(prefix);
         }
@@ -148,10 +141,7 @@ fn by_shard(prefixes: &Prefixes, shards: usize) -> Waiting<'_> {
 fn next_procedures(waiting: &mut Waiting, fleet: &Fleet) -> Procedures {
     let (mut procedures, mut room) = (Procedures::new(), Prefixes::MAX_BYTES);
     for (&shard, prefixes) in waiting.iter_mut().take(SHARDS_AT_ONCE) {
-        let fitting = prefixes.iter().map_while(|prefix| {
-            room.checked_sub(Prefixes::size_bytes(prefix)).map(|rest| room = rest)
-        });
-        let count = fitting.count();
+        let count = take_fitting(prefixes, &mut room);
         // A shard is held still twice only if one order cannot take its prefixes.
         if count < prefixes.len() && !procedures.is_empty() {
             break;
@@ -163,22 +153,10 @@ fn next_procedures(waiting: &mut Waiting, fleet: &Fleet) -> Procedures {
     procedures
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_file_as_people_save_it_gives_the_same_prefixes_or_names_its_fault() {
-        for text in ["a:\nb c:", "\u{feff}a:\r\n\r\nb c:\r\n", "a:\rb c:\r", "a:\n \nb c:\n"] {
-            assert_eq!(parse_lines(text.as_bytes()).unwrap(), [&b"a:"[..], b"b c:"]);
-        }
-        for (text, fault) in [
-            (&b"a:\nb: \n"[..], "line 2 begins or ends with a space"),
-            (b"\"a:\"", "line 1 is in quotes"),
-            (b"a:*", "line 1: a prefix takes no wildcard: leave out the *"),
-            (b"\xff\xfea\0", "it is not UTF-8 text"),
-        ] {
-            assert_eq!(format!("{:#}", parse_lines(text).unwrap_err()), fault);
-        }
-    }
+/// How many of the first prefixes fit in `room`, which they use up.
+fn take_fitting(prefixes: &VecDeque<&[u8]>, room: &mut usize) -> usize {
+    let fitting = prefixes.iter().map_while(|prefix| {
+        room.checked_sub(Prefixes::size_bytes(prefix)).map(|rest| *room = rest)
+    });
+    fitting.count()
 }

@@ -36,7 +36,7 @@ fn erased_registers_are_freed_and_a_member_that_was_away_brings_none_back() {
 
     cluster.kill(&[4]);
     let list = cluster.dir().join("merchants");
-    fs::write(&list, "other:\r\nunknown:\r\n").unwrap();
+    fs::write(&list, "other:\r\n").unwrap();
     succeeds(&cluster, &format!("erase m:{{1}}: --file={} --yes", list.display()));
     await_registers(&cluster, 0, 1);
 
@@ -53,6 +53,37 @@ fn erased_registers_are_freed_and_a_member_that_was_away_brings_none_back() {
 }
 
 #[test]
+fn an_erasure_counts_each_prefix_and_fails_for_one_that_never_matched() {
+    let cluster = launch_with_notaries();
+    let list = cluster.dir().join("list");
+    // More than one page of an inquiry in each shard.
+    let line = |it: usize| format!("{{\"key\":\"m:{}:{it}\",\"value\":\"v\"}}\n", it % 10);
+    fs::write(&list, String::from_iter((0..10_000).map(line))).unwrap();
+    succeeds(&cluster, &format!("import {}", list.display()));
+    heals(&mut connect(&cluster, 0), "PAWL.DEL m:0:old 9", "OK");
+    let erase = format!("erase --file={} --yes", list.display());
+
+    let merchants = String::from_iter((0..8).map(|it| format!("m:{it}:\n")));
+    fs::write(&list, format!("{merchants}m")).unwrap();
+    assert_says(&fails(&cluster, &erase), "line 9, `m`");
+    fs::write(&list, merchants).unwrap();
+    let report = succeeds(&cluster, &format!("{erase} m: n:8: --dry-run"));
+    for row in ["m:  10001", "m:0:  1001", "m:7:  1000", "n:8:  0"] {
+        assert_says(&report, &format!("  {row} registers\n"));
+    }
+
+    for _ in 0..2 {
+        assert_says(
+            &fails(&cluster, &format!("{erase} n:8:")),
+            "no register begins with:\n  n:8:\nThe",
+        );
+    }
+    assert_says(&succeeds(&cluster, &erase), "m:0:  0 registers, after an earlier erasure");
+    assert_says(&fails(&cluster, "erase n:8: --yes"), "Nothing was changed");
+    assert_says(&succeeds(&cluster, "erase m: --dry-run"), "m:  2000 registers");
+}
+
+#[test]
 fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
     for (choice, reply) in [("--redo", "right"), ("--no-redo", "nil")] {
         let cluster = launch();
@@ -62,6 +93,7 @@ fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
         restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
         succeeds(&cluster, "salvage --yes --accept-empty");
         // That raises the horizon at once, as any plain delete does within a minute.
+        heals(&mut connect(&cluster, 0), "SET other:1 value", "OK");
         succeeds(&cluster, "erase other: --yes");
         heals(&mut connect(&cluster, 0), "SET later value", "OK");
 
@@ -106,6 +138,7 @@ fn a_restore_brings_back_forgotten_registers_and_can_be_undone_after_it_has_forg
         heals(&mut client, command, reply);
     }
 
+    heals(&mut connect(&cluster, 0), "SET other:1 value", "OK");
     run(restored.path(), "erase other: --yes");
     restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
     cluster.nodes().for_each(|node| drop(connect(&cluster, node)));

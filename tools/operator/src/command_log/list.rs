@@ -12,7 +12,7 @@ use pawl_plan::OperatorFolder;
 use pawl_trust::files::failure_at;
 use serde::Serialize;
 
-use super::{Beginning, Invocation, Line, Outcome, folder_in};
+use super::{Beginning, Invocation, Line, Outcome, folder_in, parse};
 use crate::output::{eprintln, println};
 use crate::words;
 
@@ -72,7 +72,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// Each with the time and the random number in its name.
-fn files_in(folder: &Path) -> anyhow::Result<Vec<((u64, String), PathBuf)>> {
+pub(super) fn files_in(folder: &Path) -> anyhow::Result<Vec<((u64, String), PathBuf)>> {
     let listed = match fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         other => other.map_err(failure_at(folder))?,
@@ -101,9 +101,7 @@ impl Entry {
             end_time: None,
             folder_was_behind: false,
         };
-        // A crash may have torn the last line.
-        let text = fs::read(path)?;
-        for line in text.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice) {
+        for line in parse(&fs::read(path)?) {
             match line {
                 Line::Began(began) => {
                     entry.began = began;
@@ -112,6 +110,7 @@ impl Entry {
                 }
                 Line::Shards(shards) => entry.shards.extend(shards),
                 Line::FolderWasBehind => entry.folder_was_behind = true,
+                Line::Erasing(_) => {}
                 Line::Ended { time, outcome } => {
                     (entry.end_time, entry.outcome) = (Some(time), outcome)
                 }

@@ -18,6 +18,7 @@ use pawl_core::ShardId;
 use pawl_plan::OperatorFolder;
 use pawl_trust::files::{self, Visibility};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::NoConsent;
 use crate::output::eprintln;
@@ -43,6 +44,8 @@ enum Line {
     Shards(BTreeSet<ShardId>),
     /// The nodes knew of changes that this copy of the folder had not made.
     FolderWasBehind,
+    /// The prefixes that are about to be erased, each by its [`digest`].
+    Erasing(Vec<String>),
     Ended {
         time: u64,
         outcome: Outcome,
@@ -80,6 +83,9 @@ struct Recording {
     shards: BTreeSet<ShardId>,
     was_behind: bool,
 }
+
+/// The prefixes that commands from this folder have begun to erase.
+pub(crate) struct ErasedPrefixes(BTreeSet<String>);
 
 /// Runs a command, and records it in the operator's folder. If that cannot be done it warns, since a
 /// full disk must not keep an operator from revoking a password or from looking at a salvage.
@@ -122,6 +128,11 @@ pub(crate) fn note_shards(shards: impl IntoIterator<Item = ShardId>) {
     });
 }
 
+pub(crate) fn note_erasure(prefixes: &[&[u8]]) {
+    let line = Line::Erasing(prefixes.iter().map(|prefix| digest(prefix)).collect());
+    update(|current| current.as_mut().map_or(Ok(()), |recording| recording.add(&line)));
+}
+
 pub(crate) fn note_folder_was_behind() {
     update(|current| {
         let Some(recording) = current else { return Ok(()) };
@@ -138,6 +149,35 @@ fn update(change: impl FnOnce(&mut Option<Recording>) -> anyhow::Result<()>) {
 
 fn folder_in(dir: &Path) -> PathBuf {
     OperatorFolder::private_dir_in(dir).join("history")
+}
+
+/// A crash may have torn the last line.
+fn parse(text: &[u8]) -> impl Iterator<Item = Line> {
+    text.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice)
+}
+
+/// So that the record does not spell out a file's list of erased merchants.
+fn digest(prefix: &[u8]) -> String {
+    format!("{:032x}", xxh3_128(prefix))
+}
+
+impl ErasedPrefixes {
+    /// A record that cannot be read only makes a repeated erasure look like a mistaken one.
+    pub fn read(dir: &Path) -> ErasedPrefixes {
+        let mut digests = BTreeSet::new();
+        for (_, path) in list::files_in(&folder_in(dir)).unwrap_or_default() {
+            for line in parse(&fs::read(path).unwrap_or_default()) {
+                if let Line::Erasing(erased) = line {
+                    digests.extend(erased);
+                }
+            }
+        }
+        ErasedPrefixes(digests)
+    }
+
+    pub fn contains(&self, prefix: &[u8]) -> bool {
+        self.0.contains(&digest(prefix))
+    }
 }
 
 impl Invocation {

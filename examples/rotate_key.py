@@ -49,7 +49,7 @@ def connect(address, credentials):
     # Left to itself the library re-sends after a broken connection, which is unsafe for a SET.
     options = dict(retry=Retry(NoBackoff(), 0), decode_responses=True, protocol=3)
     if credentials is not None:
-        password = Path(credentials, "writer.password").read_text().strip()
+        password = Path(credentials, "writer.password").read_text("utf-8-sig").strip()
         options.update(connection_class=trusting_only(Path(credentials, "ca.pem")))
         options.update(username="writer", password=password)
     return redis.Redis.from_pool(redis.ConnectionPool(host=host, port=int(port), **options))

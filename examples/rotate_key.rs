@@ -42,7 +42,8 @@ fn client(address: &str, credentials: Option<String>) -> RedisResult<Client> {
     let password = fs::read_to_string(format!("{folder}/writer.password"))?;
     // This takes the place of the system's authorities, any of which would certify the host.
     let root_cert = Some(fs::read(format!("{folder}/ca.pem"))?);
-    let url = format!("rediss://writer:{}@{address}", password.trim());
+    let url =
+        format!("rediss://writer:{}@{address}", password.trim_start_matches('\u{feff}').trim());
     Client::build_with_tls(url, TlsCertificates { root_cert, client_tls: None })
 }
 

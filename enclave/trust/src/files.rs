@@ -66,12 +66,13 @@ pub fn read(path: &Path) -> Result<String, Error> {
 pub(crate) fn read_within(path: &Path, most_bytes: u64) -> Result<String, Error> {
     let mut text = String::new();
     File::open(path)
-        .and_then(|file| file.take(most_bytes + 1).read_to_string(&mut text))
+        .and_then(|file| file.take(most_bytes.saturating_add(1)).read_to_string(&mut text))
         .map_err(failure_at(path))?;
     if text.len() as u64 > most_bytes {
         return Err(Error::malformed(path, format!("it is over {most_bytes} bytes long")));
     }
-    Ok(text)
+    // Some editors begin a file with a byte order mark.
+    Ok(text.strip_prefix('\u{feff}').map(String::from).unwrap_or(text))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
@@ -80,7 +81,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 
 /// For a file that no host can touch, and that may be as long as its writer made it.
 pub fn read_own_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
-    parse_versioned(path, &std::fs::read_to_string(path).map_err(failure_at(path))?)
+    parse_versioned(path, &read_within(path, u64::MAX)?)
 }
 
 fn parse_versioned<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Error> {

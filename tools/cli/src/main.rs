@@ -80,7 +80,11 @@ fn main() -> ExitCode {
             return ExitCode::from(3);
         }
         eprintln!("error: {error:#}");
-        ExitCode::FAILURE
+        // A script must be able to tell a write that may take effect from one that was refused.
+        match error.downcast_ref() {
+            Some(pawl_resp::Refusal::Uncertain(_)) => ExitCode::from(3),
+            _ => ExitCode::FAILURE,
+        }
     })
 }
 

@@ -8,11 +8,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use pawl_client::{Blocking, Client};
-use pawl_core::{BUCKETS, Key, NO_BUCKET, Operation, Outcome, ShardId};
+use pawl_core::{BUCKETS, Key, MAX_KEY_BYTES, NO_BUCKET, Operation, Outcome, ShardId};
 use pawl_operator::output::eprintln;
 use pawl_resp::{Refusal, shards_of_prefix};
 use rustix::fs::{Stat, fstat, stat};
@@ -22,7 +23,7 @@ use super::draft::Draft;
 use super::lanes::{LARGE_JOB, in_lanes};
 use super::line::Register;
 use super::lines::{Batch, Writer};
-use super::target::{Target, check, run_once};
+use super::target::{Target, check, locate, run_once};
 use super::window::{REGISTERS_AT_ONCE, RETRY_PAUSE, Window};
 
 const LISTINGS_AT_ONCE: u16 = 64;
@@ -32,8 +33,8 @@ pub struct Args {
     /// Appears only once it is complete, readable by you alone [default: standard output]
     file: Option<PathBuf>,
     /// Export only the keys that begin with this text, such as 'm:{acme}:'. It is not a pattern
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    prefix: Option<String>,
     /// Leave out lost registers, and name any other that cannot be read though its shard can. Without
     /// this they fail the export, so that it does not replace an earlier one that may hold their last values
     #[arg(long)]
@@ -45,6 +46,12 @@ pub struct Args {
 struct Counts {
     saved: u64,
     lost: usize,
+}
+
+impl Args {
+    fn prefix(&self) -> &[u8] {
+        self.prefix.as_deref().unwrap_or_default().as_bytes()
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -80,9 +87,10 @@ fn is_standard_output(path: &Path) -> bool {
 
 fn export(args: &Args, output: impl Write + Send) -> Result<Counts> {
     let client = args.target.connect_patiently()?;
+    require_access(&client, args.prefix())?;
     let (output, lost) = (Mutex::new(Writer::new(output)), AtomicUsize::new(0));
     let style = ProgressStyle::with_template("exporting {wide_bar} {percent}%, {eta} left")?;
-    let shards = shards_of_prefix(args.prefix.as_bytes(), client.shard_count());
+    let shards = shards_of_prefix(args.prefix(), client.shard_count());
     let progress = ProgressBar::new(shards.len() as u64 * u64::from(BUCKETS)).with_style(style);
     let work = |client: &Blocking, parts| {
         let mut batch = Batch::to(&output);
@@ -99,15 +107,39 @@ fn export(args: &Args, output: impl Write + Send) -> Result<Counts> {
         let parts = firsts.flat_map(|first| shards.clone().map(move |shard| (shard, first)));
         (0..).zip(parts).try_for_each(|(choice, part)| lanes.send(choice, part))
     });
-    read.context("the export is incomplete")?;
-    Ok(Counts { saved: output.into_inner().finish()?, lost: lost.into_inner() })
+    // The user's prefixes may have been narrowed meanwhile.
+    read.and_then(|()| require_access(&client, args.prefix()))
+        .context("the export is incomplete")?;
+    let output = output.into_inner();
+    ensure!(
+        !(output.is_empty() && args.prefix().contains(&b'*')),
+        "no key begins with that prefix. It takes no wildcard: leave out the *"
+    );
+    Ok(Counts { saved: output.finish()?, lost: lost.into_inner() })
+}
+
+/// A listing silently leaves out the keys that its user may not read, but a read of one is refused. A user's
+/// prefixes are UTF-8, which never has the byte 0xff. So whoever may read this key may read all under `prefix`.
+fn require_access(client: &Blocking, prefix: &[u8]) -> Result<()> {
+    let end = if prefix.len() < MAX_KEY_BYTES { &b"\xff"[..] } else { b"" };
+    let (shard, key) = locate(client, &[prefix, end].concat())?;
+    let mut read = Window::new(client, 1, |(), result| match result {
+        Ok(_) | Err(Refusal::Lost(_)) => Ok(()),
+        Err(Refusal::Forbidden) => bail!(
+            "NOPERM this user may not read all the keys that the export must save. Choose another with \
+             --user, or give a --prefix that lies within this user's prefixes"
+        ),
+        Err(refusal) => Err(refusal.into()),
+    });
+    read.push(shard, Operation::Inspect { key }, ())?;
+    read.finish()
 }
 
 /// The work of one lane. Each part is a shard and the first of some buckets. Gives how many registers are lost.
 fn read_all(
     client: &Blocking,
     parts: Receiver<(ShardId, u16)>,
-    Args { prefix, skip_lost, .. }: &Args,
+    args @ Args { skip_lost, .. }: &Args,
     progress: &ProgressBar,
     output: &mut Batch<impl Write>,
 ) -> Result<usize> {
@@ -139,8 +171,7 @@ fn read_all(
             unreachable!("a listing ends as one or fails")
         };
         progress.inc(1);
-        let mut keys =
-            listing.into_keys().into_iter().filter(|it| it.starts_with(prefix.as_bytes()));
+        let mut keys = listing.into_keys().into_iter().filter(|it| it.starts_with(args.prefix()));
         keys.try_for_each(|key| reads.push(shard, Operation::Read { key: key.clone() }, key))
     });
     for (shard, first) in parts {

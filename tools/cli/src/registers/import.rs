@@ -54,6 +54,8 @@ struct Counts {
     conflicting: u64,
     lost: u64,
     failed: u64,
+    /// Those of the failed that may have been written.
+    uncertain: u64,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -72,7 +74,12 @@ pub fn run(args: Args) -> Result<()> {
     });
     let (mut counts, chosen): (Counts, Chosen) = (counts.into_inner(), chosen.into_inner());
     let written = counts.written;
-    imported.with_context(|| format!("stopped after importing {written} registers"))?;
+    imported.with_context(|| match counts.uncertain {
+        0 => format!("stopped after importing {written} registers"),
+        more => format!(
+            "stopped after importing {written} registers, and perhaps the {more} in doubt above"
+        ),
+    })?;
 
     let Chosen { wanted, raised, spared, failed } = chosen;
     if args.dry_run {
@@ -168,7 +175,10 @@ impl Counts {
                 }
             }
             Err(Refusal::Lost(_)) => self.lost += 1,
-            Err(refusal) => give_up(key, refusal, &mut self.failed)?,
+            Err(refusal) => {
+                self.uncertain += u64::from(matches!(refusal, Refusal::Uncertain(_)));
+                give_up(key, refusal, &mut self.failed)?
+            }
         }
         Ok(())
     }
@@ -221,6 +231,12 @@ impl Chosen {
         let (name, had) = (saved.key.escape_ascii(), describe(saved.version));
         let (version, state) = match read.map(|it| Register::from_read(&saved.key, it)) {
             Ok(now) if now.value.is_none() => (restore.version(&saved, &now), "has no value"),
+            Ok(now) if saved.value.is_none() => {
+                (restore.version(&saved, &now), "has a value, which would be DELETED")
+            }
+            Ok(now) if saved.has_the_value_of(&now) => {
+                (restore.version(&saved, &now), "has the same value")
+            }
             Ok(now) => (restore.version(&saved, &now), "differs"),
             // Its version is unknown, so the line's own is all that there is to try.
             Err(Refusal::Lost(_)) => (Some(saved.version), "is lost"),

@@ -47,6 +47,10 @@ impl<W: Write> Writer<W> {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.tally.registers == 0
+    }
+
     /// Marks the export as whole, and gives the number of its registers.
     pub fn finish(mut self) -> io::Result<u64> {
         self.latest.end = Some(self.tally.end());

@@ -25,10 +25,13 @@ pub struct Start {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct End {
     registers: u64,
-    /// In hexadecimal, since many programs round a large number.
-    #[serde(with = "hex")]
-    checksum: [u8; 8],
+    /// A dump of another store gives only the count.
+    checksum: Option<Checksum>,
 }
+
+/// In hexadecimal, since many programs round a large number.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Checksum(#[serde(with = "hex")] [u8; 8]);
 
 #[derive(Default, PartialEq)]
 pub struct Tally {
@@ -43,6 +46,7 @@ pub struct Proof {
     declared: Tally,
     starts: u64,
     ends: u64,
+    lacks_checksum: bool,
 }
 
 impl Tally {
@@ -63,7 +67,7 @@ impl Tally {
     }
 
     pub fn end(&self) -> End {
-        End { registers: self.registers, checksum: self.checksum.to_be_bytes() }
+        End { registers: self.registers, checksum: Some(Checksum(self.checksum.to_be_bytes())) }
     }
 
     fn add(&mut self, registers: u64, checksum: u64) {
@@ -80,7 +84,8 @@ impl Proof {
         }
         if let Some(End { registers, checksum }) = line.end {
             self.ends += 1;
-            self.declared.add(registers, u64::from_be_bytes(checksum));
+            self.lacks_checksum |= checksum.is_none();
+            self.declared.add(registers, checksum.map_or(0, |it| u64::from_be_bytes(it.0)));
         }
     }
 
@@ -96,7 +101,7 @@ impl Proof {
         ensure!(self.starts >= self.ends, "the export's first line is missing");
         ensure!(found == declared, "the export had {declared} registers, and this has {found}");
         ensure!(
-            self.found == self.declared,
+            self.lacks_checksum || self.found == self.declared,
             "the export's checksum is wrong: a key, version or value has been changed"
         );
         Ok(())

@@ -63,6 +63,8 @@ struct Job<T> {
     note: T,
     /// Why its last attempt failed, and how long all that failed have taken.
     failed: Option<(Refusal, Duration)>,
+    /// The `UNCERTAIN` of some attempt. That a later one was refused does not show that nothing was written.
+    doubt: Option<Refusal>,
 }
 
 /// How many operations may be under way. More than a link can carry by the deadline would all time out,
@@ -98,7 +100,7 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
 
     pub fn push(&mut self, shard: ShardId, operation: Operation, note: T) -> Result<()> {
         self.spare = (self.spare + self.returned_at.elapsed()).min(LONGEST_ATTEMPT);
-        let pushed = self.take_on(shard, operation, note);
+        let pushed = self.take_on(shard, operation, note).inspect_err(|_| self.stop());
         self.returned_at = Instant::now();
         pushed
     }
@@ -122,7 +124,8 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
         let failed = match self.ailing.get_mut(&shard).and_then(|it| it.verdict.as_mut()) {
             Some((refusal, tried_at)) if tried_at.elapsed() < LONGEST_ATTEMPT => {
                 let refusal = refusal.clone();
-                return self.end(&operation, note, Err(refusal));
+                let job = Job { shard, operation, note, failed: None, doubt: None };
+                return self.end(job, Err(refusal));
             }
             // It runs as a last repeat, so that it takes no room from other shards.
             Some((refusal, tried_at)) => {
@@ -133,7 +136,7 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
             None => None,
         };
         let tried = failed.as_ref().and(operation.key().cloned());
-        self.begin(Job { shard, operation, note, failed });
+        self.begin(Job { shard, operation, note, failed, doubt: None });
         // After a lull, a whole batch may be right behind this one. So it is worth the time that there is to spare.
         while tried.as_ref().is_some_and(|key| self.busy.contains(key)) && !self.spare.is_zero() {
             let (began, next) = (Instant::now(), self.running.join_next());
@@ -151,16 +154,32 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
 
     pub fn finish(mut self) -> Result<()> {
         while !self.running.is_empty() {
-            self.await_one()?;
+            self.await_one().inspect_err(|_| self.stop())?;
         }
         Ok(())
     }
 
-    fn begin(&mut self, job: Job<T>) {
+    /// After an error nothing is repeated. But a write that is under way takes effect all the same, so it is
+    /// awaited and reported.
+    fn stop(&mut self) {
+        let refused = |mut job: Job<T>| job.failed.take().map(|(refusal, _)| (job, Err(refusal)));
+        let mut ended = Vec::from_iter(self.waiting.drain(..).filter_map(refused));
+        let attempts = self.client.wait(std::mem::take(&mut self.running).join_all());
+        ended.extend(attempts.into_iter().map(|(job, result, _)| (job, result)));
+        for (job, result) in ended.into_iter().filter(|(job, _)| job.operation.is_write()) {
+            // The first error is the one that the caller gets.
+            self.end(job, result).ok();
+        }
+    }
+
+    fn begin(&mut self, mut job: Job<T>) {
         let (began, pending) =
             (Instant::now(), self.client.begin(job.shard, job.operation.clone()));
         let attempt = async move {
             let (result, took) = (check(pending.await, job.shard), began.elapsed());
+            if let Err(doubt @ Refusal::Uncertain(_)) = &result {
+                job.doubt = Some(doubt.clone());
+            }
             if result.as_ref().is_err_and(is_passing) {
                 sleep(RETRY_PAUSE.saturating_sub(took)).await;
             }
@@ -187,7 +206,12 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
                 let ailment = Ailment { since: self.waited, verdict: None };
                 let ailment = self.ailing.entry(job.shard).or_insert(ailment);
                 if is_verdict {
-                    ailment.verdict = Some((refusal.clone(), Instant::now()));
+                    // It is given to operations that are never sent, and so are in no doubt.
+                    let verdict = match &refusal {
+                        Refusal::Uncertain(_) => Refusal::NoQuorum(job.shard),
+                        other => other.clone(),
+                    };
+                    ailment.verdict = Some((verdict, Instant::now()));
                 }
                 let took = took.clamp(RETRY_PAUSE, LONGEST_ATTEMPT);
                 job.failed = Some((refusal, spent.unwrap_or_default() + took));
@@ -197,15 +221,15 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
                 self.answered_at = self.waited;
                 self.ailing.remove(&job.shard);
                 self.size.on_answer(took);
-                self.end(&job.operation, job.note, answer)?;
+                self.end(job, answer)?;
             }
         }
         while self.repeats < self.size.now as usize
             && let Some(job) = self.waiting.pop_front()
         {
-            match job.failed {
+            match job.failed.clone() {
                 Some((refusal, spent)) if spent >= PATIENCE || self.has_given_up(job.shard) => {
-                    self.end(&job.operation, job.note, Err(refusal))?
+                    self.end(job, Err(refusal))?
                 }
                 _ => {
                     self.repeats += 1;
@@ -225,17 +249,16 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
             || self.ailing.get(&shard).is_some_and(|it| self.waited - it.since >= PATIENCE)
     }
 
-    /// After an error, nothing more is reported or repeated.
-    fn end(
-        &mut self,
-        operation: &Operation,
-        note: T,
-        result: Result<Outcome, Refusal>,
-    ) -> Result<()> {
-        if let Some(key) = operation.key() {
+    fn end(&mut self, job: Job<T>, result: Result<Outcome, Refusal>) -> Result<()> {
+        if let Some(key) = job.operation.key() {
             self.busy.remove(key);
         }
-        (self.on_end)(note, result).inspect_err(|_| self.running = JoinSet::new())
+        let result = result.map_err(|refusal| match refusal {
+            // The register has moved on, whatever became of the earlier attempt.
+            Refusal::Stale(_) => refusal,
+            _ => job.doubt.unwrap_or(refusal),
+        });
+        (self.on_end)(job.note, result)
     }
 }
 

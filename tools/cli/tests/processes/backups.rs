@@ -28,6 +28,73 @@ fn an_export_that_is_interrupted_leaves_no_file() {
 }
 
 #[test]
+fn an_export_that_cannot_see_all_it_was_asked_for_leaves_the_earlier_file() {
+    let cluster = Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap();
+    for key in ["m:{1}:key", "m:{2}:key"] {
+        eventually("a write", || cluster.operate(&["set", key, "value"]).unwrap().status.success());
+    }
+    succeeds(&cluster, "user add one --role reader --prefix m:{1}:");
+    let path = cluster.dir().join("backup");
+    let export = format!("export {}", path.display());
+    succeeds(&cluster, &export);
+    let whole = fs::read(&path).unwrap();
+    for (flags, cause) in [
+        ("--user=one", "NOPERM"),
+        ("--user=one --prefix=m:{1}", "NOPERM"),
+        ("--user=one --prefix=m:{2}:", "NOPERM"),
+        ("--prefix=m:*", "no wildcard"),
+        ("--prefix=", "a value is required"),
+    ] {
+        assert_says(&fails(&cluster, &format!("{export} {flags}")), cause);
+        assert_eq!(fs::read(&path).unwrap(), whole);
+    }
+    assert_says(
+        &succeeds(&cluster, &format!("{export} --user=one --prefix=m:{{1}}:")),
+        "Exported 1 ",
+    );
+}
+
+#[test]
+fn an_import_that_stops_at_the_quota_counts_all_that_it_wrote() {
+    let cluster = Cluster::launch(&plan(&["--max-memory=4"])).unwrap();
+    let (path, value) = (cluster.dir().join("backup"), "v".repeat(1_000));
+    let line = |key| format!("{{\"key\":\"{key}\",\"version\":1,\"value\":\"{value}\"}}\n");
+    fs::write(&path, String::from_iter((0..30_000).map(line))).unwrap();
+    let number_after = |text: &str, words| -> usize {
+        text.split_once(words).expect(text).1.split(' ').next().unwrap().parse().unwrap()
+    };
+    let report = fails(&cluster, &format!("import {}", path.display()));
+    let said = number_after(&report, "stopped after importing ");
+    let found = number_after(&succeeds(&cluster, "export /dev/null"), "Exported ");
+    assert!(
+        (said..=said + report.matches("UNCERTAIN").count()).contains(&found),
+        "{found}: {report}"
+    );
+}
+
+#[test]
+fn a_dry_run_of_a_restore_says_what_it_would_delete() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), "PAWL.SET key 10 live", "OK");
+    let path = cluster.dir().join("backup");
+    fs::write(&path, r#"{"key":"key","version":9,"deleted":true}"#).unwrap();
+    let report =
+        succeeds(&cluster, &format!("import {} --restore=changed --dry-run", path.display()));
+    assert_says(&report, "key has a value, which would be DELETED");
+}
+
+#[test]
+fn an_export_reads_client_files_that_have_byte_order_marks() {
+    let cluster = Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap();
+    for name in ["clients/cluster.json", "clients/writer.password", "clients/ca.pem"] {
+        let path = cluster.dir().join(name);
+        let text = fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+        fs::write(path, format!("\u{feff}{text}")).unwrap();
+    }
+    assert_says(&succeeds(&cluster, "export"), "Exported 0 ");
+}
+
+#[test]
 fn an_import_that_names_a_key_twice_ends_with_the_later_line() {
     let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
     let path = cluster.dir().join("backup");

@@ -1,0 +1,128 @@
+"""The recipes of docs/migrating.md, as they are printed, against real servers."""
+
+import os
+import re
+import secrets
+import shlex
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+import redis
+
+from cluster import BUILD, ROOT, free_ports
+
+GUIDE = (ROOT / "docs/migrating.md").read_text()
+VALKEY = Path(__file__).parent / ".valkey/bin/valkey-server"
+NEEDS_VALKEY = pytest.mark.skipif(not VALKEY.exists(), reason="`run` installs Valkey only if it finds micromamba")
+
+
+def recipe(language):
+    return re.search(f"```{language}\n(.*?)```", GUIDE, re.DOTALL)[1]
+
+
+def run(*command, **options):
+    return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False, **options)
+
+
+def load(cluster, text):
+    return run(BUILD / "pawl", "import", "--dir", cluster.dir, input=text)
+
+
+@contextmanager
+def serving(ready, *command):
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        try:
+            assert any(ready in line for line in process.stdout)
+            yield
+        finally:
+            process.kill()
+
+
+@pytest.fixture(params=["redis-server", pytest.param(VALKEY, marks=NEEDS_VALKEY, id="valkey")])
+def old(request, tmp_path):
+    port = free_ports(1)
+    with serving("Ready to accept", request.param, "--bind", "127.0.0.1", "--port", str(port), "--save", "", "--dir", tmp_path):
+        client = redis.Redis(port=port)
+        client.mset({f"plain:{number}": number for number in range(50)})
+        yield client
+
+
+def dump(old, *flags):
+    return run(sys.executable, "-c", recipe("python"), f"redis://127.0.0.1:{old.get_connection_kwargs()['port']}/0", *flags)
+
+
+def assert_stops(done, cause):
+    assert (done.returncode, done.stdout) == (1, "")
+    assert cause in done.stderr
+
+
+def assert_imports_only_whole(cluster, text):
+    assert "cut short" in load(cluster, "".join(text.splitlines(keepends=True)[:2])).stderr
+    assert load(cluster, text).returncode == 0
+
+
+def test_a_dump_of_redis_keeps_strings_and_hashes(old, insecure):
+    old.set(b"\xff\n", b"\0\xfe")
+    old.hset("hash", mapping={b"\xff": b"", b"key": b"seven"})
+    assert_imports_only_whole(insecure, dump(old).stdout)
+    new, strings = redis.Redis(port=insecure.ports[0]), [b"\xff\n", *old.keys("plain:*")]
+    assert new.mget(strings) == old.mget(strings)
+    assert new.hgetall("hash") == old.hgetall("hash")
+
+
+@pytest.mark.parametrize(("command", "cause"), [("SET odd 1 EX 1000", "odd"), ("RPUSH odd 1", "odd"), ("MOVE plain:0 1", "db1")])
+def test_a_dump_of_redis_stops_at_what_pawl_cannot_keep(old, command, cause):
+    old.execute_command(*command.split())
+    assert_stops(dump(old), cause)
+    assert (dump(old, "--one-database").returncode == 0) == (cause == "db1")
+
+
+@NEEDS_VALKEY
+@pytest.mark.parametrize("old", [VALKEY], indirect=True)
+def test_a_dump_stops_at_a_field_that_expires(old):
+    old.hset("m:acme", mapping={"key": "eight", "retiring": "seven"})
+    old.execute_command("HEXPIRE", "m:acme", 1000, "FIELDS", 1, "retiring")
+    assert_stops(dump(old), "has a field that expires")
+
+
+def test_a_dump_of_etcd_keeps_every_key_or_stops_at_a_lease(insecure, tmp_path):
+    port, file = free_ports(2), tmp_path / "data.jsonl"
+    url = f"http://127.0.0.1:{port}"
+    flags = f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--listen-peer-urls=http://127.0.0.1:{port + 1}"
+
+    def shell(script):
+        return run("sh", "-ec", script, cwd=tmp_path, env={**os.environ, "ETCDCTL_ENDPOINTS": url, "ETCDCTL_COMMAND_TIMEOUT": "60s"})
+
+    with serving("ready to serve client requests", "etcd", f"--data-dir={tmp_path}/etcd", *flags):
+        assert shell("etcdctl put /a one; etcdctl put /b ''; etcdctl put /c three").returncode == 0
+        assert shell(recipe("sh")).returncode == 0
+        assert_imports_only_whole(insecure, file.read_text())
+        assert redis.Redis(port=insecure.ports[0]).mget("/a", "/b", "/c") == [b"one", b"", b"three"]
+
+        assert shell("etcdctl put /lock held --lease=$(etcdctl lease grant 1000 | cut -d' ' -f2)").returncode == 0
+        stopped = shell(recipe("sh"))
+        assert stopped.returncode != 0
+        assert "/lock has a lease" in stopped.stderr
+        assert "the input is empty" in load(insecure, file.read_text()).stderr
+
+
+def test_the_stand_in_for_a_transaction_has_one_winner(insecure, proxy):
+    read, write = map(shlex.split, recipe("text").splitlines())
+
+    def take_numbers(port):
+        client, taken = redis.Redis(port=port, decode_responses=True), []
+        while len(taken) < 25:
+            with suppress(redis.ResponseError):
+                version, value = client.execute_command(*read[:2])
+                number = int((value or "0").split()[0]) + 1
+                client.execute_command(*write[:2], version + 1, write[3].replace("42", str(number)).replace("MY-TOKEN", secrets.token_hex()))
+                taken.append(number)
+        return taken
+
+    for ports in insecure.ports[:4], proxy.ports * 4:
+        with ThreadPoolExecutor(4) as threads:
+            assert len({number for taken in threads.map(take_numbers, ports) for number in taken}) == 100

@@ -134,6 +134,13 @@ def test_no_node_is_evicted_while_another_has_no_pod(release):
         run("kubectl", "delete", "quota", "no-more-pods")
 
 
+@pytest.mark.parametrize("condition", ["unreachable", "not-ready"])
+def test_a_machines_taint_evicts_no_node(release, condition):
+    pod, taint = get("pod", "pawl-3-0"), f"node.kubernetes.io/{condition}"
+    # The API server adds a toleration of 300 s to a pod that has none.
+    assert [it.get("tolerationSeconds") for it in pod["spec"]["tolerations"] if it["key"] == taint] == [None]
+
+
 def test_an_upgrade_restarts_nothing_and_a_rolling_restart_then_fails_no_request(release):
     pods = release.pods
     before, pods.fewest_ready = len(pods.started), len(NODES)
@@ -198,6 +205,17 @@ def test_a_node_is_added_and_another_retired_without_a_restart(release):
     release.add_secret(new)
     release.helm("upgrade", nodes=[*NODES, {"zone": "a"}])
     await_healthy(len(NODES) + 1)
+
+    run("helm", "rollback", "pawl")
+    assert get("sts", f"pawl-{new}")["spec"]["replicas"] == 1
+    assert get("service", f"pawl-{new}")
+    await_healthy(len(NODES))
+    assert get("pdb", "pawl")["status"]["disruptionsAllowed"] == 1
+    assert not may_evict(f"pawl-{new}-0")
+    with pytest.raises(AssertionError, match="has no entry for it"):
+        release.helm("upgrade")
+    release.helm("upgrade", nodes=[*NODES, {"zone": "a"}])
+
     release.pawl("retire", "--node", 0, "--yes")
     release.helm("upgrade", nodes=[{"retired": True}, *NODES[1:], {"zone": "a"}])
     until("node 0 to go", lambda: attempt("kubectl", "get", "pod", "pawl-0-0").returncode)

@@ -1,13 +1,27 @@
-{{- $active := 0 }}
-{{- range .Values.nodes }}{{ if not .retired }}{{ $active = add1 $active }}{{ end }}{{ end }}
+{{- $labels := include "pawl.labels" (list . "node") }}
+{{- $active := list }}
+{{- range $number, $node := .Values.nodes }}{{ if not $node.retired }}{{ $active = append $active (toString $number) }}{{ end }}{{ end }}
 {{- if not $active }}{{ fail "list the plan's nodes under `nodes`, as values.yaml shows" }}{{ end }}
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
   name: {{ .Release.Name }}
-  labels: {{- include "pawl.labels" (list . "node") | nindent 4 }}
+  labels: {{- $labels | nindent 4 }}
 spec:
   # All but one. `maxUnavailable: 1` would overlook a StatefulSet whose only pod is missing.
-  minAvailable: {{ sub $active 1 }}
+  minAvailable: {{ sub (len $active) 1 }}
   selector:
-    matchLabels: {{- include "pawl.labels" (list . "node") | nindent 6 }}
+    matchLabels: {{- $labels | nindent 6 }}
+    matchExpressions: [{key: pawl/node, operator: In, values: {{ toJson $active }}}]
+---
+# A rollback leaves the nodes that were added since, which the budget above does not count.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}-unlisted
+  labels: {{- $labels | nindent 4 }}
+spec:
+  maxUnavailable: 0
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+    matchExpressions: [{key: pawl/node, operator: NotIn, values: {{ toJson $active }}}]

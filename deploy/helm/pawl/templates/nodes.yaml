@@ -1,15 +1,26 @@
 {{- /* A StatefulSet for each node, so that a pod has only its own keys, runs in its own zone, and can be retired alone. */}}
 {{- $labels := include "pawl.labels" (list . "node") }}
 {{- $all := .Values.node }}
+{{- $unlisted := printf "%s-%d" .Release.Name (len .Values.nodes) }}
+{{- if dig "spec" "replicas" 0 (lookup "apps/v1" "StatefulSet" .Release.Namespace $unlisted) }}
+{{- fail (printf "%s is running, and `nodes` has no entry for it. Use values that list every node" $unlisted) }}
+{{- end }}
+{{- /* Without these, Kubernetes deletes every pod of a zone that has been cut off for five minutes, whatever the budget. */}}
+{{- $tolerations := list }}
+{{- range list "unreachable" "not-ready" }}
+{{- $tolerations = append $tolerations (dict "key" (print "node.kubernetes.io/" .) "operator" "Exists" "effect" "NoExecute") }}
+{{- end }}
 {{- range $number, $node := .Values.nodes }}
-{{- if not $node.retired }}
 {{- $name := printf "%s-%d" $.Release.Name $number }}
+{{- /* A rollback to before a growth would otherwise delete all the added nodes at once. */}}
+{{- $annotations := empty $node.retired | ternary (dict "helm.sh/resource-policy" "keep") dict | toJson }}
 ---
 apiVersion: v1
 kind: Service
 metadata:
   name: {{ $name }}
   labels: {{- $labels | nindent 4 }}
+  annotations: {{ $annotations }}
 spec:
   # A node becomes ready only by talking to its peers and the operator.
   publishNotReadyAddresses: true
@@ -26,9 +37,10 @@ metadata:
   name: {{ $name }}
   labels: {{- $labels | nindent 4 }}
     pawl/node: "{{ $number }}"
+  annotations: {{ $annotations }}
 spec:
   # Never more: a second pod would be a clone of the first.
-  replicas: 1
+  replicas: {{ empty $node.retired | ternary 1 0 }}
   serviceName: {{ $name }}
   # An upgrade restarts nothing. deploy/helm/restart then evicts the pods in turn, which the budget governs.
   updateStrategy: {type: OnDelete}
@@ -43,7 +55,7 @@ spec:
     spec:
       {{- include "pawl.pod" $ | nindent 6 }}
       priorityClassName: {{ quote $all.priorityClassName }}
-      tolerations: {{ toJson $all.tolerations }}
+      tolerations: {{ concat $tolerations ($all.tolerations | default list) | toJson }}
       nodeSelector: {{ merge (empty $node.zone | ternary dict (dict $all.zoneLabel $node.zone)) $all.nodeSelector | toJson }}
       {{- if $all.onePerMachine }}
       affinity:
@@ -104,5 +116,4 @@ spec:
         resources:
           requests: {storage: {{ quote $all.storage }}}
   {{- end }}
-{{- end }}
 {{- end }}

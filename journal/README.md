@@ -348,6 +348,12 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node-redis cluster client that started as a node died never connected](bug-node-redis-never-connects.md).
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
+- [A byte order mark in a client's file was refused with no word of the cause](bug-byte-order-marks.md).
+- [A taint or a rollback could delete many nodes of the chart at once](bug-chart-deletes-nodes.md).
+- [The migration recipes changed the meaning of data](bug-migration-recipes.md).
+- [An import that stopped had written more than it said](bug-import-count.md).
+- [A confined user's export passed for whole](bug-confined-export.md).
+- [`erase` erased live merchants by a line that it hid, and succeeded where it erased nothing](bug-erase-hides-prefixes.md).
 - [An import or an export that was suspended gave up](bug-suspended-backup-gives-up.md).
 - [After its prompt, a reset called running nodes off](bug-prompt-outlasts-connections.md).
 - [A node that read through the notaries handed no write on](bug-notary-reader-hands-nothing-on.md).

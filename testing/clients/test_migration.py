@@ -119,7 +119,8 @@ def test_the_stand_in_for_a_transaction_has_one_winner(insecure, proxy):
             with suppress(redis.ResponseError):
                 version, value = client.execute_command(*read[:2])
                 number = int((value or "0").split()[0]) + 1
-                client.execute_command(*write[:2], version + 1, write[3].replace("42", str(number)).replace("MY-TOKEN", secrets.token_hex()))
+                update = write[3].replace("42", str(number)).replace("MY-TOKEN", secrets.token_hex())
+                client.execute_command(*write[:2], version + 1, update)
                 taken.append(number)
         return taken
 

@@ -1,6 +1,5 @@
 //! Where a cluster is, and how to be let in.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -75,7 +74,7 @@ impl Config {
 impl Credentials {
     /// The file is read for each connection, so that a rotated password needs no restart.
     pub fn password(&self) -> String {
-        let current = fs::read_to_string(&self.password_file);
+        let current = pawl_trust::files::read(&self.password_file);
         current.map_or_else(|_| self.password.clone(), |text| text.trim().to_owned())
     }
 }

@@ -230,6 +230,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Two values got OK for one version if a move copied from the notaries](bug-two-winners-after-copy-from-notaries.md).
 - [A write that had waited behind watches or failures replaced a later one](bug-write-behind-watches.md).
 - [A connection from just before a reset undid it](bug-young-connection-outlives-reset.md).
+- [One cut-off node made erase, reset and stop halt healthy shards](bug-node-without-lease-freezes-shards.md).
+- [Commands aborted after a restore from before an added node](bug-status-aborts-after-restore.md).
+- [A command that had lost its network signed an old placement](bug-late-yes-undoes-a-move.md).
+- [Two operators both succeeded, and one change was lost](bug-two-operators-lose-a-user.md).
 - [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).

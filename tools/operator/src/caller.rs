@@ -183,7 +183,8 @@ impl Caller {
                 Frame::Access(access) => self.news.access = Some(*access),
                 Frame::Turn { is_granted, latest, unix_time: theirs } => {
                     let clock_lead = i128::from(unix_time()) - i128::from(theirs);
-                    self.news.vote = Some(Vote { is_granted, latest, clock_lead });
+                    self.news.vote =
+                        Some(Vote { is_granted, asked_at: self.dates.poll, latest, clock_lead });
                 }
                 frame => return Ok(frame),
             }

@@ -80,7 +80,7 @@ fn reissue(dir: &Path, node: NodeId, hosts: &[String]) -> anyhow::Result<()> {
         println!("Node {node} still answers at {old}, so its address was not changed.");
         return Ok(());
     }
-    fleet.sign(|folder| folder.relocate(node, hosts[0]))?;
+    fleet.sign_unconfirmed(|folder| folder.relocate(node, hosts[0]))?;
     println!(
         "Node {node} has moved from {old} to {}. The other nodes need no edit and no restart.\n\
          Back up the operator's folder, and give the proxies the new clients/cluster.json.",

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use pawl_core::{
-    Action, Goal, Micros, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step,
+    Action, Goal, LeaseState, Micros, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step,
 };
 use pawl_wire::Orders;
 
@@ -70,7 +70,9 @@ pub(crate) fn drive_procedures(
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
+        let without_lease = fleet.survey.with_lease(|state| state != LeaseState::Held);
         running.retain(|&shard, procedure| {
+            procedure.note_unsteady(without_lease.iter().copied());
             procedure.set_time(now);
             procedure.set_issuer(fleet.issuer());
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));

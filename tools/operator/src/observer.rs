@@ -23,7 +23,8 @@ pub struct Args {
 }
 
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
-    let folder = Fleet::connect_to_sign(dir, Subject::Cluster)?.sign(|it| it.replace_observer())?;
+    let folder = Fleet::connect_to_sign(dir, Subject::Cluster)?
+        .sign_unconfirmed(|it| it.replace_observer())?;
     let unconfirmed = confirm_manifest(&folder, "the old folder may still work")?;
     println!("The new read-only folder is {}.", dir.join(OBSERVER).display());
     if !unconfirmed.is_empty() {

@@ -52,6 +52,15 @@ impl Survey {
         }
     }
 
+    /// As if the other nodes had not answered.
+    pub fn among(&self, counts: impl Fn(NodeId) -> bool) -> Survey {
+        let contact = |(node, it): (NodeId, &Contact)| {
+            if counts(node) { it.clone() } else { Contact::Awaited }
+        };
+        let contacts = (0..).zip(&self.contacts).map(contact).collect();
+        Survey { roster: Arc::clone(&self.roster), contacts, ..*self }
+    }
+
     pub fn has_failed(&self, node: NodeId) -> bool {
         matches!(self.contacts[usize::from(node)], Contact::Failed(_) | Contact::Closed(_))
     }
@@ -231,6 +240,12 @@ impl Survey {
     pub fn shards_without_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> Vec<ShardId> {
         let shards = self.roster.manifest.shard_ids();
         shards.filter(|&shard| !self.membership(shard).is_write_quorum(&counts)).collect()
+    }
+
+    /// A command signs only with a read quorum of every shard in sight, so a write quorum of any one will do.
+    pub fn meets_every_command(&self, counts: impl Fn(&Status) -> bool) -> bool {
+        let counts = |node| self.status(node).is_ok_and(&counts);
+        self.roster.manifest.memberships().iter().any(|it| it.is_write_quorum(counts))
     }
 
     /// The nodes that have yet to read their copies of some of these shards.

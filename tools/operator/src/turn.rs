@@ -21,6 +21,8 @@ pub(crate) const TAKEN: &str =
 #[derive(Clone, Copy)]
 pub(crate) struct Vote {
     pub is_granted: bool,
+    /// The date of the poll that it answers.
+    pub asked_at: Micros,
     pub latest: Dates,
     /// How far this machine's clock is ahead of the node's, in microseconds.
     pub clock_lead: i128,
@@ -45,6 +47,10 @@ impl Votes {
     pub fn record(&mut self, node: NodeId, vote: Option<Vote>) {
         self.0.remove(&node);
         self.0.extend(vote.map(|vote| (node, vote)));
+    }
+
+    pub fn is_granted_since(&self, node: NodeId, date: Micros) -> bool {
+        self.0.get(&node).is_some_and(|vote| vote.is_granted && vote.asked_at >= date)
     }
 
     /// A command begins only if no node refuses it.
@@ -112,6 +118,7 @@ mod tests {
     fn votes(leads: &[i128]) -> Votes {
         let vote = |minutes| Vote {
             is_granted: true,
+            asked_at: 0,
             latest: Dates::default(),
             clock_lead: minutes * i128::from(MINUTE),
         };

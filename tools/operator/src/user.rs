@@ -78,17 +78,22 @@ pub struct Unconcluded(pub(crate) String);
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Add { user, role, prefixes } => grant(&change(&user, |folder, name| {
-            let role = match role {
-                RoleName::Reader => Role::Reader,
-                RoleName::Writer => Role::Writer,
-            };
-            folder.add_user(name, role, prefixes)?;
-            Ok(format!("Added {name}. Its password is in {}", folder.password_file(name).display()))
-        })?)
-        .map(drop),
+        Command::Add { user, role, prefixes } => {
+            grant(&change(&user, Kind::Grant, |folder, name| {
+                let role = match role {
+                    RoleName::Reader => Role::Reader,
+                    RoleName::Writer => Role::Writer,
+                };
+                folder.add_user(name, role, prefixes)?;
+                Ok(format!(
+                    "Added {name}. Its password is in {}",
+                    folder.password_file(name).display()
+                ))
+            })?)
+            .map(drop)
+        }
         Command::Rotate { user, finish: false } => {
-            let folder = change(&user, |folder, name| {
+            let folder = change(&user, Kind::Grant, |folder, name| {
                 folder.rotate_user(name)?;
                 Ok(format!("The operator's list has a new password for {name}"))
             })?;
@@ -108,7 +113,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Rotate { user, finish: true } => {
-            let folder = change(&user, |folder, name| {
+            let folder = change(&user, Kind::Revocation, |folder, name| {
                 folder.finish_rotation(name)?;
                 Ok(format!("The operator's list no longer has the old password of {name}"))
             })?;
@@ -118,7 +123,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Remove(user) => {
             let mut was_reader = false;
-            let folder = change(&user, |folder, name| {
+            let folder = change(&user, Kind::Revocation, |folder, name| {
                 was_reader = is_reader(folder, name);
                 folder.remove_user(name)?;
                 Ok(format!("The operator's list no longer has {name}"))
@@ -129,13 +134,25 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+enum Kind {
+    Grant,
+    /// No other copy's list can undo it.
+    Revocation,
+}
+
 /// Changes the list in the operator's folder. The nodes have yet to confirm it.
 fn change(
     user: &Named,
+    kind: Kind,
     edit: impl FnOnce(&mut OperatorFolder, &str) -> Result<String, pawl_trust::Error>,
 ) -> anyhow::Result<OperatorFolder> {
     let mut fleet = Fleet::connect_to_sign(&user.dir, Subject::Users)?;
-    println!("{}.", fleet.sign(|folder| edit(folder, &user.name))?);
+    let edit = |folder: &mut OperatorFolder| edit(folder, &user.name);
+    let done = match kind {
+        Kind::Grant => fleet.sign(edit)?,
+        Kind::Revocation => fleet.sign_unconfirmed(edit)?,
+    };
+    println!("{done}.");
     let folder = OperatorFolder::open(&user.dir)?;
     if folder.manifest.insecure_clients {
         println!("This cluster was planned with --insecure-clients, so it asks nobody to log in.");

@@ -33,7 +33,7 @@ impl Procedure {
             !sources.contains(node) || report.has_tags_of(usual)
         };
         let rest = Vec::from_iter(members.iter().copied().filter(stays));
-        self.can_gather(&self.sources_if_quorate(ledger, &rest)?, &rest).then_some(rest)
+        self.can_do_with(ledger, &rest).then_some(rest)
     }
 
     /// Whether enough of this member's kind hold what it holds for a write quorum. Otherwise the command

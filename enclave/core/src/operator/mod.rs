@@ -19,8 +19,10 @@ mod ledger;
 mod links;
 mod mover;
 mod readmission;
+mod unsteady;
 mod wait;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 pub use self::issuer::{Issuer, date_of};
@@ -114,6 +116,7 @@ pub struct Procedure {
     attempt: Option<Attempt>,
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
+    unsteady: BTreeSet<NodeId>,
     broken_links: Vec<(NodeId, NodeId)>,
     /// The members whose pages do not arrive, each with its source, in this attempt and at the end of earlier ones.
     lossy_links: Vec<(NodeId, NodeId)>,
@@ -144,6 +147,7 @@ struct Attempt {
     /// How many of the lossy links were known when it began.
     earlier_losses: usize,
     silent: Stopwatch,
+    deaf: Stopwatch,
     late: Stopwatch,
     cut: Stopwatch,
     slow: Stopwatch,
@@ -174,6 +178,7 @@ impl Procedure {
             is_redone: false,
             attempt: None,
             failing: Vec::new(),
+            unsteady: BTreeSet::new(),
             broken_links: Vec::new(),
             lossy_links: Vec::new(),
             passed_over: None,
@@ -363,6 +368,7 @@ impl Procedure {
         let Some(connected) = self.connected(ledger, reports) else {
             return Ok(Step::Send(Vec::new()));
         };
+        let connected = self.without_unsteady(ledger, connected);
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
         self.attempt = Some(Attempt {
             ballot: ledger.next_ballot(self.issuer),
@@ -386,6 +392,7 @@ impl Procedure {
             !attempt.members.contains(&(*node, report.incarnation))
         };
         if present.iter().any(has_restarted) {
+            self.note_unsteady(present.iter().filter(|it| has_restarted(it)).map(|it| it.0));
             return Ok(Step::Send(Vec::new()));
         }
 
@@ -414,7 +421,15 @@ impl Procedure {
         }
         self.note_lost_pages(&attempt, &present);
         let is_cut = !has_quorum && self.is_held_up(ledger, &attempt, &present);
-        if is_too_silent || attempt.cut.measure(is_cut, self.now) > LATE_MEMBER_WAIT {
+        let fenced = Vec::from_iter(present.iter().copied().filter(is_fenced));
+        let is_deaf =
+            !all_are_fenced && self.goal != Goal::Salvage && self.can_do_with(ledger, &fenced);
+        if is_too_silent || attempt.deaf.measure(is_deaf, self.now) > LATE_MEMBER_WAIT {
+            let members = attempt.members.iter().map(|it| it.0);
+            self.note_unsteady(members.filter(|&node| fenced.iter().all(|it| it.0 != node)));
+            return Ok(Step::Send(Vec::new()));
+        }
+        if attempt.cut.measure(is_cut, self.now) > LATE_MEMBER_WAIT {
             return Ok(Step::Send(Vec::new()));
         }
         let sources = attempt.sources.as_deref().unwrap_or_default();

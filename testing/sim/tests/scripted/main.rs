@@ -43,6 +43,7 @@ mod revivals;
 mod stragglers;
 mod tombstones;
 mod transfers;
+mod unsteady_members;
 mod watches;
 
 use pawl_core::{Entry, Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};

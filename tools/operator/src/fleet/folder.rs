@@ -8,15 +8,19 @@ use anyhow::ensure;
 use pawl_core::{Subject, TURN_LEASE, date_of};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
+use pawl_wire::Status;
 
 use super::{Fleet, PACE, QUIET};
 use crate::caller::{Credential, Errand};
 use crate::ledgers::{Ledgers, Stored, is_initialised};
 use crate::output::eprintln;
+use crate::survey::Survey;
 use crate::{command_log, history, moves, turn, words};
 
 /// Outlasts the claim of a command that has been cut off.
 const TURN_TIMEOUT: Duration = Duration::from_micros(3 * TURN_LEASE / 2);
+/// For the nodes to answer, while the turn lasts.
+const TURN_WAIT: Duration = Duration::from_micros(TURN_LEASE);
 
 impl Fleet {
     /// Dials every node, takes the turn to give orders, and takes a first survey. The folder and the nodes
@@ -55,8 +59,41 @@ impl Fleet {
         Fleet::take_turn(dir, Some(Subject::Cluster))
     }
 
-    /// Makes a change in the folder, and hands it to the nodes while the turn lasts.
+    /// Makes a change in the folder, and succeeds only once any later command is sure to learn of it.
     pub fn sign<T>(
+        &mut self,
+        change: impl FnOnce(&mut OperatorFolder) -> Result<T, pawl_trust::Error>,
+    ) -> anyhow::Result<T> {
+        if !is_initialised(self.folder())? {
+            return self.sign_unconfirmed(change);
+        }
+        let absent = |fleet: &Fleet| words::list("node", fleet.survey.absent());
+        ensure!(
+            self.wait_until(QUIET, |survey| survey.meets_every_command(|_| true)),
+            "no shard has a write quorum in sight, so another copy of the operator's folder could undo \
+             this change. Nothing was changed.\n  Start or reconnect {}, and run this again.",
+            absent(self)
+        );
+        let outcome = self.sign_unconfirmed(change)?;
+        let is_manifest = self.gives_orders();
+        let saved =
+            |it: &OperatorFolder| if is_manifest { it.manifest.serial } else { it.access.serial };
+        let held = |it: &Status| if is_manifest { it.manifest_serial } else { it.access_serial };
+        let signed = saved(self.folder());
+        self.wait_until(TURN_WAIT, |survey| survey.meets_every_command(|it| held(it) >= signed));
+        // Other commands of this folder share the turn, and build on the change.
+        let ours = signed..=saved(&OperatorFolder::open(&self.folder().dir)?);
+        ensure!(
+            self.survey.meets_every_command(|it| ours.contains(&held(it))),
+            "the change is saved in this folder, but too few nodes have taken it, so another copy's may \
+             replace it.\n  Once the nodes answer, see whether it stands, and make it again if not."
+        );
+        Ok(outcome)
+    }
+
+    /// Makes a change in the folder, and hands it to the nodes while the turn lasts. This is for a revocation or
+    /// a rebuild, which cannot wait for a write quorum.
+    pub fn sign_unconfirmed<T>(
         &mut self,
         change: impl FnOnce(&mut OperatorFolder) -> Result<T, pawl_trust::Error>,
     ) -> anyhow::Result<T> {
@@ -140,8 +177,35 @@ impl Fleet {
         let last = if self.gives_orders() { folder.manifest.serial } else { folder.access.serial };
         let known = self.votes.signature_date(self.dates.signature).max(date_of(last));
         self.dates.signature = if by_clock { known.max(self.dates.poll) } else { known };
-        self.poll();
+        let had_witnesses = self.survey.has_all_witnesses();
+        let heard = self.announce();
+        ensure!(
+            !by_clock
+                || (heard.shards_out_of_sight().is_empty()
+                    && (heard.has_all_witnesses() || !had_witnesses)),
+            "too few nodes still answer to show that this folder is the newest copy.\n  \
+             Start or reconnect {}, and run this again.",
+            words::list("node", heard.absent())
+        );
         Ok(self.current_folder()?.dated(self.dates.signature))
+    }
+
+    /// Gives the nodes that have heard the dates, and still grant the turn. What the others last said may be from
+    /// before another copy's whole command, so they are waited for if some shard's quorum rests on them.
+    fn announce(&mut self) -> Survey {
+        let (announced_at, began) = (self.date(), Instant::now());
+        loop {
+            self.poll();
+            let heard = self.survey.among(|node| self.votes.is_granted_since(node, announced_at));
+            let quorums = |it: &Survey| {
+                let unwritable = it.shards_without_write_quorum(|node| it.status(node).is_ok());
+                (it.has_all_witnesses(), it.shards_out_of_sight(), unwritable)
+            };
+            if quorums(&heard) == quorums(&self.survey) || began.elapsed() > TURN_WAIT {
+                return heard;
+            }
+            thread::sleep(PACE);
+        }
     }
 
     fn renew_turn(&mut self) {

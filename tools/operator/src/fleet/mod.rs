@@ -144,6 +144,11 @@ impl Fleet {
     /// Brings the lines and the survey up to the credential's manifest.
     fn open_lines(&mut self) -> io::Result<()> {
         self.survey.follow(&self.credential.roster);
+        // A restore takes back the nodes that were added after its backup.
+        while self.lines.len() > self.credential.roster.addresses.len() {
+            self.lines.pop();
+            self.votes.record(self.lines.len() as NodeId, None);
+        }
         for (node, addresses) in (0..).zip(&self.credential.roster.addresses) {
             let (address, old) = (addresses.peer.clone(), self.lines.get_mut(usize::from(node)));
             if old.as_ref().is_some_and(|line| line.address == address) {
@@ -302,8 +307,8 @@ impl Fleet {
 
     fn take_answer(&mut self, timeout: Duration) -> Option<NodeId> {
         let (node, address, contact, news) = self.answers.recv_timeout(timeout).ok()?;
-        let line = &mut self.lines[usize::from(node)];
-        if line.address == address {
+        if let Some(line) = self.lines.get_mut(usize::from(node)).filter(|it| it.address == address)
+        {
             line.is_busy = false;
             self.survey.record(node, contact);
             self.votes.record(node, news.vote);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use pawl_core::ShardId;
 
 use crate::folder::FileId;
-use crate::format::{Header, SealingKey};
+use crate::format::{Header, Number, SealingKey, count_of};
 use crate::section::sections;
 use crate::throttle::Limit;
 
@@ -60,6 +60,8 @@ pub(crate) struct Catalog {
     pub foreign: HashMap<PathBuf, Instant>,
     /// Files that may hold records which are not in memory. They stay for the next start to load.
     pub aside: HashSet<PathBuf>,
+    /// The shards that have had entries in a closed segment of this run's log.
+    pub logged_shards: HashSet<ShardId>,
     pub limit: Option<Limit>,
     /// Woken whenever a segment is closed.
     pub checkpointer: Option<Thread>,
@@ -77,6 +79,14 @@ impl Closed {
             is_flushed: true,
             is_lost: false,
         }
+    }
+
+    pub fn replay_order(&self) -> (u64, Number, PathBuf) {
+        (count_of(self.header.number), self.header.number, self.path.clone())
+    }
+
+    pub fn needs_renewal(&self) -> bool {
+        !self.is_flushed && !self.is_lost
     }
 
     pub fn is_log(&self) -> bool {

@@ -18,8 +18,9 @@ pub(crate) const FLOOR_BYTES: u64 = 512 << 10;
 /// A full disk has a shard written again only if that frees one part in so many.
 const WORTHWHILE_PART: u64 = 16;
 
-/// Indexed by shard, the segments that complete its checkpoints.
-pub(crate) struct Superseded(Vec<Vec<Arc<Checkpoint>>>);
+/// Indexed by shard, the segments that complete its checkpoints. Each has the count below which it supersedes
+/// even the segments that it does not name.
+pub(crate) struct Superseded(Vec<Vec<(Arc<Checkpoint>, u64)>>);
 
 pub(crate) struct Census {
     pub segments: Vec<Closed>,
@@ -35,10 +36,14 @@ impl Superseded {
     pub fn by(segments: &[Closed]) -> Superseded {
         let mut by_shard = Vec::<Vec<_>>::new();
         let present = segments.iter().filter(|it| !it.is_lost);
-        for checkpoint in present.flat_map(|it| &it.header.checkpoint) {
-            for shard in checkpoint.completes.iter().copied().map(usize::from) {
+        for Closed { header, .. } in present {
+            let Some(checkpoint) = &header.checkpoint else { continue };
+            for shard in &checkpoint.completes {
+                let has_recovered = checkpoint.recovered.binary_search(shard).is_ok();
+                let below = if has_recovered { count_of(header.number) } else { 0 };
+                let shard = usize::from(*shard);
                 by_shard.resize_with(by_shard.len().max(shard + 1), Vec::new);
-                by_shard[shard].push(Arc::clone(checkpoint));
+                by_shard[shard].push((Arc::clone(checkpoint), below));
             }
         }
         Superseded(by_shard)
@@ -46,7 +51,8 @@ impl Superseded {
 
     pub fn has(&self, segment: &Closed, shard: ShardId) -> bool {
         let mut checkpoints = self.0.get(usize::from(shard)).into_iter().flatten();
-        checkpoints.any(|it| it.supersedes(segment.header.name))
+        let count = count_of(segment.header.number);
+        checkpoints.any(|(it, below)| count < *below || it.supersedes(segment.header.name))
     }
 }
 
@@ -74,6 +80,10 @@ impl Census {
 
     pub fn bytes_of(&self, shard: ShardId) -> Option<u64> {
         *self.shard_bytes.get(usize::from(shard))?
+    }
+
+    pub fn is_empty(&self, shard: ShardId) -> bool {
+        self.bytes_of(shard) <= Some(SECTION_BYTES as u64)
     }
 
     pub fn is_live(&self, segment: &Closed, shard: ShardId) -> bool {

@@ -17,7 +17,7 @@ use crate::census::{Census, FLOOR_BYTES};
 use crate::health::means_full;
 use crate::log::Shared;
 use crate::pace::{LONGEST_LAG, Pace};
-use crate::round::Round;
+use crate::round::{Part, Round};
 use crate::sizes::Sizes;
 use crate::{DiskLog, Error};
 
@@ -53,6 +53,12 @@ pub trait Live: Send + Sync {
         false
     }
 
+    /// Whether the replica has recovered from its peers in this run. That takes off the disk all that they
+    /// lack, so it would have done the same with any segment that was not loaded.
+    fn has_recovered(&self, _shard: ShardId) -> bool {
+        false
+    }
+
     /// `None` if the shard has left.
     fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition>;
 }
@@ -66,26 +72,8 @@ pub struct Checkpointer {
 impl Checkpointer {
     /// `live` must already hold all that was loaded: the rest is taken for garbage.
     pub fn start(log: &DiskLog, live: Arc<dyn Live>) -> Result<Checkpointer, Error> {
-        let must_stop = Arc::default();
-        let task = Task {
-            shared: Arc::clone(&log.shared),
-            live,
-            must_stop: Arc::clone(&must_stop),
-            round: None,
-            makes_good: false,
-            has_failed: false,
-            speed: None,
-            lag: Duration::ZERO,
-            losses: 0,
-            to_rebuild: BTreeSet::new(),
-            largest_part_bytes: u64::MAX,
-            last_part: LastPart {
-                began: Instant::now(),
-                bytes: 0,
-                headroom_bytes: 0,
-                needed_bytes: u64::MAX,
-            },
-        };
+        let task = Task::new(log, live);
+        let must_stop = Arc::clone(&task.must_stop);
         let thread = thread::Builder::new().name("checkpointer".into()).spawn(|| task.run());
         let thread = thread.map_err(Error::Thread)?;
         log.shared.catalog.lock().checkpointer = Some(thread.thread().clone());
@@ -104,7 +92,7 @@ impl Drop for Checkpointer {
     }
 }
 
-struct Task {
+pub(crate) struct Task {
     shared: Arc<Shared>,
     live: Arc<dyn Live>,
     must_stop: Arc<AtomicBool>,
@@ -133,6 +121,28 @@ struct LastPart {
 }
 
 impl Task {
+    pub fn new(log: &DiskLog, live: Arc<dyn Live>) -> Task {
+        Task {
+            shared: Arc::clone(&log.shared),
+            live,
+            must_stop: Arc::default(),
+            round: None,
+            makes_good: false,
+            has_failed: false,
+            speed: None,
+            lag: Duration::ZERO,
+            losses: 0,
+            to_rebuild: BTreeSet::new(),
+            largest_part_bytes: u64::MAX,
+            last_part: LastPart {
+                began: Instant::now(),
+                bytes: 0,
+                headroom_bytes: 0,
+                needed_bytes: u64::MAX,
+            },
+        }
+    }
+
     fn run(mut self) {
         let (shared, mut check_at) = (Arc::clone(&self.shared), Instant::now());
         let stopwatch = &shared.health.checkpoint;
@@ -158,12 +168,7 @@ impl Task {
                     if !self.has_failed {
                         tracing::warn!(%error, "cannot write a checkpoint or delete a segment; trying again");
                     }
-                    // Reading the whole folder in vain may take a tenth of the time.
-                    self.pause(if means_full(error) {
-                        10 * began.elapsed()
-                    } else {
-                        Duration::ZERO
-                    });
+                    self.pause();
                 }
             }
             self.has_failed = outcome.is_err();
@@ -171,7 +176,7 @@ impl Task {
     }
 
     /// Does a bounded piece of work, and says how long to wait before the next.
-    fn step(&mut self) -> io::Result<Duration> {
+    pub fn step(&mut self) -> io::Result<Duration> {
         let shared = Arc::clone(&self.shared);
         let losses = shared.losses.load(SeqCst);
         shared.keep_reserve();
@@ -186,7 +191,7 @@ impl Task {
             shared.cut();
         }
         // Until these are durable, they must not be the reason to drop anything.
-        if let Some(segment) = census.segments.iter().find(|it| !it.is_flushed && !it.is_lost) {
+        if let Some(segment) = census.segments.iter().find(|it| it.needs_renewal()) {
             return shared.with_reserve(|| shared.renew(segment)).map(|()| Duration::ZERO);
         }
         let (is_full, elapsed) = (shared.health.is_full(), self.last_part.began.elapsed());
@@ -245,14 +250,37 @@ impl Task {
         } else if !is_full && lacking.is_empty() {
             shards = if sizes.is_checkpoint_due() { census.outdated() } else { Vec::new() };
         }
+        if self.shared.is_partly_loaded() {
+            self.spare_unchanged(census, &mut shards);
+        }
         let mut bytes = 0;
         shards.retain(|&shard| {
             let has_room = bytes < sizes.round_bytes();
             bytes += census.bytes_of(shard).unwrap_or(0);
             has_room
         });
-        self.round = (!shards.is_empty()).then(|| Round::begin(&self.shared, shards));
+        // Otherwise the next start would take forgotten keys from a segment that this one could not read.
+        let has_unloaded = self.shared.catalog.lock().unloaded() > 0;
+        let is_complete = |shard| self.makes_good || !self.shared.behind.has(shard);
+        let has_recovered =
+            |&it: &ShardId| has_unloaded && self.live.has_recovered(it) && is_complete(it);
+        let recovered = shards.iter().copied().filter(has_recovered).collect();
+        self.round = (!shards.is_empty()).then(|| Round::begin(&self.shared, shards, recovered));
         self.largest_part_bytes = u64::MAX;
+    }
+
+    /// A shard that this run has not changed will be whole at a start that can read every segment. A checkpoint
+    /// of the part that was loaded would spoil that. So it gets one only for records that the folder has lost.
+    fn spare_unchanged(&mut self, census: &Census, shards: &mut Vec<ShardId>) {
+        let catalog = self.shared.catalog.lock();
+        shards.retain(|&shard| {
+            let has_changed =
+                catalog.logged_shards.contains(&shard) || self.shared.behind.has(shard);
+            if !has_changed && census.is_empty(shard) {
+                self.to_rebuild.remove(&shard);
+            }
+            has_changed || self.to_rebuild.contains(&shard)
+        });
     }
 
     /// The shards whose records the disk lacks. A recovery that is still deferring is left to finish.
@@ -277,7 +305,7 @@ impl Task {
                 && room_bytes >= SMALLEST_PART_BYTES
                 && self.write_part(census, sizes, room_bytes).is_ok();
             let census = self.census();
-            if census.segments.iter().all(|it| it.is_flushed || it.is_lost) {
+            if !census.segments.iter().any(|it| it.needs_renewal()) {
                 shared.delete_dead(&census, Pace::hurried())?;
                 shared.shrink(&self.census(), self.round.as_ref(), &*self.live);
             }
@@ -296,7 +324,8 @@ impl Task {
         let (began, full_bytes) = (Instant::now(), full_bytes.min(self.largest_part_bytes));
         let Some(mut round) = self.round.take() else { return Ok(()) };
         let mut part = round.scan(&*self.live, census, full_bytes, self.pace(SCANNING_SPEEDUP));
-        let flush_log = || _ = self.wait_for_flush();
+        self.match_log(&round, &mut part)?;
+        let flush_log = || if self.wait_for_flush() { Ok(()) } else { Err(log_is_stuck()) };
         let pace = self.pace(WRITING_SPEEDUP);
         let written = round.write(&self.shared, &*self.live, &mut part, pace, flush_log);
         self.round = round.shard().and(Some(round));
@@ -322,6 +351,19 @@ impl Task {
             }
             // Those who wait for the disk hear of it only through a flush.
             self.shared.queue.push_nothing();
+        }
+        Ok(())
+    }
+
+    /// Sees that the log has all that the part does: by a flush, or on a full disk by taking the part back.
+    fn match_log(&self, round: &Round, part: &mut Part) -> io::Result<()> {
+        while !self.wait_for_flush() {
+            if self.makes_good || self.must_stop.load(Relaxed) {
+                return Err(log_is_stuck());
+            }
+            if let Some(segments) = self.shared.segments_at_rest() {
+                return round.rewind(&self.shared, &*self.live, part, &segments);
+            }
         }
         Ok(())
     }
@@ -353,10 +395,14 @@ impl Task {
     }
 
     /// A failing writer wakes this thread at each attempt, which is no reason to try again.
-    fn pause(&self, time: Duration) {
-        let until = Instant::now() + time.max(CHECK_INTERVAL);
+    fn pause(&self) {
+        let until = Instant::now() + CHECK_INTERVAL;
         while Instant::now() < until && !self.must_stop.load(Relaxed) {
             thread::park_timeout(until.saturating_duration_since(Instant::now()));
         }
     }
+}
+
+fn log_is_stuck() -> io::Error {
+    io::Error::new(io::ErrorKind::StorageFull, "the log cannot be flushed")
 }

@@ -2,18 +2,20 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
+use crate::calls::Call;
 use crate::catalog::Contents;
-use crate::folder::FileId;
-use crate::format::{Cipher, by_shard};
+use crate::folder::{FileId, create};
+use crate::format::{Cipher, Place, by_shard};
 use crate::pace::Pace;
 use crate::section::{Item, write_frame};
 use crate::segment::BLOCK_BYTES;
 
 pub(crate) struct Draft {
     file: File,
+    path: PathBuf,
     cipher: Cipher,
     pace: Pace,
     /// What is not written yet, and where it belongs.
@@ -24,28 +26,26 @@ pub(crate) struct Draft {
 
 impl Draft {
     pub fn create(path: &Path, cipher: Cipher, header: Vec<u8>, pace: Pace) -> io::Result<Draft> {
-        let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        let contents = Contents::default();
-        Ok(Draft { file, cipher, pace, sealed: header, offset: 0, contents })
+        let (file, path, contents) = (create(path)?, path.to_owned(), Contents::default());
+        Ok(Draft { file, path, cipher, pace, sealed: header, offset: 0, contents })
     }
 
     pub fn add(&mut self, items: &[Item]) -> io::Result<()> {
         let mut items = by_shard(items);
         while items.peek().is_some() {
             let count = |frame: &[u8]| self.contents.add(frame);
-            self.cipher.seal_frame(
-                |out| write_frame(&mut items, out),
-                self.offset,
-                &mut self.sealed,
-                count,
-            );
+            let write = |out: &mut Vec<u8>| {
+                write_frame(&mut items, out);
+                Place::ALONE
+            };
+            self.cipher.seal_frame(write, self.offset, &mut self.sealed, count);
             if self.sealed.len() as u64 >= self.pace.full_step_bytes() {
                 let whole_blocks = self.sealed.len() - self.sealed.len() % BLOCK_BYTES;
                 self.write(whole_blocks)?;
                 if self.pace.is_gentle() {
                     begin_writeback(&self.file);
                 } else {
-                    self.file.sync_data()?;
+                    self.flush()?;
                 }
                 self.pace.advance(whole_blocks as u64);
             }
@@ -56,12 +56,17 @@ impl Draft {
     /// Gives the file's identity, its length and what it holds.
     pub fn finish(mut self) -> io::Result<(FileId, u64, Contents)> {
         self.write(self.sealed.len())?;
-        self.file.sync_data()?;
+        self.flush()?;
         Ok((FileId::of(&self.file.metadata()?), self.offset, self.contents))
     }
 
+    fn flush(&self) -> io::Result<()> {
+        Call::Flush.on(&self.path, || self.file.sync_data())
+    }
+
     fn write(&mut self, length: usize) -> io::Result<()> {
-        self.file.write_all_at(&self.sealed[..length], self.offset)?;
+        Call::Write
+            .on(&self.path, || self.file.write_all_at(&self.sealed[..length], self.offset))?;
         self.sealed.drain(..length);
         self.offset += length as u64;
         Ok(())

@@ -2,7 +2,8 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::io::ErrorKind::{NotADirectory, NotFound, StaleNetworkFileHandle};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
+use crate::calls::{Call, Reading};
 use crate::catalog::Closed;
 use crate::format::{BadHeader, Header, Number, count_of, unsealed};
 use crate::reader::Reader;
@@ -72,7 +74,7 @@ impl Folder {
     /// Creates and locks the folder again, if the host has removed or swapped it. Says whether it had.
     pub(crate) fn restore(&self) -> io::Result<bool> {
         let mut locked = self.locked.lock();
-        let is_another = FileId::at(&self.path).ok() != Some(FileId::of(&locked.metadata()?));
+        let is_another = FileId::of(&locked.metadata()?).has_left(&self.path);
         if is_another {
             let another = create_and_lock(&self.path)?;
             flush_name(&self.path)?;
@@ -101,7 +103,7 @@ impl Folder {
             flush_name(&self.path)?;
             self.is_name_unflushed.store(false, SeqCst);
         }
-        open_directory(&self.path)?.sync_all()
+        Call::FlushFolder.on(&self.path, || open_directory(&self.path)?.sync_all())
     }
 
     /// Order comes from the sealed header, and from the name only if that cannot be read. The salt
@@ -123,17 +125,17 @@ impl Folder {
     }
 
     pub(crate) fn list(&self) -> io::Result<Vec<PathBuf>> {
-        fs::read_dir(&self.path)?.map(|found| Ok(found?.path())).collect()
+        Call::List.on(&self.path, || fs::read_dir(&self.path)?.map(|it| Ok(it?.path())).collect())
     }
 
     /// `None` for something that is no segment.
     pub(crate) fn read_header(&self, path: &Path) -> Option<Result<Header, BadHeader>> {
         let file = open_segment(path).map_err(|_| BadHeader::Unreadable).transpose()?;
-        Some(file.and_then(|file| Reader::new(&self.keys.all(), file)).map(|reader| reader.header))
+        let read = |file| Reader::new(&self.keys.all(), Reading(file, path.to_owned()));
+        Some(file.and_then(read).map(|reader| reader.header))
     }
 
-    /// `None` if the file cannot be opened, or is another segment now.
-    pub(crate) fn read(&self, segment: &Closed) -> Option<Reader<File>> {
+    pub(crate) fn read(&self, segment: &Closed) -> Result<Reader<Reading<File>>, BadHeader> {
         self.read_through(segment, |file| file)
     }
 
@@ -141,10 +143,14 @@ impl Folder {
         &self,
         segment: &Closed,
         source: impl FnOnce(File) -> R,
-    ) -> Option<Reader<R>> {
-        let source = source(open_segment(&segment.path).ok()??);
-        let reader = Reader::new(&self.keys.all(), source).ok()?;
-        (reader.header.name == segment.header.name).then_some(reader)
+    ) -> Result<Reader<Reading<R>>, BadHeader> {
+        let file = open_segment(&segment.path).ok().flatten().ok_or(BadHeader::Unreadable)?;
+        let reader = Reader::new(&self.keys.all(), Reading(source(file), segment.path.clone()))?;
+        if reader.header.name == segment.header.name {
+            Ok(reader)
+        } else {
+            Err(BadHeader::Replaced)
+        }
     }
 }
 
@@ -153,7 +159,16 @@ impl FileId {
         FileId(metadata.dev(), metadata.ino())
     }
 
+    /// Whether the path is known to name another file now, or none. A call that merely fails shows nothing.
+    pub fn has_left(self, path: &Path) -> bool {
+        FileId::at(path).map_or_else(|error| means_missing(&error), |found| found != self)
+    }
+
     pub fn at(path: &Path) -> io::Result<FileId> {
+        Call::Stat.on(path, || FileId::look_up(path))
+    }
+
+    fn look_up(path: &Path) -> io::Result<FileId> {
         // Once a file's times have been read, Linux updates its inode on the very next write.
         #[cfg(target_os = "linux")]
         {
@@ -177,19 +192,31 @@ pub(crate) fn number_in_name(path: &Path) -> Number {
 /// link. Gives `None` for everything else.
 pub(crate) fn open_segment(path: &Path) -> io::Result<Option<File>> {
     let is_named = path.extension().is_some_and(|extension| extension == SEGMENT_EXTENSION);
-    if !is_named || !fs::symlink_metadata(path)?.is_file() {
+    if !is_named || !Call::Stat.on(path, || fs::symlink_metadata(path))?.is_file() {
         return Ok(None);
     }
     let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;
-    Ok(Some(rustix::fs::open(path, flags, Mode::empty())?.into()))
+    Call::Open.on(path, || Ok(Some(rustix::fs::open(path, flags, Mode::empty())?.into())))
+}
+
+pub(crate) fn create(path: &Path) -> io::Result<File> {
+    Call::Create.on(path, || File::options().write(true).create_new(true).mode(0o600).open(path))
 }
 
 /// Removes a file, unless it is gone already.
 pub(crate) fn remove(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if path.is_file() => Err(error),
+    let may_be_file = || {
+        let found = Call::Stat.on(path, || fs::metadata(path));
+        found.map_or_else(|error| !means_missing(&error), |it| it.is_file())
+    };
+    match Call::Remove.on(path, || fs::remove_file(path)) {
+        Err(error) if may_be_file() => Err(error),
         _ => Ok(()),
     }
+}
+
+fn means_missing(error: &io::Error) -> bool {
+    matches!(error.kind(), NotFound | NotADirectory | StaleNetworkFileHandle)
 }
 
 /// A child that another thread is starting shares the open file, and would keep the lock until it had begun.

@@ -3,7 +3,7 @@
 //! ```text
 //! segment = header frame* zero*
 //! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64, length: u32) sealed(checkpoint)?
-//! frame   = marker[4] length: u32 sealed(section*)
+//! frame   = marker[4] length_and_place: u32 sealed(section*)
 //! ```
 //!
 //! Each segment has its own AES-256-GCM key, derived from a random salt, and a nonce is an offset
@@ -23,10 +23,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::ShardId;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-use crate::section::{FULL_FRAME_BYTES, Item, write_frame};
+use crate::section::{FULL_FRAME_BYTES, Item};
 
 /// Earlier formats are read too.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
+/// The last that had no sections, stamps or checkpoints.
+pub(crate) const LAST_LEGACY_VERSION: u32 = 4;
 
 /// The secret of one node in one cluster.
 pub type SealingKey = [u8; 32];
@@ -36,7 +38,7 @@ pub type Salt = [u8; SALT_BYTES];
 
 pub(crate) type Number = u128;
 
-/// The start of a segment's salt, by which a checkpoint names it.
+/// The start of a segment's salt, by which a checkpoint names it. A copy that takes its place has the same.
 pub(crate) type Name = [u8; 8];
 
 /// Each of the header's first two seals has two numbers.
@@ -50,6 +52,32 @@ pub(crate) const MAX_FRAME_BYTES: usize = 2 * FULL_FRAME_BYTES;
 const COUNT_BITS: u32 = 64;
 const SALT_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
+
+/// Where a frame stands among those that the log flushed together.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    pub is_first: bool,
+    pub is_last: bool,
+}
+
+impl Place {
+    pub const ALONE: Place = Place { is_first: true, is_last: true };
+    /// A place is stored in the top two bits of its frame's length.
+    const NOT_FIRST: u32 = 1 << 31;
+    const NOT_LAST: u32 = 1 << 30;
+
+    /// Gives the length too.
+    pub fn decode(stored: u32) -> (Place, usize) {
+        let [is_first, is_last] = [Place::NOT_FIRST, Place::NOT_LAST].map(|bit| stored & bit == 0);
+        let place = Place { is_first, is_last };
+        (place, (stored ^ place.bits()) as usize)
+    }
+
+    fn bits(self) -> u32 {
+        let unless = |is_so, bit| if is_so { 0 } else { bit };
+        unless(self.is_first, Place::NOT_FIRST) | unless(self.is_last, Place::NOT_LAST)
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Header {
@@ -71,6 +99,9 @@ pub(crate) struct Checkpoint {
     /// The segments whose entries of those shards no longer count. It names them one by one, since an
     /// earlier segment that this node had not loaded may have records that no checkpoint has.
     supersedes: Vec<Name>,
+    /// Those of the shards that had recovered from their peers, and so need nothing from a segment that was not
+    /// loaded. No earlier segment counts for them, named or not.
+    pub recovered: Vec<ShardId>,
 }
 
 impl Checkpoint {
@@ -79,7 +110,8 @@ impl Checkpoint {
         completes: Vec<ShardId>,
         supersedes: Vec<Name>,
     ) -> Checkpoint {
-        let mut checkpoint = Checkpoint { only_shard, completes, supersedes };
+        let mut checkpoint =
+            Checkpoint { only_shard, completes, supersedes, recovered: Vec::new() };
         checkpoint.sort();
         checkpoint
     }
@@ -117,6 +149,8 @@ pub(crate) enum BadHeader {
     Foreign,
     /// Authentic, but of another format.
     Version(u32),
+    /// Authentic, but not that of the segment that had this path.
+    Replaced,
 }
 
 /// Seals and opens the frames of one segment.
@@ -131,7 +165,7 @@ impl Cipher {
     pub fn create(salt: Salt, version: u32, header: &Header) -> io::Result<(Cipher, Vec<u8>)> {
         let (cipher, mut out) = (Cipher::derive(&header.key, &salt), salt.to_vec());
         (version, count_of(header.number)).serialize(&mut out)?;
-        cipher.seal(0, &mut out, SALT_BYTES);
+        cipher.seal(0, Place::ALONE, &mut out, SALT_BYTES);
         let checkpoint = header.checkpoint.as_deref().map(borsh::to_vec).transpose()?;
         let length = checkpoint.as_ref().map_or(0, |it| (it.len() + TAG_BYTES) as u32);
         for plain in
@@ -139,7 +173,7 @@ impl Cipher {
         {
             let from = out.len();
             out.extend(plain);
-            cipher.seal(from as u64, &mut out, from);
+            cipher.seal(from as u64, Place::ALONE, &mut out, from);
         }
         Ok((cipher, out))
     }
@@ -161,20 +195,22 @@ impl Cipher {
         let (salt, sealed) = first.split_first_chunk().expect("it begins with the salt");
         let open = |&key| {
             let cipher = Cipher::derive(&key, salt);
-            let numbers: (u32, u64) = cipher.open_as(0, &mut sealed.to_vec()).ok()?;
+            let numbers: (u32, u64) = cipher.open_as(0, &mut sealed.to_vec(), &[]).ok()?;
             Some((key, cipher, numbers))
         };
         let (key, cipher, (version, count)) =
             keys.iter().find_map(open).ok_or(BadHeader::Foreign)?;
         let header = match version {
-            1..FORMAT_VERSION => Header::new(key, salt, crate::legacy::number(count), None),
-            FORMAT_VERSION => {
+            1..=LAST_LEGACY_VERSION => Header::new(key, salt, crate::legacy::number(count), None),
+            5..=FORMAT_VERSION => {
                 let (serial, length): (u64, u32) =
-                    cipher.open_as(end, &mut read(NUMBERS_BYTES)?)?;
+                    cipher.open_as(end, &mut read(NUMBERS_BYTES)?, &[])?;
                 end += NUMBERS_BYTES as u64;
+                // Format 5 lacks the last list.
+                let rest: &[u8] = if version == 5 { &[0; 4] } else { &[] };
                 let checkpoint = match length as usize {
                     0 => None,
-                    length => Some(Arc::new(cipher.open_as(end, &mut read(length)?)?)),
+                    length => Some(Arc::new(cipher.open_as(end, &mut read(length)?, rest)?)),
                 };
                 end += u64::from(length);
                 Header::new(key, salt, first_number_under(serial) | Number::from(count), checkpoint)
@@ -184,25 +220,11 @@ impl Cipher {
         Ok((cipher, version, header, end))
     }
 
-    /// Adds frames that hold `items` to `out`, whose first byte belongs at `offset` in the file.
-    /// `inspect` sees each before it is sealed.
-    pub fn seal_frames(
-        &self,
-        items: &[Item],
-        offset: u64,
-        out: &mut Vec<u8>,
-        mut inspect: impl FnMut(&[u8]),
-    ) {
-        let mut items = by_shard(items);
-        while items.peek().is_some() {
-            self.seal_frame(|out| write_frame(&mut items, out), offset, out, &mut inspect);
-        }
-    }
-
-    /// The same for one frame, whose sections `write` adds.
+    /// Adds a frame to `out`, whose first byte belongs at `offset` in the file. `write` adds its sections, and
+    /// `inspect` sees them before they are sealed.
     pub fn seal_frame(
         &self,
-        write: impl FnOnce(&mut Vec<u8>),
+        write: impl FnOnce(&mut Vec<u8>) -> Place,
         offset: u64,
         out: &mut Vec<u8>,
         inspect: impl FnOnce(&[u8]),
@@ -211,27 +233,33 @@ impl Cipher {
         let body = frame + FRAME_PREFIX_BYTES;
         out.extend(self.marker);
         out.resize(body, 0);
-        write(out);
+        let place = write(out);
         inspect(&out[body..]);
-        self.seal(offset + frame as u64, out, body);
-        let length = (out.len() - body) as u32;
+        self.seal(offset + frame as u64, place, out, body);
+        let length = (out.len() - body) as u32 | place.bits();
         out[frame + MARKER_BYTES..body].copy_from_slice(&length.to_le_bytes());
     }
 
-    fn open_as<T: BorshDeserialize>(&self, offset: u64, sealed: &mut [u8]) -> Result<T, BadHeader> {
-        self.open(offset, sealed)
-            .and_then(|it| borsh::from_slice(it).ok())
+    /// Decodes what is sealed, as if `rest` came after it.
+    fn open_as<T: BorshDeserialize>(
+        &self,
+        offset: u64,
+        sealed: &mut [u8],
+        rest: &[u8],
+    ) -> Result<T, BadHeader> {
+        self.open(offset, Place::ALONE, sealed)
+            .and_then(|it| borsh::from_slice(&[it, rest].concat()).ok())
             .ok_or(BadHeader::Foreign)
     }
 
     /// Decrypts, in place, the body of the frame that begins at `offset`.
-    pub fn open<'a>(&self, offset: u64, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.key.open_in_place(nonce(offset), Aad::empty(), sealed).ok().map(|plain| &*plain)
+    pub fn open<'a>(&self, offset: u64, place: Place, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.key.open_in_place(nonce(offset, place), Aad::empty(), sealed).ok().map(|plain| &*plain)
     }
 
-    fn seal(&self, offset: u64, out: &mut Vec<u8>, from: usize) {
-        let tag =
-            self.key.seal_in_place_separate_tag(nonce(offset), Aad::empty(), &mut out[from..]);
+    fn seal(&self, offset: u64, place: Place, out: &mut Vec<u8>, from: usize) {
+        let nonce = nonce(offset, place);
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut out[from..]);
         out.extend(tag.expect("a frame is far below the cipher's limit").as_ref());
     }
 
@@ -281,9 +309,10 @@ pub(crate) fn manifest_serial(number: Number) -> u64 {
     (number >> COUNT_BITS) as u64
 }
 
-fn nonce(offset: u64) -> Nonce {
+fn nonce(offset: u64, place: Place) -> Nonce {
     let mut bytes = [0; 12];
     bytes[..8].copy_from_slice(&offset.to_le_bytes());
+    bytes[8..].copy_from_slice(&place.bits().to_le_bytes());
     Nonce::assume_unique_for_key(bytes)
 }
 
@@ -295,7 +324,11 @@ pub(crate) mod tests {
     pub fn segment_of(version: u32, items: &[Item]) -> Vec<u8> {
         let header = Header::new([1; 32], &[0; 32], 0, None);
         let (cipher, mut bytes) = Cipher::create([0; 32], version, &header).unwrap();
-        cipher.seal_frames(items, 0, &mut bytes, |_| ());
+        let write = |out: &mut Vec<u8>| {
+            crate::section::write_frame(&mut by_shard(items), out);
+            Place::ALONE
+        };
+        cipher.seal_frame(write, 0, &mut bytes, |_| ());
         bytes
     }
 }

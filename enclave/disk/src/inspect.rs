@@ -14,8 +14,7 @@ impl Shared {
     /// Demands a rebuild if a segment is gone or replaced, or if others have appeared. Only the
     /// checkpointer may call this, since it is the one that deletes and replaces segments.
     pub fn inspect(&self) {
-        let changed =
-            self.files().into_iter().filter(|(path, id)| FileId::at(path).ok() != Some(*id));
+        let changed = self.files().into_iter().filter(|(path, id)| id.has_left(path));
         let changed: HashSet<_> = changed.map(|(path, _)| path).collect();
         if let Some(path) = changed.iter().next() {
             tracing::warn!(?path, "a segment is missing, or has been replaced");

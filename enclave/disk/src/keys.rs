@@ -41,8 +41,7 @@ impl Shared {
         else {
             return Ok(false);
         };
-        // The copy has a new name, so no checkpoint supersedes any of it.
-        self.renew_keeping(segment, |shard| census.is_live(segment, shard)).map(|()| true)
+        self.renew(segment).map(|()| true)
     }
 }
 

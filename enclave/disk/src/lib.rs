@@ -22,9 +22,12 @@
 //! ```
 
 mod behind;
+mod calls;
 mod catalog;
 mod census;
 mod checkpointer;
+#[cfg(test)]
+mod crashes;
 mod draft;
 mod error;
 mod folder;
@@ -39,6 +42,7 @@ mod log;
 mod pace;
 mod queue;
 mod reader;
+mod replay;
 mod reserve;
 mod round;
 mod section;

@@ -12,10 +12,11 @@ use hashbrown::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use pawl_core::{Position, ShardId};
 
+use crate::calls::Call;
 use crate::catalog::{Catalog, Closed, Contents};
 use crate::census::Superseded;
 use crate::folder::{FileId, number_in_name, open_segment, remove};
-use crate::format::{BadHeader, Number, advance, count_of, manifest_serial};
+use crate::format::{BadHeader, Number, advance, manifest_serial};
 use crate::load_queue::{LoadQueue, Sorted, Source, Task, total_bytes};
 use crate::log::Shared;
 use crate::reader::Reader;
@@ -80,7 +81,8 @@ impl Folder {
         in_parallel(catalog.closed.iter_mut(), |segment| {
             let Ok(Some(file)) = open_segment(&segment.path) else { return };
             segment.id = file.metadata().ok().map(|it| FileId::of(&it));
-            segment.is_flushed = flush(&file)
+            segment.is_flushed = Call::Flush
+                .on(&segment.path, || flush(&file))
                 .inspect_err(|error| tracing::warn!(%error, "cannot flush a segment"))
                 .is_ok();
             self.note_progress();
@@ -134,8 +136,7 @@ impl Folder {
                 }
             }
         }
-        let order = |it: &Closed| (count_of(it.header.number), it.header.number, it.path.clone());
-        catalog.closed.sort_by_cached_key(order);
+        catalog.closed.sort_by_cached_key(Closed::replay_order);
         Ok(Survey { summary, catalog, next_number })
     }
 
@@ -220,9 +221,10 @@ impl Loader {
     /// `take` also gets a buffer of the section's shard, and those that it has used are returned.
     fn read(&self, segment: &Closed, take: impl Fn(ShardId, &[u8], &mut Vec<u8>)) -> Sorted {
         let (folder, mut contents) = (&self.shared.folder, Contents::default());
-        let mut reader = folder.read_through(segment, |file| -> Box<dyn Read> {
+        let source = |file| -> Box<dyn Read> {
             if segment.is_log() { Box::new(Uncached::new(file)) } else { Box::new(file) }
-        });
+        };
+        let mut reader = folder.read_through(segment, source).ok();
         // In the log a section is often one record, so each gets only one lookup.
         let mut shards = HashMap::new();
         while let Some(frame) = reader.as_mut().and_then(|it| it.next_frame()) {
@@ -260,7 +262,10 @@ impl Loader {
     }
 }
 
-fn in_parallel<T>(tasks: impl ExactSizeIterator<Item = T> + Send, work: impl Fn(T) + Sync) {
+pub(crate) fn in_parallel<T>(
+    tasks: impl ExactSizeIterator<Item = T> + Send,
+    work: impl Fn(T) + Sync,
+) {
     let (threads, tasks) = (tasks.len().min(cores()), Mutex::new(tasks));
     on_threads(threads, || std::iter::from_fn(|| tasks.lock().next()).for_each(&work));
 }

@@ -28,8 +28,6 @@ const DEFERRING_BACKLOG_BYTES: u64 = 8 << 20;
 pub struct DiskLog {
     pub(crate) shared: Arc<Shared>,
     loaded_position: Position,
-    /// How many segments were unloaded when memory was last found to be complete without them.
-    unloaded_made_good: AtomicU64,
     writer: Option<JoinHandle<()>>,
 }
 
@@ -51,6 +49,8 @@ pub(crate) struct Shared {
     /// Each time that the folder is found not to hold the log is a loss, which a rebuild makes good.
     pub losses: AtomicU64,
     pub losses_made_good: AtomicU64,
+    /// How many segments were unloaded when memory was last found to be complete without them.
+    unloaded_made_good: AtomicU64,
     /// Some of what was loaded is not yet known to be on the disk, so nothing counts as durable.
     pub has_unflushed: AtomicBool,
     /// See [`DiskLog::review_foreign`].
@@ -102,9 +102,11 @@ impl Shared {
             catalog.closed.retain(|it| it.path != segment.path);
             catalog.aside.insert(segment.path.clone());
         });
-        if !segment.is_flushed {
-            self.demand_rebuild();
-        }
+    }
+
+    /// Whether segments that were not loaded may hold records that memory lacks.
+    pub fn is_partly_loaded(&self) -> bool {
+        self.catalog.lock().unloaded() > self.unloaded_made_good.load(SeqCst)
     }
 
     /// Every segment is flushed, and so many losses have been made good.
@@ -147,6 +149,7 @@ impl DiskLog {
             must_begin_segment: false.into(),
             losses: 0.into(),
             losses_made_good: 0.into(),
+            unloaded_made_good: 0.into(),
             has_unflushed: has_unflushed.into(),
             may_drop_foreign: false.into(),
             room_bytes: MAX_BACKLOG_BYTES.into(),
@@ -158,7 +161,7 @@ impl DiskLog {
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_flush));
         let writer = Some(writer.map_err(Error::Thread)?);
-        Ok(DiskLog { shared, loaded_position, unloaded_made_good: 0.into(), writer })
+        Ok(DiskLog { shared, loaded_position, writer })
     }
 
     /// What was loaded is on the disk once the log is durable up to here. That takes a
@@ -228,10 +231,13 @@ impl DiskLog {
     /// Doing that any sooner would bring back, from memory, records that they rightly drop.
     pub fn lacks_records(&self, is_memory_complete: impl FnOnce() -> bool) -> bool {
         let unloaded = self.unloaded_segments();
-        let lacks = || unloaded > self.unloaded_made_good.load(SeqCst);
+        let lacks = || unloaded > self.shared.unloaded_made_good.load(SeqCst);
         if lacks() && is_memory_complete() {
-            self.shared.demand_rebuild();
-            self.unloaded_made_good.fetch_max(unloaded, SeqCst);
+            // Both at once, or the rebuild might spare a shard as if it were still partly loaded.
+            let catalog = self.shared.catalog.lock();
+            self.shared.losses.fetch_add(1, SeqCst);
+            self.shared.unloaded_made_good.fetch_max(unloaded, SeqCst);
+            catalog.wake_checkpointer();
         }
         lacks()
     }
@@ -314,7 +320,7 @@ impl Log for DiskLog {
 
     /// In this order, since a rebuild is demanded before the unloaded segments count as made good.
     fn may_lack_records(&self) -> bool {
-        self.unloaded_segments() > self.unloaded_made_good.load(SeqCst) || !self.is_whole()
+        self.shared.is_partly_loaded() || !self.is_whole()
     }
 }
 

@@ -1,13 +1,21 @@
 //! Reads a segment frame by frame, in bounded time and memory, stepping over damage.
+//!
+//! A power cut may keep any blocks of the last flush. Its frames therefore count only if all are intact, or the
+//! stamp in a later one would count records that are missing. Any frame of a later flush proves that this one
+//! ended, so what is missing then is damage, and the rest counts.
 
+use std::collections::VecDeque;
 use std::io::{ErrorKind, Read};
 
 use borsh::BorshDeserialize;
 use pawl_core::{Entry, ShardId};
 
-use crate::format::{BadHeader, Cipher, FRAME_PREFIX_BYTES, Header, MARKER_BYTES, MAX_FRAME_BYTES};
+use crate::format::{
+    BadHeader, Cipher, FRAME_PREFIX_BYTES, Header, LAST_LEGACY_VERSION, MARKER_BYTES,
+    MAX_FRAME_BYTES, Place,
+};
 use crate::section::decode_frame;
-use crate::{FORMAT_VERSION, SealingKey, legacy};
+use crate::{SealingKey, legacy};
 
 const READ_BYTES: usize = 256 << 10;
 /// A reader looks no further than this for the next frame, since a file may be endless.
@@ -27,11 +35,11 @@ pub fn decode_segment(key: &SealingKey, bytes: &[u8]) -> Vec<(ShardId, Entry)> {
 pub(crate) struct Reader<R> {
     pub header: Header,
     version: u32,
-    /// Bad bytes came before an intact frame.
+    /// There are bad bytes in a flush that is known to have ended.
     pub is_damaged: bool,
     /// The disk refused a read, so the file may hold more than was found.
     pub has_failed: bool,
-    /// Bad bytes came after the last intact frame so far.
+    /// The last flush so far is not all there.
     pub is_torn: bool,
     cipher: Cipher,
     source: R,
@@ -42,6 +50,12 @@ pub(crate) struct Reader<R> {
     /// Frames are opened in a copy: a failure wipes it, and a bad length may span good frames.
     scratch: Vec<u8>,
     bad_frames: u32,
+    /// Opened frames that have yet to be given, of which the first so many are known to count.
+    held: VecDeque<Vec<u8>>,
+    counting: usize,
+    /// Of the flush of the last frame that was opened.
+    flush_has_gap: bool,
+    flush_has_ended: bool,
 }
 
 impl<R: Read> Reader<R> {
@@ -60,19 +74,52 @@ impl<R: Read> Reader<R> {
             offset,
             scratch: Vec::new(),
             bad_frames: 0,
+            held: VecDeque::new(),
+            counting: 0,
+            flush_has_gap: false,
+            flush_has_ended: true,
         })
     }
 
-    /// The sections of the next intact frame.
+    /// The sections of the next frame that counts.
     pub fn next_frame(&mut self) -> Option<&[u8]> {
+        while self.counting == 0 {
+            let Some((place, follows_gap)) = self.find_frame() else {
+                self.is_torn |= !self.held.is_empty();
+                return None;
+            };
+            self.hold(place, follows_gap);
+        }
+        self.counting -= 1;
+        self.scratch = self.held.pop_front()?;
+        Some(&self.scratch)
+    }
+
+    /// Takes the frame that has just been opened.
+    fn hold(&mut self, place: Place, follows_gap: bool) {
+        if place.is_first || self.flush_has_ended {
+            self.is_damaged |= self.flush_has_gap || (place.is_first && follows_gap);
+            (self.counting, self.flush_has_gap) = (self.held.len(), false);
+        }
+        self.flush_has_gap |= follows_gap && !place.is_first;
+        self.flush_has_ended = place.is_last;
+        if !self.scratch.is_empty() {
+            self.held.push_back(std::mem::take(&mut self.scratch));
+        }
+        if self.flush_has_ended && !self.flush_has_gap {
+            self.counting = self.held.len();
+        }
+    }
+
+    /// Opens the next intact frame, and says whether anything was skipped to reach it.
+    fn find_frame(&mut self) -> Option<(Place, bool)> {
         let expected = self.offset;
         while self.bad_frames < MAX_BAD_FRAMES {
             self.seek_marker(expected + MAX_GAP_BYTES)?;
             let found = self.offset;
-            if self.open_frame().is_some() {
-                self.is_damaged |= found != expected;
+            if let Some(place) = self.open_frame() {
                 self.is_torn = false;
-                return Some(&self.scratch);
+                return Some((place, found != expected));
             }
             self.bad_frames += 1;
             self.is_torn = true;
@@ -135,22 +182,23 @@ impl<R: Read> Reader<R> {
     }
 
     /// Opens the frame whose marker comes next, and moves past it if it is intact.
-    fn open_frame(&mut self) -> Option<()> {
+    fn open_frame(&mut self) -> Option<Place> {
         self.fill(FRAME_PREFIX_BYTES)?;
-        let length = u32::deserialize(&mut &self.window[self.used + MARKER_BYTES..]).ok()? as usize;
+        let stored = u32::deserialize(&mut &self.window[self.used + MARKER_BYTES..]).ok()?;
+        let (place, length) = Place::decode(stored);
         if length > MAX_FRAME_BYTES {
             return None;
         }
         self.fill(FRAME_PREFIX_BYTES + length)?;
         self.scratch.clear();
         self.scratch.extend(&self.window[self.used + FRAME_PREFIX_BYTES..][..length]);
-        let plain = self.cipher.open(self.offset, &mut self.scratch)?.len();
+        let plain = self.cipher.open(self.offset, place, &mut self.scratch)?.len();
         self.scratch.truncate(plain);
-        if self.version != FORMAT_VERSION {
+        if self.version <= LAST_LEGACY_VERSION {
             self.scratch = legacy::convert_frame(&self.scratch)?;
         }
         self.advance(FRAME_PREFIX_BYTES + length);
-        Some(())
+        Some(place)
     }
 }
 
@@ -161,6 +209,7 @@ mod tests {
     use pawl_core::{Record, Tag};
 
     use super::*;
+    use crate::FORMAT_VERSION;
 
     /// Gives a few bytes at a time, and fails where they end.
     struct Trickle<'a>(&'a [u8]);

@@ -4,7 +4,7 @@
 //! may change during the scan, but every such change is in the log after that number, and is replayed
 //! over the checkpoint. A checkpoint supersedes nothing until its last segment is on the disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ use crate::draft::Draft;
 use crate::format::{Checkpoint, Number, count_of};
 use crate::log::Shared;
 use crate::pace::Pace;
+use crate::replay::Replayed;
 use crate::section::{FULL_FRAME_BYTES, Item, size_bytes};
 
 /// Smaller shards share segments, so that one costs no file and no flush.
@@ -32,6 +33,8 @@ pub(crate) struct Round {
     /// Those that are left. The first has been written up to `next`.
     shards: VecDeque<ShardId>,
     next: ScanPosition,
+    /// See [`Checkpoint::recovered`].
+    recovered: BTreeSet<ShardId>,
 }
 
 /// What has been scanned for the next segment.
@@ -45,8 +48,9 @@ pub(crate) struct Part {
 }
 
 impl Round {
-    pub fn begin(shared: &Shared, shards: Vec<ShardId>) -> Round {
-        Round { number: shared.cut(), shards: shards.into(), next: ScanPosition::default() }
+    pub fn begin(shared: &Shared, shards: Vec<ShardId>, recovered: BTreeSet<ShardId>) -> Round {
+        let (number, next) = (shared.cut(), ScanPosition::default());
+        Round { number, shards: shards.into(), next, recovered }
     }
 
     /// `None` once the round is over.
@@ -92,17 +96,43 @@ impl Round {
         part
     }
 
-    /// The log is flushed after each scan. Otherwise a crash could leave records in the checkpoint that no
-    /// stamp in the log accounts for, and the segment that the round has cut might not be closed yet.
+    /// Takes the part's registers, and its stamps, back to what these segments have of them.
+    pub fn rewind(
+        &self,
+        shared: &Shared,
+        live: &dyn Live,
+        part: &mut Part,
+        segments: &[Closed],
+    ) -> io::Result<()> {
+        let (mut shards, completed) = (BTreeMap::new(), part.completes.len());
+        for (place, &shard) in self.shards.iter().enumerate().take(completed + 1) {
+            let from = if place == 0 { self.next } else { ScanPosition::default() };
+            let to = if place == completed { part.next } else { ScanPosition(u64::MAX) };
+            shards.extend((from < to).then(|| (shard, Replayed::new(from..to))));
+        }
+        shared.replay(segments, live, &mut shards)?;
+        (part.items, part.bytes, part.streamed_bytes) = Default::default();
+        for (shard, Replayed { records, stamp, .. }) in shards {
+            let stamp = (self.shards.get(completed) != Some(&shard)).then_some(Entry::Stamp(stamp));
+            records
+                .into_values()
+                .map(Entry::Keep)
+                .chain(stamp)
+                .for_each(|it| _ = part.push(shard, it));
+        }
+        Ok(())
+    }
+
+    /// The log must have all that the part does. Otherwise a crash could leave records in the checkpoint that
+    /// no stamp accounts for. `flush_log` sees to that for whatever more is scanned here.
     pub fn write(
         &mut self,
         shared: &Shared,
         live: &dyn Live,
         part: &mut Part,
         pace: Pace,
-        flush_log: impl Fn(),
+        flush_log: impl Fn() -> io::Result<()>,
     ) -> io::Result<()> {
-        flush_log();
         let mut completes = part.completes.clone();
         completes.sort_unstable();
         let mut segments = shared.catalog.lock().closed.clone();
@@ -112,12 +142,14 @@ impl Round {
         });
         let supersedes = segments.iter().map(|it| it.header.name).collect();
         let only_shard = self.shard().filter(|&first| part.items.iter().all(|it| it.0 == first));
-        let checkpoint = Arc::new(Checkpoint::new(only_shard, completes, supersedes));
-        shared.write_whole(None, self.number, Some(checkpoint), pace, |draft| {
+        let mut checkpoint = Checkpoint::new(only_shard, completes.clone(), supersedes);
+        completes.retain(|shard| self.recovered.contains(shard));
+        checkpoint.recovered = completes;
+        shared.write_whole(None, self.number, Some(Arc::new(checkpoint)), pace, |draft| {
             draft.add(&part.items)?;
             if let Some(shard) = only_shard.filter(|_| part.streamed_bytes > 0) {
                 part.stream(live, shard, draft)?;
-                flush_log();
+                flush_log()?;
             }
             Ok(())
         })?;

@@ -1,4 +1,4 @@
-//! Reads a file past the page cache.
+//! Reads and writes a file past the page cache.
 //!
 //! The log is written that way, so a load never finds it there. To bring it in would cost the kernel a new page
 //! and a copy for bytes that are read once. `journal/large-recoveries.md` has the measurements.
@@ -11,6 +11,27 @@ use std::ops::Range;
 const BLOCK_BYTES: usize = 4096;
 const READ_BYTES: usize = 512 << 10;
 
+/// A file system that refuses is used through the page cache, just as safely.
+pub(crate) fn bypass_cache(_file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fcntl_setfl(_file, rustix::fs::OFlags::DIRECT);
+}
+
+/// A file system may also refuse only the call, as when it wants larger blocks, or when the last call ended
+/// within one.
+pub(crate) fn or_through_cache<T>(
+    file: &File,
+    mut call: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    match call() {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+            rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::empty())?;
+            call()
+        }
+        outcome => outcome,
+    }
+}
+
 pub(crate) struct Uncached {
     file: File,
     buffer: Vec<u8>,
@@ -20,8 +41,7 @@ pub(crate) struct Uncached {
 
 impl Uncached {
     pub fn new(file: File) -> Uncached {
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        bypass_cache(&file);
         Uncached { file, buffer: vec![0; READ_BYTES + BLOCK_BYTES], unread: 0..0 }
     }
 }
@@ -31,14 +51,7 @@ impl Read for Uncached {
         if self.unread.is_empty() {
             let start = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
             let aligned = &mut self.buffer[start..][..READ_BYTES];
-            let length = match self.file.read(aligned) {
-                // The file system wants larger blocks, or the last read ended within one.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                    rustix::fs::fcntl_setfl(&self.file, rustix::fs::OFlags::empty())?;
-                    self.file.read(aligned)?
-                }
-                read => read?,
-            };
+            let length = or_through_cache(&self.file, || (&self.file).read(aligned))?;
             self.unread = start..start + length;
         }
         let length = (&self.buffer[self.unread.clone()]).read(into)?;

@@ -7,15 +7,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use pawl_core::{Entry, ShardId};
+use pawl_core::Entry;
 use rustix::fs::{Mode, OFlags};
 
 use crate::Live;
+use crate::calls::Call;
 use crate::catalog::Closed;
 use crate::census::Census;
 use crate::draft::Draft;
 use crate::folder::remove;
-use crate::format::{Checkpoint, Cipher, FORMAT_VERSION, Header, Number};
+use crate::format::{BadHeader, Checkpoint, Cipher, FORMAT_VERSION, Header, Number};
 use crate::log::Shared;
 use crate::pace::Pace;
 use crate::round::Round;
@@ -38,7 +39,11 @@ impl Shared {
         fill: impl FnOnce(&mut Draft) -> io::Result<()>,
     ) -> io::Result<()> {
         let folder = &self.folder;
-        let salt = (folder.draw_salt)();
+        let mut salt = (folder.draw_salt)();
+        // Checkpoints supersede by name. Under a new one, the copy's dead entries would count again.
+        if let Some(Closed { header, .. }) = replaces {
+            salt[..header.name.len()].copy_from_slice(&header.name);
+        }
         let header = Header::new(folder.keys.current(), &salt, number, checkpoint);
         let (cipher, start) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let path = replaces.map_or_else(|| folder.segment_path(&header), |it| it.path.clone());
@@ -54,7 +59,7 @@ impl Shared {
             let mut file = Draft::create(&draft, cipher, start, pace)?;
             fill(&mut file)?;
             let written = file.finish()?;
-            fs::rename(&draft, &path).map(|()| written)
+            Call::Rename.on(&path, || fs::rename(&draft, &path)).map(|()| written)
         };
         let (id, bytes, contents) = write().inspect_err(|_| drop(remove(&draft)))?;
         let flushed = folder.sync();
@@ -72,13 +77,11 @@ impl Shared {
             return true;
         }
         let (mut reader, mut frames) = (self.folder.read(segment), 0);
-        while reader.as_mut().and_then(|it| it.next_frame()).is_some() {
+        while reader.as_mut().is_ok_and(|it| it.next_frame().is_some()) {
             frames += 1;
         }
         self.health.checkpoint.start();
-        let is_another =
-            reader.is_none() && matches!(self.folder.read_header(&segment.path), Some(Ok(_)));
-        if is_another || frames > segment.contents.frames {
+        if matches!(reader, Err(BadHeader::Replaced)) || frames > segment.contents.frames {
             self.set_aside(segment);
             return false;
         }
@@ -149,27 +152,22 @@ impl Shared {
         }
     }
 
-    /// Puts a flushed copy in the place of a segment that could not be flushed.
+    /// Puts a copy in the segment's place, flushed and under the current key.
     pub fn renew(&self, segment: &Closed) -> io::Result<()> {
-        self.renew_keeping(segment, |_| true)
-    }
-
-    pub fn renew_keeping(
-        &self,
-        segment: &Closed,
-        keeps: impl Fn(ShardId) -> bool,
-    ) -> io::Result<()> {
         if !self.account_for(segment) {
             return Ok(());
         }
-        if let Some(mut items) = self.read_whole(segment) {
-            items.retain(|&(shard, _)| keeps(shard));
-            return self.replace(segment, &items);
+        match self.read_whole(segment) {
+            Some(items) => return self.replace(segment, &items),
+            None => self.note_damaged(segment),
         }
+        Ok(())
+    }
+
+    pub fn note_damaged(&self, segment: &Closed) {
         tracing::warn!(path = ?segment.path, "a segment is damaged");
         self.edit_catalog(|it| it.put(Closed { is_lost: true, ..segment.clone() }));
         self.demand_rebuild();
-        Ok(())
     }
 
     fn replace(&self, segment: &Closed, items: &[Item]) -> io::Result<()> {
@@ -179,7 +177,7 @@ impl Shared {
 
     /// The segment's entries, unless it is no longer as the catalog has it.
     fn read_whole(&self, segment: &Closed) -> Option<Vec<Item>> {
-        let (mut reader, mut items, mut frames) = (self.folder.read(segment)?, Vec::new(), 0);
+        let (mut reader, mut items, mut frames) = (self.folder.read(segment).ok()?, Vec::new(), 0);
         while let Some(frame) = reader.next_frame() {
             items.extend(decode_frame(frame));
             frames += 1;

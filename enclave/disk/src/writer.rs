@@ -9,8 +9,9 @@ use std::{io, thread};
 
 use pawl_core::{Entry, Position};
 
-use crate::folder::FileId;
-use crate::format::Header;
+use crate::catalog::Closed;
+use crate::format::{Header, count_of};
+use crate::health::means_full;
 use crate::log::Shared;
 use crate::queue::Batch;
 use crate::section::Item;
@@ -31,6 +32,8 @@ pub(crate) struct Writer {
     shared: Arc<Shared>,
     segment: Option<OpenSegment>,
     buffer: Buffer,
+    /// The segments that were loaded have lower counts.
+    first_count: u64,
     /// Those that [the throttle](crate::throttle) delays, oldest first.
     unreported: VecDeque<Flush>,
 }
@@ -43,7 +46,9 @@ struct Flush {
 
 impl Writer {
     pub fn new(shared: Arc<Shared>) -> Writer {
-        Writer { shared, segment: None, buffer: Buffer::default(), unreported: VecDeque::new() }
+        let first_count = count_of(*shared.next_number.lock());
+        let (segment, buffer, unreported) = Default::default();
+        Writer { shared, segment, buffer, first_count, unreported }
     }
 
     pub fn run(mut self, mut on_flush: impl FnMut(Position, Duration)) {
@@ -60,9 +65,12 @@ impl Writer {
                 // An idle thread would keep the memory of its largest flush.
                 self.buffer = Buffer::default();
                 mimalloc::collect(false);
-                self.shared.attempt(|| self.probe());
+                self.probe();
                 continue;
             };
+            if batch.bytes > 0 && !self.await_renewals() {
+                return;
+            }
             let started = Instant::now();
             if !self.write_until_durable(&mut batch, &mut on_flush) {
                 return;
@@ -87,8 +95,41 @@ impl Writer {
         }
     }
 
-    /// Writes and flushes a file that has no name, and so leaves the folder as it is.
-    fn probe(&self) -> io::Result<()> {
+    /// A stamp counts all that was loaded, so none may reach the disk before that has. Nothing counts as
+    /// durable meanwhile in any case. Gives up only when the log is dropped.
+    fn await_renewals(&mut self) -> bool {
+        let (shared, first_count) = (Arc::clone(&self.shared), self.first_count);
+        let is_awaited =
+            |it: &Closed| it.needs_renewal() && count_of(it.header.number) < first_count;
+        let mut probed = Instant::now();
+        while shared.has_unflushed.load(SeqCst)
+            && shared.catalog.lock().closed.iter().any(is_awaited)
+        {
+            thread::park_timeout(FIRST_RETRY);
+            if shared.queue.is_closed() {
+                return false;
+            }
+            if probed.elapsed() >= PROBE_INTERVAL {
+                self.probe();
+                probed = Instant::now();
+            }
+        }
+        true
+    }
+
+    fn probe(&mut self) {
+        Arc::clone(&self.shared).attempt(|| {
+            let outcome = self.write_unnamed_file();
+            // A full disk frees itself only while no segment is open.
+            if outcome.as_ref().is_err_and(means_full) {
+                self.close_segment();
+            }
+            outcome
+        });
+    }
+
+    /// That leaves the folder as it is.
+    fn write_unnamed_file(&self) -> io::Result<()> {
         let file = tempfile::tempfile_in(self.shared.folder.path());
         let flushed = file.and_then(|it| it.write_all_at(&[0], 0).and_then(|()| it.sync_data()));
         match flushed.as_ref().map_err(io::Error::kind) {
@@ -108,10 +149,9 @@ impl Writer {
         loop {
             // The room that the checkpointer has taken from the reserve is not for this batch.
             let turn = shared.health.is_full().then(|| shared.reserve_in_use.lock());
-            if shared.attempt(|| self.write(batch)) {
+            if shared.attempt(|| self.write(batch).inspect_err(|_| self.close_segment())) {
                 return true;
             }
-            self.close_segment();
             drop(turn);
             self.report(Duration::ZERO, on_flush);
             thread::park_timeout(pause);
@@ -135,9 +175,13 @@ impl Writer {
             return Err(io::ErrorKind::StorageFull.into());
         }
         // A shard that seems new may have its records in a segment that was not loaded. Without the
-        // `Clear`, the next start finds more than this one knew, which a cache may always hold.
+        // `Clear`, the next start finds more than this one knew, which a cache may always hold. But that
+        // matches no stamp, so the shard needs a checkpoint once it has recovered.
         let is_clear = |(_, entry): &Item| *entry == Entry::Clear;
         if batch.items.iter().any(is_clear) && self.shared.catalog.lock().unloaded() > 0 {
+            for (shard, _) in batch.items.iter().filter(|it| is_clear(it)) {
+                self.shared.behind.defer(*shard, true);
+            }
             batch.remove_items(is_clear);
         }
         segment.write(&self.shared.folder, batch, &mut self.buffer)?;
@@ -155,9 +199,13 @@ impl Writer {
 
     fn close_segment(&mut self) {
         let mut closed = self.segment.take().and_then(OpenSegment::close);
-        let is_lost = closed.as_ref().is_some_and(|it| FileId::at(&it.path).ok() != it.id);
+        let is_lost =
+            closed.as_ref().is_some_and(|it| it.id.is_some_and(|id| id.has_left(&it.path)));
         closed.iter_mut().for_each(|it| it.is_lost = is_lost);
         self.shared.edit_catalog(|catalog| {
+            catalog
+                .logged_shards
+                .extend(closed.iter().flat_map(|it| it.contents.shard_bytes.keys()));
             catalog.closed.extend(closed);
             (catalog.open, catalog.open_bytes) = (None, 0);
             catalog.wake_checkpointer();

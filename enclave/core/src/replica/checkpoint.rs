@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use super::logged::Logged;
 use super::{Crossing, Fenced, Recovering, Replica, State};
 use crate::table::Table;
-use crate::{DiskStamp, Record, Usage};
+use crate::{DiskStamp, Position, Record, Usage};
 
 /// How far a scan of a shard has come. It stays valid whatever the replica does between two batches.
 /// It is half of a position in the table, which leaves room for the end.
@@ -95,6 +95,11 @@ impl Replica {
     /// If so it may [defer](crate::Log::defer) more records, and a checkpoint would come too soon.
     pub fn is_recovering(&self) -> bool {
         matches!(self.state, State::Recovering(_))
+    }
+
+    /// The disk names the epoch that the replica serves in once the log is durable up to here.
+    pub fn named_at(&self) -> Position {
+        self.logged().map_or(0, |logged| logged.named_at)
     }
 
     pub(super) fn logged(&self) -> Option<&Logged> {

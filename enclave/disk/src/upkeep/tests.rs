@@ -113,13 +113,13 @@ fn stored(path: &Path) -> Vec<Item> {
 fn step(log: &DiskLog, memory: &Memory, round: &mut Round) {
     let census = || Census::take(&log.shared, memory);
     let mut part = round.scan(memory, &census(), 1, Pace::hurried());
-    round.write(&log.shared, memory, &mut part, Pace::hurried(), || ()).unwrap();
+    round.write(&log.shared, memory, &mut part, Pace::hurried(), || Ok(())).unwrap();
     log.shared.shrink(&census(), Some(round), memory);
     log.shared.delete_dead(&census(), Pace::hurried()).unwrap();
 }
 
 fn begin(log: &DiskLog, memory: &Memory) -> Round {
-    let round = Round::begin(&log.shared, vec![0, 1]);
+    let round = Round::begin(&log.shared, vec![0, 1], [].into());
     memory.write(log, []);
     round
 }

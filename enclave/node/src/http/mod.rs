@@ -38,13 +38,13 @@ pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow:
         // A restart costs a witness, so no state of the shards may make a supervisor try one.
         "/healthz" => Page::alive(),
         "/readyz" => Page::readiness(why_not_ready(&node)),
-        "/readyz/disk" => Page::readiness(why_not_ready(&node).or_else(|| why_not_durable(&node))),
+        "/readyz/disk" => Page::readiness(why_not_writable(&node).or_else(|| why_not_ready(&node))),
         _ => Page::not_found("try /, /metrics, /healthz or /readyz\n"),
     })?)
 }
 
 /// A ready node has recovered all of its replicas and notaries, but for those that it is only
-/// filling for a move. It is not cut off, but it says no more of the others.
+/// filling for a move, and has them on its disk. It is not cut off, but it says no more of the others.
 fn why_not_ready(node: &Node) -> Option<String> {
     let layout = node.layout();
     let has_seat = |&shard: &ShardId| {
@@ -65,17 +65,23 @@ fn why_not_ready(node: &Node) -> Option<String> {
     } else if node.reach.isolation() != Isolation::None {
         Some("cut off from its peers\n".into())
     } else {
-        None
+        why_not_durable(node, &held)
     }
 }
 
-/// A node can serve before its disk has all that it recovered. The next node's restart should wait for both.
-fn why_not_durable(node: &Node) -> Option<String> {
+/// A replica can serve before its disk has what it recovered. If the next node lost its disk meanwhile, and
+/// so on, one power cut would lose the data.
+fn why_not_durable(node: &Node, held: &[ShardId]) -> Option<String> {
     let log = node.shards.log.0.get()?;
-    let behind = node.shards.on_disk().into_iter().filter(|&shard| log.is_behind(shard)).count();
-    if log.needs_help() || log.may_lack_records() {
-        Some("its disk is failing, or lacks records\n".into())
+    let behind = held.iter().filter(|&&shard| node.shards.is_ahead_of_disk(shard)).count();
+    if log.may_lack_records() && held.iter().any(|&shard| node.shards.is_on_disk(shard)) {
+        Some("its disk lacks records\n".into())
     } else {
         (behind > 0).then(|| format!("{behind} recovered replicas are not on its disk yet\n"))
     }
+}
+
+/// Such a disk has all that it acknowledged, and its node still serves clients. But it makes no write quorum.
+fn why_not_writable(node: &Node) -> Option<String> {
+    node.shards.log.0.get()?.needs_help().then(|| "its disk is failing\n".into())
 }

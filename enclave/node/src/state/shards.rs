@@ -40,6 +40,10 @@ struct Slot {
     is_held: AtomicBool,
     is_on_disk: AtomicBool,
     is_serving: AtomicBool,
+    /// See [`Live::has_recovered`].
+    has_recovered: AtomicBool,
+    /// See [`Replica::named_at`]. The log never gets there while the replica does not serve.
+    named_at: AtomicU64,
     /// If a manifest has brought this replica since loading began, and it waits for that to be
     /// saved: the manifest's serial. Otherwise 0.
     awaited_serial: AtomicU64,
@@ -245,6 +249,13 @@ impl Shards {
         self.serving(shard).is_some()
     }
 
+    /// Whether a power cut would cost a serving replica's disk what it has recovered, or its epoch.
+    pub fn is_ahead_of_disk(&self, shard: ShardId) -> bool {
+        let is_unnamed = |slot: &Slot| slot.named_at.load(Relaxed) > self.log.durable();
+        self.is_on_disk(shard)
+            && (self.log.is_behind(shard) || self.slot(shard).is_some_and(is_unnamed))
+    }
+
     /// Which members to bring back first. A shard that cannot write is sent stores only to finish a write that its
     /// outage has caught, and readers of that register are waiting. This changes seldom, since orders are made from it.
     pub fn urgency(&self, shard: ShardId) -> u32 {
@@ -269,8 +280,14 @@ impl Shards {
         let slot = self.slot(shard)?;
         let mut held = slot.replica.lock();
         let replica = held.as_mut()?;
+        let was_recovering = replica.is_recovering();
         let result = action(replica);
         self.active.set(shard, true);
+        if was_recovering && replica.is_serving() {
+            slot.has_recovered.store(true, Relaxed);
+        }
+        let named_at = if replica.is_serving() { replica.named_at() } else { Position::MAX };
+        slot.named_at.store(named_at, Relaxed);
         slot.is_serving.store(replica.is_serving(), Relaxed);
         Some(result)
     }
@@ -450,6 +467,10 @@ impl Live for Shards {
 
     fn is_recovering(&self, shard: ShardId) -> bool {
         self.with(shard, |replica| replica.is_recovering()) == Some(true)
+    }
+
+    fn has_recovered(&self, shard: ShardId) -> bool {
+        self.slot(shard).is_some_and(|slot| slot.has_recovered.load(Relaxed))
     }
 
     fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition> {

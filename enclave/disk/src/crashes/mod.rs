@@ -1,0 +1,75 @@
+//! Runs the real log, checkpointer and loader over a drive that fails each call in turn, and loses power.
+//!
+//! Whatever is left must load as some state that each shard once had, with that state's stamp, and as none
+//! older than the last that was acknowledged.
+//!
+//! A seed fixes the work, the faults and what each power cut keeps. The writer has its own thread, so its calls
+//! may fall differently among the checkpointer's from one run to the next. `PAWL_CRASH_SEEDS=N` tries N seeds.
+
+mod drive;
+mod history;
+mod node;
+
+use std::io::ErrorKind;
+
+use parking_lot::Mutex;
+
+use self::drive::Fault;
+pub(crate) use self::drive::intercept;
+use self::node::Node;
+use crate::load::in_parallel;
+
+/// Takes a folder through everything that writes or renames a segment. Gives the number of calls.
+fn run(seed: u64, fault: Option<Fault>) -> Result<usize, String> {
+    let mut node = Node::new(seed, fault);
+    node.fill();
+    node.overwrite_until_a_shared_checkpoint_is_partly_dead();
+    node = node.restart(false);
+    node.write_to_a_full_disk();
+    node = node.restart(true);
+    node.rotate_key();
+    node.recover_ahead_of_the_disk();
+    node.finish().map_err(|flaw| format!("seed {seed}, {fault:?}: {flaw}"))
+}
+
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("PAWL_CRASH_SEEDS").map_or(usual, |it| it.parse().unwrap())
+}
+
+fn assert_all_hold(runs: Vec<(u64, Option<Fault>)>) {
+    let flaw = Mutex::new(None);
+    in_parallel(runs.into_iter(), |(seed, fault)| {
+        if flaw.lock().is_none()
+            && let Err(found) = run(seed, fault)
+        {
+            *flaw.lock() = Some(found);
+        }
+    });
+    flaw.into_inner().inspect(|flaw| panic!("{flaw}"));
+}
+
+#[test]
+fn a_power_cut_at_any_step_leaves_every_shard_whole() {
+    assert_all_hold(seeds(8).map(|seed| (seed, None)).collect());
+}
+
+#[test]
+fn so_does_one_after_any_call_has_failed() {
+    for seed in seeds(1) {
+        let calls = run(seed, None).unwrap();
+        let fault = |first| {
+            let variant = first + seed as usize;
+            let kind = [ErrorKind::Other, ErrorKind::StorageFull][variant / 3 % 2];
+            Fault { first, calls: [1, 2, 4][variant % 3], kind }
+        };
+        assert_all_hold((0..calls).map(|first| (seed, Some(fault(first)))).collect());
+    }
+}
+
+#[test]
+fn a_file_system_that_refuses_direct_writes_is_written_through_the_cache() {
+    let mut node = Node::new(0, None);
+    node.drive.lock().refuses_direct_writes = true;
+    node.fill();
+    node.finish().unwrap();
+}

@@ -1,0 +1,260 @@
+//! The least of a node, and the work that it gives its disk. It takes the checkpointer's steps itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pawl_core::{DiskStamp, Entry, Key, Log, Position, Record, ScanPosition, ShardId, Tag, Usage};
+use rand::prelude::*;
+
+use super::drive::{Drive, Fault};
+use super::history::{KEYS, SHARDS, State, load};
+use crate::census::Census;
+use crate::checkpointer::Task;
+use crate::{DiskLog, Live};
+
+/// The first shard's checkpoint takes two segments. The last two shards are mostly idle.
+const REGISTERS: [u8; SHARDS] = [100, 12, 6, 6];
+const VALUE: [u8; 4000] = [7; 4000];
+
+pub struct Node {
+    pub drive: Arc<Mutex<Drive>>,
+    log: DiskLog,
+    checkpointer: Task,
+    memory: Arc<Memory>,
+    appended: Position,
+    random: StdRng,
+}
+
+struct Memory {
+    shards: Mutex<[State; SHARDS]>,
+    has_recovered: AtomicBool,
+}
+
+impl Node {
+    pub fn new(seed: u64, fault: Option<Fault>) -> Node {
+        Node::start(Drive::new(seed, fault), StdRng::seed_from_u64(seed))
+    }
+
+    pub fn fill(&mut self) {
+        (0..SHARDS).for_each(|shard| (0..REGISTERS[shard]).for_each(|key| self.set(shard, key)));
+        self.settle();
+    }
+
+    pub fn overwrite_until_a_shared_checkpoint_is_partly_dead(&mut self) {
+        self.until(|node| {
+            node.burst(60);
+            node.acknowledge();
+            // So that some fall between the segments of one checkpoint.
+            for _ in 0..2 {
+                node.step();
+                node.burst(3);
+                node.acknowledge();
+            }
+            node.settle();
+            let census = Census::take(&node.log.shared, &*node.memory);
+            census.segments.iter().any(|it| !it.is_log() && census.dead_bytes_in(it) > 0)
+        });
+    }
+
+    /// It dies between a write and its flush, with a checkpoint due.
+    pub fn restart(mut self, loses_power: bool) -> Node {
+        self.burst(300);
+        self.acknowledge();
+        self.drive.lock().dies_at_flush = true;
+        self.burst(40);
+        self.until(|node| node.drive.lock().is_dead);
+        let Node { drive, random, log, checkpointer, memory, .. } = self;
+        drop((log, checkpointer));
+        drive.lock().revive(loses_power);
+
+        let mut node = Node::start(drive, random);
+        if node.log.unloaded_segments() > 0 {
+            // As while its shards are halted.
+            node.until(Node::step);
+            node.drive.lock().try_power_cut();
+        }
+        node.recover(&memory.shards.lock());
+        node
+    }
+
+    pub fn write_to_a_full_disk(&mut self) {
+        self.burst(40);
+        self.acknowledge();
+        self.drive.lock().is_full = true;
+        self.burst(40);
+        self.until(|node| node.log.shared.health.is_full());
+        for _ in 0..3 {
+            self.step();
+            self.burst(3);
+        }
+        self.drive.lock().try_power_cut();
+        self.drive.lock().is_full = false;
+        self.settle();
+    }
+
+    pub fn rotate_key(&mut self) {
+        self.log.shared.folder.keys.set(KEYS[1], KEYS.into());
+        self.until(|node| node.step() && !node.log.needs_other_keys());
+        self.settle();
+    }
+
+    /// As when a move brings a shard back.
+    pub fn recover_ahead_of_the_disk(&mut self) {
+        self.append(3, Entry::Clear);
+        self.log.expect_shard(3, u64::MAX);
+        self.drive.lock().histories[3].is_catching_up = true;
+        for key in 0..3 {
+            let entry = Entry::Keep(self.new_record(3, key));
+            if self.log.defer(3) { _ = self.change(3, &entry) } else { self.append(3, entry) }
+        }
+        self.set(3, 4);
+        self.settle();
+    }
+
+    /// Gives the number of calls, or the first flaw.
+    pub fn finish(self) -> Result<usize, String> {
+        drop((self.log, self.checkpointer));
+        let mut drive = self.drive.lock();
+        drive.flaw.take().map_or(Ok(drive.calls), Err)
+    }
+
+    fn start(drive: Arc<Mutex<Drive>>, random: StdRng) -> Node {
+        let path = drive.lock().folder.path().to_owned();
+        let (log, shards) = (0..10).find_map(|_| load(&path, KEYS[0]).ok()).unwrap();
+        let memory = Arc::new(Memory { shards: shards.into(), has_recovered: false.into() });
+        let (checkpointer, appended) = (Task::new(&log, memory.clone()), log.loaded_position());
+        Node { drive, log, checkpointer, memory, appended, random }
+    }
+
+    /// From peers that have this, and have since forgotten some keys.
+    fn recover(&mut self, peers: &[State; SHARDS]) {
+        for (shard, peer) in peers.iter().enumerate() {
+            self.drive.lock().histories[shard].is_catching_up = self.log.unloaded_segments() > 0;
+            for key in 0..REGISTERS[shard] {
+                let counter = peer.records.get(&key).filter(|_| shard > 1 || key % 7 > 0);
+                if self.memory.shards.lock()[shard].records.get(&key) != counter {
+                    let record = counter.map(|&counter| record(key, counter));
+                    self.append(shard, Entry::Replace(Key::new(&[key]), record));
+                }
+            }
+        }
+        // Long enough for a writer that does not wait for the checkpointer.
+        _ = self.log.flush(Duration::from_millis(20));
+        (0..4).for_each(|_| self.drive.lock().try_power_cut());
+        self.memory.has_recovered.store(true, SeqCst);
+        self.settle();
+    }
+
+    fn burst(&mut self, writes: usize) {
+        for _ in 0..writes {
+            let shard = usize::from(self.random.random_ratio(1, 4));
+            let key = self.random.random_range(0..REGISTERS[shard]);
+            if self.random.random_ratio(1, 6) {
+                self.append(shard, Entry::Replace(Key::new(&[key]), None));
+            } else {
+                self.set(shard, key);
+            }
+        }
+    }
+
+    fn set(&mut self, shard: usize, key: u8) {
+        self.append(shard, Entry::Keep(self.new_record(shard, key)));
+    }
+
+    fn new_record(&self, shard: usize, key: u8) -> Record {
+        record(key, self.drive.lock().histories[shard].states.len() as u64)
+    }
+
+    fn append(&mut self, shard: usize, entry: Entry) {
+        let stamp = Entry::Stamp(self.change(shard, &entry));
+        self.appended = self.log.append_quietly(shard as ShardId, [entry, stamp]);
+    }
+
+    fn change(&mut self, shard: usize, entry: &Entry) -> DiskStamp {
+        let (mut shards, mut drive) = (self.memory.shards.lock(), self.drive.lock());
+        let (state, states) = (&mut shards[shard], &mut drive.histories[shard].states);
+        state.apply(entry);
+        state.stamp.digest = states.len() as u64;
+        states.push(state.clone());
+        state.stamp
+    }
+
+    /// Says whether the checkpointer had nothing to do.
+    fn step(&mut self) -> bool {
+        self.checkpointer.step().is_ok_and(|pause| pause >= Duration::from_secs(1))
+    }
+
+    fn acknowledge(&mut self) {
+        self.until(|node| {
+            if node.log.shared.has_unflushed.load(SeqCst) {
+                node.step();
+            }
+            node.log.durable() >= node.appended
+        });
+        let (shards, mut drive) = (self.memory.shards.lock(), self.drive.lock());
+        for (history, state) in drive.histories.iter_mut().zip(&*shards) {
+            history.acknowledged = state.stamp.digest;
+        }
+    }
+
+    /// Until the node would be ready, and the checkpointer rests.
+    fn settle(&mut self) {
+        self.acknowledge();
+        self.log.shared.inspect();
+        self.until(|node| {
+            node.log.lacks_records(|| true);
+            node.step() && !node.log.may_lack_records() && !node.log.is_behind(3)
+        });
+        let mut drive = self.drive.lock();
+        drive.histories.iter_mut().for_each(|it| it.is_catching_up = false);
+        drive.try_power_cut();
+    }
+
+    #[track_caller]
+    fn until(&mut self, mut is_done: impl FnMut(&mut Node) -> bool) {
+        let began = Instant::now();
+        while !is_done(self) {
+            assert!(began.elapsed() < Duration::from_secs(120), "the log is stuck");
+            self.log.begin_flush();
+            self.drive.lock().writer.iter().for_each(Thread::unpark);
+            thread::sleep(Duration::from_micros(500));
+        }
+    }
+}
+
+impl Live for Memory {
+    fn usage(&self) -> Vec<Option<Usage>> {
+        let usage = |registers| Usage { registers, bytes: registers * VALUE.len() as u64 };
+        self.shards.lock().iter().map(|it| Some(usage(it.records.len() as u64))).collect()
+    }
+
+    fn scan(
+        &self,
+        shard: ShardId,
+        next: &mut ScanPosition,
+        out: &mut Vec<Record>,
+    ) -> Option<DiskStamp> {
+        let state = &self.shards.lock()[usize::from(shard)];
+        let Some((&key, &counter)) = state.records.range(next.0 as u8..).next() else {
+            return Some(state.stamp);
+        };
+        out.push(record(key, counter));
+        next.0 = u64::from(key) + 1;
+        None
+    }
+
+    fn has_recovered(&self, _: ShardId) -> bool {
+        self.has_recovered.load(SeqCst)
+    }
+
+    fn position_of(&self, _: ShardId, key: &[u8]) -> Option<ScanPosition> {
+        Some(ScanPosition(key[0].into()))
+    }
+}
+
+fn record(key: u8, counter: u64) -> Record {
+    Record::new(&[key], Tag { counter, ..Tag::NONE }, Some(&VALUE))
+}

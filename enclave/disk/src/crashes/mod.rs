@@ -11,6 +11,7 @@ mod history;
 mod node;
 
 use std::io::ErrorKind;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -72,4 +73,10 @@ fn a_file_system_that_refuses_direct_writes_is_written_through_the_cache() {
     node.drive.lock().refuses_direct_writes = true;
     node.fill();
     node.finish().unwrap();
+}
+
+#[test]
+fn the_checkpointer_soon_tries_again_however_long_a_failed_step_took() {
+    let rest = Node::new(0, None).rest_on_a_full_disk(Duration::from_secs(2));
+    assert!(rest < Duration::from_micros(pawl_core::HEALING), "it rested for {rest:?}");
 }

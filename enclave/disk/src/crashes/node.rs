@@ -13,7 +13,7 @@ use super::drive::{Drive, Fault};
 use super::history::{KEYS, SHARDS, State, load};
 use crate::census::Census;
 use crate::checkpointer::Task;
-use crate::{DiskLog, Live};
+use crate::{Checkpointer, DiskLog, Live};
 
 /// The first shard's checkpoint takes two segments. The last two shards are mostly idle.
 const REGISTERS: [u8; SHARDS] = [100, 12, 6, 6];
@@ -97,8 +97,8 @@ impl Node {
 
     pub fn rotate_key(&mut self) {
         self.log.shared.folder.keys.set(KEYS[1], KEYS.into());
-        self.until(|node| node.step() && !node.log.needs_other_keys());
         self.settle();
+        assert_eq!(self.log.needs_other_keys(), self.log.unloaded_segments() > 0);
     }
 
     /// As when a move brings a shard back.
@@ -112,6 +112,22 @@ impl Node {
         }
         self.set(3, 4);
         self.settle();
+    }
+
+    /// How long the checkpointer rests after a step that took this long, and found nothing to free.
+    pub fn rest_on_a_full_disk(mut self, step: Duration) -> Duration {
+        self.drive.lock().is_full = true;
+        self.set(0, 0);
+        self.until(|node| node.log.shared.health.is_full());
+        let memory = Arc::clone(&self.memory);
+        let held_up = memory.shards.lock();
+        let _checkpointer = Checkpointer::start(&self.log, memory.clone()).unwrap();
+        thread::sleep(step);
+        drop(held_up);
+        self.until(|node| node.log.shared.health.has_nothing_to_free.swap(false, SeqCst));
+        let began = Instant::now();
+        self.until(|node| node.log.shared.health.has_nothing_to_free.load(SeqCst));
+        began.elapsed()
     }
 
     /// Gives the number of calls, or the first flaw.

@@ -106,6 +106,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The audit's 11 failures](audit-failures.md): a relay that queued connections for seconds.
 - [Testing leases and checkpoints](testing-leases-and-checkpoints.md): no wrong answer, and four outages.
 - [Testing changes and one history](testing-changes-and-one-history.md): no second winner, and four faults of wrong clocks and dead commands.
+- [The crash test](crash-test.md): the real disk code, with each call failed in turn.
 - [Testing transfers and covers](testing-transfers-and-covers.md): a checksum that hid a value, and a slow second salvage.
 - [Fault runs](fault-runs.md): the scenarios of `pawl chaos`, and their runs at full size.
 - [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
@@ -126,6 +127,12 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A log that was read under an old manifest](bug-log-under-old-manifest.md): the records of every shard that had been moved to the node were deleted.
 - [Writes that were acknowledged into a deleted file](bug-writes-to-replaced-file.md): a copy had taken its name, or a volume was mounted late.
 - [A passing error at start-up that deleted intact segments](bug-flush-error-at-load.md): a segment that could not be flushed or read was taken for garbage.
+- [A torn flush brought deleted keys back](bug-torn-flush-revives-keys.md).
+- [A power cut on full disks brought deleted keys back](bug-full-disk-revives-keys.md).
+- [One failed flush at a start put forgotten keys back](bug-renewed-segment-revives-keys.md).
+- [A segment that one start could not read spoilt the disk for the next](bug-unread-segment-revives-keys.md).
+- [A node was ready before its disk had the data](bug-ready-before-its-disk.md).
+- [Writes stopped for a minute after a full and slow disk was mended](bug-checkpointer-sleeps.md).
 - [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.
 - [A hung disk that raised no alarm, and silenced its node](bug-hung-disk.md): `--can-stop` counted on it, and the status loop waited for it.
 - [A plan that overwrote keys, and an addition that was cut short](bug-plan-and-add-overwrite-keys.md): `plan` looked only for `node-0`, and a killed `add` left a node that could not start.

@@ -21,7 +21,8 @@ pub const LONGEST_ATTEMPT: Duration = Duration::from_micros(DEADLINE).saturating
 pub const REGISTERS_AT_ONCE: usize = 2_048;
 const FIRST_SIZE: f64 = 8.0;
 
-/// Its operations must bear being sent twice. A write does, since the library ranks each above the last.
+/// A plain write that is in doubt is not repeated. A client may have read it and changed the register since, and the
+/// repeat would undo that change.
 ///
 /// Repeats have room of their own, so that operations which keep failing hold up no others. One that has
 /// used up its [`PATIENCE`] ends with its refusal. So do all of a shard, once it or the whole cluster has
@@ -228,7 +229,9 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
             && let Some(job) = self.waiting.pop_front()
         {
             match job.failed.clone() {
-                Some((refusal, spent)) if spent >= PATIENCE || self.has_given_up(job.shard) => {
+                Some((refusal, spent))
+                    if spent >= PATIENCE || self.has_given_up(job.shard) || !job.may_repeat() =>
+                {
                     self.end(job, Err(refusal))?
                 }
                 _ => {
@@ -259,6 +262,12 @@ impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>>
             _ => job.doubt.unwrap_or(refusal),
         });
         (self.on_end)(job.note, result)
+    }
+}
+
+impl<T> Job<T> {
+    fn may_repeat(&self) -> bool {
+        self.doubt.is_none() || !matches!(&self.operation, Operation::Write(it) if it.version == 0)
     }
 }
 

@@ -202,7 +202,7 @@ fn an_import_that_was_suspended_has_its_patience_left() {
 
     // Its next line is under way when it is suspended, and has failed when it wakes.
     cluster.pause_all(&ALL);
-    writeln!(pipe, r#"{{"key":"key","value":"after"}}"#).unwrap();
+    writeln!(pipe, r#"{{"key":"key","version":1,"value":"after"}}"#).unwrap();
     drop(pipe);
     sleep(Duration::from_secs(1));
     import.pause();

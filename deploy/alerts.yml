@@ -46,6 +46,23 @@ groups:
           summary: Shard {{ $labels.shard }} refuses writes.
           runbook: docs/runbook.md#a-rack-loses-power
 
+      - alert: PawlShardOutOfRoom
+        expr: max by (shard) (pawl_shard_out_of_room)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} refuses new or larger values, since its nodes are at their memory quota.
+          runbook: docs/runbook.md#alarms
+
+      # A node that is down has an alert of its own, unless service discovery has dropped it.
+      - alert: PawlShardDegraded
+        expr: min by (shard) (sum by (shard, instance) (pawl_shard_absent_members)) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} has members that are not serving. Restart nothing that is.
+          runbook: docs/runbook.md#a-rack-loses-power
+
       - alert: PawlLeaseLapsed
         expr: sum by (instance) (pawl_lease_state{state=~"lapsed|unadmitted|duplicate"}) == 1
         for: 10s

@@ -39,6 +39,22 @@ tests:
               summary: Shard 7 has lost the values of 3 registers.
               runbook: docs/runbook.md#lost-registers
 
+  - name: a full shard and one that has lost a rack fire, but not one that only a cut-off node misses members of
+    interval: 10s
+    input_series:
+      - {series: *up, values: 1x7}
+      - {series: 'pawl_shard_out_of_room{instance="a",shard="6"}', values: 1x7}
+      - {series: 'pawl_shard_absent_members{instance="a",shard="7",role="replica"}', values: 2x7}
+      - {series: 'pawl_shard_absent_members{instance="a",shard="7",role="notary"}', values: 0x7}
+      - {series: 'pawl_shard_absent_members{instance="a",shard="8",role="replica"}', values: 0x7}
+      - {series: 'pawl_shard_absent_members{instance="b",shard="8",role="replica"}', values: 4x7}
+    promql_expr_test:
+      - expr: count by (alertname, severity, shard) (ALERTS{alertstate="firing"})
+        eval_time: 70s
+        exp_samples:
+          - {labels: '{alertname="PawlShardOutOfRoom",severity="critical",shard="6"}', value: 1}
+          - {labels: '{alertname="PawlShardDegraded",severity="warning",shard="7"}', value: 1}
+
   - name: nodes that are cut off raise nothing about a shard that others see serving
     interval: 10s
     input_series:

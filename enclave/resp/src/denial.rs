@@ -48,6 +48,9 @@ pub(crate) fn report(refusal: &Refusal, words: &[&[u8]], login: &Login, server: 
             let keys = verb.keys(&words[1..]);
             (login.last_user(), keys.iter().find(|key| !login.covers(key)).or(keys.first()))
         }
+        (_, Some(Verb::Watch)) => {
+            (login.last_user(), words.iter().skip(2).step_by(2).find(|key| !login.covers(key)))
+        }
         _ => (login.last_user(), None),
     };
     let key = key.copied().filter(|key| key.len() <= MAX_KEY_BYTES);
@@ -58,6 +61,10 @@ pub(crate) fn report(refusal: &Refusal, words: &[&[u8]], login: &Login, server: 
 #[cold]
 pub(crate) fn report_denied(ask: &Ask, login: &Login, server: &mut impl Server) {
     let (command, key) = match ask {
+        // The library sends this by itself, to see whether a node answers.
+        Ask::Peek { key, wants_value: false } if key.is_empty() && login.require().is_ok() => {
+            return;
+        }
         Ask::Peek { key, .. } => ("peek", Some(key)),
         Ask::Run(run) => (if run.is_write() { "write" } else { "read" }, run.key()),
         _ => return,

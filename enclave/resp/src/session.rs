@@ -256,6 +256,9 @@ impl Session {
         assert!(mem::take(&mut self.is_watching), "a watch is answered once");
         self.connection.login.refresh(server.access());
         let answer = self.connection.login.require().and(answer);
+        if let Err(refusal) = &answer {
+            denial::report(refusal, &[b"pawl.watch"], &self.connection.login, server);
+        }
         let replies = &mut self.connection.replies(out);
         answer.and_then(|it| watch::answer(it, replies)).unwrap_or_else(|it| replies.error(it));
         if self.hold_up.on_answer(true, || server.now()) {

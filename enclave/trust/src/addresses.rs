@@ -63,7 +63,9 @@ impl Addresses {
 
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
         let text = toml::to_string(&Versioned::new(self)).expect("plain data serialises");
-        let text = format!("# Safe to edit. Nodes are listed in order, from node 0.\n{text}");
+        let text = format!(
+            "# Safe to edit. Nodes are listed in order, from node 0, so never take an entry out.\n{text}"
+        );
         files::write(&dir.join(Self::FILE), &text, Visibility::Public)
     }
 }

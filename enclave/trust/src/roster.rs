@@ -35,6 +35,18 @@ impl Roster {
         own_key: Arc<dyn SigningKey>,
         provider: Arc<CryptoProvider>,
     ) -> Result<Roster, Error> {
+        // Taking an entry out shifts the later ones. The manifest would then supply the last node a second time.
+        for (added, entry) in manifest.nodes.iter().enumerate().skip(listed.len()) {
+            let Some(addresses) = &entry.addresses else { continue };
+            let has_them = |&node: &u16| listed.get(usize::from(node)) == Some(addresses);
+            if let Some(node) = manifest.active_node_ids().find(has_them) {
+                let reason = format!(
+                    "its entry for node {node} has the addresses of node {added}. Entries count from node 0, \
+                     so put back any that was taken out, even a retired node's"
+                );
+                return Err(Error::malformed(dir.join(Addresses::FILE), reason));
+            }
+        }
         Roster::with_keys(dir, authority, manifest, listed, vec![own_key], provider)
     }
 

@@ -9,7 +9,7 @@ use pawl_operator::command_log::Invocation;
 
 /// Those that change nothing, and those that are a client's or a server's. `dev` records its own steps.
 /// Any other command that has a `--dir` is recorded.
-const LEFT_OUT: [&str; 15] = [
+const LEFT_OUT: [&str; 16] = [
     "status",
     "lost",
     "history",
@@ -20,6 +20,7 @@ const LEFT_OUT: [&str; 15] = [
     "get",
     "set",
     "del",
+    "watch",
     "import",
     "export",
     "bench",
@@ -64,4 +65,11 @@ pub fn invocation(
 
 fn text(word: &OsStr) -> String {
     word.to_str().map_or_else(|| word.as_encoded_bytes().escape_ascii().to_string(), String::from)
+}
+
+#[test]
+fn no_command_of_a_client_is_recorded() {
+    use clap::Subcommand;
+    let clients = crate::registers::Command::augment_subcommands(Command::new("pawl"));
+    clients.get_subcommands().for_each(|it| assert!(LEFT_OUT.contains(&it.get_name()), "{it}"));
 }

@@ -30,7 +30,9 @@ const SYNC_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 const CLOSE_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
 /// Anyone who reaches the port can be refused, and must not fill the disk or the queue at the network's speed.
 const MOST_OF_STRANGERS: u32 = 10_000;
-const STRANGERS_PERIOD: Micros = 10_000_000;
+/// Nor must a user, who has a share of its own so that it cannot hide the refusals of others.
+const MOST_OF_A_USER: u32 = 1_000;
+const REFUSALS_PERIOD: Micros = 10_000_000;
 
 pub(crate) struct AuditLog {
     node: NodeId,
@@ -47,8 +49,9 @@ struct Queue {
     entries: Vec<Entry>,
     /// Since the node started.
     dropped: u64,
-    /// The present period, and the refusals of clients with no login in it.
-    strangers: (Micros, u32),
+    period: Micros,
+    /// In that period, by user. `None` is every client with no login.
+    refusals: HashMap<Option<Box<str>>, u32>,
     /// When the batch that is not yet in the file was taken from the queue.
     writing_since: Option<Instant>,
     is_closing: bool,
@@ -150,23 +153,24 @@ impl Drop for Closer<'_> {
 
 impl Queue {
     fn admits(&mut self, entry: &Entry) -> bool {
-        if entry.is_of_a_stranger() {
-            let period = entry.time / STRANGERS_PERIOD;
-            if period > self.strangers.0 {
-                self.strangers = (period, 0);
-            }
-            if self.strangers.1 == MOST_OF_STRANGERS {
-                return false;
-            }
-            self.strangers.1 += 1;
+        let Event::Denied { user, .. } = &entry.event else {
+            return self.entries.len() < MOST_QUEUED;
+        };
+        // The clock may be set back.
+        if mem::replace(&mut self.period, entry.time / REFUSALS_PERIOD) != self.period {
+            self.refusals.clear();
         }
+        let user = user.clone().filter(|_| !entry.is_of_a_stranger());
+        let most = if user.is_some() { MOST_OF_A_USER } else { MOST_OF_STRANGERS };
+        let count = self.refusals.entry(user).or_default();
+        *count = count.saturating_add(1);
         // Refusals cost their client far less than writes do, so they get only half the room.
-        let is_denial = matches!(entry.event, Event::Denied { .. });
-        self.entries.len() < if is_denial { MOST_QUEUED / 2 } else { MOST_QUEUED }
+        *count <= most && self.entries.len() < MOST_QUEUED / 2
     }
 }
 
-fn unix_time() -> Micros {
+/// By the calendar. The node's own time would stay wrong after its host's clock had been set.
+pub(crate) fn unix_time() -> Micros {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }
 

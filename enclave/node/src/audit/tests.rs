@@ -74,8 +74,8 @@ fn refusals_leave_room_for_writes_and_strangers_leave_room_for_users() {
     };
     let strangers =
         |time| (0..MOST_OF_STRANGERS + 7).map(move |_| denial(DenialReason::NotLoggedIn, time));
-    assert_eq!([lost(&mut strangers(0)), lost(&mut strangers(STRANGERS_PERIOD))], [7, 7]);
-    let users = |count| (0..count).map(|_| denial(DenialReason::ReadOnly, STRANGERS_PERIOD));
+    assert_eq!([lost(&mut strangers(0)), lost(&mut strangers(REFUSALS_PERIOD))], [7, 7]);
+    let users = |count| (0..count).map(|_| denial(DenialReason::ReadOnly, REFUSALS_PERIOD));
     assert_eq!(lost(&mut users(100)), 0);
     assert!(lost(&mut users(MOST_QUEUED)) > 0);
     assert_eq!(lost(&mut (0..MOST_QUEUED / 2).map(|_| write(b"key"))), 0);
@@ -100,4 +100,17 @@ fn lines_follow_the_name_through_each_kind_of_rotation_and_never_join_a_torn_lin
     fs::write(&path, "").unwrap();
     assert_eq!(append("d\n"), "d\n");
     assert_eq!(fs::read_to_string(&old).unwrap(), "b\n");
+}
+
+#[test]
+fn a_users_refusals_are_limited_and_hide_nobody_elses() {
+    let dir = tempfile::tempdir().unwrap();
+    let log = AuditLog::open(&dir.path().join("log"), 0).unwrap();
+    for (user, time) in [("ann", REFUSALS_PERIOD), ("bob", REFUSALS_PERIOD), ("ann", 0)] {
+        let denial =
+            Denial { reason: DenialReason::ReadOnly, user: Some(user), command: None, key: None };
+        let before = log.dropped();
+        log.add((0..1_007).map(|_| Entry::of_denial(denial, time)));
+        assert_eq!(log.dropped() - before, 7);
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pawl_core::{Micros, Outcome, Write};
+use pawl_core::{Outcome, Write};
 use pawl_resp::Denial;
 
 use super::{Attempt, AuditLog, Entry, Source};
@@ -34,8 +34,8 @@ impl Trail {
         }
     }
 
-    pub fn on_denied(&mut self, denial: Denial, now: Micros) {
-        self.entries.push(Entry::of_denial(denial, now));
+    pub fn on_denied(&mut self, denial: Denial) {
+        self.entries.push(Entry::of_denial(denial, super::unix_time()));
     }
 
     /// Follows each call of a session, and logs what came of it.

@@ -208,7 +208,7 @@ impl Serving<'_> {
         mut operation: Operation,
     ) {
         if let Operation::Write(write) = &mut operation {
-            write.authorship.time = self.exchange.links.now;
+            write.authorship.time = crate::audit::unix_time();
             if let (Some(audit), Some(ticket)) = (&mut self.requests.audit, ticket) {
                 audit.on_write(ticket, write);
             }
@@ -380,7 +380,7 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn on_denied(&mut self, denial: pawl_resp::Denial) {
         if let Some(audit) = &mut self.requests.audit {
-            audit.on_denied(denial, self.exchange.links.now);
+            audit.on_denied(denial);
         }
     }
 

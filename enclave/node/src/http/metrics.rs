@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{LeaseState, Report, ShardState, Usage, View};
+use pawl_core::{Alarm, LeaseState, Report, ShardState, Usage, View};
 use pawl_disk::DiskLog;
 use pawl_metrics::{Count, Exposition, seconds};
 
@@ -159,6 +159,20 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     {
         unadmitted.sample([("shard", &*shard.to_string()), ("node", &node.to_string())], 1)?;
     }
+    let is_full = |&(member, _): &(_, Report)| {
+        view.status(member).is_some_and(|it| it.alarms.contains(&Alarm::AtMemoryQuota(member)))
+    };
+    let out_of_room = shards.iter().filter(|(id, shard)| {
+        let mut reports = view.brief_reports(*id, &layout.settings);
+        reports.retain(|it| !is_full(it));
+        shard.state == ShardState::Serving
+            && ShardState::of(layout.settings.membership(*id), &reports) != ShardState::Serving
+    });
+    out.gauge(
+        "pawl_shard_out_of_room",
+        "1 while too many members are at their memory quota for a register to grow.",
+    )?
+    .by("shard", out_of_room.map(|(id, _)| (*id, 1)))?;
     out.gauge("pawl_shard_lost_registers", "Registers whose value no serving replica has.")?
         .by("shard", shards.iter().map(|(id, shard)| (*id, shard.lost)))?;
     let mut absent = out.gauge("pawl_shard_absent_members", "Members not seen to be serving.")?;

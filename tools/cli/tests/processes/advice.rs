@@ -163,3 +163,15 @@ pub fn cut_short_among(
     });
     stored.write(&folder);
 }
+
+#[test]
+fn an_entry_that_was_taken_out_of_the_addresses_is_named_after_a_growth_too() {
+    let cluster = launch();
+    cluster.add(&[]).unwrap();
+    let mut addresses = pawl_trust::Addresses::load(&cluster.dir()).unwrap();
+    addresses.nodes.remove(2);
+    addresses.save(&cluster.dir()).unwrap();
+    let said = fails(&cluster, "status");
+    assert_says(&said, "addresses.toml");
+    assert_says(&said, "node 4 has the addresses of node 5");
+}

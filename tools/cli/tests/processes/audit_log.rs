@@ -144,6 +144,31 @@ fn writes_and_refusals_are_logged_by_every_way_in_with_no_value_and_no_password(
 }
 
 #[test]
+fn a_watch_that_is_refused_or_ended_by_a_revocation_is_logged() {
+    let (_dir, log) = &log_file();
+    let cluster = &Cluster::launch(&Plan { insecure_clients: false, ..plan_with(log) }).unwrap();
+    succeeds(cluster, "user add narrow --role=reader --prefix=mine");
+    let narrow = &mut log_in(cluster, 0, "narrow");
+    assert_eq!(ask(narrow, "PAWL.WATCH 0 mine 0 yours 0"), "NOPERM");
+    let first: Vec<(String, String, u64, Option<String>)> = within(PATIENCE, "a cursor", || {
+        redis::cmd("PAWL.WATCH").arg(&["0", "mine", "0"]).query(narrow).ok()
+    });
+    let watch = redis::cmd("PAWL.WATCH").arg(&["600000", "mine", &first[0].1]).get_packed_command();
+    narrow.send_packed_command(&watch).unwrap();
+    eventually("the removal", || {
+        cluster.operate(&["user", "remove", "narrow"]).unwrap().status.success()
+    });
+    // A stall may end the watch before the revocation does.
+    if !format!("{:?}", narrow.recv_response()).contains("NOAUTH") {
+        narrow.send_packed_command(&watch).unwrap();
+    }
+    for mut members in [json!({"key": "yours"}), json!({"reason": "not-logged-in"})] {
+        (members["user"], members["command"]) = ("narrow".into(), "pawl.watch".into());
+        eventually(&members.to_string(), || !matching(&lines(log), &members).is_empty());
+    }
+}
+
+#[test]
 fn a_forwarded_write_is_logged_where_it_came_in_and_where_it_was_made() {
     let (_dir, log) = &log_file();
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan_with(log) }).unwrap();

@@ -140,6 +140,9 @@ fn at_the_memory_quota_growth_is_refused_until_something_is_deleted() {
     let (client, value) = (&mut connect(&cluster, 0), "x".repeat(4096));
     let written = write_until_out_of_memory(client, &value);
     await_alarm(&cluster, "memory-quota", 0);
+    eventually("the metric", || {
+        http_get(&cluster, 0, "/metrics").contains("pawl_shard_out_of_room{")
+    });
     assert_eq!(ask(client, &format!("GET k{written}")), "nil");
     assert_eq!(ask(client, "GET k0"), value);
     assert_eq!(ask(client, &format!("SET k0 {value}")), "OK");

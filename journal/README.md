@@ -359,6 +359,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node-redis cluster client that started as a node died never connected](bug-node-redis-never-connects.md).
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
+- [An entry taken out of `addresses.toml` looked like an outage](bug-shifted-addresses.md).
+- [A full cluster or a lost rack raised no alert for its shards](bug-missing-shard-alerts.md).
+- [The audit log had wrong times and false refusals](bug-untrue-audit-log.md).
+- [An import wrote a plain line twice, over a client's change](bug-import-repeats-doubtful-write.md).
 - [A byte order mark in a client's file was refused with no word of the cause](bug-byte-order-marks.md).
 - [A taint or a rollback could delete many nodes of the chart at once](bug-chart-deletes-nodes.md).
 - [The migration recipes changed the meaning of data](bug-migration-recipes.md).

@@ -1,6 +1,6 @@
 # A taint or a rollback could delete many nodes of the chart at once
 
-Found by independent testing. No node tolerated the taints `unreachable` and `not-ready`, so Kubernetes would delete a cut-off zone's pods after five minutes. Helm also deletes whatever the revision that it rolls back to lacks.
+Found by independent testing. No node tolerated the taints `unreachable` and `not-ready`, so Kubernetes would delete a cut-off zone's pods after five minutes. On a real control plane, a `helm rollback` from eight nodes to five also deleted three at once.
 
 **Cause.** Neither deletion heeds the disruption budget.
 

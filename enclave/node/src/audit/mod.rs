@@ -160,7 +160,7 @@ impl Queue {
         if mem::replace(&mut self.period, entry.time / REFUSALS_PERIOD) != self.period {
             self.refusals.clear();
         }
-        let user = user.clone().filter(|_| !entry.is_of_a_stranger());
+        let user = (!entry.is_of_a_stranger()).then(|| user.clone().unwrap_or_default());
         let most = if user.is_some() { MOST_OF_A_USER } else { MOST_OF_STRANGERS };
         let count = self.refusals.entry(user).or_default();
         *count = count.saturating_add(1);

@@ -38,7 +38,9 @@ impl Roster {
         // Taking an entry out shifts the later ones. The manifest would then supply the last node a second time.
         for (added, entry) in manifest.nodes.iter().enumerate().skip(listed.len()) {
             let Some(addresses) = &entry.addresses else { continue };
-            let has_them = |&node: &u16| listed.get(usize::from(node)) == Some(addresses);
+            let has_them = |&node: &u16| {
+                usize::from(node) + 1 == listed.len() && listed.last() == Some(addresses)
+            };
             if let Some(node) = manifest.active_node_ids().find(has_them) {
                 let reason = format!(
                     "its entry for node {node} has the addresses of node {added}. Entries count from node 0, \

@@ -18,12 +18,13 @@ def scenario(rig: Rig) -> bool:
     rig.start(0)
     rig.await_listening(0)
     tracer = rig.spoil_flushes(0, "delay_enter=1us" if CONTROL else "delay_enter=500ms")
+    earlier = len(rig.log("node-0"))
     rig.wake(1, 2, 3, 4)
-    assert rig.await_ready(0, seconds=60), rig.log("node-0")
+    assert until(lambda: "every replica and notary is serving" in rig.log("node-0")[earlier:], 60), rig.log("node-0")
     say("node 0 serves, and its disk has", on_disk := rig.metrics(0)["pawl_disk_bytes"])
     if not CONTROL:
         said = [rig.pawl("status")[1], rig.pawl("status", "--can-stop", 0)[1], rig.pawl("status", "--can-stop", 1)[1]]
-        if on_disk >= COUNT * SIZE or not all("written to the disks of node 0" in it for it in said):
+        if on_disk >= COUNT * SIZE or rig.ready(0) or not all("written to the disks of node 0" in it for it in said):
             say(said)
             return True
     tracer.kill()

@@ -14,6 +14,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Quorums by rack, and notaries](notaries.md): writing through a rack outage, and healing when every replica restarts.
 - [Moves and resets](moves.md): where they depart from the design, and the seven faults that a hostile reading found.
 - [What the operator's commands go by](last-copies.md): who holds what and who reaches whom, in place of the members' states.
+- [A log of epochs](epoch-log.md): facts in place of conclusions, and the salvage bugs that this mended.
 - [One history](one-history.md): numbers that no copy of the operator's folder repeats, and commands that take turns.
 - [Lasting revocations](lasting-revocations.md): how one outlasts a restore, a second operator and a salvage.
 - [Leases](leases.md): one life of a node at a time, what failed, and what it costs.

@@ -78,7 +78,7 @@ class Salvaged(Large):
         backup = shutil.copytree(self.dir, self.folder / "backup", copy_function=link_or_copy)
         self.start(*self.nodes)
         clusters.wait_until(self.has_loaded, "the disks to be read", 120)
-        self.pawl("salvage", "--yes")
+        self.pawl("salvage", "--yes", "--accept-loss", "--no-redo")
         self.kill(*self.nodes)
         self.put_back(backup, *self.nodes)
         shutil.rmtree(backup)
@@ -159,7 +159,7 @@ def main() -> None:
                 cluster.miss_an_epoch()
             elif case != "true":
                 cluster.put_back(stopped, *HIT)
-            cluster.reopen(case, "salvage", "--yes")
+            cluster.reopen(case, "salvage", "--yes", "--accept-loss", "--no-redo")
         cluster.check()
     finally:
         cluster.kill(*cluster.processes)

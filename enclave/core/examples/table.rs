@@ -125,7 +125,7 @@ fn serve(mut replica: Replica) -> Replica {
             sources: vec![0],
             lift_below: None,
             resets: Vec::new(),
-            removals: Default::default(),
+            erased: Default::default(),
             outdated: None,
             may_open: true,
         },

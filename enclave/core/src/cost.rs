@@ -207,7 +207,7 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
             sources: vec![node],
             lift_below: None,
             resets: vec![],
-            removals: Default::default(),
+            erased: Default::default(),
             outdated: None,
             may_open: true,
         },

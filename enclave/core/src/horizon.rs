@@ -4,20 +4,7 @@
 //! complete, or ever can be, is a tombstone or does not exist. So an absent key is a settled tombstone at the
 //! horizon, and outranks the old value of a member that missed the delete.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{Epoch, Prefixes, Record, Tag};
-
-/// What a gathering is told about keys that have gone, or are to go.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Removals {
-    /// These are reset to plain tombstones.
-    pub erased: Prefixes,
-    /// No version that was written in this epoch or later has been removed.
-    pub last_reset: Epoch,
-    /// The horizons of later epochs may follow a salvage that lost keys, and say nothing of those.
-    pub doubted_after: Option<Epoch>,
-}
+use crate::{Epoch, Record, Tag};
 
 impl Tag {
     /// Below every write's, but unlike an absent key it does not rise with the horizon.

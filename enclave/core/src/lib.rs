@@ -27,6 +27,7 @@ mod coordinator;
 #[cfg(test)]
 mod cost;
 mod direct;
+mod epoch_log;
 mod epochs;
 mod era;
 mod exposure;
@@ -56,6 +57,7 @@ mod roll;
 mod rotation;
 mod rounds;
 mod settings;
+mod shard_runs;
 mod status;
 mod stored;
 mod table;
@@ -73,13 +75,13 @@ pub use direct::{
     Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, LinkChange, MAX_LISTINGS,
     Peeked,
 };
+pub use epoch_log::{Cause, EpochLog, Opening};
 pub use epochs::{Binding, Epochs};
 pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
 pub use fields::{FIELD_OVERHEAD_BYTES, Fields};
 pub use forwarder::{Forward, Forwarder};
 pub use held::Held;
-pub use horizon::Removals;
 pub use lease::{
     Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
     LeaseState, ProcessId, Processes, Screened, Term, Voter,
@@ -97,8 +99,8 @@ pub use message::{
 };
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{
-    Abandoned, Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order,
-    Procedure, Step, date_of,
+    Abandoned, Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, Loss, MoveStep, Mover, Objection,
+    Obstacle, Order, Past, Procedure, SalvageChoices, Step, date_of, proof_of_loss,
 };
 pub use prefixes::Prefixes;
 pub use proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal};
@@ -116,6 +118,7 @@ pub use revival::{Finding, Inquiry, RecordHeader, Revival, find_revivals};
 pub use roll::{Life, Roll};
 pub use rotation::{KeyHolder, ListedKeys, Rotation, RotationStep, TrustedKeys};
 pub use settings::{BUCKETS, Settings};
+pub use shard_runs::ShardRuns;
 pub use status::{Alarm, Status};
 pub use stored::{RecordReader, RecordWriter, Run, StoredRecord};
 #[cfg(feature = "fuzzing")]

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::table::Table;
-use crate::{Fingerprint, Key, Membership, NodeId, PasswordId, Record, Report, Tag};
+use crate::{Content, Fingerprint, Key, Membership, NodeId, PasswordId, Record, Report, Tag};
 
 /// How many registers a member looks at for one reply. That many of the longest keys fit in a frame.
 const PAGE: usize = 4096;
@@ -20,10 +20,12 @@ const PAGE: usize = 4096;
 pub enum Inquiry {
     /// Of each bucket.
     Fingerprints,
-    /// The records that revoked passwords wrote in these buckets, from after this key of the first.
-    Revoked {
+    /// The records in these buckets, from after this key of the first.
+    List {
         buckets: Vec<u16>,
         after: Option<Key>,
+        /// Only those that revoked passwords wrote.
+        only_revoked: bool,
     },
     Records(Vec<Key>),
     /// The records that an erasure would remove, from after this key of this bucket.
@@ -49,6 +51,7 @@ pub struct RecordHeader {
     /// Its tag before any salvage lifted it.
     pub first_tag: Tag,
     pub password: PasswordId,
+    pub is_tombstone: bool,
 }
 
 /// A revoked password's write, which the shard may have dropped and a salvage may put in force.
@@ -97,7 +100,8 @@ pub fn find_revivals(
     }
     let mut found = BTreeMap::new();
     for (nodes, buckets) in to_list {
-        for record in records(nodes[0], Inquiry::Revoked { buckets, after: None }, &mut ask)? {
+        let revoked = Inquiry::List { buckets, after: None, only_revoked: true };
+        for record in records(nodes[0], revoked, &mut ask)? {
             let entry = found.entry((record.key.clone(), record.first_tag, record.tag));
             entry.or_insert(Revival { record, holders: Vec::new() }).holders.extend(&nodes);
         }
@@ -179,7 +183,7 @@ impl Inquiry {
                 let held = keys.iter().take(PAGE).filter_map(find);
                 Finding::Records(held.map(|it| header(&it)).collect(), None)
             }
-            Inquiry::Revoked { mut buckets, mut after } => {
+            Inquiry::List { mut buckets, mut after, only_revoked } => {
                 buckets.retain(|&bucket| bucket < table.settings().buckets);
                 let (mut found, mut room) = (Vec::new(), PAGE);
                 while room > 0 && !buckets.is_empty() {
@@ -189,11 +193,13 @@ impl Inquiry {
                     if !has_more {
                         buckets.remove(0);
                     }
-                    let revoked =
-                        page.iter().filter(|it| is_revoked(it.packed().authorship().password));
-                    found.extend(revoked.map(|it| header(&it.newest())));
+                    let wanted = page.iter().filter(|it| {
+                        !only_revoked || is_revoked(it.packed().authorship().password)
+                    });
+                    found.extend(wanted.map(|it| header(&it.newest())));
                 }
-                let rest = (!buckets.is_empty()).then_some(Inquiry::Revoked { buckets, after });
+                let rest =
+                    (!buckets.is_empty()).then_some(Inquiry::List { buckets, after, only_revoked });
                 Finding::Records(found, rest)
             }
         }
@@ -202,5 +208,6 @@ impl Inquiry {
 
 fn header(record: &Record) -> RecordHeader {
     let (key, password) = (Key::new(record.key()), record.authorship().password);
-    RecordHeader { key, tag: record.tag(), first_tag: record.first_tag(), password }
+    let is_tombstone = record.content() == Content::Tombstone;
+    RecordHeader { key, tag: record.tag(), first_tag: record.first_tag(), password, is_tombstone }
 }

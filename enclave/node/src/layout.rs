@@ -4,7 +4,7 @@
 use std::sync::{Arc, OnceLock};
 
 use anyhow::ensure;
-use pawl_core::{Membership, MoveStage, NodeId, Settings};
+use pawl_core::{Membership, Micros, MoveStage, NodeId, Settings};
 use pawl_resp::ClientMap;
 use pawl_trust::{Amendment, Manifest, Roster};
 use pawl_wire::{FORMAT_VERSION, Formats, Frame};
@@ -18,6 +18,8 @@ pub(crate) struct Layout {
     /// Rises with each new manifest, and each change of this node's keys.
     pub edition: u64,
     pub settings: Arc<Settings>,
+    /// Indexed by shard.
+    pub salvage_times: Arc<[Option<Micros>]>,
     /// The frame that carries the manifest, encoded once for all links.
     pub announcement: Vec<u8>,
     /// Made for the first client that logs in.
@@ -35,6 +37,7 @@ impl Layout {
             ..Settings::new(manifest.memberships().to_vec(), digest_key)
         });
         Layout {
+            salvage_times: manifest.epochs().salvage_times(settings.memberships.len()).into(),
             roster,
             edition: 0,
             settings,

@@ -9,8 +9,9 @@ use std::process::Command;
 /// the program only because the node never calls them.
 const NOT_THE_NODES: [&str; 3] =
     ["pawl_core::operator::", "pawl_core::direct::", "pawl_resp::client::"];
-/// Except for the messages that the node exchanges with those parties.
-const MESSAGES: [&str; 4] = [
+/// Except for the messages that the node exchanges with those parties, and the date in a ballot.
+const MESSAGES: [&str; 5] = [
+    "pawl_core::operator::issuer::date_of",
     "pawl_core::operator::ledger::Order",
     "pawl_core::operator::ledger::Action",
     "pawl_core::operator::ledger::Abandoned",

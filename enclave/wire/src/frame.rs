@@ -7,6 +7,7 @@ use pawl_core::{
     Changes, Epoch, Finding, Incarnation, Inquiry, Key, LeaseEcho, LeaseProbe, Message, Order,
     Outcome, Probe, Report, ShardId, Status, StatusPoll,
 };
+use pawl_trust::manifest::MAX_MANIFEST_BYTES;
 use pawl_trust::{
     Amendment, Identity, KeyProof, KeyReport, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest,
     Signable, Signed, SignedAccess,
@@ -16,6 +17,7 @@ use pawl_trust::{
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
 const _: () =
     assert!(MAX_ACCESS_BYTES + 2 * MAX_REVOCATION_BYTES + SHORT_FRAME_BYTES <= MAX_FRAME_BYTES);
+const _: () = assert!(MAX_MANIFEST_BYTES + SHORT_FRAME_BYTES <= MAX_FRAME_BYTES);
 /// Room for a hello apart from its list of users, and for whatever the observer may ask.
 pub const SHORT_FRAME_BYTES: usize = 1 << 10;
 /// That many of the longest keys fill half a frame.

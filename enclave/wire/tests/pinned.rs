@@ -109,8 +109,14 @@ fn frames() -> Vec<Frame> {
         stamp: Some(pawl_core::Stamp { nonce: 6, counter: 5, is_guess: true }),
         ..pawl_core::Write::new(&key(), 0, Some(&[6]))
     };
-    let header = RecordHeader { key: key(), tag: TAG, first_tag: Tag::NONE, password: 5 };
-    let rest = Inquiry::Revoked { buckets: vec![6], after: Some(key()) };
+    let header = RecordHeader {
+        key: key(),
+        tag: TAG,
+        first_tag: Tag::NONE,
+        password: 5,
+        is_tombstone: true,
+    };
+    let rest = Inquiry::List { buckets: vec![6], after: Some(key()), only_revoked: true };
     let probe = lease(1).poll(3).remove(0).1;
     let echo = lease(2).on_probe(1, probe.clone(), 4).unwrap();
     vec![
@@ -349,11 +355,7 @@ fn orders() -> Orders {
             sources: vec![5],
             lift_below: Some(6),
             resets: vec![record()],
-            removals: pawl_core::Removals {
-                erased: ["m:"].into_iter().collect(),
-                last_reset: 7,
-                doubted_after: Some(8),
-            },
+            erased: vec![(7, ["m:"].into_iter().collect())],
             outdated: Some((7, vec![8])),
             may_open: true,
         },
@@ -393,6 +395,7 @@ fn manifest(serial: u64) -> Manifest {
     });
     let manifest = json!({
         "cluster": "cc".repeat(16), "serial": serial, "history": 1, "insecure_clients": true,
+        "epochs": [{"first": 2, "last": serial, "cause": {"redo": {"of": 3}}, "shards": "0-4,6", "absent": [5]}],
         "lowest_peer_format": 9, "observer": "0b".repeat(32),
         "nodes": Vec::from_iter((0..8).map(node)), "shards": [shard],
     });

@@ -148,7 +148,7 @@ def mistaken_salvage(trial, host):
             trial.stays_halted()
             before = [bytes_written(host.state(node)) for node in REPLICAS]
             host.slow(host.nodes, ["operator"], 0.5)
-            salvage = host.begin_operating("salvage", "--yes")
+            salvage = host.begin_operating("salvage", "--yes", "--accept-loss")
             # The disks are nearly alike, so there is little to copy, and this much writing is the lift.
             lifted = wait_until(lambda: all(bytes_written(host.state(n)) > 1.2 * before[n] for n in REPLICAS), 30)
             salvage.kill()

@@ -33,7 +33,8 @@ def scenario(rig):
     rig.start(*MEMBERS)
     rig.await_listening(*MEMBERS)
     folder = rig.dir if CONTROL else backup
-    assert until(lambda: rig.tell("salvage", "--yes", dir=folder) == 0, 30)
+    rig.tell("resume", "--accept-old-folder", dir=folder)
+    assert until(lambda: rig.tell("salvage", "--yes", "--accept-loss", dir=folder) == 0, 30)
     rig.put(OUTSIDER, "b", 2, "restored")
     assert until(lambda: at_proxy()("PAWL.GET", "b") == [2, "restored"], 30)
     time.sleep(1.5)

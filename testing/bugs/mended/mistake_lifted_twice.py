@@ -10,10 +10,10 @@ import time
 from rig import CONTROL, main, say
 
 
-def salvage(rig):
+def salvage(rig, *flags):
     rig.start(*rig.nodes)
     time.sleep(1.5)
-    rig.must("salvage", "--yes")
+    rig.must("salvage", "--yes", "--accept-loss", *flags)
     assert rig.await_ready(*rig.nodes)
 
 
@@ -48,7 +48,7 @@ def scenario(rig):
 
     rig.kill(*rig.nodes)
     rig.restore("right", 0, 1, 2, 3)
-    salvage(rig)
+    salvage(rig, "--redo")
     found = rig.ask(0, "PAWL.GET", "key", seconds=10)
     say("a salvage with four right disks; PAWL.GET key ->", found)
     return found != [2, "current"]

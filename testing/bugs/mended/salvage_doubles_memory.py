@@ -44,7 +44,7 @@ def scenario(rig):
 
     most = lambda: max(map(mib, rig.running.values()))
     before = peak = most()
-    salvage = rig.begin("salvage", "--yes")
+    salvage = rig.begin("salvage", "--yes", "--accept-loss")
     while salvage.poll() is None:
         peak = max(peak, most())
         time.sleep(0.01)

@@ -4,11 +4,12 @@
 //! manifest's serial, and nodes pass on the manifest and the list of users with the highest serial. What a
 //! command learns and signs is a model of `pawl-operator`'s `history` module. Commands do not overlap.
 
-use std::ops::Range;
+use std::slice;
+use std::sync::Arc;
 
 use pawl_core::{
-    Epoch, Goal, Ledger, Membership, MoveStep, Mover, NodeId, Obstacle, Procedure, Record, Step,
-    Tag, serving_peers,
+    Epoch, EpochLog, Goal, Ledger, Membership, MoveStep, Mover, NodeId, Obstacle, Past, Procedure,
+    Record, Step, Tag, serving_peers,
 };
 
 use crate::Image;
@@ -32,7 +33,7 @@ pub struct Tally {
 #[derive(Clone, Debug, PartialEq)]
 struct Statements {
     manifest: Membership,
-    skipped_epochs: Vec<Range<Epoch>>,
+    epochs: EpochLog,
     /// The list's serial, and a number that stands for its content.
     users: (u64, u64),
 }
@@ -40,6 +41,7 @@ struct Statements {
 #[derive(Clone)]
 struct Folder {
     ledger: Ledger,
+    shared: Arc<Past>,
     signed: Statements,
 }
 
@@ -59,6 +61,7 @@ struct Run<'a> {
     dice: Dice,
     /// Of the copy in use, whose ledger is the script's.
     signed: Statements,
+    shared: Arc<Past>,
     other: Folder,
     /// What the running nodes hold.
     in_force: Statements,
@@ -77,9 +80,14 @@ struct Run<'a> {
 pub fn run(seed: u64, tally: &mut Tally) {
     let manifest = Membership::counted(&ALL, 4).expect("the sizes are safe");
     let shard = Script::among(NODES.len(), manifest.clone()).initialise();
-    let signed = Statements { manifest, skipped_epochs: Vec::new(), users: (1, 0) };
+    let signed = Statements { manifest, epochs: EpochLog::default(), users: (1, 0) };
     let mut run = Run {
-        other: Folder { ledger: shard.ledger.clone(), signed: signed.clone() },
+        other: Folder {
+            ledger: shard.ledger.clone(),
+            shared: Arc::default(),
+            signed: signed.clone(),
+        },
+        shared: Arc::default(),
         shard,
         dice: Dice::new(seed),
         in_force: signed.clone(),
@@ -234,11 +242,13 @@ impl Run<'_> {
             );
             self.tally.refusals += 1;
         }
-        self.shard.ledger.follow(&reports, false);
-        if self.shard.ledger != before {
-            self.shard.ledger.learn_skipped(&self.signed.skipped_epochs);
-            self.tally.catch_ups += 1;
+        self.save_ledger();
+        if self.signed.epochs.last_epoch() > self.shared.epochs.last_epoch() {
+            self.shared = self.shared.with_epochs(self.signed.epochs.clone());
+            self.save_ledger();
         }
+        self.shard.ledger.follow(&reports, false);
+        self.tally.catch_ups += u32::from(self.shard.ledger.last_ballot() != before.last_ballot());
     }
 
     fn reopen(&mut self, members: &[NodeId]) {
@@ -246,9 +256,13 @@ impl Run<'_> {
         self.sign_manifest(self.signed.manifest.clone(), members);
         let goal = if self.shard.ledger.stopped().is_some() { Goal::Resume } else { Goal::Salvage };
         assert_eq!(self.shard.operate(goal, members), Step::Done);
-        self.signed.skipped_epochs =
-            Ledger::skipped_by_all(std::slice::from_ref(&self.shard.ledger));
+        self.save_ledger();
+        self.signed.epochs = self.shared.epochs.clone();
         self.in_force.learn(&self.signed);
+    }
+
+    fn save_ledger(&mut self) {
+        self.shared = Arc::clone(&self.shared).share(slice::from_mut(&mut self.shard.ledger));
     }
 
     fn sign_manifest(&mut self, membership: Membership, reachable: &[NodeId]) {
@@ -273,11 +287,15 @@ impl Run<'_> {
     }
 
     fn folder(&self) -> Folder {
-        Folder { ledger: self.shard.ledger.clone(), signed: self.signed.clone() }
+        Folder {
+            ledger: self.shard.ledger.clone(),
+            shared: Arc::clone(&self.shared),
+            signed: self.signed.clone(),
+        }
     }
 
-    fn use_folder(&mut self, Folder { ledger, signed }: Folder) {
-        (self.shard.ledger, self.signed) = (ledger, signed);
+    fn use_folder(&mut self, Folder { ledger, shared, signed }: Folder) {
+        (self.shard.ledger, self.shared, self.signed) = (ledger, shared, signed);
     }
 
     fn epoch(&self) -> Epoch {

@@ -20,6 +20,7 @@ mod leasing;
 mod model;
 mod node;
 pub mod race;
+pub mod salvages;
 pub mod script;
 mod sweep;
 mod world;

@@ -213,7 +213,10 @@ impl Caller {
             }
         };
         if folder.is_some() && self.known_serial < roster.manifest.serial {
-            channel.send(&Frame::Manifest(Box::new(roster.manifest.signed().clone())))?;
+            // The node would hang up, and no command could then sign a smaller one.
+            if roster.manifest.fits_in_a_frame() {
+                channel.send(&Frame::Manifest(Box::new(roster.manifest.signed().clone())))?;
+            }
             self.known_serial = roster.manifest.serial;
         }
         Ok(channel)

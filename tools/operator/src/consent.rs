@@ -26,6 +26,11 @@ impl Consent {
         self.yes && !self.dry_run
     }
 
+    /// Whether the command cannot go ahead, whatever it finds.
+    pub(crate) fn only_reports(&self) -> bool {
+        self.dry_run || !(self.yes || io::stdin().is_terminal())
+    }
+
     /// Whether to go ahead. It is false only in a dry run, and a refusal is [`NoConsent`].
     pub fn ask(&self, purpose: &str) -> anyhow::Result<bool> {
         if !self.is_given_already() {

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use pawl_core::{
-    Action, Goal, LeaseState, Micros, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step,
+    Action, Goal, LeaseState, Ledger, Micros, NodeId, Obstacle, Procedure, Report, ShardId,
+    Standing, Step,
 };
 use pawl_wire::Orders;
 
@@ -15,7 +16,7 @@ use crate::headroom::Headroom;
 use crate::ledgers::{Ledgers, old_folder_advice};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{leases, words};
+use crate::{history, leases, words};
 
 const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_micros(pawl_core::MINUTE);
 
@@ -52,7 +53,11 @@ pub(crate) fn drive_procedures(
     } else {
         leases::establish(fleet, ledgers)?;
     }
+    // The shards get the same ballots, and so share an entry in the log of epochs.
+    let issuer =
+        fleet.issuer().above(ledgers.shards().iter().map(Ledger::last_ballot).fold(0, u64::max));
     for (&shard, procedure) in &mut running {
+        procedure.set_issuer(issuer);
         // Only a planned stop may turn it off, even if the record of the choice is lost.
         procedure
             .set_clone_safe(is_clone_safe || ledgers.shards()[usize::from(shard)].is_clone_safe());
@@ -74,7 +79,6 @@ pub(crate) fn drive_procedures(
         running.retain(|&shard, procedure| {
             procedure.note_unsteady(without_lease.iter().copied());
             procedure.set_time(now);
-            procedure.set_issuer(fleet.issuer());
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
@@ -192,7 +196,9 @@ pub(crate) fn reopen(
     shards: Vec<ShardId>,
 ) -> anyhow::Result<()> {
     fleet.poll();
-    drive(fleet, ledgers, Goal::Resume, shards)
+    drive(fleet, ledgers, Goal::Resume, shards)?;
+    history::conclude(fleet, ledgers);
+    Ok(())
 }
 
 pub(crate) fn procedures(

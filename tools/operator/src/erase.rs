@@ -100,6 +100,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             bail!("{failure}\n{service} {state}");
         }
     }
+    crate::history::conclude(&mut fleet, &ledgers);
     println!("Erased, from {shards}.");
     fail_if_any(&unmatched, "The other prefixes were erased.")
 }

@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use pawl_core::{Ledger, ShardId};
-
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
@@ -21,19 +19,17 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
     fleet.learn_from_nodes()?;
     let (survey, manifest) = (&fleet.survey, &fleet.folder().manifest);
     if ledgers.saved().is_behind(survey) && survey.has_all_witnesses() {
-        let mut shards = ledgers.shards().to_vec();
-        for (shard, ledger) in (0..).zip(&mut shards) {
-            ledger.follow(&survey.reports(shard), survey.is_clone_safe(shard));
-            ledger.learn_skipped(&manifest.skipped_epochs);
-        }
-        fleet.folder().set_clone_safe(shards.iter().any(Ledger::is_clone_safe))?;
+        fleet.folder().set_clone_safe(manifest.shard_ids().any(|it| survey.is_clone_safe(it)))?;
+        ledgers.catch_up(manifest, |shard, ledger| {
+            ledger.follow(&survey.reports(shard), survey.is_clone_safe(shard))
+        })?;
         crate::command_log::note_folder_was_behind();
-        ledgers.save_in(manifest.history, shards)?;
         eprintln!(
             "This folder's ledger was behind, and has been brought up to date from the nodes."
         );
     }
-    ledgers.saved().refuse_if_old(survey)
+    ledgers.saved().refuse_if_old(survey)?;
+    if manifest.fits_in_a_frame() { Ok(()) } else { publish_epochs(fleet, ledgers) }
 }
 
 /// For a command that is about to open shards from their disks. If none serves, it signs the list of users
@@ -62,48 +58,40 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     }
     let mut folder = fleet.dated_folder(true)?;
     folder.sign_access_again()?;
-    let folder = folder.change_manifest(|manifest| {
+    folder.change_manifest(|manifest| {
         manifest.history = history;
+        manifest.set_epochs(ledgers.saved().past.epochs.clone());
         Ok(())
     })?;
     fleet.hand_out()?;
-    let has_it = |survey: &Survey| {
-        survey.present().all(|(_, it)| it.manifest_serial >= folder.manifest.serial)
-    };
-    fleet.wait_until(ADOPTION_TIMEOUT, has_it);
+    await_manifest(fleet);
     Ok(())
 }
 
-/// For a command that has opened shards. Once all serve, the manifest tells the other copies of the
-/// folder which epochs are no part of this history. A failure leaves that to the next such command.
+/// For a command that has opened epochs. The manifest tells the other copies of the folder of them. A failure
+/// leaves that to the next such command, and a copy that catches up before then takes them for salvages.
 pub(crate) fn conclude(fleet: &mut Fleet, ledgers: &Ledgers) {
-    if fleet.survey.has_all_witnesses()
-        && let Err(error) = publish_skipped(fleet, ledgers)
+    let is_news = ledgers.saved().past.epochs != *fleet.folder().manifest.epochs();
+    if is_news
+        && fleet.survey.shards_out_of_sight().is_empty()
+        && let Err(error) = publish_epochs(fleet, ledgers)
     {
         eprintln!("Warning: cannot record this in the manifest: {error:#}");
     }
 }
 
-/// Has salvages of these shards take the records of other histories. No copy may go on dropping them.
-pub(crate) fn merge(
-    fleet: &mut Fleet,
-    ledgers: &mut Ledgers,
-    shards: &[ShardId],
-) -> anyhow::Result<()> {
-    let mut merged = ledgers.shards().to_vec();
-    shards.iter().for_each(|&shard| merged[usize::from(shard)].merge_histories());
-    ledgers.save(merged)?;
-    publish_skipped(fleet, ledgers)
+fn publish_epochs(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    fleet.change_manifest(|manifest| {
+        manifest.set_epochs(ledgers.saved().past.epochs.clone());
+        Ok(())
+    })?;
+    fleet.poll();
+    await_manifest(fleet);
+    Ok(())
 }
 
-fn publish_skipped(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
-    let skipped = Ledger::skipped_by_all(ledgers.shards());
-    if skipped != fleet.folder().manifest.skipped_epochs {
-        fleet.change_manifest(|manifest| {
-            manifest.skipped_epochs = skipped;
-            Ok(())
-        })?;
-        fleet.poll();
-    }
-    Ok(())
+fn await_manifest(fleet: &mut Fleet) {
+    let serial = fleet.folder().manifest.serial;
+    let has_it = |survey: &Survey| survey.present().all(|(_, it)| it.manifest_serial >= serial);
+    fleet.wait_until(ADOPTION_TIMEOUT, has_it);
 }

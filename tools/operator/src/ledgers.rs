@@ -5,8 +5,9 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Ledger, Report};
+use pawl_core::{Ledger, Past, Report, ShardId, legacy};
 use pawl_plan::OperatorFolder;
+use pawl_trust::Manifest;
 use pawl_trust::files::{self, Header, Visibility};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::survey::Survey;
 use crate::words;
 
 const FILE: &str = "ledgers.json";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const LOCK: &str = "ledgers.lock";
 
 /// Whether `init` has vouched for every shard.
@@ -46,7 +47,15 @@ pub(crate) struct Stored {
     /// As in the manifest. It is saved here first, so only an old copy has a lower one.
     #[serde(default)]
     pub history: u64,
+    #[serde(default)]
+    pub past: Arc<Past>,
     shards: Vec<Ledger>,
+}
+
+/// What formats 1 and 2 have in place of the past.
+#[derive(Deserialize)]
+struct Format2 {
+    shards: Vec<legacy::Conclusions>,
 }
 
 impl Stored {
@@ -54,20 +63,35 @@ impl Stored {
         let (path, count) = (folder.private_dir().join(FILE), folder.manifest.memberships().len());
         let text = match fs::read_to_string(&path) {
             Err(cause) if cause.kind() == NotFound => {
-                return Ok(Stored { history: 0, shards: vec![Ledger::default(); count] });
+                return Ok(Stored::new(0, Arc::default(), vec![Ledger::default(); count]));
             }
             other => other.map_err(files::failure_at(&path))?,
         };
         let format = files::parse_json::<Header>(&path, &text)?.check_up_to(FORMAT, &path)?;
         let mut stored: Stored = files::parse_json(&path, &text)?;
         if format == 1 {
-            stored.shards.iter_mut().for_each(pawl_core::legacy::upgrade_ledger);
+            stored.shards.iter_mut().for_each(legacy::upgrade_ledger);
+        }
+        if format <= 2 {
+            let old: Format2 = files::parse_json(&path, &text)?;
+            stored.past =
+                stored.past.with_epochs(legacy::log_of_ledgers(&stored.shards, old.shards));
         }
         ensure!(
             stored.shards.len() == count,
             "{FILE} is from another plan: restore the operator's folder"
         );
-        Ok(stored)
+        Ok(Stored::new(stored.history, stored.past, stored.shards))
+    }
+
+    fn new(history: u64, past: Arc<Past>, mut shards: Vec<Ledger>) -> Stored {
+        Stored { history, past: past.share(&mut shards), shards }
+    }
+
+    /// Whether another copy has opened an epoch or begun a history since this one did.
+    fn is_behind_manifest(&self, manifest: &Manifest) -> bool {
+        manifest.history > self.history
+            || manifest.epochs().last_epoch() > self.past.epochs.last_epoch()
     }
 
     /// One shard that shows the folder to be old speaks for all of them, since the others may have had
@@ -78,7 +102,7 @@ impl Stored {
                 .get(usize::from(report.shard))
                 .is_some_and(|ledger| ledger.is_behind(report))
         };
-        survey.roster.manifest.history > self.history
+        self.is_behind_manifest(&survey.roster.manifest)
             || survey.present().any(|(_, status)| status.reports.iter().any(is_ahead))
     }
 
@@ -134,7 +158,26 @@ impl Ledgers {
     }
 
     pub fn save_in(&mut self, history: u64, shards: Vec<Ledger>) -> anyhow::Result<()> {
-        let stored = Stored { history: history.max(self.saved.history), shards };
+        self.write(history, Arc::clone(&self.saved.past), shards)
+    }
+
+    /// Takes the manifest's log of epochs if that is the later, has `follow` bring each shard's ledger up to
+    /// its members, and saves. None of this copy's log is kept, since a restore may have made any of it false.
+    pub fn catch_up(
+        &mut self,
+        manifest: &Manifest,
+        follow: impl Fn(ShardId, &mut Ledger),
+    ) -> anyhow::Result<()> {
+        let (mut past, mut shards) = (Arc::clone(&self.saved.past), self.shards().to_vec());
+        if self.saved.is_behind_manifest(manifest) {
+            past = past.with_epochs(manifest.epochs().into_owned()).share(&mut shards);
+        }
+        (0..).zip(&mut shards).for_each(|(shard, ledger)| follow(shard, ledger));
+        self.write(manifest.history, past, shards)
+    }
+
+    fn write(&mut self, history: u64, past: Arc<Past>, shards: Vec<Ledger>) -> anyhow::Result<()> {
+        let stored = Stored::new(history.max(self.saved.history), past, shards);
         if stored != self.saved {
             let text = files::to_json_in(FORMAT, &stored);
             files::write(&self.folder.private_dir().join(FILE), &text, Visibility::Secret)?;

@@ -121,6 +121,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             "{failure}\nThe nodes that you named are let in all the same, wherever they could be."
         )
     })?;
+    crate::history::conclude(&mut fleet, &ledgers);
     println!("Readmitted, and writing again: {shards}.");
     lost::mention(&fleet.survey);
     Ok(())

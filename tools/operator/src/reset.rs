@@ -80,6 +80,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
              register to see which."
         );
     }
+    crate::history::conclude(&mut fleet, &ledgers);
     println!("Reset: shard {shard} serves again.");
     Ok(())
 }

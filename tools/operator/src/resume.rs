@@ -149,12 +149,9 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     };
     moves::forget_intent(fleet.folder())?;
     fleet.folder().set_clone_safe(clone_safe)?;
-    let mut replaced = ledgers.shards().to_vec();
-    for (shard, ledger) in (0..).zip(&mut replaced) {
-        ledger.catch_up(&survey.reports(shard), clone_safe);
-        ledger.learn_skipped(&survey.roster.manifest.skipped_epochs);
-    }
-    ledgers.save_in(survey.roster.manifest.history, replaced)?;
+    ledgers.catch_up(&survey.roster.manifest, |shard, ledger| {
+        ledger.catch_up(&survey.reports(shard), clone_safe)
+    })?;
     println!("This folder is now the newest. Back it up.");
     Ok(())
 }

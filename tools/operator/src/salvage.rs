@@ -4,7 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, Ledger, NodeId, Procedure, Report, ShardId, ShardState, Standing};
+use pawl_core::{
+    Goal, Loss, NodeId, Procedure, Report, SalvageChoices, ShardId, ShardState, Standing,
+    proof_of_loss,
+};
 
 use crate::drive::{LINK_PATIENCE, await_disks, drive_procedures, was_agreed_to};
 use crate::fleet::Fleet;
@@ -12,7 +15,7 @@ use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revivals::Revivals;
 use crate::survey::Survey;
-use crate::{Consent, Unread, history, leases, lost, words};
+use crate::{Consent, Unread, history, leases, lost, objections, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
@@ -47,12 +50,18 @@ pub struct Args {
     /// have. --despite-stop and --other-history=keep imply this
     #[arg(long)]
     pub redo: bool,
-    /// The last salvage was right, so a key that only the disks from before it have was deleted since
+    /// The last salvage was right, or was a restore, so drop all that the disks from before it would add
     #[arg(long, conflicts_with_all = ["redo", "despite_stop"])]
     pub no_redo: bool,
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
     pub revive_revoked: bool,
+    /// With --redo, also bring back the keys that may have been deleted since the mistake
+    #[arg(long)]
+    pub revive_deleted: bool,
+    /// Go on though it is proven that too few disks are intact, and give up the writes that they lack
+    #[arg(long)]
+    pub accept_loss: bool,
     /// Also open the shards of which no disk has anything, and give up all that they held
     #[arg(long)]
     pub accept_empty: bool,
@@ -106,8 +115,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let (mut left, mut has_tried_again) = (shards.clone(), false);
     let mut withheld = Vec::new();
-    let is_redone =
-        args.redo || args.despite_stop || args.other_history == Some(OtherHistory::Keep);
+    let choices = SalvageChoices {
+        redo: (args.redo || args.no_redo).then_some(args.redo),
+        despite_stop: args.despite_stop,
+        keep_other_history: args.other_history.map(|it| it == OtherHistory::Keep),
+        accept_loss: args.accept_loss || args.consent.only_reports(),
+        revive_deleted: args.revive_deleted,
+    };
     loop {
         let are_linked = fleet.wait_until(LINK_PATIENCE, |it| can_gather(it, &ledgers, &left));
         show_copies(&fleet.survey, &left);
@@ -119,18 +133,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                 words::list("shard", left)
             );
         }
-        if !args.despite_stop {
-            refuse_to_spoil_stop(&fleet.survey, &ledgers, &left)?;
-        }
-        show_other_history(&fleet.survey, &ledgers, &left, args.other_history)?;
-        if !is_redone {
-            show_older_disks(&fleet.survey, &ledgers, &left);
-            if !args.no_redo {
-                refuse_to_guess_at_deletes(&fleet.survey, &ledgers, &left)?;
-                refuse_to_guess_at_vouch(&fleet.survey, &ledgers, &left)?;
-            }
-        }
+        show_other_history(&fleet.survey, &ledgers, &left, args.other_history);
         show_assumptions(&fleet.survey, &ledgers, &left);
+        objections::refuse_if_any(&fleet, &ledgers, &left, choices)?;
         let revivals = Revivals::find(&fleet, &left)?;
         revivals.show(&fleet);
         // That yes was given before anybody had seen these.
@@ -147,20 +152,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         let shown = fleet.survey.clone();
         fleet.poll_afresh();
-        if args.other_history == Some(OtherHistory::Keep) {
-            history::merge(&mut fleet, &mut ledgers, &left)?;
-        }
+        let mut told = ledgers.shards().to_vec();
+        left.iter().for_each(|&it| choices.tell(&mut told[usize::from(it)], &shown.copies(it)));
+        ledgers.saved().refuse_if_old(&fleet.survey)?;
+        ledgers.save(told)?;
         history::begin(&mut fleet, &mut ledgers)?;
-        if args.no_redo {
-            let mut told = ledgers.shards().to_vec();
-            left.iter().for_each(|&it| told[usize::from(it)].accept_gathering(&shown.reports(it)));
-            ledgers.save(told)?;
-        }
         fleet.survey.retain_reports(|node, report| was_agreed_to(&shown, node, report));
-        let procedure = |shard| match fleet.survey.membership(shard) {
-            membership if is_redone => Procedure::redo_salvage(membership, shard),
-            membership => Procedure::new(membership, shard, Goal::Salvage),
-        };
+        let procedure = |shard| choices.procedure(fleet.survey.membership(shard), shard);
         let procedures = left.iter().map(|&shard| (shard, procedure(shard))).collect();
         let Err(failure) = drive_procedures(&mut fleet, &mut ledgers, Goal::Salvage, procedures)
         else {
@@ -262,167 +260,60 @@ fn can_gather(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> bool {
         let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
         salvage.set_failing_disks(survey.failing_disks());
         salvage.set_broken_links(survey.broken_links_of(shard));
-        let mut reports = survey.reports(shard);
-        reports.retain(|(_, report)| report.standing != Standing::Loading);
-        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &reports).is_some()
+        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.copies(shard)).is_some()
     })
 }
 
-/// A union spoils the disks that match a stop, even if it is never vouched for, and a resume overwrites
-/// the others. Only the operator knows whether what was stopped was right, or came of a mistaken salvage.
-fn refuse_to_spoil_stop(
-    survey: &Survey,
-    ledgers: &Ledgers,
-    shards: &[ShardId],
-) -> anyhow::Result<()> {
-    let at_risk = shards.iter().filter_map(|&shard| {
-        let (ledger, reports) = (&ledgers.shards()[usize::from(shard)], survey.reports(shard));
-        let differs =
-            |report: &Report| report.digest != 0 && Some(report.digest) != ledger.stopped();
-        let matching = reports.iter().filter(|(node, report)| {
-            survey.membership(shard).is_replica(*node) && ledger.matches_stop(report)
-        });
-        let matching = Vec::from_iter(matching.map(|it| it.0));
-        (!matching.is_empty() && reports.iter().any(|it| differs(&it.1)))
-            .then_some((shard, matching))
-    });
-    let lines = words::group(at_risk).into_iter().map(|(nodes, shards)| {
-        format!("{} on {}", words::list("shard", shards), words::list("node", nodes))
-    });
-    let lines = Vec::from_iter(lines);
-    ensure!(
-        lines.is_empty(),
-        "a planned stop is on record, and some copies differ from those that match it: {}.\n  \
-         `{}` uses those that match, assumes nothing, and overwrites the others.\n  \
-         If the stop followed a salvage on the wrong disks, run this again with --despite-stop, \
-         which keeps the newest records of all.\nNothing was changed.",
-        lines.join("; "),
-        words::command("resume", &survey.roster.dir)
-    );
-    Ok(())
-}
-
-/// One such disk is a node that was away for the restore. A read quorum may be the true disks, found after
-/// a restore that was a mistake, and only the operator knows which.
 fn show_other_history(
     survey: &Survey,
     ledgers: &Ledgers,
     shards: &[ShardId],
     choice: Option<OtherHistory>,
-) -> anyhow::Result<()> {
+) {
     let holders = |shard: ShardId| {
         let mut reports = survey.reports(shard);
         reports.retain(|(_, it)| ledgers.shards()[usize::from(shard)].is_of_another_history(it));
         Vec::from_iter(reports.into_iter().map(|(node, _)| node))
     };
     let found = shards.iter().map(|&shard| (shard, holders(shard))).filter(|it| !it.1.is_empty());
-    let groups = words::group(found.clone());
+    let groups = words::group(found);
     for (nodes, shards) in groups.iter().cloned() {
         let (nodes, shards) = (words::list("node", nodes), words::list("shard", shards));
         println!("  Of ANOTHER HISTORY, which a restore left behind: {shards} on {nodes}.");
     }
-    let doubtful = found.filter(|(shard, nodes)| {
-        survey.membership(*shard).is_read_quorum(|it| nodes.contains(&it))
-    });
-    let doubtful = Vec::from_iter(doubtful.map(|(shard, _)| shard));
-    ensure!(
-        choice.is_some() || doubtful.is_empty(),
-        "enough copies of {} are of another history to be the true ones.\n  Run this again with \
-         --other-history=drop to stay with the restore, or with --other-history=keep if that was a \
-         mistake.\nNothing was changed.",
-        words::list("shard", doubtful)
-    );
     if !groups.is_empty() {
         let fate = if choice == Some(OtherHistory::Keep) { "kept" } else { "erased" };
         println!("  What was written in that history will be {fate}.");
     }
-    Ok(())
 }
 
-fn show_older_disks(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
-    let lines = list_members(survey, ledgers, shards, Ledger::older_than_era);
-    for line in &lines {
-        println!("  From BEFORE THE LAST SALVAGE or reset: {line}.");
-    }
-    if !lines.is_empty() {
-        println!(
-            "  Their hashes and conditional writes will be passed over, and then erased. If the last salvage\n  \
-             was made from the wrong disks, and these are the right ones, run this with --redo."
-        );
-    }
-}
-
-/// One guess would destroy the only copies of live registers, and the other would bring back deleted ones.
-fn refuse_to_guess_at_deletes(
-    survey: &Survey,
-    ledgers: &Ledgers,
-    shards: &[ShardId],
-) -> anyhow::Result<()> {
-    let lines = list_members(survey, ledgers, shards, Ledger::at_odds_with_salvage);
-    ensure!(
-        lines.is_empty(),
-        "some copies are from before an earlier salvage: {}.\n  \
-         A key that only they have was either deleted since, or lost by that salvage.\n  \
-         If that salvage was right, run this again with --no-redo, which drops such keys.\n  \
-         If it was made from the wrong disks, use --redo, which brings them back.\nNothing was changed.",
-        lines.join("; ")
-    );
-    Ok(())
-}
-
-/// One guess would replace a conditional write that clients have read, and the other would drop acknowledged ones.
-fn refuse_to_guess_at_vouch(
-    survey: &Survey,
-    ledgers: &Ledgers,
-    shards: &[ShardId],
-) -> anyhow::Result<()> {
-    let lines = list_members(survey, ledgers, shards, |ledger, reports| {
-        ledger.gathering_in_doubt(reports).unwrap_or_default().1
-    });
-    ensure!(
-        lines.is_empty(),
-        "some copies missed a salvage or resume, and this folder cannot tell whether that was finished: {}.\n  \
-         If it was made from the right disks, run this again with --no-redo, which keeps what it chose.\n  \
-         If not, use --redo, which takes all that these copies have.\nNothing was changed.",
-        lines.join("; ")
-    );
-    Ok(())
-}
-
-/// Each line names some shards, and the members that were found in each of them.
-fn list_members(
-    survey: &Survey,
-    ledgers: &Ledgers,
-    shards: &[ShardId],
-    find: impl Fn(&Ledger, &[(NodeId, Report)]) -> Vec<NodeId>,
-) -> Vec<String> {
-    let found = shards
-        .iter()
-        .map(|&it| (it, find(&ledgers.shards()[usize::from(it)], &survey.reports(it))));
-    let groups = words::group(found.filter(|it| !it.1.is_empty())).into_iter();
-    groups
-        .map(|(nodes, shards)| {
-            format!("{} on {}", words::list("shard", shards), words::list("node", nodes))
-        })
-        .collect()
-}
-
-/// A stop leaves its state on a write quorum of disks, so a read quorum of true ones has one that matches.
+/// Returns how many shards have one.
 fn show_proven_losses(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> usize {
-    let ledger = |shard: ShardId| -> &Ledger { &ledgers.shards()[usize::from(shard)] };
-    let proven = shards.iter().filter(|&&it| ledger(it).lacks_stopped_state(&survey.reports(it)));
-    let stops =
-        Vec::from_iter(proven.map(|&it| (it, words::planned_stop(ledger(it).stopped_at()))));
-    for (stop, shards) in words::group(stops.iter().cloned()) {
-        println!(
-            "That is KNOWN TO BE FALSE for {}: no copy matches {stop}.\n\
-             Expect to lose acknowledged writes. One disk from that stop would let `{}` lose nothing,\n\
-             but after a salvage such a disk is overwritten when its node starts.",
-            words::list("shard", shards),
-            words::command("resume", &survey.roster.dir)
-        );
+    let proofs = Vec::from_iter(shards.iter().filter_map(|&shard| {
+        let ledger = &ledgers.shards()[usize::from(shard)];
+        let proof = match proof_of_loss(ledger, survey.membership(shard), &survey.copies(shard))? {
+            Loss::NoDiskMatchesStop => format!(
+                "no copy matches {}.\n\
+                 Expect to lose acknowledged writes. One disk from that stop would let `{}` lose nothing,\n\
+                 but after a salvage such a disk is overwritten when its node starts.",
+                words::planned_stop(ledger.stopped_at()),
+                words::command("resume", &survey.roster.dir)
+            ),
+            Loss::TooFewIntact(nodes) => format!(
+                "the copies on {} are blank, damaged,\n\
+                 or older than an epoch that they opened. Expect to lose acknowledged writes.",
+                words::list("node", nodes)
+            ),
+        };
+        Some((shard, proof))
+    }));
+    for (proof, shards) in words::group(proofs.iter().cloned()) {
+        println!("That is KNOWN TO BE FALSE for {}: {proof}", words::list("shard", shards));
     }
-    stops.len()
+    if !proofs.is_empty() {
+        println!("To salvage all the same takes --accept-loss.");
+    }
+    proofs.len()
 }
 
 fn show_copies(survey: &Survey, shards: &[ShardId]) {

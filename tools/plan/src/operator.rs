@@ -248,7 +248,12 @@ impl OperatorFolder {
         self.check_keys()?;
         let before = Manifest::load(&path, &self.authority)?.into_body();
         let mut manifest = before.clone();
+        manifest.set_epochs(before.epochs().into_owned());
         change(&mut manifest)?;
+        if !manifest.fits_in_a_frame() {
+            let reason = "the change is refused: the manifest would be too large to send";
+            return Err(Error::Request(reason.into()));
+        }
         manifest.serial = self.serial_after(before.serial);
         for shard in before.shard_ids() {
             let membership = manifest.membership(shard);

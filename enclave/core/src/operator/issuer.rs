@@ -15,12 +15,13 @@ pub struct Issuer {
     pub(super) unix_time: Micros,
     lead: Micros,
     random: u64,
+    floor: u64,
 }
 
 impl Issuer {
     /// `entropy` must be freshly drawn at random.
     pub fn new(unix_time: Micros, entropy: u64) -> Issuer {
-        Issuer { unix_time, lead: 0, random: entropy % (1 << RANDOM_BITS) }
+        Issuer { unix_time, lead: 0, random: entropy % (1 << RANDOM_BITS), floor: 0 }
     }
 
     /// Dates its numbers so far ahead of the clock.
@@ -28,9 +29,14 @@ impl Issuer {
         Issuer { lead, ..self }
     }
 
+    /// Issues only numbers above `floor`. Shards whose last ballots differ then get the same one, whatever the clock says.
+    pub fn above(self, floor: u64) -> Issuer {
+        Issuer { floor, ..self }
+    }
+
     /// `last` is the highest number of its kind that is known or in sight.
     pub fn after(self, last: u64) -> u64 {
-        self.lowest().max(last + 1) + self.random
+        self.lowest().max(last.max(self.floor) + 1) + self.random
     }
 
     fn lowest(self) -> u64 {

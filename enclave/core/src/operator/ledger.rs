@@ -6,10 +6,14 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::past::ShardPast;
+use super::salvage::Salvage;
 use super::{Goal, Issuer, Reports};
+use crate::legacy::{LAST_COUNTED_EPOCH, epoch_of_era};
 use crate::{
-    Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, Micros,
-    NodeId, Prefixes, Record, Removals, Report, Roll, ShardId, Standing, StoredRecord, Tag,
+    Cause, Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, Membership,
+    MembershipNumber, Micros, NodeId, Prefixes, Record, Report, Roll, ShardId, Standing,
+    StoredRecord, Tag,
 };
 
 /// A salvage's order carries every reset that is kept, and must fit in a frame. Past this, the oldest go.
@@ -35,7 +39,8 @@ pub enum Action {
         sources: Vec<NodeId>,
         lift_below: Option<Epoch>,
         resets: Vec<Record>,
-        removals: Removals,
+        /// The records that match each erasure are reset to plain tombstones in its epoch.
+        erased: Vec<(Epoch, Prefixes)>,
         /// In a salvage, the latest epoch that a source has served in, and the sources that have not.
         outdated: Option<(Epoch, Vec<NodeId>)>,
         /// A vouch may follow, so the disk must name this ballot. A stop has none, and may need no write at all.
@@ -60,7 +65,7 @@ pub struct Abandoned {
     pub salvages: Vec<Epoch>,
     /// No record or horizon is left in these.
     pub epochs: Vec<Range<Epoch>>,
-    /// A disk of these epochs loses a horizon of theirs, since it may lack keys that a later epoch has brought back.
+    /// A disk of these epochs loses a horizon of theirs, since it may lack keys that were lost and not deleted.
     pub horizons: Vec<Range<Epoch>>,
 }
 
@@ -97,22 +102,11 @@ pub struct Ledger {
     /// The same for an erasure.
     #[serde(default, skip_serializing_if = "Prefixes::is_empty")]
     pub(super) erasure: Prefixes,
-    /// The epoch that the last reset or erasure opened, unless only the era shows that.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    last_reset: Option<Epoch>,
-    /// The epochs that salvages opened, unless only the era shows the last.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    salvages: Option<Vec<Epoch>>,
-    /// The epochs from a salvage that may have lost keys, up to one that may have brought them back.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    mended: Vec<Range<Epoch>>,
-    /// The last reset of each key that has been put in force, oldest first. Every salvage adds them.
+    /// The last reset of each key that has been put in force, oldest first. A salvage adds those that its disks missed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     past_resets: Vec<StoredRecord>,
-    /// The gaps between the epochs that it has vouched for. A record in one is of a command that was cut
-    /// short, or of a history that a restore has left behind.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    skipped: Vec<Range<Epoch>>,
+    #[serde(default, skip_serializing_if = "ShardPast::is_shared")]
+    pub(super) past: ShardPast,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -172,14 +166,16 @@ impl Ledger {
 
     /// Takes up what another copy has ordered of a shard in which a read quorum serves.
     pub fn follow(&mut self, reports: Reports, is_clone_safe: bool) {
-        if reports.iter().any(|it| it.1.opened_epoch() > self.last_epoch()) {
+        let opened = reports.iter().map(|it| it.1.opened_epoch());
+        if opened.fold(self.past.last_opened(None), Epoch::max) > self.last_epoch() {
             self.catch_up(reports, is_clone_safe);
         }
+        self.past.extend_to(self.last_epoch(), self.era_began());
         self.ballot = reports.iter().map(|it| it.1.obeyed_ballot()).fold(self.ballot, Epoch::max);
     }
 
     /// Brings an old copy up to what the members show, and never back. It forgets the stop, the vouch
-    /// and the resets that it has, since each may have been carried out long ago or undone by a restore.
+    /// and any reset under way, since each may have been carried out long ago or undone by a restore.
     /// Whether the shard is safe against clones may have changed too, and the caller must find that out.
     pub fn catch_up(&mut self, reports: Reports, is_clone_safe: bool) {
         let highest =
@@ -187,86 +183,39 @@ impl Ledger {
         // No record is made under a ballot until the epochs before it have ended.
         let epoch = self
             .last_epoch()
+            .max(self.past.last_opened(None))
             .max(highest(Report::opened_epoch))
             .max(highest(|it| it.highest_epoch));
         let serving = reports.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
         let era = serving.map(|it| it.1.era).max().unwrap_or(0);
-        // Otherwise the other copy may have restored, or merged histories.
-        let is_same_era = self.vouch.as_ref().is_some_and(|it| it.era == era);
         let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era };
-        if !is_same_era && epoch > self.last_epoch() {
-            // It may have missed the mending of any salvage, and mistakes too.
-            let first = self.salvages().into_iter().find(|&it| it > FIRST_ERA);
-            let end = if era > 0 { era } else { highest(|it| it.disk_epoch) };
-            self.add_mended(first.unwrap_or(self.last_epoch() + 1)..end);
-        }
         *self = Ledger {
             ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot)),
             vouch: (epoch > 0).then_some(vouch),
             // The last may have been under way when the copy was made.
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
-            past_resets: if is_same_era { self.past_resets.clone() } else { Vec::new() },
-            skipped: if is_same_era { self.skipped.clone() } else { Vec::new() },
-            mended: self.mended.clone(),
+            past_resets: std::mem::take(&mut self.past_resets),
+            past: std::mem::take(&mut self.past),
             ..Ledger::default()
         };
+        self.past.extend_to(epoch, self.era_began());
+        let on_disks = highest(|it| it.disk_epoch);
+        self.past.extend_to(on_disks, on_disks);
     }
 
     /// Whether a member's newest records are of an epoch that another copy of the ledger opened, and that
     /// this one went on without. A salvage drops those.
     pub fn is_of_another_history(&self, report: &Report) -> bool {
-        let epoch = &report.highest_epoch;
-        self.skipped.iter().any(|it| it.contains(epoch)) && !self.unvouched.contains(epoch)
+        let epoch = report.highest_epoch;
+        let is_in_use =
+            self.epoch_of(report) > epoch && !self.past.has_skipped(self.epoch_of(report));
+        self.past.has_skipped(epoch) && !self.unvouched.contains(&epoch) && !is_in_use
     }
 
-    /// The latest epoch whose opening state some member is known to hold, and the others that hold anything.
-    /// `None` if there are no such others.
-    pub(super) fn outdated(&self, reports: Reports) -> Option<(Epoch, Vec<NodeId>)> {
-        let latest =
-            reports.iter().map(|it| it.1.disk_epoch).filter(|it| self.is_ours(it)).max()?;
-        let holds_any = |it: &Report| it.usage.registers > 0 || it.horizon_epoch > 0;
-        let others = reports.iter().filter(|(_, it)| it.disk_epoch != latest && holds_any(it));
-        Some((latest, Vec::from_iter(others.map(|it| it.0)))).filter(|it| !it.1.is_empty())
-    }
-
-    /// The members of which a salvage would pass over some records, though the last one may have missed those.
-    pub fn older_than_era(&self, reports: Reports) -> Vec<NodeId> {
-        let (era, outdated) = (self.vouch.as_ref().map_or(0, |it| it.era), self.outdated(reports));
-        let older = reports
-            .iter()
-            .filter(|it| it.1.disk_epoch.max(it.1.highest_epoch) < era)
-            .map(|it| it.0);
-        older.filter(|node| outdated.iter().any(|it| it.1.contains(node))).collect()
-    }
-
-    /// The epochs that all of these shards have gone on without.
-    pub fn skipped_by_all(ledgers: &[Ledger]) -> Vec<Range<Epoch>> {
-        let intersect = |ours: Vec<Range<Epoch>>, theirs: Vec<Range<Epoch>>| {
-            let pairs = ours.iter().flat_map(|one| theirs.iter().map(move |other| (one, other)));
-            pairs
-                .map(|(a, b)| a.start.max(b.start)..a.end.min(b.end))
-                .filter(|it| !it.is_empty())
-                .collect()
-        };
-        ledgers.iter().map(|it| it.skipped.clone()).reduce(intersect).unwrap_or_default()
-    }
-
-    /// For a ledger that has caught up, and is given what [`Self::skipped_by_all`] gave another copy.
-    pub fn learn_skipped(&mut self, skipped: &[Range<Epoch>]) {
-        for gap in skipped {
-            if !self.skipped.iter().any(|it| it.start <= gap.start && gap.end <= it.end) {
-                self.skipped.push(gap.clone());
-            }
-        }
-    }
-
-    /// On the operator's word, salvages take the records of all earlier histories from now on. The epoch
-    /// after a gap opened without those, and so counts as a salvage that lost them.
-    pub fn merge_histories(&mut self) {
-        let mut salvages = BTreeSet::from_iter(self.salvages());
-        salvages.extend(self.skipped.iter().map(|gap| gap.end));
-        self.salvages = Some(salvages.into_iter().collect());
-        self.skipped.clear();
+    /// On the operator's word, salvages take the records of all earlier histories from now on.
+    pub fn merge_histories(&mut self, reports: Reports) {
+        let epochs = reports.iter().flat_map(|(_, it)| [it.disk_epoch, it.highest_epoch]);
+        self.past.merge_histories(&Vec::from_iter(epochs));
     }
 
     /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
@@ -311,90 +260,75 @@ impl Ledger {
     }
 
     /// The last that was vouched for, or 0.
-    pub(super) fn last_epoch(&self) -> Epoch {
+    pub(crate) fn last_epoch(&self) -> Epoch {
         self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
     }
 
+    /// The last epoch that this member, or else some write quorum, is known to have stamped on its disk. 0 if none.
+    pub(super) fn last_stamped(&self, member: Option<NodeId>) -> Epoch {
+        let took_part =
+            |it: &&Vouch| member.is_none_or(|node| it.members.iter().any(|it| it.0 == node));
+        let last = self.vouch.as_ref().filter(took_part).map(|_| self.last_opened());
+        last.filter(|&it| it > LAST_COUNTED_EPOCH).unwrap_or_else(|| self.past.last_opened(member))
+    }
+
+    /// The last epoch whose opening state this member holds. Its vouch may never have arrived.
+    pub(super) fn epoch_of(&self, report: &Report) -> Epoch {
+        let gathered = report.last_gathering();
+        if gathered == self.last_opened() { gathered } else { report.disk_epoch }
+    }
+
+    /// Without an era, the vouch's epoch is only a guess from the disks, and may be of a command that was cut short.
+    fn last_opened(&self) -> Epoch {
+        let vouch = self.vouch.as_ref().filter(|it| it.era != 0);
+        vouch.map_or_else(|| self.past.last_opened(None), |it| it.epoch)
+    }
+
     /// Only a salvage could take a record of a skipped epoch for true.
-    pub(super) fn fence(&self, goal: Goal, superseded: Option<Range<Epoch>>) -> Action {
-        let mut abandoned = Abandoned { salvages: self.unvouched.clone(), ..Abandoned::default() };
-        if goal == Goal::Salvage {
-            abandoned.epochs = self.skipped.clone();
-            abandoned.horizons = self.mended.iter().cloned().chain(superseded).collect();
-        }
-        // Without an era, the epoch is only a guess from the disks, and may be of a command that was cut short.
-        let opened = self.vouch.as_ref().filter(|it| it.era != 0).map_or(0, |it| it.epoch);
-        Action::Fence { opened, abandoned }
+    pub(super) fn fence(&self, salvage: Option<&Salvage>, member: NodeId) -> Action {
+        let abandoned = salvage.map(|it| it.abandoned_by(member)).unwrap_or_default();
+        let abandoned = Abandoned { salvages: self.unvouched.clone(), ..abandoned };
+        Action::Fence { opened: self.last_opened(), abandoned }
     }
 
     /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.
-    pub(super) fn resets(&self, goal: Goal, ballot: Epoch) -> Vec<Record> {
-        let past = self.past_resets.iter().filter(|_| goal == Goal::Salvage);
+    pub(super) fn resets(&self, salvage: Option<&Salvage>, ballot: Epoch) -> Vec<Record> {
+        let was_missed =
+            |epoch| salvage.is_some_and(|it| epoch > it.latest) && !self.past.has_skipped(epoch);
+        let past = self.past_resets.iter().filter(|it| was_missed(it.0.tag().epoch));
         past.map(|it| it.0.clone()).chain(self.pending_reset(ballot)).collect()
     }
 
-    pub(super) fn removals(&self, doubted_after: Option<Epoch>) -> Removals {
-        Removals { erased: self.erasure.clone(), last_reset: self.last_reset(), doubted_after }
+    /// Whether the disks have missed a reset or an erasure that this ledger cannot repeat. A lift would put the
+    /// versions that it removed above the writes that followed it, and no later salvage could mend that.
+    pub(super) fn lacks_a_reset(&self, salvage: &Salvage) -> bool {
+        let is_kept = |epoch| self.past_resets.iter().any(|it| it.0.tag().epoch == epoch);
+        !self.past.other_resets_after(salvage.latest).all(is_kept)
     }
 
-    fn last_reset(&self) -> Epoch {
-        self.last_reset.unwrap_or(self.era_began())
+    pub(super) fn erasures(
+        &self,
+        salvage: Option<&Salvage>,
+        ballot: Epoch,
+    ) -> Vec<(Epoch, Prefixes)> {
+        let mut erased = salvage.map_or(Vec::new(), |it| self.past.erasures_after(it.earliest()));
+        erased.extend((!self.erasure.is_empty()).then(|| (ballot, self.erasure.clone())));
+        erased
     }
 
-    fn era_began(&self) -> Epoch {
-        self.vouch.as_ref().map_or(0, |it| if it.era == 0 { it.epoch } else { it.era })
-    }
-
-    fn salvages(&self) -> Vec<Epoch> {
-        self.salvages.clone().unwrap_or_else(|| vec![self.era_began()])
-    }
-
-    /// The first salvage since this member's records, which may have lost them. A horizon of that epoch or
-    /// a later one cannot say whether a key that only this member has was deleted.
-    pub(super) fn salvage_since(&self, report: &Report) -> Option<Epoch> {
-        let epoch = if report.disk_epoch > 0 { report.disk_epoch } else { report.highest_epoch };
-        self.salvages().into_iter().find(|&it| it > epoch && report.usage.registers > 0)
-    }
-
-    /// For a salvage that is redone, and so believes old disks: the epochs of those that missed a stop or a reset
-    /// which another disk saw. That may have completed a write below their horizons.
-    pub(super) fn superseded(&self, reports: Reports) -> Option<Range<Epoch>> {
-        let epochs =
-            reports.iter().map(|it| it.1.disk_epoch).filter(|it| *it > 0 && self.is_ours(it));
-        let oldest = epochs.clone().min()?;
-        let salvage = self.salvages().into_iter().find(|&it| it > oldest);
-        Some(oldest..epochs.filter(|&it| salvage.is_none_or(|salvage| it < salvage)).max()?)
-    }
-
-    /// A salvage has taken records from before the `missed` one, and gone by no horizon after this epoch's.
-    pub(super) fn note_mending(&mut self, missed: Epoch, horizon_epoch: Epoch, ballot: Epoch) {
-        let first = self.salvages().into_iter().find(|&it| it >= missed && it > horizon_epoch);
-        self.add_mended(first.unwrap_or(ballot)..ballot);
-    }
-
-    fn add_mended(&mut self, epochs: Range<Epoch>) {
-        self.mended.extend((!epochs.is_empty()).then_some(epochs));
-    }
-
-    fn is_ours(&self, epoch: &Epoch) -> bool {
-        !self.skipped.iter().any(|it| it.contains(epoch))
-    }
-
-    /// The members from before a salvage, if another has a horizon from after it.
-    pub fn at_odds_with_salvage(&self, reports: Reports) -> Vec<NodeId> {
-        let horizon = reports.iter().map(|it| it.1.horizon_epoch).max().unwrap_or(0);
-        let is_at_odds = |it: &Report| self.salvage_since(it).is_some_and(|it| it <= horizon);
-        reports.iter().filter(|it| is_at_odds(&it.1)).map(|it| it.0).collect()
+    /// No salvage or reset has opened a later epoch.
+    pub(crate) fn era_began(&self) -> Epoch {
+        self.vouch.as_ref().map_or(0, |it| epoch_of_era(it.era, it.epoch))
     }
 
     /// For a copy that has caught up from halted members: a gathering that some disks have finished, if it
     /// cannot tell whether that was vouched for. With it come the members that hold something and missed it.
     pub fn gathering_in_doubt(&self, reports: Reports) -> Option<(Epoch, Vec<NodeId>)> {
         self.vouch.as_ref().filter(|it| it.era == 0)?;
-        let ballot =
-            reports.iter().map(|it| it.1.last_gathering()).filter(|it| self.is_ours(it)).max()?;
+        let gatherings = reports.iter().map(|it| it.1.last_gathering());
+        let ballot = gatherings.filter(|&it| !self.past.has_skipped(it)).max()?;
         let is_in_doubt =
-            ballot >= self.last_epoch() && reports.iter().all(|it| it.1.disk_epoch != ballot);
+            ballot >= self.last_epoch() && reports.iter().all(|it| self.epoch_of(&it.1) != ballot);
         let missed = reports
             .iter()
             .filter(|(_, it)| it.last_gathering() != ballot && it.usage.registers > 0);
@@ -408,6 +342,7 @@ impl Ledger {
             self.gathering_in_doubt(reports).zip(self.vouch.as_mut())
         {
             (vouch.epoch, vouch.era) = (ballot, ballot);
+            self.past.extend_to(ballot, ballot);
         }
     }
 
@@ -429,14 +364,28 @@ impl Ledger {
         }
     }
 
-    pub(super) fn record_vouch(&mut self, vouch: Vouch) {
+    pub(super) fn record_vouch(
+        &mut self,
+        vouch: Vouch,
+        membership: &Membership,
+        salvage: Option<&Salvage>,
+    ) {
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         (self.stopped, self.readmitted) = (None, Roll::default());
-        self.last_reset = Some(if self.is_resetting() { vouch.epoch } else { self.last_reset() });
-        let salvage = Some(vouch.epoch).filter(|it| self.unvouched.contains(it));
-        self.salvages = Some(self.salvages().into_iter().chain(salvage).collect());
+        let mut absent = BTreeSet::from_iter(membership.members().iter().copied());
+        absent.retain(|node| vouch.members.iter().all(|it| it.0 != *node));
+        if let Some(salvage) = salvage {
+            self.past.extend_to(salvage.latest, salvage.latest);
+            self.past.record(vouch.epoch, salvage.cause(self.last_epoch()), absent.clone());
+        }
+        if self.is_resetting() {
+            self.past.record(vouch.epoch, Cause::Reset, absent);
+        } else if salvage.is_none() {
+            self.past.record(vouch.epoch, Cause::Resume, absent);
+        }
         let erased = std::mem::take(&mut self.erasure);
         self.past_resets.retain(|it| !erased.matches(it.0.key()));
+        self.past.record_erasure(vouch.epoch, erased);
         if let Some(reset) = self.pending_reset(vouch.epoch) {
             self.reset = None;
             self.past_resets.retain(|it| it.0.key() != reset.key());
@@ -448,8 +397,6 @@ impl Ledger {
             }
         }
         self.unvouched.retain(|&ballot| ballot != vouch.epoch);
-        let gap = self.last_epoch() + 1..vouch.epoch;
-        self.skipped.extend((!gap.is_empty()).then_some(gap));
         self.vouch = Some(vouch);
     }
 

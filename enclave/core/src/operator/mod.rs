@@ -12,23 +12,29 @@
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
+mod disputes;
 mod equals;
 mod issuer;
 mod laggards;
 mod ledger;
 mod links;
 mod mover;
+mod objections;
+mod past;
 mod readmission;
+mod salvage;
 mod unsteady;
 mod wait;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 pub use self::issuer::{Issuer, date_of};
 use self::ledger::Vouch;
 pub use self::ledger::{Abandoned, Action, Ledger, Order};
 pub use self::mover::{MoveStep, Mover};
+pub use self::objections::{Loss, Objection, SalvageChoices, proof_of_loss};
+pub use self::past::Past;
+use self::salvage::Salvage;
 pub use self::wait::LATE_MEMBER_WAIT;
 use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
 use crate::StoredRecord;
@@ -137,13 +143,9 @@ struct Attempt {
     sources: Option<Vec<NodeId>>,
     /// The members that gather from a replica that is equal to the source, each with that replica.
     stand_ins: Vec<(NodeId, NodeId)>,
-    outdated: Option<(Epoch, Vec<NodeId>)>,
+    salvage: Option<Salvage>,
     /// A salvage first tries to do without. See [`Ledger::has_unmixed_member`].
     lifts: bool,
-    /// The first salvage that some member's disk missed.
-    missed_salvage: Option<Epoch>,
-    /// See [`Ledger::superseded`].
-    superseded: Option<Range<Epoch>>,
     /// How many of the lossy links were known when it began.
     earlier_losses: usize,
     silent: Stopwatch,
@@ -373,7 +375,8 @@ impl Procedure {
         self.attempt = Some(Attempt {
             ballot: ledger.next_ballot(self.issuer),
             members,
-            superseded: ledger.superseded(&connected).filter(|_| self.is_redone),
+            salvage: (self.goal == Goal::Salvage)
+                .then(|| Salvage::new(ledger, &self.membership, &connected, self.is_redone)),
             earlier_losses: self.lossy_links.len(),
             ..Attempt::default()
         });
@@ -451,27 +454,23 @@ impl Procedure {
             if let Some(&[source]) = attempt.sources.as_deref() {
                 attempt.stand_ins = self.stand_ins(ledger, source, &present);
             }
-            attempt.outdated =
-                ledger.outdated(&present).filter(|_| self.goal == Goal::Salvage && !self.is_redone);
             attempt.lifts |= !ledger.has_unmixed_member(&present);
-            let missed = present.iter().filter_map(|it| ledger.salvage_since(&it.1));
-            attempt.missed_salvage = missed.chain(attempt.missed_salvage).min();
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
-        let below = if attempt.lifts { ledger.highest_possible_epoch() } else { 0 };
-        let lift_below = (self.goal == Goal::Salvage).then_some(below);
-        let resets = ledger.resets(self.goal, attempt.ballot);
-        let mistake = attempt.missed_salvage.filter(|_| self.is_redone);
+        let salvage = attempt.salvage.as_ref();
+        let lifts = |salvage| attempt.lifts && !ledger.lacks_a_reset(salvage);
+        let lift_below =
+            salvage.map(|it| if lifts(it) { ledger.highest_possible_epoch() } else { 0 });
         let gather = |sources| Action::Gather {
             sources,
             lift_below,
-            resets: resets.clone(),
-            removals: ledger.removals(mistake.map(|it| it - 1)),
-            outdated: attempt.outdated.clone(),
+            resets: ledger.resets(salvage, attempt.ballot),
+            erased: ledger.erasures(salvage, attempt.ballot),
+            outdated: salvage.and_then(Salvage::outdated),
             may_open: self.goal != Goal::Stop,
         };
-        let fence = || ledger.fence(self.goal, attempt.superseded.clone());
         let order = |&member: &(NodeId, Incarnation)| {
+            let fence = || ledger.fence(salvage, member.0);
             let action = attempt.sources_of(member.0).map_or_else(fence, gather);
             self.orders(&[member], attempt.ballot, &action)
         };
@@ -515,12 +514,10 @@ impl Procedure {
             self.attempt = Some(Attempt { ballot, sources: None, lifts: true, ..attempt });
             return Ok(Step::Send(Vec::new()));
         }
-        if let (Goal::Salvage, Some(missed)) = (self.goal, attempt.missed_salvage) {
-            ledger.note_mending(missed, members[0].1.horizon_epoch, attempt.ballot);
-        }
         let era = ledger.next_era(self.goal, attempt.ballot);
         let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
-        ledger.record_vouch(Vouch { epoch, members: attempt.members, digest, is_clone_safe, era });
+        let vouch = Vouch { epoch, members: attempt.members, digest, is_clone_safe, era };
+        ledger.record_vouch(vouch, &self.membership, attempt.salvage.as_ref());
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
     }

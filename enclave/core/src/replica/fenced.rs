@@ -12,8 +12,7 @@ use crate::log::UNMIXED;
 use crate::table::Table;
 use crate::timing::{BRIEF_WAIT, DEADLINE};
 use crate::{
-    Abandoned, Digest, Epoch, Log, Micros, NodeId, Prefixes, Record, Removals, ShardId, Source,
-    Standing,
+    Abandoned, Digest, Epoch, Log, Micros, NodeId, Prefixes, Record, ShardId, Source, Standing,
 };
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -56,7 +55,7 @@ enum Stage {
         sources: Vec<NodeId>,
         lift_below: Option<Epoch>,
         resets: Vec<Record>,
-        erased: Prefixes,
+        erased: Vec<(Epoch, Prefixes)>,
         transfer: Option<Transfer>,
         failures: u32,
         /// How often it has put off a slow source for another.
@@ -69,7 +68,7 @@ enum Stage {
         rivals: Option<Box<Rivals>>,
     },
     /// From this position on. A salvage then lifts the records of the epochs below the last figure.
-    Erasing(Prefixes, u64, Option<Epoch>),
+    Erasing(Vec<(Epoch, Prefixes)>, u64, Option<Epoch>),
     /// The records of the epochs below this, from this position on.
     Lifting(Epoch, u64),
     Flushing,
@@ -197,7 +196,7 @@ impl Fenced {
         sources: &[NodeId],
         lift_below: Option<Epoch>,
         resets: Vec<Record>,
-        removals: &Removals,
+        erased: Vec<(Epoch, Prefixes)>,
         outdated: Option<&(Epoch, Vec<NodeId>)>,
     ) {
         if !matches!(self.stage, Stage::Idle) {
@@ -208,9 +207,8 @@ impl Fenced {
         }
         let is_source = sources.contains(&me.node);
         let is_current = |node: &NodeId| outdated.is_none_or(|(_, nodes)| !nodes.contains(node));
-        self.is_erasing = !removals.erased.is_empty();
-        let is_doubted = |after| self.rebuild.cached().horizon().epoch > after;
-        if !is_current(&me.node) || removals.doubted_after.is_some_and(is_doubted) {
+        self.is_erasing = erased.iter().any(|it| it.0 == self.ballot);
+        if !is_current(&me.node) {
             self.rebuild.doubt_horizon();
         }
         if is_source && is_current(&me.node) {
@@ -223,15 +221,14 @@ impl Fenced {
         }
         let mut sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
         let latest = outdated.map(|&(latest, _)| latest);
-        let rivals = lift_below
-            .map(|_| Rivals::new(sources.clone(), latest, removals, &self.rebuild).into());
+        let rivals = lift_below.map(|_| Rivals::new(sources.clone(), latest, &self.rebuild).into());
         sources.retain(is_current);
         let (transfer, failures, departures, fewest_left) = (None, 0, 0, u128::MAX);
         self.stage = Stage::Gathering {
             sources,
             lift_below,
             resets,
-            erased: removals.erased.clone(),
+            erased,
             transfer,
             failures,
             departures,
@@ -353,7 +350,7 @@ impl Fenced {
         if let Stage::Erasing(erased, from, lift_below) = &mut self.stage
             && (erased.is_empty() || !context.must_wait)
         {
-            match (self.rebuild.erase(erased, self.ballot, *from, shard, log), *lift_below) {
+            match (self.rebuild.erase(erased, *from, shard, log), *lift_below) {
                 (Some(next), _) => (*from, self.progress) = (next, self.progress.saturating_add(1)),
                 (None, Some(below)) => self.stage = Stage::Lifting(below, 0),
                 (None, None) => self.stage = self.begin_flush(shard, log),

@@ -28,6 +28,7 @@ mod range_set;
 mod rebuild;
 mod recovering;
 mod rest;
+mod retention;
 mod revoked;
 mod rivals;
 mod serving;
@@ -75,6 +76,8 @@ pub struct Replica {
     may_have_missed_moves: bool,
     /// See [`Replica::set_early`].
     is_early: bool,
+    /// See [`Replica::set_salvaged_at`].
+    salvaged_at: Option<Micros>,
     state: State,
 }
 
@@ -110,6 +113,7 @@ struct Context<'a> {
     now: Micros,
     /// No page may be asked for now.
     must_wait: bool,
+    salvaged_at: Option<Micros>,
     unique: &'a mut Unique,
     log: &'a dyn Log,
     out: &'a mut dyn Outbox,
@@ -136,6 +140,7 @@ impl Replica {
             successors: None,
             may_have_missed_moves: false,
             is_early: false,
+            salvaged_at: None,
             state,
         }
     }
@@ -396,6 +401,7 @@ impl Replica {
             membership: &self.membership,
             now,
             must_wait: must_wait || log.is_backlogged(),
+            salvaged_at: self.salvaged_at,
             unique: &mut self.unique,
             log,
             out,
@@ -465,7 +471,7 @@ impl Replica {
             }
             // A gathering may take tombstones off the disk, and the operator takes its end for proof that the disk is whole.
             (
-                Action::Gather { sources, lift_below, resets, removals, outdated, may_open },
+                Action::Gather { sources, lift_below, resets, erased, outdated, may_open },
                 State::Fenced(fenced),
             ) if fenced.ballot() == order.ballot && !log.is_behind(self.me.shard) => {
                 fenced.may_open = *may_open;
@@ -474,7 +480,7 @@ impl Replica {
                     sources,
                     *lift_below,
                     resets.clone(),
-                    removals,
+                    erased.clone(),
                     outdated.as_ref(),
                 );
             }
@@ -771,7 +777,16 @@ impl Replica {
             return false;
         }
         let (me, membership, unique) = (self.me, &*self.membership, &mut self.unique);
-        let context = &mut Context { me, membership, now, must_wait: false, unique, log, out };
+        let context = &mut Context {
+            me,
+            membership,
+            now,
+            must_wait: false,
+            salvaged_at: None,
+            unique,
+            log,
+            out,
+        };
         Successors::poll(&mut self.successors, serving_peers(peers), context)
     }
 

@@ -147,21 +147,22 @@ impl Rebuild {
         })
     }
 
-    /// Replaces each proven register that matches by a plain tombstone in `ballot`, as a reset would. It takes
-    /// turns as a lift does.
+    /// Replaces each proven register that an erasure matches by a plain tombstone in its epoch, as a reset would.
+    /// A later record outranks that. It takes turns as a lift does.
     pub fn erase(
         &mut self,
-        prefixes: &Prefixes,
-        ballot: Epoch,
+        erasures: &[(Epoch, Prefixes)],
         from: u64,
         shard: ShardId,
         log: &dyn Log,
     ) -> Option<u64> {
-        (!prefixes.is_empty()).then_some(())?;
+        (!erasures.is_empty()).then_some(())?;
         take_turn(self.settings(), from, |from| {
             let (range, work) = next_step(from, &self.proven, &[]);
-            let erased = self.proven.range(range).filter(|it| prefixes.matches(it.key()));
-            let tombstones = erased.map(|it| Record::tombstone(it.key(), Tag::of_reset(ballot, 0)));
+            let tombstones = self.proven.range(range).filter_map(|it| {
+                let (epoch, _) = erasures.iter().rfind(|(_, erased)| erased.matches(it.key()))?;
+                Some(Record::tombstone(it.key(), Tag::of_reset(*epoch, 0)))
+            });
             for tombstone in Vec::from_iter(tombstones) {
                 self.learn(&tombstone, true, shard, log);
             }

@@ -10,26 +10,20 @@
 //! may have lifted that one, so the looks go on until one finds nothing. What is left has no rival, so
 //! a source that has finished leads to the same state as one that has not.
 //!
-//! Sources from before the latest epoch in sight stay out of the union, and supply only rivals. A vouch has
-//! chosen among the changes that they have, and one that it did not see must not replace the winner.
-//! A horizon buries no version either, unless a reset or an erasure may have removed that.
+//! Sources that have not opened the latest epoch in sight stay out of the union. They supply only the records
+//! of that epoch or later, and the values of bare tags.
 
 use super::rebuild::{Rebuild, next_step, take_turn};
 use super::transfer::Target;
 use crate::register::Register;
 use crate::table::Table;
-use crate::{
-    Epoch, HashRange, Key, Limits, Log, NodeId, Parts, Proposal, Record, Removals, ShardId, Tag,
-};
+use crate::{Epoch, HashRange, Key, Limits, Log, NodeId, Parts, Record, ShardId, Tag};
 
 #[derive(Clone, Hash)]
 pub(super) struct Rivals {
     sources: Vec<NodeId>,
     /// The latest epoch that a source has served in, unless they all have.
     latest: Option<Epoch>,
-    /// As in [`Removals`].
-    last_reset: Epoch,
-    doubted_after: Option<Epoch>,
     /// The part of the union that stays off the disk until the last look has ended. It would take the
     /// place of a higher version there, which a salvage that was cut short would then have destroyed.
     held_back: Table,
@@ -56,17 +50,10 @@ pub(super) struct Look<'a> {
 }
 
 impl Rivals {
-    pub fn new(
-        sources: Vec<NodeId>,
-        latest: Option<Epoch>,
-        removals: &Removals,
-        rebuild: &Rebuild,
-    ) -> Rivals {
+    pub fn new(sources: Vec<NodeId>, latest: Option<Epoch>, rebuild: &Rebuild) -> Rivals {
         Rivals {
             sources,
             latest,
-            last_reset: removals.last_reset,
-            doubted_after: removals.doubted_after,
             held_back: Table::new(rebuild.proven().settings()),
             found: None,
             judging: Some(0),
@@ -165,16 +152,8 @@ impl Look<'_> {
     fn is_rival(&self, key: &[u8], rank @ (tag, _): (Tag, bool)) -> bool {
         let best = self.best(key);
         let held @ (in_force, _) = best.as_ref().map_or((self.horizon(), true), |it| it.rank());
-        if let Some(latest) = self.rivals.latest.filter(|_| rank > held) {
-            // A tombstone at a horizon is nobody's write, and counts no more than that horizon.
-            let is_blind = !Proposal::of(tag, 0).is_of_a_change() && !tag.is_horizon();
-            return is_blind
-                || tag.epoch >= latest
-                || tag.version > in_force.version
-                || tag == in_force;
-        }
-        if self.rivals.latest.is_some() && in_force.is_horizon() {
-            return tag.version > 0 && tag.epoch >= self.rivals.last_reset;
+        if let Some(latest) = self.rivals.latest {
+            return rank > held && (tag.epoch >= latest || tag == in_force);
         }
         let best =
             best.filter(|it| it.packed().is_lifted() && it.newest_tag().version < tag.version);
@@ -202,9 +181,8 @@ impl Target for Look<'_> {
         self.rebuild.confirm(range, except);
     }
 
-    fn believes(&self, horizon: Tag) -> bool {
+    fn believes_horizons(&self) -> bool {
         self.rivals.found.is_none()
-            && self.rivals.doubted_after.is_none_or(|it| horizon.epoch <= it)
     }
 
     fn take_horizon(&mut self, horizon: Tag, shard: ShardId, log: &dyn Log) {

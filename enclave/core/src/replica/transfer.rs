@@ -46,7 +46,7 @@ pub(super) trait Target {
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log);
 
     /// Whether a peer's horizon counts.
-    fn believes(&self, _horizon: Tag) -> bool {
+    fn believes_horizons(&self) -> bool {
         true
     }
 
@@ -164,7 +164,7 @@ impl Transfer {
 
     /// The peer's, if it has one that counts.
     fn horizon(&self, target: &impl Target) -> Option<Tag> {
-        Some(self.peer_horizon).filter(|&it| it != Tag::NONE && target.believes(it))
+        Some(self.peer_horizon).filter(|&it| it != Tag::NONE && target.believes_horizons())
     }
 
     fn compare_parts(

@@ -30,7 +30,7 @@ fn gathering(own: &[Record], theirs: &[Record]) -> (Rig, [(NodeId, Rig); 1]) {
             sources: vec![ME, 1],
             lift_below: None,
             resets: Vec::new(),
-            removals: Default::default(),
+            erased: Default::default(),
             outdated: None,
             may_open: true,
         },

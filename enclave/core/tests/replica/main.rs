@@ -96,7 +96,7 @@ impl Rig {
                 sources: vec![node],
                 lift_below: None,
                 resets: Vec::new(),
-                removals: Default::default(),
+                erased: Default::default(),
                 outdated: None,
                 may_open: true,
             },

@@ -154,7 +154,7 @@ fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
             sources: vec![1, 2],
             lift_below: None,
             resets: Vec::new(),
-            removals: Default::default(),
+            erased: Default::default(),
             outdated: None,
             may_open: true,
         },

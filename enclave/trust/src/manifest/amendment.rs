@@ -5,7 +5,7 @@
 //! signature on that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, NodeId, ShardId};
+use pawl_core::{Electorate, EpochLog, NodeId, ShardId};
 
 use super::written::Shard;
 use super::{Manifest, Member, positions_of};
@@ -17,6 +17,8 @@ pub struct Amendment {
     pub serial: u64,
     history: u64,
     /// If it has changed.
+    epochs: Option<EpochLog>,
+    /// The same.
     electorate: Option<Option<Electorate>>,
     /// Those that have changed, and then those that have been added.
     nodes: Vec<(NodeId, Member)>,
@@ -37,6 +39,7 @@ impl Amendment {
         fits.then(|| Amendment {
             serial: after.serial,
             history: after.history,
+            epochs: (after.epochs != before.epochs).then(|| after.epochs.clone()),
             electorate: (after.electorate != before.electorate).then(|| after.electorate.clone()),
             nodes: changed(&before.nodes, &after.nodes, Member::clone),
             shards: changed(&before.memberships, &after.memberships, Shard::of),
@@ -47,6 +50,9 @@ impl Amendment {
     /// The result has yet to be verified, which fails if `before` was the wrong manifest.
     pub fn apply(&self, before: &Manifest) -> Option<Signed<Manifest>> {
         let mut after = Manifest { serial: self.serial, history: self.history, ..before.clone() };
+        if let Some(epochs) = &self.epochs {
+            after.epochs.clone_from(epochs);
+        }
         if let Some(electorate) = &self.electorate {
             after.electorate.clone_from(electorate);
         }

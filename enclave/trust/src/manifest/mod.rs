@@ -4,10 +4,13 @@
 mod amendment;
 pub(crate) mod written;
 
-use std::{collections::HashMap, ops::Range, path::Path};
+use std::{borrow::Cow, collections::HashMap, ops::Range, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, Epoch, Membership, NodeId, QuorumRule, RackId, ShardId, Side};
+use pawl_core::legacy::log_of_manifest;
+use pawl_core::{
+    Electorate, Epoch, EpochLog, Membership, NodeId, QuorumRule, RackId, ShardId, Side,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::legacy::manifest::{Format1, Format2};
@@ -20,7 +23,9 @@ use written::Written;
 
 /// One for each Redis Cluster slot.
 pub const MAX_SHARDS: usize = 16384;
-const FORMAT: u32 = 3;
+/// Of a manifest as it is sent. It leaves room in a frame.
+pub const MAX_MANIFEST_BYTES: usize = 7 << 20;
+const FORMAT: u32 = 4;
 /// A shard of the most members takes under 2 KiB while it moves, and all may move at once.
 const MAX_FILE_BYTES: u64 = MAX_SHARDS as u64 * (4 << 10);
 
@@ -33,8 +38,10 @@ pub struct Manifest {
     pub serial: u64,
     /// Issued anew whenever the operator puts shards into service from their disks, which may be a restore.
     pub history: u64,
-    /// The epochs that every shard has gone on without, for copies of the operator's folder that missed it.
-    pub skipped_epochs: Vec<Range<Epoch>>,
+    /// For copies of the operator's folder that have missed some.
+    epochs: EpochLog,
+    /// Format 3 had these in its place. They are kept because the signature covers them.
+    skipped_epochs: Vec<Range<Epoch>>,
     /// Whether clients may connect with neither TLS nor a password.
     pub insecure_clients: bool,
     /// The longest round trip between two sites, as the plan states it, or 0. It never changes.
@@ -120,6 +127,7 @@ impl Manifest {
             cluster,
             serial: 0,
             history: 0,
+            epochs: EpochLog::default(),
             skipped_epochs: Vec::new(),
             insecure_clients,
             round_trip_ms: 0,
@@ -130,6 +138,22 @@ impl Manifest {
             memberships: memberships(shards, &positions_of(&nodes))?,
             nodes,
         })
+    }
+
+    pub fn epochs(&self) -> Cow<'_, EpochLog> {
+        match &self.skipped_epochs[..] {
+            [] => Cow::Borrowed(&self.epochs),
+            skipped => Cow::Owned(log_of_manifest(skipped, self.memberships.len())),
+        }
+    }
+
+    pub fn set_epochs(&mut self, epochs: EpochLog) {
+        (self.epochs, self.skipped_epochs) = (epochs, Vec::new());
+    }
+
+    /// Release 0.4 could sign one that does not.
+    pub fn fits_in_a_frame(&self) -> bool {
+        borsh::object_length(self).is_ok_and(|bytes| bytes <= MAX_MANIFEST_BYTES)
     }
 
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -4,7 +4,9 @@ use std::io::{self, Read};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, Epoch, Membership, MembershipNumber, MoveStage, RackId, Side};
+use pawl_core::{
+    Electorate, Epoch, EpochLog, Membership, MembershipNumber, MoveStage, RackId, Side,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Manifest, Member, Position, ShardEntry, SpareKeys, for_each_shard, positions_of};
@@ -12,14 +14,20 @@ use crate::legacy::manifest::Format2;
 use crate::{ClusterId, PublicKey};
 
 /// Comes first in the signed bytes, where format 2 has the cluster's random name.
-const MARK: [u8; 16] = *b"pawl manifest 3\n";
+const MARK: [u8; 16] = *b"pawl manifest 4\n";
+/// The same for a manifest with no log of epochs.
+const MARK_3: [u8; 16] = *b"pawl manifest 3\n";
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Written {
     pub(crate) cluster: ClusterId,
     pub(crate) serial: u64,
     pub(crate) history: u64,
+    /// The signed bytes have it last, if at all.
     #[serde(default)]
+    #[borsh(skip)]
+    pub(crate) epochs: EpochLog,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) skipped_epochs: Vec<Range<Epoch>>,
     pub(crate) insecure_clients: bool,
     #[serde(default)]
@@ -114,6 +122,7 @@ impl From<Manifest> for Written {
             cluster: manifest.cluster,
             serial: manifest.serial,
             history: manifest.history,
+            epochs: manifest.epochs,
             skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
             round_trip_ms: manifest.round_trip_ms,
@@ -136,6 +145,7 @@ impl TryFrom<Written> for Manifest {
             cluster: written.cluster,
             serial: written.serial,
             history: written.history,
+            epochs: written.epochs,
             skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
             round_trip_ms: written.round_trip_ms,
@@ -150,13 +160,16 @@ impl TryFrom<Written> for Manifest {
 }
 
 /// The signature covers what the file says, so it outlives changes to how peers send a membership.
-/// One that fits format 2 has that format's bytes, so that nodes can pass on what an earlier release signed.
+/// One that fits format 2 or 3 has that format's bytes, so that nodes can pass on what an earlier release signed.
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let written = Written::from(self.clone());
         match Format2::of(&written) {
             Some(old) => borsh::to_writer(writer, &old),
-            None => borsh::to_writer(writer, &(MARK, written)),
+            None if self.epochs.openings().is_empty() => {
+                borsh::to_writer(writer, &(MARK_3, written))
+            }
+            None => borsh::to_writer(writer, &(MARK, written, &self.epochs)),
         }
     }
 }
@@ -164,7 +177,11 @@ impl BorshSerialize for Manifest {
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Manifest> {
         let written = match <[u8; 16]>::deserialize_reader(reader)? {
-            MARK => Written::deserialize_reader(reader)?,
+            MARK => {
+                let (written, epochs) = BorshDeserialize::deserialize_reader(reader)?;
+                Written { epochs, ..written }
+            }
+            MARK_3 => Written::deserialize_reader(reader)?,
             name => Format2::deserialize_reader(&mut name.chain(reader))?.into(),
         };
         written

@@ -15,8 +15,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Confirmation, Electorate, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Page,
-    PasswordId, Pull, Report, Request, Settings, ShardState, Standing, Tag,
+    Confirmation, Electorate, Issuer, Ledger, Membership, MembershipNumber, Message, Micros,
+    NodeId, Page, PasswordId, Pull, Report, Request, Settings, ShardState, Standing, Tag,
 };
 
 use self::clients::Client;
@@ -58,6 +58,8 @@ pub struct Script {
     pub is_clone_safe: bool,
     /// In each pair, the first node cannot call the second.
     pub cuts: Vec<(NodeId, NodeId)>,
+    /// Procedures take their ballots from this, if it is set, as the shards of one command do.
+    pub shared_issuer: Option<Issuer>,
     electorate: Option<Electorate>,
     /// The operator's latest.
     settings: Arc<Settings>,
@@ -119,6 +121,7 @@ impl Script {
             after: None,
             is_clone_safe: false,
             cuts: Vec::new(),
+            shared_issuer: None,
             electorate: None,
             replaced: Vec::new(),
             saved: vec![0; count],

@@ -1,8 +1,8 @@
 //! A script's operator.
 
 use pawl_core::{
-    Goal, Issuer, Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Procedure,
-    QuorumRule, RackId, Revival, Step, find_revivals,
+    Goal, Issuer, Membership, Message, Micros, NodeId, Objection, Order, Outbox, PasswordId,
+    Procedure, QuorumRule, RackId, Revival, SalvageChoices, Step, find_revivals,
 };
 
 use super::{ALL, NOTARIES, Script};
@@ -49,6 +49,15 @@ impl Script {
             let replica = self.nodes[usize::from(node)].replicas[0].as_ref()?;
             Some(replica.inquire(inquiry, |password| password == revoked).1)
         });
+        found.expect("every member answers")
+    }
+
+    /// What a salvage of these members would ask the operator.
+    pub fn objections(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Objection> {
+        let ask = |node: NodeId, inquiry| {
+            Some(self.nodes[usize::from(node)].replicas[0].as_ref()?.inquire(inquiry, |_| false).1)
+        };
+        let found = choices.objections(&self.ledger, self.membership(), &self.reports(nodes), ask);
         found.expect("every member answers")
     }
 
@@ -143,7 +152,7 @@ impl Script {
 
     fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
         self.tick(procedure);
-        procedure.set_issuer(Issuer::new(self.operators_clock, 0));
+        procedure.set_issuer(self.shared_issuer.unwrap_or(Issuer::new(self.operators_clock, 0)));
         let reports = self.reports(nodes);
         procedure.set_broken_links(self.cuts.iter().copied());
         procedure.step(&mut self.ledger, &reports)

@@ -244,8 +244,10 @@ impl World {
             self.oracle.on_reset_sent(shard, ballot, record);
             self.note_record(record);
         }
-        if let Action::Gather { removals, .. } = action {
-            self.note_erasure(shard, ballot, &removals.erased);
+        if let Action::Gather { erased, .. } = action
+            && let Some((_, erased)) = erased.iter().find(|it| it.0 == ballot)
+        {
+            self.note_erasure(shard, ballot, erased);
         }
         let backups = &mut self.desk(shard).backups;
         match action {

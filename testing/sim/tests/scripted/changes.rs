@@ -1,7 +1,7 @@
 //! Changes: each version has one winner, and a condition holds at the moment when its write takes effect.
 
 use pawl_core::{
-    Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Procedure, Stamp, Step, Test, Write,
+    Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Stamp, Step, Test, Write,
 };
 use pawl_sim::script::Round::{Confirm, Query, Store};
 use pawl_sim::script::*;
@@ -387,9 +387,8 @@ fn a_disk_is_behind_until_it_names_the_epoch_that_its_replica_recovered_in() {
 }
 
 #[test]
-fn a_salvage_takes_changes_from_before_a_mistaken_one_on_the_operators_word_and_blind_writes_always()
- {
-    for (write, is_redone) in [(swap("old", "new"), true), (set(0, "new"), false)] {
+fn a_salvage_asks_about_changes_and_blind_writes_from_before_a_mistaken_one() {
+    for write in [swap("old", "new"), set(0, "new")] {
         let mut shard = Script::serving(5, 4);
         let wrong = shard.disks();
         assert!(run(&mut shard, write, &ALL).is_success());
@@ -399,9 +398,10 @@ fn a_salvage_takes_changes_from_before_a_mistaken_one_on_the_operators_word_and_
 
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&[A, B], &right);
-        let redo = Procedure::redo_salvage(shard.membership(), 0);
-        let mut salvage = if is_redone { redo } else { shard.procedure(Goal::Salvage) };
-        assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+        let mut restored = shard.clone();
+        assert_eq!(restored.operate(Goal::Salvage, &ALL), Step::Done);
+        assert_eq!(restored.read(&ALL), value("old"));
+        crate::mend(&mut shard);
         assert_eq!(shard.read(&ALL), value("new"));
     }
 }

@@ -29,7 +29,7 @@ fn a_revived_version_is_not_undone_by_the_next_salvage() {
     let mut shard = strays_in_two_epochs();
 
     shard.roll_back(&ALL, &shard.disks());
-    shard.operate(Salvage, &[B, C, D, E]);
+    shard.carry_on(&mut Procedure::redo_salvage(shard.membership(), 0), &[B, C, D, E]);
     assert_eq!(shard.read(&[B, C]), value("five"));
     assert_either_salvage_keeps_five(shard);
 }
@@ -61,7 +61,7 @@ fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
     let stray = shard.disks();
 
     shard.roll_back(&ALL, &shard.disks());
-    shard.operate(Salvage, &[B, C, D, E]);
+    shard.carry_on(&mut Procedure::redo_salvage(shard.membership(), 0), &[B, C, D, E]);
     shard.operate(Stop, &[B, C, D, E]);
     shard.operate(Resume, &[B, C, D, E]);
     assert_eq!(shard.read(&[B, C]), value("five"));
@@ -127,7 +127,7 @@ fn resume_behind_the_last_vouch(versions: [u64; 2]) {
     }
     if shard.state() != ShardState::Serving {
         shard.roll_back(&ALL, &shard.disks());
-        shard.operate(Salvage, &reached);
+        shard.carry_on(&mut Procedure::redo_salvage(shard.membership(), 0), &reached);
     }
     assert_eq!(shard.read(&[B, C]), value("five"));
     assert_either_salvage_keeps_five(shard);
@@ -272,7 +272,7 @@ fn a_version_that_an_unfinished_salvage_spread_is_lifted() {
         let mut shard = strays_in_two_epochs();
         let before = shard.disks();
         shard.roll_back(&ALL, &before);
-        let (mut salvage, reached) = (shard.procedure(Salvage), [B, C, D, E]);
+        let (mut salvage, reached) = (Procedure::redo_salvage(shard.membership(), 0), [B, C, D, E]);
         for _fence_and_gather in 0..2 {
             let orders = shard.next_orders(&mut salvage, &reached);
             shard.obey(&orders, &reached);

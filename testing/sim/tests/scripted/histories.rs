@@ -3,7 +3,7 @@
 use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{Membership, Procedure, Record, Step, Tag};
 use pawl_sim::script::*;
-use pawl_sim::{Image, folders};
+use pawl_sim::{Image, folders, salvages};
 
 use crate::{WRITTEN, abandon_salvage, reset_to_version_1, value};
 
@@ -19,6 +19,17 @@ fn two_folders_and_their_backups_keep_to_one_history() {
 }
 
 #[test]
+fn chains_of_commands_from_two_folders_leave_each_register_as_it_must_be() {
+    let mut it = salvages::Tally::default();
+    let seeds = std::env::var("SALVAGE_SEEDS").map_or(150, |count| count.parse().unwrap());
+    (0..seeds).for_each(|seed| salvages::run(seed, &mut it));
+    println!("{it:?}");
+    let asked = [it.older_disks_asked_about, it.older_disks_not_asked_about, it.keys_in_doubt];
+    let others = [it.catch_ups, it.restores, it.proven_losses, it.registers_mended];
+    assert!(asked.iter().chain(&others).all(|&count| count >= 20));
+}
+
+#[test]
 fn a_salvage_drops_a_lost_historys_write_even_from_a_disk_that_has_later_ones() {
     let (mut shard, lost) = restored();
     let other = shard.submit(pawl_core::Operation::write(b"other", 0, Some(b"value")));
@@ -26,8 +37,10 @@ fn a_salvage_drops_a_lost_historys_write_even_from_a_disk_that_has_later_ones() 
     let mut disks = shard.disks();
     disks[usize::from(E)].extend(lost[usize::from(E)].clone());
     shard.roll_back(&ALL, &disks);
+    let mut redone = shard.clone();
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    assert_eq!(shard.read(&[E, A]), value("nine"));
+    crate::redo_salvage(&mut redone);
+    assert_eq!([shard.read(&[E, A]), redone.read(&[E, A])], [value("nine"), value("nine")]);
 }
 
 #[test]
@@ -37,8 +50,8 @@ fn a_salvage_takes_the_lost_history_if_the_operator_says_so() {
     shard.roll_back(&[C, D, E], &lost);
     let is_other = ALL.map(|node| shard.ledger.is_of_another_history(&shard.reports(&[node])[0].1));
     assert_eq!(is_other, [false, false, true, true, true]);
-    shard.ledger.merge_histories();
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    shard.ledger.merge_histories(&shard.reports(&ALL));
+    crate::redo_salvage(&mut shard);
     assert_eq!(shard.read(&[A, B]), value("reset"));
 }
 
@@ -54,7 +67,7 @@ fn a_copy_that_missed_a_merger_of_histories_drops_nothing_of_it() {
     shard.ledger = backup;
     salvage(&mut shard, &disks);
     let copy = shard.ledger.clone();
-    shard.ledger.merge_histories();
+    shard.ledger.merge_histories(&shard.reports(&ALL));
     salvage(&mut shard, &right);
 
     shard.ledger = copy;

@@ -1,6 +1,9 @@
 //! What a disk's horizon means to a resume and a salvage, and the operator's erasures.
 
-use pawl_core::{Entry, Goal, NodeId, Obstacle, Outcome, Prefixes, Procedure, Record, Step, Tag};
+use pawl_core::{
+    Entry, Goal, NodeId, Objection, Obstacle, Outcome, Prefixes, Procedure, Record, SalvageChoices,
+    Step, Tag,
+};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -151,7 +154,7 @@ fn after_a_mistaken_salvage(version: u64) -> Script {
 #[test]
 fn a_horizon_buries_no_version_that_a_mistaken_salvage_lost() {
     let mut shard = after_a_mistaken_salvage(5);
-    assert_eq!(shard.operate(Goal::Salvage, &ALL), Step::Done);
+    crate::mend(&mut shard);
     assert_eq!(shard.read(&ALL), value("right"));
 }
 
@@ -182,7 +185,10 @@ fn a_second_mistake_does_not_hide_the_first_from_a_salvage_that_is_redone() {
     shard.roll_back(&ALL, &shard.disks());
     shard.restart(A, between);
     shard.restart(E, right);
-    assert_eq!(shard.ledger.at_odds_with_salvage(&shard.reports(&ALL)), [E]);
+    assert_eq!(
+        shard.objections(SalvageChoices::default(), &ALL),
+        [Objection::OlderDisksHaveMore(vec![E])]
+    );
     redo_salvage(&mut shard);
     assert_eq!(shard.read(&ALL), value("old"));
 }

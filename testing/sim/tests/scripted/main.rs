@@ -32,6 +32,7 @@ mod mistaken_salvages;
 mod move_steps;
 mod moves;
 mod notary_quorums;
+mod objections;
 mod old_ledgers;
 mod old_memberships;
 mod operator;
@@ -46,7 +47,9 @@ mod transfers;
 mod unsteady_members;
 mod watches;
 
-use pawl_core::{Entry, Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};
+use pawl_core::{
+    Entry, Goal, NodeId, Objection, Outcome, Procedure, RackId, Record, SalvageChoices, Step, Tag,
+};
 use pawl_sim::script::{ALL, Job, KEY, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
@@ -89,6 +92,18 @@ fn redo_salvage(shard: &mut Script) {
     let members = shard.membership().members().to_vec();
     let mut redo = Procedure::redo_salvage(shard.membership(), 0);
     assert_eq!(shard.carry_on(&mut redo, &members), Step::Done);
+}
+
+/// The operator gives `--redo` only if the salvage asks.
+fn salvage_as_asked(shard: &Script) -> Procedure {
+    let objections = shard.objections(SalvageChoices::default(), shard.membership().members());
+    let is_asked = objections.iter().any(|it| matches!(it, Objection::OlderDisksHaveMore(_)));
+    SalvageChoices { redo: is_asked.then_some(true), ..SalvageChoices::default() }
+        .procedure(shard.membership(), 0)
+}
+
+fn mend(shard: &mut Script) {
+    assert_eq!(shard.carry_on(&mut salvage_as_asked(shard), &ALL), Step::Done);
 }
 
 /// Restarts the replicas on their disks as release 0.4.0 would have stamped them, so that the next salvage lifts.

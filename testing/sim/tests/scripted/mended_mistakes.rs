@@ -160,7 +160,7 @@ fn the_horizon_of_a_mistaken_restore_deletes_nothing_of_the_history_that_is_kept
         raise_horizons(&mut shard, &ALL);
         let mixed = [&left_behind[..2], &shard.disks()[2..]].concat();
         shard.roll_back(&ALL, &mixed);
-        shard.ledger.merge_histories();
+        shard.ledger.merge_histories(&shard.reports(&ALL));
         salvage_all(&mut shard, &mixed, true);
         assert_eq!(shard.read(&ALL), value("kept"));
         assert_eq!(shard.write(6, "next", &ALL), WRITTEN);

@@ -5,7 +5,9 @@ use pawl_core::{Entry, Outcome, Procedure, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
 use pawl_sim::{Dice, Image};
 
-use crate::{WRITTEN, abandon_salvage, force_a_lift, reset_to_version_1, value};
+use crate::{
+    WRITTEN, abandon_salvage, force_a_lift, mend, reset_to_version_1, salvage_as_asked, value,
+};
 
 #[test]
 fn a_salvage_that_is_redone_does_not_deliver_the_vouch_of_the_first() {
@@ -13,7 +15,7 @@ fn a_salvage_that_is_redone_does_not_deliver_the_vouch_of_the_first() {
     shard.withhold_vouch(&mut shard.procedure(Salvage), &ALL);
 
     shard.roll_back(&[A, B, C], &right);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    mend(&mut shard);
     assert_eq!(shard.read(&[D, E]), value("two"));
 }
 
@@ -27,13 +29,13 @@ fn the_disks_of_a_mistaken_salvage_do_not_outrank_the_right_ones() {
 
         shard.roll_back(&ALL, &mistaken);
         shard.roll_back(true_disks, &right);
-        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        mend(&mut shard);
         assert_eq!(shard.read(&[A, E]), value("two"));
 
         // Nor do they come back later.
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&[A, B, C], &mistaken);
-        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        mend(&mut shard);
         assert_eq!(shard.read(&[A, E]), value("two"));
     }
 }
@@ -60,7 +62,7 @@ fn nor_do_they_after_further_salvages() {
 
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&[A, B, C, D], &right);
-        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        mend(&mut shard);
         assert_eq!(shard.read(&[A, E]), value("two"));
     }
 }
@@ -82,7 +84,7 @@ fn a_rival_that_another_mistake_lifted_yields_in_its_turn() {
     shard.roll_back(&[A, B, C], &states[0]);
     shard.roll_back(&[D], &states[1]);
     shard.roll_back(&[E], &states[2]);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    mend(&mut shard);
     assert_eq!(shard.read(&[A, B]), value("three"));
 }
 
@@ -97,7 +99,7 @@ fn a_salvage_that_is_cut_short_leaves_the_right_disks_their_versions() {
         [B, C, D, E].into_iter().for_each(|node| shard.copy_pages(node, pages));
 
         shard.roll_back(&ALL, &shard.disks());
-        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        mend(&mut shard);
         assert_eq!(shard.read(&[A, E]), value("two"), "after {pages} pages");
     }
 }
@@ -140,10 +142,10 @@ fn members_that_disagree_about_a_first_epoch_agree_at_the_second_attempt() {
 
     shard.roll_back(&ALL, &disks);
     shard.roll_back(&[B, C, D], &right);
-    begin_to_gather(&mut shard);
+    begin_to_gather_for(Procedure::redo_salvage(shard.membership(), 0), &mut shard);
     shard.copy_pages(E, 100);
     shard.connect(&ALL);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    crate::redo_salvage(&mut shard);
     assert_eq!(shard.read(&[A, B]), value("two"));
 }
 
@@ -193,7 +195,7 @@ fn nor_does_a_delete_that_it_lifted_and_a_replica_then_recovered() {
 
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A, B, C, D], &right);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    mend(&mut shard);
     assert_eq!(shard.read(&[A, E]), value("two"));
 }
 
@@ -208,7 +210,7 @@ fn a_salvage_that_was_abandoned_does_not_bring_back_a_version_that_was_reset() {
     shard.roll_back(&ALL, &wrong);
     abandon_salvage(&mut shard);
     shard.roll_back(&[B, C, D, E], &right);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    mend(&mut shard);
     assert_eq!(shard.read(&[A, E]), value("reset"));
 }
 
@@ -224,7 +226,7 @@ fn nor_does_one_disk_of_a_salvage_that_was_finished() {
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[B, C, D, E], &right);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    mend(&mut shard);
     assert_ne!(shard.read(&[A, E]), value("two"), "the version that was reset is back");
 }
 
@@ -243,7 +245,7 @@ fn a_lifted_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
 
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A, B, C], &before);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    mend(&mut shard);
     assert_eq!(shard.read(&[A, E]), value("three"));
 }
 
@@ -255,7 +257,7 @@ fn a_disk_of_a_mistaken_salvage_does_not_replace_the_right_ones_for_matching_a_s
 
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A, B, C, D], &right);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    mend(&mut shard);
     assert_eq!(shard.read(&[A, E]), value("two"));
 }
 
@@ -280,7 +282,7 @@ fn salvage_some_of(states: &[Vec<Image>], shard: &mut Script, dice: &mut Dice, s
             shard.roll_back(&ALL, &shard.disks());
         }
     }
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done, "seed {seed}");
+    mend(shard);
     assert_eq!(shard.read(&[A, E]), Some(highest), "seed {seed}");
 }
 
@@ -302,7 +304,7 @@ fn with_much_to_list() -> Script {
 
 /// Every member has its order to gather, and has copied nothing yet.
 fn begin_to_gather(shard: &mut Script) {
-    begin_to_gather_for(shard.procedure(Salvage), shard);
+    begin_to_gather_for(salvage_as_asked(shard), shard);
 }
 
 fn begin_to_gather_for(mut salvage: Procedure, shard: &mut Script) {

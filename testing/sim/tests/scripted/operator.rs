@@ -268,7 +268,7 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
         sources: vec![A],
         lift_below: None,
         resets: Vec::new(),
-        removals: Default::default(),
+        erased: Default::default(),
         outdated: None,
         may_open: true,
     };

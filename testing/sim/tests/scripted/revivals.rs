@@ -45,7 +45,7 @@ fn it_is_listed_though_an_earlier_salvage_has_lifted_the_version_before_it() {
     shard.roll_back(&ALL, &shard.disks());
     shard.restart(E, old);
     assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    crate::mend(&mut shard);
     assert_eq!(shard.read(&ALL), value("two"));
 }
 

@@ -85,13 +85,13 @@ fn an_erasure_counts_each_prefix_and_fails_for_one_that_never_matched() {
 
 #[test]
 fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
-    for (choice, reply) in [("--redo", "right"), ("--no-redo", "nil")] {
+    for (choice, reply) in [("--redo --revive-deleted", "right"), ("--no-redo", "nil")] {
         let cluster = launch();
         heals(&mut connect(&cluster, 0), "SET key right", "OK");
         cluster.kill(&ALL);
         let [first, second, ..] = snapshots(&cluster);
         restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
-        succeeds(&cluster, "salvage --yes --accept-empty");
+        succeeds(&cluster, "salvage --yes --accept-empty --accept-loss");
         // That raises the horizon at once, as any plain delete does within a minute.
         heals(&mut connect(&cluster, 0), "SET other:1 value", "OK");
         succeeds(&cluster, "erase other: --yes");
@@ -99,7 +99,8 @@ fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
 
         restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
         cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
-        assert_says(&fails(&cluster, "salvage --yes"), "lost by that salvage");
+        assert_says(&fails(&cluster, "salvage --yes"), "left those out");
+        assert_says(&fails(&cluster, "salvage --yes --redo"), "LOST OR DELETED: key");
         succeeds(&cluster, &format!("salvage --yes {choice}"));
         let mut client = connect(&cluster, 0);
         heals(&mut client, "GET key", reply);
@@ -142,7 +143,7 @@ fn a_restore_brings_back_forgotten_registers_and_can_be_undone_after_it_has_forg
     run(restored.path(), "erase other: --yes");
     restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
     cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
-    run(restored.path(), "salvage --yes --other-history=keep");
+    run(restored.path(), "salvage --yes --other-history=keep --revive-deleted");
     heals(&mut connect(&cluster, 0), "GET later", "value");
     heals(&mut connect(&cluster, 0), "GET gone:1", "nil");
 }

@@ -86,7 +86,7 @@ fn a_salvage_keeps_a_value_that_only_a_full_disk_has() {
     restart_empty_and_write_another(&cluster);
     cluster.restore(4, &Disk::Old(with_key)).unwrap();
     start_with_full_disk(&cluster, 4);
-    succeeds(&cluster, "salvage --yes");
+    succeeds(&cluster, "salvage --yes --redo");
     heals(&mut connect(&cluster, 0), "GET key", "value");
     heals(&mut connect(&cluster, 0), "GET {key}:other", "value");
 }
@@ -98,7 +98,7 @@ fn restart_empty_and_write_another(cluster: &Cluster) {
         (0..4).for_each(|node| cluster.restart(node, disk).unwrap());
     };
     restart(&Disk::Empty);
-    succeeds(cluster, "salvage --yes --accept-empty");
+    succeeds(cluster, "salvage --yes --accept-empty --accept-loss");
     heals(&mut connect(cluster, 0), "SET {key}:other value", "OK");
     cluster.kill(&[0, 1, 2, 3]);
     start(cluster, &[0, 1, 2, 3]);

@@ -115,11 +115,11 @@ fn cut_proxied_nodes(cluster: &Cluster, count: usize) {
 #[test]
 fn a_replayed_reset_does_nothing() {
     let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
-    let (mut client, folder) =
-        (connect(&cluster, 0), OperatorFolder::open(&cluster.dir()).unwrap());
+    let mut client = connect(&cluster, 0);
     heals(&mut client, FREEZE, "OK");
     succeeds(&cluster, "reset key right --version=7 --yes");
     cluster.wait_until_whole().unwrap();
+    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
 
     // The orders that the command signed, made again from what they left in the reports.
     let orders = ALL.map(|node| {
@@ -133,7 +133,7 @@ fn a_replayed_reset_does_nothing() {
                 sources: vec![0, 1, 2, 3, 4],
                 lift_below: None,
                 resets,
-                removals: Default::default(),
+                erased: Default::default(),
                 outdated: None,
                 may_open: true,
             },

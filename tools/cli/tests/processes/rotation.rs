@@ -154,7 +154,7 @@ fn snapshots_from_before_a_rotation_open_until_their_keys_are_dropped() {
         succeeds(&cluster, command);
     }
     restart_replicas(&cluster, &early);
-    succeeds(&cluster, "salvage --yes");
+    succeeds(&cluster, "salvage --yes --accept-loss");
     heals(&mut connect(&cluster, 0), "GET key", "early");
 
     // No write makes a checkpoint due, so only the resealing can carry the value over.

@@ -146,10 +146,16 @@ fn a_salvage_asks_before_it_erases_what_may_be_the_true_history() {
     let cluster = launch();
     let ledgers = cluster.dir().join("operator/ledgers.json");
     let (old, backup) = (snapshots(&cluster), fs::read(&ledgers).unwrap());
+    let manifest = fs::read(cluster.dir().join("manifest.json")).unwrap();
     succeeds(&cluster, "reset key true --version 1 --yes");
     cluster.wait_until_whole().unwrap();
     let right = snapshots(&cluster);
     fs::write(&ledgers, &backup).unwrap();
+    halt_on(&cluster, &old);
+    assert_says(&fails(&cluster, "salvage --yes"), "is an old copy");
+    for dir in cluster.nodes().map(|node| cluster.node_dir(node)).chain([cluster.dir()]) {
+        fs::write(dir.join("manifest.json"), &manifest).unwrap();
+    }
     halt_on(&cluster, &old);
     succeeds(&cluster, "salvage --yes");
     // A copy that missed the restore learns of it from the nodes.
@@ -159,7 +165,7 @@ fn a_salvage_asks_before_it_erases_what_may_be_the_true_history() {
     for (choice, exists) in [("drop", "0"), ("keep", "1")] {
         halt_on(&cluster, &right);
         assert_says(&fails(&cluster, "salvage --yes"), "--other-history=keep");
-        succeeds(&cluster, &format!("salvage --yes --other-history={choice}"));
+        succeeds(&cluster, &format!("salvage --yes --accept-loss --other-history={choice}"));
         heals(&mut connect(&cluster, 0), "EXISTS key", exists);
     }
 }
@@ -167,8 +173,8 @@ fn a_salvage_asks_before_it_erases_what_may_be_the_true_history() {
 #[test]
 fn a_ledger_of_a_later_format_is_refused() {
     let cluster = launch();
-    fs::write(cluster.dir().join("operator/ledgers.json"), r#"{"format": 3}"#).unwrap();
-    assert_says(&fails(&cluster, "stop"), "format 3");
+    fs::write(cluster.dir().join("operator/ledgers.json"), r#"{"format": 4}"#).unwrap();
+    assert_says(&fails(&cluster, "stop"), "format 4");
 }
 
 /// As another copy of the folder, at one node. Returns the dates of the earlier holders.

@@ -1,7 +1,11 @@
 //! Reads what earlier releases have stored. `docs/formats.md` describes it.
 
+mod epochs;
+
 use borsh::BorshDeserialize;
 
+pub use self::epochs::{Conclusions, log_of_ledgers, log_of_manifest};
+pub(crate) use self::epochs::{LAST_COUNTED_EPOCH, epoch_of_era};
 use crate::record::Parts;
 use crate::{Content, Ledger, Record, Tag};
 

@@ -1,0 +1,185 @@
+//! Compares the disks key by key before a salvage, so that the operator is asked only if the answer matters.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::salvage::Salvage;
+use super::{Ledger, Reports};
+use crate::{Epoch, Finding, Fingerprint, Inquiry, Key, NodeId, Prefixes, RecordHeader};
+
+pub(super) struct Disputes<'a, Ask> {
+    ledger: &'a Ledger,
+    salvage: &'a Salvage,
+    reports: Reports<'a>,
+    erasures: Vec<(Epoch, Prefixes)>,
+    ask: Ask,
+}
+
+/// An error names a member that did not answer.
+impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
+    pub fn new(ledger: &'a Ledger, salvage: &'a Salvage, reports: Reports<'a>, ask: Ask) -> Self {
+        let oldest = salvage.missed.keys().map(|node| salvage.epochs[node]).min();
+        let erasures = oldest.map(|it| ledger.past.erasures_after(it)).unwrap_or_default();
+        Disputes { ledger, salvage, reports, erasures, ask }
+    }
+
+    /// The members that missed a salvage, and have a record that would be put in force if that were redone.
+    pub fn older_disks_with_more(&mut self) -> Result<Vec<NodeId>, NodeId> {
+        let salvage = self.salvage;
+        let is_older = |node| salvage.missed.get(&node).is_some_and(|&it| it <= salvage.latest);
+        let current = self.distinct(|node| salvage.epochs[&node] == salvage.latest);
+        let current = Vec::from_iter(current.iter().map(|nodes| nodes[0]));
+        let mut found = Vec::new();
+        for nodes in self.distinct(is_older) {
+            let missed = salvage.missed[&nodes[0]];
+            let mut next = Some(self.listing(nodes[0], &current)?);
+            while let Some(mut records) = self.next_page(nodes[0], &mut next)? {
+                records.retain(|it| it.tag.epoch < salvage.latest);
+                for &node in &current {
+                    let theirs = self.look_up(node, &records)?;
+                    records.retain(|record| match theirs.get(&record.key) {
+                        Some(absent) if absent.tag.is_horizon() && absent.tag.epoch >= missed => {
+                            !is_plain_tombstone(record)
+                        }
+                        Some(other) if is_plain_tombstone(other) && is_plain_tombstone(record) => {
+                            false
+                        }
+                        Some(other) => {
+                            other.first_tag != record.first_tag && replaces(record, other)
+                        }
+                        None => !is_plain_tombstone(record),
+                    });
+                }
+                if !records.is_empty() {
+                    found.extend(&nodes);
+                    break;
+                }
+            }
+        }
+        found.sort_unstable();
+        Ok(found)
+    }
+
+    /// The keys that a redone salvage would bring back, though a horizon that it does not go by says that
+    /// they were deleted.
+    pub fn keys_that_may_be_deleted(&mut self) -> Result<Vec<Key>, NodeId> {
+        let (salvage, past) = (self.salvage, &self.ledger.past);
+        let mut members = Vec::from_iter(self.distinct(|_| true).iter().map(|nodes| nodes[0]));
+        members.sort_by_key(|node| Reverse(salvage.epochs[node]));
+        let doubted = self.reports.iter().filter(|(node, it)| {
+            // A member that copies another gets tombstones at that one's horizon, before it has the horizon itself.
+            let is_doubted = |epoch| !salvage.goes_by_horizon(*node, epoch);
+            members.contains(node)
+                && salvage.epochs[node] > 0
+                && (is_doubted(it.horizon_epoch) || is_doubted(it.highest_epoch))
+        });
+        let doubted = Vec::from_iter(doubted.map(|it| it.0));
+        let mut found = BTreeSet::new();
+        for &holder in members.iter().filter(|_| !doubted.is_empty()) {
+            let mut next = Some(self.listing(holder, &doubted)?);
+            while let Some(mut records) = self.next_page(holder, &mut next)? {
+                records.retain(|it| match it.tag.version {
+                    0 => !it.is_tombstone,
+                    _ => past.may_have_reset_after(it.tag.epoch),
+                });
+                // A disk that lacks a key says nothing against one of a later epoch that has it.
+                let (mut held_in, mut lacked) = (BTreeMap::new(), BTreeSet::new());
+                for &node in &members {
+                    let (theirs, epoch) = (self.look_up(node, &records)?, salvage.epochs[&node]);
+                    records.retain(|record| match theirs.get(&record.key) {
+                        Some(absent) if absent.tag.is_horizon() && absent.tag > record.tag => {
+                            if held_in.get(&record.key).is_none_or(|&it| it <= epoch) {
+                                lacked.insert(record.key.clone());
+                            }
+                            !salvage.goes_by_horizon(node, absent.tag.epoch)
+                        }
+                        Some(same) if same.first_tag == record.first_tag => {
+                            held_in.entry(record.key.clone()).or_insert(epoch);
+                            true
+                        }
+                        other => other.is_none_or(|other| replaces(record, other)),
+                    });
+                }
+                found.extend(records.into_iter().map(|it| it.key).filter(|it| lacked.contains(it)));
+            }
+        }
+        Ok(found.into_iter().collect())
+    }
+
+    /// Groups the chosen members that hold the same, so that one can answer for the rest.
+    fn distinct(&self, is_chosen: impl Fn(NodeId) -> bool) -> Vec<Vec<NodeId>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (node, report) in self.reports {
+            if let Some(epoch) = self.salvage.epochs.get(node).filter(|_| is_chosen(*node)) {
+                groups.entry((epoch, report.fingerprint)).or_default().push(*node);
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    /// Asks for the buckets in which `node` differs from any of the `others`.
+    fn listing(&mut self, node: NodeId, others: &[NodeId]) -> Result<Inquiry, NodeId> {
+        let (own, mut buckets) = (self.fingerprints(node)?, BTreeSet::new());
+        for &other in others {
+            let pairs = (0..=u16::MAX).zip(own.iter().zip(self.fingerprints(other)?));
+            buckets.extend(pairs.filter(|(_, (own, theirs))| *own != theirs).map(|it| it.0));
+        }
+        Ok(Inquiry::List { buckets: Vec::from_iter(buckets), after: None, only_revoked: false })
+    }
+
+    fn fingerprints(&mut self, node: NodeId) -> Result<Vec<Fingerprint>, NodeId> {
+        match (self.ask)(node, Inquiry::Fingerprints) {
+            Some(Finding::Fingerprints(all)) => Ok(all),
+            _ => Err(node),
+        }
+    }
+
+    /// A key that the member lacks comes as a tombstone at its horizon, if it has one.
+    fn look_up(
+        &mut self,
+        node: NodeId,
+        records: &[RecordHeader],
+    ) -> Result<BTreeMap<Key, RecordHeader>, NodeId> {
+        let keys = Vec::from_iter(records.iter().map(|it| it.key.clone()));
+        let page =
+            self.next_page(node, &mut (!keys.is_empty()).then_some(Inquiry::Records(keys)))?;
+        Ok(page.into_iter().flatten().map(|it| (it.key.clone(), it)).collect())
+    }
+
+    /// Gives the records as the salvage will see them: without abandoned lifts, other histories and what was erased.
+    fn next_page(
+        &mut self,
+        node: NodeId,
+        next: &mut Option<Inquiry>,
+    ) -> Result<Option<Vec<RecordHeader>>, NodeId> {
+        let Some(inquiry) = next.take() else { return Ok(None) };
+        let Some(Finding::Records(mut records, rest)) = (self.ask)(node, inquiry) else {
+            return Err(node);
+        };
+        *next = rest;
+        records.retain_mut(|it| {
+            if self.ledger.unvouched.contains(&it.tag.epoch)
+                || !self.salvage.keeps(node, it.tag.epoch)
+            {
+                it.tag = it.first_tag;
+            }
+            let mut erasures = self.erasures.iter().filter(|(epoch, _)| it.tag.epoch < *epoch);
+            let is_ours = it.tag.epoch <= self.salvage.epochs[&node]
+                || !self.ledger.past.has_skipped(it.tag.epoch);
+            is_ours && !erasures.any(|(_, prefixes)| prefixes.matches(&it.key))
+        });
+        Ok(Some(records))
+    }
+}
+
+/// Whether `record` wins in a union. A lifted one yields to a higher version that outranks its first tag.
+fn replaces(record: &RecordHeader, other: &RecordHeader) -> bool {
+    let yields = |lifted: &RecordHeader, rival: &RecordHeader| {
+        lifted.first_tag < rival.tag && lifted.tag.version < rival.tag.version
+    };
+    if record.tag > other.tag { !yields(record, other) } else { yields(other, record) }
+}
+
+fn is_plain_tombstone(record: &RecordHeader) -> bool {
+    record.is_tombstone && record.tag.version == 0
+}

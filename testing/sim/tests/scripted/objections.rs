@@ -1,0 +1,114 @@
+//! What a salvage refuses without the operator's word, and what it does with old disks once it has that.
+
+use pawl_core::Goal::{Resume, Salvage, Stop};
+use pawl_core::{
+    Key, Loss, MINUTE, Objection, Past, Prefixes, Procedure, SalvageChoices, Step, proof_of_loss,
+};
+use pawl_sim::script::*;
+use std::slice;
+use std::sync::Arc;
+
+use crate::tombstones::{ALL_BUT_E, collect_among};
+use crate::{WRITTEN, mend, redo_salvage, reset_to_version_1, value, without_stamps};
+
+#[test]
+fn a_disk_is_intact_unless_it_is_blank_damaged_or_older_than_an_epoch_that_it_opened() {
+    let mut shard = Script::serving(5, 4);
+    let old = shard.disks();
+    for goal in [Stop, Resume] {
+        assert_eq!(shard.operate(goal, &ALL_BUT_E), Step::Done);
+    }
+    let loss = |it: &Script| proof_of_loss(&it.ledger, it.membership(), &it.reports(&ALL));
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[B, C, D], &old);
+    assert_eq!(loss(&shard), None, "E was only off");
+    for disk in [without_stamps(shard.disk(E)), EMPTY] {
+        shard.restart(E, disk);
+        assert_eq!(loss(&shard), Some(Loss::TooFewIntact(vec![B, C, D, E])));
+    }
+    assert_eq!(shard.objections(SalvageChoices::default(), &ALL), [Objection::ProvenLoss]);
+}
+
+#[test]
+fn a_write_that_a_stop_did_not_see_is_neither_revived_nor_asked_about() {
+    let mut shard = Script::serving(5, 4);
+    shard.begin_write(5, "abandoned", &ALL);
+    shard.deliver(Round::Store, &[E]);
+    shard.lose_messages();
+    for goal in [Stop, Resume] {
+        assert_eq!(shard.operate(goal, &ALL_BUT_E), Step::Done);
+    }
+    for nodes in [&ALL_BUT_E[..], &ALL] {
+        shard.roll_back(&ALL, &shard.disks());
+        assert_eq!(shard.objections(SalvageChoices::default(), nodes), []);
+        assert_eq!(shard.operate(Salvage, nodes), Step::Done);
+    }
+    assert_eq!(shard.read(&[E, A]), value("old"));
+}
+
+#[test]
+fn a_salvage_of_old_disks_repeats_an_erasure() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(9, "mistake", &ALL), WRITTEN);
+    let old = shard.disks();
+    reset_to_version_1(&mut shard);
+    erase(&mut shard);
+    shard.roll_back(&ALL, &old);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("nil"));
+}
+
+#[test]
+fn a_redone_salvage_keeps_the_write_that_followed_an_erasure() {
+    for is_by_another_folder in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        assert_eq!(shard.write(9, "erased", &ALL), WRITTEN);
+        let (wrong, mut copy) = (shard.disks(), shard.ledger.clone());
+        erase(&mut shard);
+        assert!(shard.write(1, "anew", &ALL).is_success());
+        if is_by_another_folder {
+            let signed = Arc::<Past>::default().share(slice::from_mut(&mut shard.ledger));
+            Past::default().with_epochs(signed.epochs.clone()).share(slice::from_mut(&mut copy));
+            copy.follow(&shard.reports(&ALL), false);
+            shard.ledger = copy;
+        }
+        let right = shard.disks();
+        shard.roll_back(&ALL, &wrong);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&ALL_BUT_E, &right);
+        mend(&mut shard);
+        assert_eq!(shard.read(&ALL), value("anew"));
+    }
+}
+
+#[test]
+fn a_key_that_is_deleted_after_a_mistake_stays_deleted_or_is_listed() {
+    let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
+    for (hours, is_full, is_forgotten) in [(23, false, false), (25, false, true), (0, true, true)] {
+        let mut shard = Script::serving(5, 4);
+        let right = shard.disks();
+        shard.roll_back(&ALL, &right);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        shard.announce_salvage();
+        assert_eq!(shard.delete(0, &ALL), WRITTEN);
+        shard.wait(hours * 60 * MINUTE);
+        ALL.into_iter().filter(|_| is_full).for_each(|node| shard.fill_memory(node));
+        collect_among(&mut shard, &ALL);
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&[D, E], &right);
+        if is_forgotten {
+            let listed = Objection::MayReviveDeleted(vec![Key::new(KEY)]);
+            assert_eq!(shard.objections(redo, &ALL), [listed]);
+        } else {
+            assert_eq!(shard.objections(redo, &ALL), []);
+            redo_salvage(&mut shard);
+            assert_eq!(shard.read(&ALL), value("nil"));
+        }
+    }
+}
+
+fn erase(shard: &mut Script) {
+    let mut erasure = Procedure::erase(shard.membership(), 0, Prefixes::from_iter([KEY]));
+    assert_eq!(shard.carry_on(&mut erasure, &ALL), Step::Done);
+}

@@ -1,0 +1,80 @@
+//! Tells the operator why a salvage cannot go ahead, and what to say.
+
+use anyhow::ensure;
+use pawl_core::{Objection, SalvageChoices, ShardId};
+
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::output::println;
+use crate::survey::Survey;
+use crate::{inquiry, lost, words};
+
+pub(crate) fn refuse_if_any(
+    fleet: &Fleet,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+    choices: SalvageChoices,
+) -> anyhow::Result<()> {
+    let (survey, ledgers) = (&fleet.survey, ledgers.shards());
+    let found = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
+        choices.objections(&ledgers[usize::from(shard)], survey.membership(shard), reports, ask)
+    })?;
+    let mut objections = Vec::new();
+    for (shard, of_shard) in found {
+        for mut objection in of_shard {
+            // The keys go to the report, and the shards then share one refusal.
+            if let Objection::MayReviveDeleted(keys) = &mut objection {
+                for key in keys.drain(..) {
+                    println!("  shard {shard:<4} LOST OR DELETED: {}", lost::escape(&key));
+                }
+            }
+            objections.push((shard, objection));
+        }
+    }
+    let groups = words::group(objections).into_iter();
+    let text = String::from_iter(groups.map(|(it, shards)| explain(survey, it, shards) + "\n"));
+    ensure!(text.is_empty(), "{text}Nothing was changed.");
+    Ok(())
+}
+
+fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> String {
+    let shards = words::list("shard", shards);
+    match objection {
+        Objection::SpoilsStop(nodes) => format!(
+            "a planned stop is on record, and some copies differ from those that match it: {shards} on {}.\n  \
+             `{}` uses those that match, assumes nothing, and overwrites the others.\n  \
+             If the stop followed a salvage on the wrong disks, run this again with --despite-stop, \
+             which keeps the newest records of all.",
+            words::list("node", nodes),
+            words::command("resume", &survey.roster.dir)
+        ),
+        Objection::QuorumOfAnotherHistory => format!(
+            "enough copies of {shards} are of another history to be the true ones.\n  Run this again with \
+             --other-history=drop to stay with the restore, or with --other-history=keep if that was a mistake."
+        ),
+        Objection::OlderDisksHaveMore(nodes) => format!(
+            "some copies are from before an earlier salvage, and have records that the others lack: {shards} on {}.\n  \
+             That salvage left those out, or they have been deleted since.\n  \
+             If it was right, or was a restore, run this again with --no-redo, which drops them.\n  \
+             If it was made from the wrong disks, use --redo, which brings them back.",
+            words::list("node", nodes)
+        ),
+        Objection::GatheringInDoubt(nodes) => format!(
+            "some copies missed a salvage or resume, and this folder cannot tell whether that was finished: {shards} on {}.\n  \
+             If it was made from the right disks, run this again with --no-redo, which keeps what it chose.\n  \
+             If not, use --redo, which takes all that these copies have.",
+            words::list("node", nodes)
+        ),
+        Objection::ProvenLoss => format!(
+            "too few disks of {shards} are intact, as the report shows.\n  \
+             Start the nodes on the disks that they last had, and run this again. --shard salvages the \
+             others meanwhile.\n  \
+             If those disks are gone, or you are restoring a backup, add --accept-loss."
+        ),
+        Objection::MayReviveDeleted(_) => format!(
+            "the keys that are listed above may have been deleted, and {shards} can no longer tell.\n  \
+             Run this again with --revive-deleted, which brings them all back, and then delete those \
+             that should be gone."
+        ),
+    }
+}

@@ -20,6 +20,9 @@ pub(crate) struct Credential {
     pub roster: Arc<Roster>,
     /// The observer has none.
     pub folder: Option<Arc<OperatorFolder>>,
+    /// Whether the nodes are sent the folder's manifest and list of users. A command that only reports must not
+    /// send them: the nodes may have been restored from a backup, and these would undo that.
+    pub hands_out: bool,
 }
 
 /// What a node has said beside its status.
@@ -53,8 +56,8 @@ pub(crate) struct Caller {
 }
 
 impl Credential {
-    pub fn operator(folder: OperatorFolder) -> Credential {
-        Credential { roster: Arc::clone(&folder.roster), folder: Some(Arc::new(folder)) }
+    pub fn operator(folder: OperatorFolder, hands_out: bool) -> Credential {
+        Credential { roster: Arc::clone(&folder.roster), folder: Some(Arc::new(folder)), hands_out }
     }
 }
 
@@ -194,7 +197,8 @@ impl Caller {
     /// It is put back only after a whole exchange, so no reply can answer an earlier request. The
     /// node has the caller's manifest before it reads anything else that is sent on it.
     fn take_channel(&mut self) -> Result<Channel, Error> {
-        let Credential { roster, folder } = &self.credential;
+        let Credential { roster, folder, hands_out } = &self.credential;
+        let folder = folder.as_ref().filter(|_| *hands_out);
         let mut channel = match self.channel.take() {
             Some(channel) => channel,
             None => {
@@ -202,7 +206,7 @@ impl Caller {
                     manifest_serial: roster.manifest.serial,
                     incarnation: 0,
                     lane: Lane::Status,
-                    access: folder.as_ref().map(|folder| folder.access.signed().clone()),
+                    access: folder.map(|folder| folder.access.signed().clone()),
                 };
                 let (channel, theirs) = Channel::dial_with(roster, self.node, || {
                     self.has_spoken.store(true, Relaxed);

@@ -44,7 +44,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let prefixes = prefix_list::read(&args.prefixes, args.file.as_deref())?;
-    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     let asked = by_shard(prefixes.iter().map(Vec::as_slice), ledgers.shards().len());
     let resume = words::command("resume", &args.dir);

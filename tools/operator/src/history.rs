@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use pawl_plan::CloneGuard;
+
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
@@ -58,8 +60,9 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     }
     let mut folder = fleet.dated_folder(true)?;
     folder.sign_access_again()?;
+    let trusts_single_copies = folder.clone_guard()? == CloneGuard::SingleCopies;
     folder.change_manifest(|manifest| {
-        manifest.history = history;
+        (manifest.history, manifest.trusts_single_copies) = (history, trusts_single_copies);
         manifest.set_epochs(ledgers.saved().past.epochs.clone());
         Ok(())
     })?;

@@ -46,7 +46,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     let count = fleet.folder().manifest.nodes.len();
     for &node in &args.nodes {

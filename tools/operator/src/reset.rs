@@ -38,7 +38,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let value = args.new.parse()?;
     ensure!(key.len() <= MAX_KEY_BYTES, "a key has at most {MAX_KEY_BYTES} bytes");
 
-    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     let shard = pawl_resp::shard_of(pawl_resp::slot(key), ledgers.shards().len());
     let resume = words::command("resume", &args.dir);

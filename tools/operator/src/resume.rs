@@ -170,9 +170,7 @@ fn choose_guard(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Re
     };
     let guard = match (folder.clone_guard()?, asked) {
         (CloneGuard::Undecided, None) if is_stopped && default != CloneGuard::Undecided => default,
-        (CloneGuard::Undecided, Some(guard @ CloneGuard::SingleCopies)) => {
-            return Ok(folder.set_clone_guard(guard)?);
-        }
+        (CloneGuard::Undecided, Some(guard @ CloneGuard::SingleCopies)) => guard,
         (current, Some(guard)) if guard != current => {
             ensure!(
                 is_stopped,
@@ -194,9 +192,10 @@ fn choose_guard(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Re
     fleet.change_manifest(|manifest| {
         manifest.lowest_peer_format = manifest.lowest_peer_format.max(format);
         guard.apply_to(manifest);
+        manifest.trusts_single_copies = guard == CloneGuard::SingleCopies;
         Ok(())
     })?;
-    fleet.folder().set_clone_guard(guard)?;
+    fleet.folder().set_clone_safe(guard == CloneGuard::CloneSafe)?;
     println!("{}", pawl_plan::second_copies(&fleet.folder().manifest, guard));
 
     // A process that has held a lease starts afresh when leases end.

@@ -88,7 +88,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         !(args.no_redo && args.other_history == Some(OtherHistory::Keep)),
         "--other-history=keep brings back the keys that --no-redo would drop: leave one of them out"
     );
-    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
     history::catch_up(&mut fleet, &mut ledgers)?;

@@ -68,6 +68,7 @@ struct RetiredKeys {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Options {
     pub clone_safe: bool,
+    /// As the plan or release 0.4 recorded it. A later choice is in the manifest.
     #[serde(default)]
     pub trust_single_copies: bool,
     /// Release 0.2 did not plan this cluster, so each certificate names its node.
@@ -186,19 +187,10 @@ impl OperatorFolder {
         Ok(match self.read_record::<Options>(OPTIONS)?.unwrap_or_default() {
             Options { clone_safe: true, .. } => CloneGuard::CloneSafe,
             _ if self.manifest.electorate.is_some() => CloneGuard::Leases,
+            _ if self.manifest.trusts_single_copies => CloneGuard::SingleCopies,
             Options { trust_single_copies: true, .. } => CloneGuard::SingleCopies,
             _ => CloneGuard::Undecided,
         })
-    }
-
-    /// Records the part of this choice that is not in the manifest.
-    pub fn set_clone_guard(&self, guard: CloneGuard) -> Result<(), Error> {
-        let options = Options {
-            clone_safe: guard == CloneGuard::CloneSafe,
-            trust_single_copies: guard == CloneGuard::SingleCopies,
-            ..self.read_record(OPTIONS)?.unwrap_or_default()
-        };
-        self.write_record(OPTIONS, &options)
     }
 
     pub fn set_clone_safe(&self, clone_safe: bool) -> Result<(), Error> {

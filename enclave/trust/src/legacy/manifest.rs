@@ -80,8 +80,8 @@ impl Format2 {
                 .then(|| CountedShard { number: *step, sides: sides.clone() })
         };
         let has_more = it.electorate.is_some() || it.spare_keys.is_some() || it.round_trip_ms != 0;
-        let has_epochs = !it.epochs.openings().is_empty() || !it.skipped_epochs.is_empty();
-        if it.history != 0 || has_epochs || has_more {
+        let has_history = it.history != 0 || !it.skipped_epochs.is_empty();
+        if has_history || has_more || it.format_4 != Default::default() {
             return None;
         }
         Some(Format2 {
@@ -109,7 +109,7 @@ impl From<Format2> for Written {
             serial: old.serial,
             round_trip_ms: 0,
             history: 0,
-            epochs: Default::default(),
+            format_4: Default::default(),
             skipped_epochs: Vec::new(),
             insecure_clients: old.insecure_clients,
             lowest_peer_format: old.lowest_peer_format,

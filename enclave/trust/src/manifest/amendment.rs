@@ -34,6 +34,7 @@ impl Amendment {
         let fits = after.serial > before.serial
             && after.nodes.len() >= before.nodes.len()
             && after.skipped_epochs == before.skipped_epochs
+            && after.trusts_single_copies == before.trusts_single_copies
             && after.spare_keys == before.spare_keys
             && settings(after) == settings(before);
         fits.then(|| Amendment {

@@ -42,6 +42,9 @@ pub struct Manifest {
     epochs: EpochLog,
     /// Format 3 had these in its place. They are kept because the signature covers them.
     skipped_epochs: Vec<Range<Epoch>>,
+    /// Whether the operator has chosen, since the plan, to do without a defence against clones. Only the other
+    /// copies of the operator's folder read this.
+    pub trusts_single_copies: bool,
     /// Whether clients may connect with neither TLS nor a password.
     pub insecure_clients: bool,
     /// The longest round trip between two sites, as the plan states it, or 0. It never changes.
@@ -129,6 +132,7 @@ impl Manifest {
             history: 0,
             epochs: EpochLog::default(),
             skipped_epochs: Vec::new(),
+            trusts_single_copies: false,
             insecure_clients,
             round_trip_ms: 0,
             lowest_peer_format: 0,

@@ -15,8 +15,16 @@ use crate::{ClusterId, PublicKey};
 
 /// Comes first in the signed bytes, where format 2 has the cluster's random name.
 const MARK: [u8; 16] = *b"pawl manifest 4\n";
-/// The same for a manifest with no log of epochs.
+/// The same for a manifest that says nothing in the fields of [`Format4`].
 const MARK_3: [u8; 16] = *b"pawl manifest 3\n";
+
+/// The fields that format 4 has added.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Format4 {
+    epochs: EpochLog,
+    trusts_single_copies: bool,
+}
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Written {
@@ -24,9 +32,9 @@ pub struct Written {
     pub(crate) serial: u64,
     pub(crate) history: u64,
     /// The signed bytes have it last, if at all.
-    #[serde(default)]
+    #[serde(flatten)]
     #[borsh(skip)]
-    pub(crate) epochs: EpochLog,
+    pub(crate) format_4: Format4,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) skipped_epochs: Vec<Range<Epoch>>,
     pub(crate) insecure_clients: bool,
@@ -122,7 +130,10 @@ impl From<Manifest> for Written {
             cluster: manifest.cluster,
             serial: manifest.serial,
             history: manifest.history,
-            epochs: manifest.epochs,
+            format_4: Format4 {
+                epochs: manifest.epochs,
+                trusts_single_copies: manifest.trusts_single_copies,
+            },
             skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
             round_trip_ms: manifest.round_trip_ms,
@@ -145,7 +156,8 @@ impl TryFrom<Written> for Manifest {
             cluster: written.cluster,
             serial: written.serial,
             history: written.history,
-            epochs: written.epochs,
+            epochs: written.format_4.epochs,
+            trusts_single_copies: written.format_4.trusts_single_copies,
             skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
             round_trip_ms: written.round_trip_ms,
@@ -166,10 +178,10 @@ impl BorshSerialize for Manifest {
         let written = Written::from(self.clone());
         match Format2::of(&written) {
             Some(old) => borsh::to_writer(writer, &old),
-            None if self.epochs.openings().is_empty() => {
+            None if written.format_4 == Format4::default() => {
                 borsh::to_writer(writer, &(MARK_3, written))
             }
-            None => borsh::to_writer(writer, &(MARK, written, &self.epochs)),
+            None => borsh::to_writer(writer, &(MARK, &written, &written.format_4)),
         }
     }
 }
@@ -178,8 +190,8 @@ impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Manifest> {
         let written = match <[u8; 16]>::deserialize_reader(reader)? {
             MARK => {
-                let (written, epochs) = BorshDeserialize::deserialize_reader(reader)?;
-                Written { epochs, ..written }
+                let (written, format_4) = BorshDeserialize::deserialize_reader(reader)?;
+                Written { format_4, ..written }
             }
             MARK_3 => Written::deserialize_reader(reader)?,
             name => Format2::deserialize_reader(&mut name.chain(reader))?.into(),

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
 use pawl_core::{Claim, Dates, Subject};
@@ -124,7 +124,6 @@ fn a_copy_that_sees_only_rolled_back_nodes_outranks_nothing_that_it_has_missed()
         fs::copy(copy.path().join("manifest.json"), cluster.node_dir(node).join("manifest.json"))
             .unwrap();
     }
-    // Even `pawl status` would bring the nodes the newer manifest.
     restart_replicas(&cluster, &old);
     run(copy.path(), "add");
     let serial = |dir: &Path| OperatorFolder::open(dir).unwrap().manifest.serial;
@@ -171,6 +170,45 @@ fn a_salvage_asks_before_it_erases_what_may_be_the_true_history() {
 }
 
 #[test]
+fn a_colleague_who_only_looks_does_not_spoil_a_restore() {
+    let cluster = launch();
+    succeeds(&cluster, "stop");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    let backup = TempDir::new().unwrap();
+    copy_tree(&cluster.dir(), backup.path());
+    start(&cluster, &ALL);
+    succeeds(&cluster, "resume");
+    succeeds(&cluster, "user add ann --role reader");
+    let colleague = copy_of(&cluster);
+
+    cluster.kill(&ALL);
+    fs::remove_dir_all(cluster.dir()).unwrap();
+    copy_tree(backup.path(), &cluster.dir());
+    start(&cluster, &ALL);
+    await_halt(&cluster);
+    for command in ["status", "lost", "salvage", "readmit --dry-run", "erase a: --dry-run"] {
+        assert!(
+            !String::from_utf8_lossy(&attempt(colleague.path(), command).stderr).contains("Usage")
+        );
+    }
+    succeeds(&cluster, "resume");
+    assert_eq!(OperatorFolder::open(&cluster.dir()).unwrap().access.users.len(), 2);
+}
+
+#[test]
+fn a_copy_that_catches_up_keeps_the_choice_to_trust_single_copies() {
+    let cluster = Cluster::launch(&Plan { nodes: 7, ..plan(&[]) }).unwrap();
+    let copy = copy_of(&cluster);
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume --trust-single-copies");
+    run(copy.path(), "stop");
+    cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
+    cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+    run(copy.path(), "resume");
+    assert_eq!(OperatorFolder::open(copy.path()).unwrap().manifest.electorate, None);
+}
+
+#[test]
 fn a_ledger_of_a_later_format_is_refused() {
     let cluster = launch();
     fs::write(cluster.dir().join("operator/ledgers.json"), r#"{"format": 4}"#).unwrap();
@@ -201,7 +239,15 @@ fn minutes_from_now(minutes: u64) -> u64 {
 
 fn halt_on(cluster: &Cluster, disks: &[Disk; 5]) {
     restart_replicas(cluster, disks);
+    await_halt(cluster);
+}
+
+fn await_halt(cluster: &Cluster) {
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+}
+
+fn copy_tree(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
 }
 
 pub fn copy_of(cluster: &Cluster) -> TempDir {
@@ -219,8 +265,11 @@ pub fn copy_of(cluster: &Cluster) -> TempDir {
 
 /// Gives what it printed on standard output.
 pub fn run(dir: &Path, command: &str) -> String {
-    let mut pawl = Command::new(env!("CARGO_BIN_EXE_pawl"));
-    let output = pawl.args(command.split(' ')).arg("--dir").arg(dir).output().unwrap();
+    let output = attempt(dir, command);
     assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
+}
+
+fn attempt(dir: &Path, command: &str) -> Output {
+    Command::new(PAWL).args(command.split(' ')).arg("--dir").arg(dir).output().unwrap()
 }

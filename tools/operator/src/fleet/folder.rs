@@ -15,7 +15,7 @@ use crate::caller::{Credential, Errand};
 use crate::ledgers::{Ledgers, Stored, is_initialised};
 use crate::output::eprintln;
 use crate::survey::Survey;
-use crate::{command_log, history, moves, turn, words};
+use crate::{Consent, command_log, history, moves, turn, words};
 
 /// Outlasts the claim of a command that has been cut off.
 const TURN_TIMEOUT: Duration = Duration::from_micros(3 * TURN_LEASE / 2);
@@ -26,18 +26,23 @@ impl Fleet {
     /// Dials every node, takes the turn to give orders, and takes a first survey. The folder and the nodes
     /// that answer then have the same manifest and list of users, and none of them is ahead of the ledgers.
     pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, Some(Subject::Cluster))
+        Fleet::connect_for(dir, Some(Subject::Cluster), true)
+    }
+
+    /// The same for a command that asks first. If it can only report, the nodes are left as they are.
+    pub fn connect_to_ask(dir: &Path, consent: &Consent) -> anyhow::Result<Fleet> {
+        Fleet::connect_for(dir, Some(Subject::Cluster), !consent.only_reports())
     }
 
     /// The same with no turn, for a command that only sees a change through.
     pub fn connect_to_confirm(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, None)
+        Fleet::connect_for(dir, None, true)
     }
 
     /// For a command that is about to sign a list of users or a manifest. Whatever has been confirmed
     /// is known to a write quorum, so it takes a read quorum to show that the folder lacks none of it.
     pub fn connect_to_sign(dir: &Path, subject: Subject) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::connect_for(dir, Some(subject))?;
+        let mut fleet = Fleet::connect_for(dir, Some(subject), true)?;
         if is_initialised(fleet.folder())? {
             fleet.wait_until(QUIET, |survey| survey.shards_out_of_sight().is_empty());
             let unseen = fleet.survey.shards_out_of_sight();
@@ -56,7 +61,7 @@ impl Fleet {
 
     /// For the command that brings old ledgers up to date on the operator's word.
     pub fn connect_despite_ledgers(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::take_turn(dir, Some(Subject::Cluster))
+        Fleet::take_turn(dir, Some(Subject::Cluster), true)
     }
 
     /// Makes a change in the folder, and succeeds only once any later command is sure to learn of it.
@@ -214,19 +219,19 @@ impl Fleet {
         }
     }
 
-    fn connect_for(dir: &Path, subject: Option<Subject>) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::take_turn(dir, subject)?;
+    fn connect_for(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
+        let mut fleet = Fleet::take_turn(dir, subject, hands_out)?;
         fleet.catch_up()?;
         Ok(fleet)
     }
 
     /// Two commands that each get some of the nodes both hang up, and try again at different times.
-    fn take_turn(dir: &Path, subject: Option<Subject>) -> anyhow::Result<Fleet> {
+    fn take_turn(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
         let mut refused_at = None;
         loop {
             let folder = OperatorFolder::open(dir)?;
             let claim = subject.map(|subject| turn::claim(&folder, subject)).transpose()?;
-            let mut fleet = Fleet::open(Credential::operator(folder), false, claim)?;
+            let mut fleet = Fleet::open(Credential::operator(folder, hands_out), false, claim)?;
             if fleet.votes.may_begin() {
                 fleet.learn_from_nodes()?;
                 fleet.advance_date_to(fleet.votes.earliest_date());
@@ -286,7 +291,7 @@ impl Fleet {
     }
 
     fn follow(&mut self, folder: OperatorFolder) -> io::Result<()> {
-        self.credential = Credential::operator(folder);
+        self.credential = Credential::operator(folder, self.credential.hands_out);
         self.open_lines()
     }
 }

@@ -62,8 +62,8 @@ impl Fleet {
     /// Dials every node and takes a first survey, for a command that only looks. So `dir` may also be the observer's folder.
     pub fn look(dir: &Path) -> anyhow::Result<Fleet> {
         let credential = match pawl_plan::open_observer(dir)? {
-            Some(roster) => Credential { roster: Arc::new(roster), folder: None },
-            None => Credential::operator(OperatorFolder::open(dir)?),
+            Some(roster) => Credential { roster: Arc::new(roster), folder: None, hands_out: false },
+            None => Credential::operator(OperatorFolder::open(dir)?, false),
         };
         Fleet::open(credential, true, None)
     }

@@ -256,9 +256,10 @@ fn list(dir: &Path) -> anyhow::Result<()> {
             Role::Reader => "reads",
             Role::Writer => "reads and writes",
         };
-        let keys = match &user.prefixes[..] {
-            [] => "any key".to_owned(),
-            prefixes => format!("keys that begin with {}", prefixes.join(" or ")),
+        let keys = if user.prefixes.is_empty() || user.prefixes.iter().any(|it| it.is_empty()) {
+            "any key".to_owned()
+        } else {
+            format!("keys that begin with {}", user.prefixes.join(" or "))
         };
         let rotation = if user.is_rotating() { "; its old password still works" } else { "" };
         println!("{:<16} {role} {keys}{rotation}", user.name);

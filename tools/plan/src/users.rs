@@ -16,6 +16,7 @@ pub fn add(
     prefixes: Vec<String>,
 ) -> Result<String, Error> {
     check_name(name)?;
+    prefixes.iter().try_for_each(|it| check_prefix(it))?;
     if index_of(access, name).is_ok() {
         return Err(Error::Request(format!("user {name} exists: rotate or remove it instead")));
     }
@@ -82,6 +83,17 @@ fn generate_password(access: &Access) -> Result<(String, PasswordHash), Error> {
     let password = hex::encode(keys::random::<24>());
     let hash = PasswordHash::of(password.as_bytes());
     Ok((password, hash))
+}
+
+fn check_prefix(prefix: &str) -> Result<(), Error> {
+    let fault = if prefix.is_empty() {
+        "an empty prefix would allow every key: if that is meant, leave out --prefix"
+    } else if prefix.ends_with('*') {
+        "a prefix takes no wildcard: leave out the *"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Request(fault.into()))
 }
 
 /// A name becomes part of a file's name.

@@ -276,3 +276,15 @@ fn the_list_that_a_node_is_installed_with_shows_no_prefix() {
         assert_eq!(*cluster.node(node).access, *operator.access);
     }
 }
+
+#[test]
+fn a_prefix_that_is_empty_or_ends_in_a_wildcard_adds_no_user() {
+    let cluster = Cluster::new();
+    for (prefix, fault) in [("", "would allow every key"), ("m:{42}:*", "no wildcard")] {
+        for prefixes in [vec![prefix.into()], vec!["m:{acme}:".into(), prefix.into()]] {
+            let refusal = cluster.operator().add_user("acme", Role::Writer, prefixes).unwrap_err();
+            assert!(refusal.to_string().contains(fault), "{refusal}");
+        }
+    }
+    assert_eq!(cluster.operator().access.users.len(), 2);
+}

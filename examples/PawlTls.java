@@ -39,7 +39,10 @@ public final class PawlTls implements X509TrustManager {
         var store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null);
         try (var pem = Files.newInputStream(clients.resolve("ca.pem"))) {
-            store.setCertificateEntry("pawl", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            // During a rotation the file has two authorities.
+            for (var root : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                store.setCertificateEntry("pawl-" + store.size(), root);
+            }
         }
         var factory = TrustManagerFactory.getInstance("PKIX");
         factory.init(store);

@@ -2,6 +2,7 @@
 //! no restart.
 
 use std::collections::HashSet;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,8 +14,10 @@ use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, Error, RootCertStore};
+use x509_cert::ext::pkix::{NameConstraints, name::GeneralName};
+use x509_cert::{Certificate, der::Decode};
 
-use crate::folder::{CLIENT_CA, OWN_AUTHORITY};
+use crate::folder::{CLIENT_CA, is_own_authority};
 
 #[derive(Debug)]
 pub(crate) struct Authorities {
@@ -28,6 +31,8 @@ struct Loaded {
     all: Arc<WebPkiServerVerifier>,
     /// Those that are the cluster's own, and not a company's.
     own: Option<Arc<WebPkiServerVerifier>>,
+    /// The names of the nodes that those exclude.
+    retired: Vec<IpAddr>,
     /// The digests of the certificates that those have vouched for, each with the name that was checked. No
     /// date changes that, so a second dial to a node checks one signature and not two.
     proven: Mutex<HashSet<(Vec<u8>, ServerName<'static>)>>,
@@ -69,6 +74,10 @@ impl Authorities {
         verify(&loaded.all, now)
     }
 
+    pub fn retired_names(&self) -> Vec<IpAddr> {
+        self.load().retired.clone()
+    }
+
     /// A file that is missing or half copied changes nothing.
     fn load(&self) -> Arc<Loaded> {
         let mut last = self.last.lock();
@@ -83,22 +92,31 @@ impl Authorities {
 impl Loaded {
     fn parse(path: &Path, text: String) -> Result<Loaded, pawl_trust::Error> {
         let (mut all, mut own) = (RootCertStore::empty(), RootCertStore::empty());
+        let mut retired = Vec::new();
         for root in parse_certificates(path, &text)? {
-            all.add(root).map_err(|cause| pawl_trust::Error::malformed(path, cause))?;
-        }
-        let mark = OWN_AUTHORITY.as_bytes();
-        for root in
-            all.roots.iter_mut().filter(|it| it.subject.windows(mark.len()).any(|it| it == mark))
-        {
-            // Under a name constraint, one odd name such as `*.pawl` would spoil a sound node's whole certificate.
-            // The constraints exclude only retired nodes, and those are refused by their keys and names.
-            root.name_constraints = None;
-            own.roots.push(root.clone());
+            all.add(root.clone()).map_err(|cause| pawl_trust::Error::malformed(path, cause))?;
+            if let Some(anchor) = all.roots.last_mut().filter(|_| is_own_authority(&root)) {
+                // Under a name constraint, one odd name such as `*.pawl` would spoil a sound node's whole certificate.
+                // The constraints exclude only retired nodes, and those are refused by their keys and names.
+                anchor.name_constraints = None;
+                own.roots.push(anchor.clone());
+                retired.extend(excluded_names(&root).unwrap_or_default());
+            }
         }
         let build = |roots: RootCertStore| {
             WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone()).build()
         };
         let all = build(all).map_err(|cause| pawl_trust::Error::malformed(path, cause))?;
-        Ok(Loaded { text, all, own: build(own).ok(), proven: Mutex::default() })
+        Ok(Loaded { text, all, own: build(own).ok(), retired, proven: Mutex::default() })
     }
+}
+
+fn excluded_names(root: &CertificateDer<'_>) -> Option<Vec<IpAddr>> {
+    let parsed = Certificate::from_der(root).ok()?;
+    let (_, constraints) = parsed.tbs_certificate().get_extension::<NameConstraints>().ok()??;
+    let names = constraints.excluded_subtrees?.into_iter().filter_map(|it| match it.base {
+        GeneralName::IpAddress(range) => range.as_bytes().first_chunk::<16>().copied(),
+        _ => None,
+    });
+    Some(names.map(IpAddr::from).collect())
 }

@@ -13,8 +13,10 @@ use pawl_trust::{
 };
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use rustls::client::Resumption;
-use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ClientConnection};
 use serde::{Deserialize, Serialize};
+use x509_cert::{Certificate, der::Decode};
 
 use crate::authorities::Authorities;
 use crate::retired::RefusingRetired;
@@ -46,7 +48,7 @@ pub struct ClientSettings {
 }
 
 /// It can turn TLS off, so it travels with the authority's certificate, and no host has a copy.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub insecure_clients: bool,
     /// Indexed by node.
@@ -126,6 +128,18 @@ pub(crate) fn read_cluster(dir: &Path) -> Result<Cluster, Error> {
         }
         (Err(error), _) => Err(error),
     }
+}
+
+/// Whether its whole name is one that Pawl gives: [`OWN_AUTHORITY`], a cluster's id, and perhaps a count of
+/// rotations. No company's authority is accepted under such a name.
+pub fn is_own_authority(root: &CertificateDer<'_>) -> bool {
+    let Ok(parsed) = Certificate::from_der(root) else { return false };
+    let name = parsed.tbs_certificate().subject().to_string();
+    let Some(rest) = name.strip_prefix(&format!("CN={OWN_AUTHORITY}")) else { return false };
+    let (id, count) =
+        rest.strip_suffix(')').and_then(|it| it.split_once(" (")).unwrap_or((rest, "0"));
+    hex::decode(id).is_ok_and(|it| it.len() == size_of::<ClusterId>())
+        && count.parse::<u32>().is_ok()
 }
 
 pub fn password_file(dir: &Path, user: &str) -> PathBuf {

@@ -4,7 +4,6 @@
 //! apart the certificates that release 0.2 issued. So the library goes by their keys. It goes by the nodes' own
 //! names too, since an old copy of the operator's folder lacks the keys of those that were added later.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -24,42 +23,31 @@ use crate::folder::ClusterFile;
 pub(crate) struct RefusingRetired {
     authority: Authorities,
     dir: PathBuf,
-    /// All that the folder has ever listed, since a retirement is for good.
-    marks: Mutex<BTreeSet<Mark>>,
-}
-
-/// What shows that a certificate is a retired node's.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Mark {
-    Key(Vec<u8>),
-    Name(String),
+    /// The last that could be read. It may list fewer nodes than the one before, since a restore undoes
+    /// retirements.
+    listed: Mutex<Option<ClusterFile>>,
 }
 
 impl RefusingRetired {
     pub fn new(authority: Authorities, dir: &Path) -> RefusingRetired {
-        let marks = Mutex::new(listed_marks(dir).collect());
-        RefusingRetired { authority, dir: dir.into(), marks }
+        let listed = Mutex::new(ClusterFile::load(dir).ok());
+        RefusingRetired { authority, dir: dir.into(), listed }
     }
 
-    /// The file is read for each connection, so that a retirement needs no restart.
+    /// Either file's word is enough. They are read for each connection, so that a retirement needs no restart.
     fn is_retired(&self, certificate: &CertificateDer<'_>) -> Result<bool, Error> {
         let certificate = ParsedCertificate::try_from(certificate)?;
         let shown = certificate.subject_public_key_info();
-        let (listed, mut marks) = (listed_marks(&self.dir), self.marks.lock());
-        marks.extend(listed);
-        Ok(marks.iter().any(|mark| match mark {
-            Mark::Key(key) => shown.ends_with(key),
-            Mark::Name(name) => ServerName::try_from(name.as_str())
-                .is_ok_and(|name| verify_server_name(&certificate, &name).is_ok()),
-        }))
+        let has_name = |name: ServerName| verify_server_name(&certificate, &name).is_ok();
+        let mut listed = self.listed.lock();
+        *listed = ClusterFile::load(&self.dir).ok().or(listed.take());
+        let is_listed = listed.as_ref().is_some_and(|file| {
+            let mut names = file.retired_names.iter().flat_map(|it| it.as_str().try_into());
+            file.retired_keys.iter().flat_map(hex::decode).any(|key| shown.ends_with(&key))
+                || names.any(has_name)
+        });
+        Ok(is_listed || self.authority.retired_names().into_iter().any(|it| has_name(it.into())))
     }
-}
-
-fn listed_marks(dir: &Path) -> impl Iterator<Item = Mark> + use<> {
-    ClusterFile::load(dir).into_iter().flat_map(|file| {
-        let keys = file.retired_keys.into_iter().flat_map(hex::decode).map(Mark::Key);
-        keys.chain(file.retired_names.into_iter().map(Mark::Name))
-    })
 }
 
 impl ServerCertVerifier for RefusingRetired {

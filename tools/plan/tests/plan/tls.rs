@@ -484,3 +484,45 @@ fn the_library_refuses_both_keys_of_a_node_that_is_retired_during_a_rotation() {
         }
     }
 }
+
+#[test]
+fn a_running_client_trusts_a_restored_node_only_with_the_whole_restored_folder() {
+    let cluster = Cluster::new();
+    let operator = cluster.operator().add_node(&NewNode::default()).unwrap();
+    let (client, node) = (ClientSettings::load(cluster.dir()).unwrap(), cluster.node(5));
+    let [roots, list] = ["clients/ca.pem", CLUSTER].map(|it| cluster.read(it));
+    let operator = operator.change_manifest(|manifest| {
+        manifest.nodes[5].retired = true;
+        Ok(())
+    });
+    operator.unwrap().publish_addresses().unwrap();
+    assert!(connect(&client, "localhost", &node).is_err());
+    cluster.write("clients/ca.pem", &roots);
+    cluster.write(CLUSTER, &list[..list.len() / 2]);
+    assert!(connect(&client, "localhost", &node).is_err());
+    cluster.write(CLUSTER, &list);
+    assert_eq!(connect(&client, "localhost", &node), Ok(()));
+}
+
+#[test]
+fn no_name_of_a_companys_root_turns_off_the_check_of_expiry() {
+    let cluster = Cluster::new();
+    let enclave: pawl_trust::EnclaveFile =
+        pawl_trust::files::read_json(&cluster.dir().join("node-0/enclave.json")).unwrap();
+    let key = rcgen::KeyPair::try_from(enclave.client_key.0.as_slice()).unwrap();
+    for name in ["Example Pawl cluster root", "Pawl cluster root", "Pawl cluster 01 (2)"] {
+        let (mut root, root_key) =
+            (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+        root.distinguished_name.push(rcgen::DnType::CommonName, name);
+        root.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        cluster.write("clients/ca.pem", &root.self_signed(&root_key).unwrap().pem());
+        for (year, is_valid) in [(4000, true), (2001, false)] {
+            let mut own = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+            own.not_after = rcgen::date_time_ymd(year, 1, 1);
+            let own = own.signed_by(&key, &rcgen::Issuer::from_params(&root, &root_key));
+            cluster.write("node-0/certificate.pem", &own.unwrap().pem());
+            let client = ClientSettings::load(cluster.dir()).unwrap();
+            assert_eq!(connect(&client, "localhost", &cluster.node(0)).is_ok(), is_valid, "{name}");
+        }
+    }
+}

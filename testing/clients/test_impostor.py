@@ -197,6 +197,14 @@ def test_java_reaches_a_sound_node_and_refuses_another_authoritys(java, retireme
         java(settings, cluster, impostor.port)
 
 
+def test_the_java_example_trusts_both_authorities_of_a_rotation(java, retirement, authority, tmp_path):
+    cluster = retirement.cluster
+    roots = shutil.copytree(cluster.dir / "clients", tmp_path / "clients") / "ca.pem"
+    with open(authority.root) as first:
+        roots.write_text(first.read() + roots.read_text())
+    assert java("example", SimpleNamespace(dir=tmp_path), cluster.ports[0])
+
+
 JAVA_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Java ignores an authority's name constraints")
 
 

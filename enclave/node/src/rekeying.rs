@@ -3,9 +3,9 @@
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use pawl_disk::SealingKeys;
 use pawl_trust::folder::{CERTIFICATE, ENCLAVE, NEXT_CERTIFICATE};
 use pawl_trust::{Enclave, KeyReport, NodeFolder, Roster};
@@ -23,7 +23,7 @@ pub(crate) fn follow_folder(node: &Node, disk: Option<Arc<SealingKeys>>) -> ! {
             Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
         }));
         if found != taken {
-            match take_up(node, disk.as_deref()) {
+            match take_up(node, &enclave, disk.as_deref()) {
                 Ok(later) => (taken, enclave, refusal) = (found, later, None),
                 Err(error) => {
                     let error = format!("{error:#}");
@@ -36,20 +36,30 @@ pub(crate) fn follow_folder(node: &Node, disk: Option<Arc<SealingKeys>>) -> ! {
                 }
             }
         }
-        *node.key_report.lock() = Some(report(node, &*enclave, refusal.clone()));
+        *node.key_report.lock() = Some(report(node, &enclave, refusal.clone()));
         thread::sleep(CHECK_INTERVAL);
     }
 }
 
 /// Takes only a folder from which the node could start, and makes it durable first: the operator goes
 /// on once it is told, and the disk is sealed with what it holds.
-fn take_up(node: &Node, disk: Option<&SealingKeys>) -> anyhow::Result<Arc<dyn Enclave>> {
+fn take_up(
+    node: &Node,
+    held: &Arc<dyn Enclave>,
+    disk: Option<&SealingKeys>,
+) -> anyhow::Result<Arc<dyn Enclave>> {
     let later = node.folder.reopen()?;
+    check_disk_keys(node, held, &later.enclave)?;
+    check_expiry(&node.folder, &later)?;
     let keys_of = |roster: &Roster| (roster.authority, roster.peer_tls.newest());
-    if keys_of(&later) != keys_of(&node.layout().roster) {
-        if let Some(error) = NodeFolder::flush_keys(&later.dir).pop() {
-            return Err(error).context("they cannot be flushed");
-        }
+    let has_new_keys = keys_of(&later) != keys_of(&node.layout().roster);
+    let has_changed = has_new_keys
+        || later.enclave.disk_keys() != held.disk_keys()
+        || chain_of(&later) != chain_of(&node.folder);
+    if has_changed && let Some(error) = NodeFolder::flush_keys(&later.dir).pop() {
+        return Err(error).context("they cannot be flushed");
+    }
+    if has_new_keys {
         node.offer_manifest(later.manifest.signed().clone());
         node.offer_access(later.access.signed().clone());
         node.take_up_keys(&later)?;
@@ -64,15 +74,52 @@ fn take_up(node: &Node, disk: Option<&SealingKeys>) -> anyhow::Result<Arc<dyn En
     Ok(later.enclave)
 }
 
-fn report(node: &Node, enclave: &dyn Enclave, refusal: Option<String>) -> KeyReport {
-    let (authority, log) = (enclave.authority(), node.shards.log.0.get());
+/// The only key that a node gains is a rotation's next. It loses none that its disk may need.
+fn check_disk_keys(
+    node: &Node,
+    held: &Arc<dyn Enclave>,
+    later: &Arc<dyn Enclave>,
+) -> anyhow::Result<()> {
+    let (before, after) = (held.disk_keys(), later.disk_keys());
+    let next = later.next_keys().and(after.get(1));
+    ensure!(
+        after.iter().all(|key| before.contains(key) || Some(key) == next),
+        "they have a disk key that this node has dropped, or never had. If they are the newest, restart the node"
+    );
+    let needed = if needs_former_disk_keys(node) { &before[..] } else { &before[..1] };
+    ensure!(
+        node.folder.is_notary_only || needed.iter().all(|key| after.contains(key)),
+        "they lack a key that still seals its disk. If it is restarted with them, it recovers from its peers"
+    );
+    Ok(())
+}
+
+/// The clock is the host's, but a wrong one can only keep a certificate in use, as the host could anyway.
+fn check_expiry(shown: &NodeFolder, later: &NodeFolder) -> anyhow::Result<()> {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let is_valid =
+        |it: &NodeFolder| it.certificate.as_ref().and_then(|it| it.expiry()) >= Some(now);
+    ensure!(is_valid(later) || !is_valid(shown), "their certificate has expired");
+    Ok(())
+}
+
+fn chain_of(folder: &NodeFolder) -> Vec<Vec<u8>> {
+    folder.certificate.as_ref().map_or(Vec::new(), |it| it.chain())
+}
+
+fn needs_former_disk_keys(node: &Node) -> bool {
+    !node.folder.is_notary_only && node.shards.log.0.get().is_none_or(|log| log.needs_other_keys())
+}
+
+fn report(node: &Node, enclave: &Arc<dyn Enclave>, refusal: Option<String>) -> KeyReport {
+    let authority = enclave.authority();
     KeyReport {
         operator: authority.operator,
         next_operator: authority.next_operator,
         peer_key: node.layout().roster.peer_tls.newest(),
-        has_former_disk_keys: !enclave.other_sealing_keys().is_empty(),
-        needs_former_disk_keys: !node.folder.is_notary_only
-            && log.is_none_or(|log| log.needs_other_keys()),
+        certificates: chain_of(&node.folder),
+        disk_keys: enclave.disk_keys().iter().map(KeyReport::fingerprint).collect(),
+        needs_former_disk_keys: needs_former_disk_keys(node),
         refusal,
     }
 }

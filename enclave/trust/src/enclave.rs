@@ -26,7 +26,7 @@ pub trait Enclave: Send + Sync {
     }
     /// Seals the state folder. Each node has its own.
     fn sealing_key(&self) -> [u8; 32];
-    /// These only open it.
+    /// These only open it. During a rotation, the first is the one that is to seal it next.
     fn other_sealing_keys(&self) -> Vec<[u8; 32]> {
         Vec::new()
     }
@@ -44,6 +44,11 @@ impl dyn Enclave {
 
     pub(crate) fn client_keys(&self) -> Vec<Arc<dyn SigningKey>> {
         [self.client_key()].into_iter().chain(self.next_keys().map(|[_, client]| client)).collect()
+    }
+
+    /// The one that seals comes first.
+    pub fn disk_keys(&self) -> Vec<[u8; 32]> {
+        [vec![self.sealing_key()], self.other_sealing_keys()].concat()
     }
 
     pub fn random<const N: usize>(&self) -> [u8; N] {

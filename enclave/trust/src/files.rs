@@ -102,8 +102,10 @@ pub fn to_json_in(format: u32, content: &impl Serialize) -> String {
         + "\n"
 }
 
-/// Replaces the file durably. A crash leaves the old content or the new.
+/// Replaces the file durably. A crash leaves the old content or the new. A link to a file stays a link.
 pub fn write(path: &Path, text: &str, visibility: Visibility) -> Result<(), Error> {
+    let target = path.canonicalize().ok().filter(|it| path.is_symlink() && it.is_file());
+    let path = target.as_deref().unwrap_or(path);
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let mode = match visibility {
         Visibility::Public => 0o644,

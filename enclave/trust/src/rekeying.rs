@@ -15,9 +15,11 @@ pub struct KeyReport {
     pub next_operator: Option<PublicKey>,
     /// The newest of its own keys for peers.
     pub peer_key: Option<PublicKey>,
-    /// Its enclave can still open what was sealed before a rotation.
-    pub has_former_disk_keys: bool,
-    /// Some of its state folder may still need them.
+    /// The chain that it shows to clients, in DER.
+    pub certificates: Vec<Vec<u8>>,
+    /// A [fingerprint](Self::fingerprint) of each key with which its enclave can open a state folder.
+    pub disk_keys: Vec<[u8; 32]>,
+    /// Some of its state folder may still need one that seals nothing new.
     pub needs_former_disk_keys: bool,
     /// Why it has not taken up the files that are now in its folder.
     pub refusal: Option<String>,
@@ -32,6 +34,18 @@ pub struct KeyProof {
 }
 
 impl KeyReport {
+    pub fn fingerprint(disk_key: &[u8; 32]) -> [u8; 32] {
+        blake3::derive_key("pawl fingerprint of a disk key 1", disk_key)
+    }
+
+    pub fn has_disk_key(&self, key: &[u8; 32]) -> bool {
+        self.disk_keys.contains(&KeyReport::fingerprint(key))
+    }
+
+    pub fn has_former_disk_keys(&self) -> bool {
+        self.disk_keys.len() > 1
+    }
+
     /// `issued` is the node's newest key in the operator's folder. If that folder was put back, the node
     /// may have an earlier draw of its next key, which no manifest will name.
     pub fn trusted(&self, issued: PublicKey) -> TrustedKeys<PublicKey> {

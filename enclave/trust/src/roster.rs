@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use pawl_core::NodeId;
 use rustls::{crypto::CryptoProvider, sign::SigningKey};
 
 use crate::{Addresses, Authority, Error, Manifest, NodeAddresses, PeerTls, Signed, Verified};
@@ -97,6 +98,21 @@ impl Roster {
             return Err(refuse("they lack the key that its manifest has in use"));
         }
         Ok(rekeyed)
+    }
+
+    /// Where the manifest has the node, if that is another host than `addresses.toml` has. Either may be
+    /// the later word, since a rotation replaces a folder's manifest and leaves its addresses.
+    pub fn other_addresses(&self, node: NodeId) -> Option<&NodeAddresses> {
+        let signed = self.manifest.nodes.get(usize::from(node))?.addresses.as_ref();
+        signed.filter(|it| it.client.host != self.addresses[usize::from(node)].client.host)
+    }
+
+    /// For a node that has been found at its [other addresses](Self::other_addresses).
+    pub fn with_other_addresses(&self, node: NodeId) -> Option<Roster> {
+        let (found, mut roster) = (self.other_addresses(node)?, self.clone());
+        *roster.listed.get_mut(usize::from(node))? = found.clone();
+        roster.addresses[usize::from(node)] = found.clone();
+        Some(roster)
     }
 
     /// `None` unless the offer is newer and genuine. Only a newer one costs a signature check.

@@ -6,6 +6,9 @@
 //!
 //! Anyone who knows the knock may do that. The manifest counts only if the operator signed it and it is
 //! newer, and the host could as well have put it in the node's folder.
+//!
+//! An operator whose manifest is from before a rotation knows no node's key, and fetches the manifest in the
+//! same way. It holds no secret, and every host has it.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -26,22 +29,37 @@ pub const OPENING: u8 = b'K';
 /// manifest, and one core at the most.
 static READING: Mutex<()> = Mutex::new(());
 
+/// In the place of a serial, since a plan's manifest is never sent.
+const REQUEST: u64 = 0;
+
 /// Hands this roster's manifest to a node. There is no reply.
 pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
-    let mut bytes = vec![OPENING];
-    bytes.extend(roster.peer_tls.knock.0);
-    bytes.extend(roster.manifest.serial.to_le_bytes());
+    let mut bytes = opening(roster, roster.manifest.serial);
     encode(roster.manifest.signed(), &mut bytes);
+    call(roster, node, &bytes).map(drop)
+}
+
+/// Gives a node's manifest, if it has the operator's signature.
+pub fn fetch(roster: &Roster, node: NodeId) -> io::Result<Option<Signed<Manifest>>> {
+    let socket = &call(roster, node, &opening(roster, REQUEST))?;
+    read_manifest(TimeLimited { socket, deadline: Instant::now() + IO_TIMEOUT }, roster)
+}
+
+fn opening(roster: &Roster, serial: u64) -> Vec<u8> {
+    [&[OPENING][..], &roster.peer_tls.knock.0, &serial.to_le_bytes()].concat()
+}
+
+fn call(roster: &Roster, node: NodeId, bytes: &[u8]) -> io::Result<TcpStream> {
     let mut socket = connect(roster, node)?;
     socket.set_write_timeout(Some(IO_TIMEOUT))?;
-    socket.write_all(&bytes)
+    socket.write_all(bytes).map(|()| socket)
 }
 
 /// Gives the manifest if it is newer than the roster's and has the operator's signature. Gives `None`
-/// too if another is being read, for the caller tries again for as long as it is refused.
+/// too if another is being read, for the caller tries again for as long as it is refused. Answers a [`fetch`].
 pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<Manifest>>> {
     let mut caller = TimeLimited { socket, deadline: Instant::now() + IO_TIMEOUT };
-    let (mut opening, mut serial, mut length) = ([0], [0; 8], [0; 4]);
+    let (mut opening, mut serial) = ([0], [0; 8]);
     caller.read_exact(&mut opening)?;
     let mut knock = Knock(Default::default());
     caller.read_exact(&mut knock.0)?;
@@ -49,10 +67,21 @@ pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<
         return Ok(None);
     }
     caller.read_exact(&mut serial)?;
-    if u64::from_le_bytes(serial) <= roster.manifest.serial {
+    let serial = u64::from_le_bytes(serial);
+    if serial != REQUEST && serial <= roster.manifest.serial {
         return Ok(None);
     }
     let Ok(_reading) = READING.try_lock() else { return Ok(None) };
+    if serial == REQUEST {
+        let mut bytes = Vec::new();
+        encode(roster.manifest.signed(), &mut bytes);
+        return caller.write_all(&bytes).map(|()| None);
+    }
+    read_manifest(caller, roster)
+}
+
+fn read_manifest(mut caller: TimeLimited, roster: &Roster) -> io::Result<Option<Signed<Manifest>>> {
+    let mut length = [0; 4];
     caller.read_exact(&mut length)?;
     let mut body = vec![0; body_length(length, MAX_FRAME_BYTES)?];
     caller.read_exact(&mut body)?;

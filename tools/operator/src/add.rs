@@ -8,7 +8,7 @@ use pawl_plan::{NewNode, node_dir};
 use crate::certificate::how_to_install;
 use crate::fleet::Fleet;
 use crate::output::println;
-use crate::words;
+use crate::{key_reports, words};
 
 /// Make the keys and the folder of one more node
 ///
@@ -25,8 +25,9 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let folder =
-        Fleet::connect_to_sign(&args.dir, Subject::Cluster)?.sign(|it| it.add_node(&args.node))?;
+    let mut fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
+    key_reports::check_rotations(&fleet)?;
+    let folder = fleet.sign(|it| it.add_node(&args.node))?;
     let node = folder.manifest.nodes.len() - 1;
     let dir = node_dir(&args.dir, node as NodeId);
     println!(

@@ -8,7 +8,7 @@ use pawl_core::{Claim, Dates, Finding, Incarnation, Inquiry, Key, NodeId, ShardI
 use pawl_plan::OperatorFolder;
 use pawl_trust::{KeyReport, Manifest, Roster, Signed, SignedAccess};
 use pawl_wire::{
-    Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
+    Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status, introduction,
 };
 
 use crate::survey::Contact;
@@ -86,11 +86,14 @@ impl Caller {
             Err(Error::Io(error)) if is_from_tls(&error, DENIAL) => {
                 Contact::Failed("it runs, but does not accept the key in this folder".to_owned())
             }
-            Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => Contact::Failed(
+            Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => {
+                self.swap_manifests();
+                Contact::Failed(
                 "it runs, but with a key that this folder does not know. After `pawl rotate-keys`, use the \
                  newest copy of the folder"
                     .to_owned(),
-            ),
+            )
+            }
             Err(Error::Io(error)) if is_closure(&error) => Contact::Closed(error.to_string()),
             Err(error) => Contact::Failed(error.to_string()),
         }
@@ -147,6 +150,19 @@ impl Caller {
         let Frame::Keys(report) = self.receive(&mut channel)? else { return Err(wrong_frame()) };
         self.channel = Some(channel);
         Ok(report.map(|it| *it))
+    }
+
+    /// A node shows an unknown key if its manifest, or the caller's, has missed a step of a rotation.
+    fn swap_manifests(&mut self) {
+        let roster = &self.credential.roster;
+        if roster.authority.next_operator.is_some() {
+            match introduction::fetch(roster, self.node).ok().flatten() {
+                Some(theirs) if theirs.claimed_serial() < roster.manifest.serial => {
+                    introduction::send(roster, self.node).ok();
+                }
+                theirs => self.news.manifest = theirs,
+            }
+        }
     }
 
     fn exchange(&mut self, errand: Option<Errand>) -> Result<Box<Status>, Error> {

@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use pawl_core::{NodeId, Subject};
-use pawl_plan::OperatorFolder;
+use pawl_plan::{Missed, OperatorFolder};
 use time::OffsetDateTime;
 
 use crate::fleet::Fleet;
 use crate::output::println;
-use crate::words;
+use crate::{key_reports, words};
 
 /// Reissue the certificate that a node shows to clients, after it has moved to another machine,
 /// or install those that your own authority has issued
@@ -58,6 +58,13 @@ fn install(folder: &OperatorFolder, files: &[PathBuf]) -> anyhow::Result<()> {
 fn reissue(dir: &Path, node: NodeId, hosts: &[String]) -> anyhow::Result<()> {
     let (folder, hosts) =
         (OperatorFolder::open(dir)?, Vec::from_iter(hosts.iter().map(String::as_str)));
+    // The node's whole folder may be about to go to a new machine.
+    let changes = [key_reports::ROTATIONS, &[Missed::ForgottenDiskKeys]].concat();
+    key_reports::refuse_if_behind(
+        &folder,
+        &key_reports::of_present_nodes(&Fleet::look(dir)?),
+        &changes,
+    )?;
     let path = folder.reissue_certificate(node, &hosts)?;
     folder.restore_node_folder(node)?;
     if folder.has_company_authority() {

@@ -1,5 +1,9 @@
 //! Keeping the `clients` folder from trusting the nodes that have been retired.
 
+use std::collections::BTreeSet;
+
+use anyhow::ensure;
+use pawl_core::NodeId;
 use pawl_plan::OperatorFolder;
 
 use crate::output::println;
@@ -11,13 +15,18 @@ pub(crate) fn renew(folder: &OperatorFolder) -> anyhow::Result<()> {
     let retired = Vec::from_iter(manifest.node_ids().filter(|&node| manifest.is_retired(node)));
     if !retired.is_empty() {
         folder.publish_addresses()?;
-        explain(folder, &words::list("node", retired))?;
+        explain(folder, &words::list("node", retired), &BTreeSet::new())?;
     }
     Ok(())
 }
 
 /// Says what the clients need, now that the folder shuts these nodes out.
-pub(crate) fn explain(folder: &OperatorFolder, nodes: &str) -> anyhow::Result<()> {
+/// Fails if it cannot shut out one of those that are `leaving` now.
+pub(crate) fn explain(
+    folder: &OperatorFolder,
+    nodes: &str,
+    leaving: &BTreeSet<NodeId>,
+) -> anyhow::Result<()> {
     if folder.manifest.insecure_clients {
         return Ok(());
     }
@@ -36,9 +45,15 @@ pub(crate) fn explain(folder: &OperatorFolder, nodes: &str) -> anyhow::Result<()
         );
     }
     let unknown = folder.unrefusable_nodes()?;
+    ensure!(
+        !folder.has_company_authority() || unknown.iter().all(|it| !leaving.contains(it)),
+        "the library and the proxy still trust {}, whose key this folder lacks.\n  Put back its \
+         node-I/enclave.json and run this again, or change the authority with `pawl rotate-keys`.",
+        words::list("node", unknown)
+    );
     if !unknown.is_empty() {
         println!(
-            "They cannot for {}, whose key this folder lacks. Put back its node-I/enclave.json, and run \
+            "The library and the proxy cannot refuse {}, whose key this folder lacks. Put back its node-I/enclave.json, and run \
              `pawl retire` for it again.",
             words::list("node", unknown)
         );

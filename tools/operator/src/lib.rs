@@ -21,6 +21,7 @@ mod headroom;
 mod history;
 pub mod init;
 mod inquiry;
+mod key_reports;
 mod leases;
 mod ledgers;
 pub mod lost;

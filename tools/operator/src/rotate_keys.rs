@@ -1,25 +1,22 @@
 //! `pawl rotate-keys`. [`pawl_core::Rotation`] chooses each step, from the folder and the nodes' reports.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use pawl_core::{KeyHolder, NodeId, RotationStep, Subject};
-use pawl_plan::{Certifier, NEXT_REQUEST, OperatorFolder, read_authority};
+use pawl_plan::{Certifier, Missed, NEXT_REQUEST, OperatorFolder, read_authority};
 use pawl_trust::KeyReport;
 
-use crate::caller::Caller;
 use crate::fleet::{Fleet, PACE};
+use crate::key_reports::{self, KeyCallers, Reports, refuse_if_behind};
 use crate::output::println;
 use crate::user::Unconcluded;
 use crate::{Consent, words};
 
 /// For a node to answer, or to see files that are in its folder.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// The first with the frames of a rotation.
-const LOWEST_FORMAT: u32 = 10;
 
 /// Replace the keys of the operator, the nodes, their disks, the observer and the clients' authority
 ///
@@ -50,12 +47,9 @@ pub struct Args {
     consent: Consent,
 }
 
-/// A node is left out until it has answered.
-type Reports = BTreeMap<NodeId, KeyReport>;
-
 struct Command {
     fleet: Fleet,
-    callers: BTreeMap<NodeId, Caller>,
+    callers: KeyCallers,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -88,7 +82,7 @@ fn begin(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
     if !args.consent.ask("replace the keys")? {
         return Ok(());
     }
-    let mut command = Command::connect(&args.dir)?;
+    let mut command = Command::connect(args)?;
     command.fleet.folder().begin_rotation(certifier)?;
     let folder = command.drive(false)?;
 
@@ -116,7 +110,7 @@ fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
             folder.publish_addresses()?;
         }
         // This copy of the folder may be behind, and a node may have been given its earlier files again.
-        Command::connect(&args.dir)?.confirm_end()?;
+        Command::connect(args)?.confirm_end()?;
         println!("The last rotation has finished, and no other has begun.");
         return Ok(());
     }
@@ -140,7 +134,7 @@ fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
     if !args.consent.ask("shut out the old keys")? {
         return Ok(());
     }
-    let folder = Command::connect(&args.dir)?.drive(true)?;
+    let folder = Command::connect(args)?.drive(true)?;
     folder.end_rotation()?;
     println!(
         "Every node has shut out the old keys. Back up this folder, and replace its other copies."
@@ -167,9 +161,11 @@ fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> 
     if !args.consent.ask("drop the old disk keys")? {
         return Ok(());
     }
-    let mut command = Command::connect(&args.dir)?;
+    let mut command = Command::connect(args)?;
+    // A node with files from the middle of a rotation seals its disk with the old key.
+    command.confirm_end()?;
     let busy =
-        command.await_reports(|_, it| !it.needs_former_disk_keys || !it.has_former_disk_keys)?;
+        command.await_reports(|_, it| !it.needs_former_disk_keys || !it.has_former_disk_keys())?;
     if !busy.is_empty() {
         bail!(Unconcluded(format!(
             "Nothing was changed, since the disk of {} is still being sealed with its new key. Run this \
@@ -179,20 +175,39 @@ fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> 
         )));
     }
     command.fleet.folder().forget_disk_keys()?;
-    command.await_delivery(|_, it| !it.has_former_disk_keys)?;
-    println!("Every node has dropped its old disk keys. Back up this folder and the nodes' disks.");
+    command.await_delivery(|_, it| !it.has_former_disk_keys())?;
+    println!(
+        "Every node has dropped its old disk keys. Back up this folder and the nodes' disks, and replace the folder's other copies."
+    );
     Ok(())
 }
 
 impl Command {
-    fn connect(dir: &Path) -> anyhow::Result<Command> {
-        let mut fleet = Fleet::connect_to_sign(dir, Subject::Cluster)?;
+    /// Every step hands out the nodes' whole folders, so none is taken with one that is behind its node.
+    fn connect(args: &Args) -> anyhow::Result<Command> {
+        let mut fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
         fleet.wait_until(PATIENCE, |survey| survey.absent().next().is_none());
-        let older = fleet.survey.present().filter(|(_, status)| status.format < LOWEST_FORMAT);
-        let older = Vec::from_iter(older.map(|(node, _)| node));
-        ensure!(older.is_empty(), "first upgrade {}", words::list("node", older));
-        let mut command = Command { fleet, callers: BTreeMap::new() };
-        command.await_reports(|_, _| true)?;
+        let (folder, reports) = (fleet.folder().clone(), key_reports::of_present_nodes(&fleet));
+        let finished = folder.witnesses_of(Missed::EndOfRotation, &reports);
+        let mut command = Command { fleet, callers: KeyCallers::default() };
+        if args.finish && !finished.is_empty() {
+            // This much needs no other node, so that a copy which was behind can then replace a dead one.
+            folder.drop_old_keys()?;
+            if finished.into_iter().eq(folder.manifest.active_node_ids()) {
+                // Nothing is left to hand out.
+                return Ok(command);
+            }
+        }
+        let mut changes = vec![Missed::BeginningOfRotation];
+        changes.extend((!args.finish).then_some(Missed::EndOfRotation));
+        changes.extend((!args.forget_disk_keys).then_some(Missed::ForgottenDiskKeys));
+        changes.push(Missed::NewCertificate);
+        // A node may have been given this folder's files only just now.
+        let deadline = Instant::now() + PATIENCE;
+        while let Err(refusal) = refuse_if_behind(&folder, &command.reports()?, &changes) {
+            ensure!(Instant::now() < deadline, refusal);
+            thread::sleep(4 * PACE);
+        }
         Ok(command)
     }
 
@@ -250,13 +265,6 @@ impl Command {
     /// Fails unless every node trusts this folder's keys and no others.
     fn confirm_end(&mut self) -> anyhow::Result<()> {
         let own = self.fleet.folder().authority.operator;
-        let ahead = self.await_reports(|_, it| it.operator != own || it.next_operator.is_none())?;
-        ensure!(
-            ahead.is_empty(),
-            "another copy of the operator's folder has begun a rotation, and its keys have reached {}: \
-             finish it from that copy",
-            words::list("node", ahead.into_keys())
-        );
         self.await_delivery(|_, it| (it.operator, it.next_operator) == (own, None))
     }
 
@@ -309,24 +317,11 @@ impl Command {
         loop {
             // This also keeps the turn.
             self.fleet.poll();
-            let (credential, folder) = (self.fleet.credential(), self.fleet.folder());
+            let folder = self.fleet.folder();
             let silent = folder.manifest.active_node_ids().filter(|it| !reports.contains_key(it));
             let silent = Vec::from_iter(silent);
             ensure!(Instant::now() < deadline, needs_every_node(folder, silent.iter().copied()));
-            let asked = thread::scope(|scope| {
-                let ask = |&node: &NodeId| {
-                    let caller = self.callers.remove(&node);
-                    let mut caller = caller.unwrap_or_else(|| Caller::new(credential, node));
-                    caller.credential = credential.clone();
-                    scope.spawn(move || (node, caller.keys().ok().flatten(), caller))
-                };
-                let asking = Vec::from_iter(silent.iter().map(ask)).into_iter();
-                Vec::from_iter(asking.map(|thread| thread.join().expect("no caller panics")))
-            });
-            for (node, report, caller) in asked {
-                self.callers.insert(node, caller);
-                reports.extend(report.map(|it| (node, it)));
-            }
+            reports.extend(self.callers.ask(&self.fleet, silent.iter().copied()));
             if silent.iter().all(|node| reports.contains_key(node)) {
                 return Ok(reports);
             }

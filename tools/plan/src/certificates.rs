@@ -21,8 +21,10 @@ use rcgen::{
     GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
     PKCS_ECDSA_P256_SHA256, PublicKeyData, SignatureAlgorithm,
 };
+use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use time::{Duration, OffsetDateTime};
+use x509_cert::{Certificate, der::Decode};
 
 use crate::keys;
 
@@ -134,6 +136,12 @@ impl CertificateAuthority {
 }
 
 impl SubjectKey {
+    pub fn certified_by(certificate: &CertificateDer) -> Option<SubjectKey> {
+        let parsed = Certificate::from_der(certificate).ok()?;
+        let key = &parsed.tbs_certificate().subject_public_key_info().subject_public_key;
+        Some(SubjectKey(key.raw_bytes().into()))
+    }
+
     pub fn of(key: &PrivateKey) -> Option<SubjectKey> {
         Some(SubjectKey(KeyPair::try_from(key.0.as_slice()).ok()?.public_key_raw().to_vec()))
     }

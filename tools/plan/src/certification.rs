@@ -1,11 +1,11 @@
 //! Gets each node's key certified to clients: by the cluster's own authority, or by a company's,
 //! which is sent a request and never sees the key.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
+use pawl_client::folder::is_own_authority;
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility::Public};
 use pawl_trust::tls::{PROVIDER, expiry_of, parse_certificates, read_certificates};
@@ -13,14 +13,12 @@ use pawl_trust::{EnclaveFile, Error, PrivateKey};
 use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, RootCertStore};
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
-use x509_cert::ext::pkix::{BasicConstraints, SubjectAltName, name::GeneralName};
+use x509_cert::{Certificate, der::Decode};
 
-use crate::OperatorFolder;
-use crate::certificates::{self, SubjectKey, check_name};
+use crate::certificates::{self, SubjectKey};
 use crate::folder::{CERTIFICATE, NEXT_CERTIFICATE, node_dir};
 use crate::operator_keys::KeySet;
+use crate::{OperatorFolder, chains};
 
 pub const REQUEST: &str = "certificate.csr";
 pub const NEXT_REQUEST: &str = "next-certificate.csr";
@@ -45,15 +43,9 @@ pub struct Checked {
 /// The certificates in a company's file, and nothing else that it may hold.
 pub fn read_authority(path: &Path) -> Result<String, Error> {
     let roots = read_given(path)?;
-    for root in &roots {
-        let parsed = Certificate::from_der(root).map_err(|cause| Error::malformed(path, cause))?;
-        let constraints = parsed.tbs_certificate().get_extension::<BasicConstraints>();
-        if !matches!(constraints, Ok(Some((_, BasicConstraints { ca: true, .. })))) {
-            return Err(Error::malformed(path, "it has a certificate that is no authority's"));
-        }
-        if expiry_of(root) < Some(UnixTime::now().as_secs()) {
-            return Err(Error::malformed(path, "it has a certificate that has expired"));
-        }
+    chains::check_authorities(&roots).map_err(|fault| Error::malformed(path, fault))?;
+    if roots.iter().any(is_own_authority) {
+        return Err(Error::malformed(path, "it has the name of an authority that Pawl has made"));
     }
     Ok(to_pem(&roots))
 }
@@ -93,7 +85,8 @@ impl OperatorFolder {
         if self.is_certified(enclave.node, next) {
             return Ok(());
         }
-        let mut names = names_in(&current.certificate);
+        let mut names =
+            chains::hosts_of(&read_certificates(&current.certificate).unwrap_or_default());
         // The cluster's own authority adds these by itself, and a company's would refuse them.
         let is_local =
             |it: &str| it == "localhost" || it.parse().is_ok_and(|it: IpAddr| it.is_loopback());
@@ -170,14 +163,19 @@ impl OperatorFolder {
     fn verify(&self, node: NodeId, set: &KeySet, chain: &[CertificateDer]) -> Result<(), String> {
         let (mut roots, host) = (RootCertStore::empty(), self.host_of(node));
         let pem = self.root_of(set, &[]).and_then(|it| parse_certificates(&self.dir, &it));
-        roots.add_parsable_certificates(pem.map_err(|it| it.to_string())?);
+        let trusted = pem.map_err(|it| it.to_string())?;
+        if !trusted.iter().any(chains::is_root) {
+            return Err("its authority is not self-signed: name the root with `pawl rotate-keys --authority`".into());
+        }
+        roots.add_parsable_certificates(trusted.iter().filter(|it| chains::is_root(it)).cloned());
+        let issuers = [&trusted, &chain[1..]].concat();
         let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
         let verifier = verifier.build().map_err(|it| it.to_string())?;
         // The cluster's own certificates all have this name, and a node's address may be edited by hand.
         let name = if set.company.is_some() { host } else { "localhost" };
         let name = ServerName::try_from(name).map_err(|it| it.to_string())?;
-        match verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()) {
-            Ok(_) => Ok(()),
+        match verifier.verify_server_cert(&chain[0], &issuers, &name, &[], UnixTime::now()) {
+            Ok(_) => chains::check_chain(&chain[0], &issuers),
             Err(rustls::Error::InvalidCertificate(fault)) => Err(match fault {
                 CertificateError::UnknownIssuer | CertificateError::BadSignature => {
                     "it does not lead to the authority that `pawl rotate-keys --authority` was \
@@ -218,24 +216,6 @@ fn is_for(certificate: &CertificateDer, key: &PrivateKey) -> bool {
     let parsed = rustls::server::ParsedCertificate::try_from(certificate).ok();
     let own = key.for_tls().ok().and_then(|key| Some(key.public_key()?.to_vec()));
     parsed.zip(own).is_some_and(|(parsed, own)| *parsed.subject_public_key_info() == *own)
-}
-
-/// The hosts that a certificate is good for.
-fn names_in(path: &Path) -> BTreeSet<String> {
-    let names = || {
-        let parsed = Certificate::from_der(read_certificates(path).ok()?.first()?).ok()?;
-        Some(parsed.tbs_certificate().get_extension::<SubjectAltName>().ok()??.1.0)
-    };
-    let text = |name| match name {
-        GeneralName::DnsName(name) => Some(name.to_string()),
-        GeneralName::IpAddress(bytes) => {
-            let v4 = <[u8; 4]>::try_from(bytes.as_bytes()).map(IpAddr::from);
-            let v6 = <[u8; 16]>::try_from(bytes.as_bytes()).map(IpAddr::from);
-            v4.or(v6).ok().map(|it| it.to_string())
-        }
-        _ => None,
-    };
-    names().into_iter().flatten().filter_map(text).filter(|it| check_name(it).is_ok()).collect()
 }
 
 fn to_pem(certificates: &[CertificateDer]) -> String {

@@ -5,6 +5,7 @@
 
 mod certificates;
 mod certification;
+mod chains;
 mod clone_guard;
 mod folder;
 mod keys;
@@ -13,6 +14,7 @@ mod operator;
 mod operator_keys;
 mod planner;
 mod rotation;
+mod staleness;
 mod succession;
 mod users;
 mod vault;
@@ -25,4 +27,5 @@ pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};
 pub use pawl_client::folder::DEFAULT_DIR;
 pub use planner::{NewNode, Placed, PlanArgs, Planned, check_racks, plan, second_copies};
 pub use rotation::Certifier;
+pub use staleness::Missed;
 pub use vault::Passphrase;

@@ -37,6 +37,9 @@ const UNCONFIRMED_ROTATIONS: &str = "unconfirmed-rotations.json";
 /// A new password waits here until the nodes have been sent the list that has it.
 const UNDELIVERED_PASSWORDS: &str = "undelivered-passwords.json";
 
+/// A node's whole folder must fit in a Kubernetes Secret, which holds 1 MiB. The rest is for the manifest.
+const MAX_ACCESS_BYTES_FOR_HOSTS: usize = 64 << 10;
+
 pub(crate) const OPTIONS: &str = "options.json";
 /// No earlier peer format has rolls.
 pub const CLONE_SAFE_FORMAT: u32 = 9;
@@ -492,11 +495,27 @@ impl OperatorFolder {
     }
 
     pub(crate) fn certified_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
+        Ok(self.recorded_key(node)?.or_else(|| self.key_in_folder_of(node)))
+    }
+
+    /// Records it unless the node has one on record.
+    pub(crate) fn remember_certified_key(
+        &self,
+        node: NodeId,
+        key: SubjectKey,
+    ) -> Result<(), Error> {
+        if self.recorded_key(node)?.is_some() {
+            Ok(())
+        } else {
+            self.record_certified_key(node, key)
+        }
+    }
+
+    fn recorded_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
         let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
         let planned = self.keys.certified_keys.get(usize::from(node)).cloned();
         let planned = planned.filter(|key| *key != SubjectKey::default());
-        let recorded = planned.or(added.certified_keys.remove(&node.to_string()));
-        Ok(recorded.or_else(|| self.key_in_folder_of(node)))
+        Ok(planned.or(added.certified_keys.remove(&node.to_string())))
     }
 
     /// For a node that was added after this copy of the operator's folder was made.
@@ -512,7 +531,8 @@ impl OperatorFolder {
     pub fn unrefusable_nodes(&self) -> Result<Vec<NodeId>, Error> {
         let mut nodes = Vec::new();
         for node in self.manifest.node_ids().filter(|&it| self.manifest.is_retired(it)) {
-            let is_nameless = self.may_have_nameless_certificates()?;
+            let is_nameless = self.may_have_nameless_certificates()?
+                || self.keys.sets().any(|it| it.company.is_some());
             nodes.extend((is_nameless && self.certified_key(node)?.is_none()).then_some(node));
         }
         Ok(nodes)
@@ -555,14 +575,15 @@ impl OperatorFolder {
 
     /// The `access.json` of a node's folder. Prefixes are parts of keys, so a list that has any is sealed.
     pub(crate) fn access_for_hosts(&self, access: &VerifiedAccess) -> String {
-        if access.users.iter().all(|user| user.prefixes.is_empty()) {
-            return access.to_json();
-        }
-        match self.digest_key() {
-            Ok(key) => access.to_sealed_json(&key, keys::random()),
-            // A folder of release 0.1 may lack the key. The node then learns the list from its peers.
-            Err(_) => self.signer.sign_access(Access::default()).to_json(),
-        }
+        let text = if access.users.iter().all(|user| user.prefixes.is_empty()) {
+            Some(access.to_json())
+        } else {
+            // A folder of release 0.1 may lack the key.
+            self.digest_key().ok().map(|key| access.to_sealed_json(&key, keys::random()))
+        };
+        // A node that starts with an empty list learns the true one from its peers or the operator.
+        let text = text.filter(|it| it.len() <= MAX_ACCESS_BYTES_FOR_HOSTS);
+        text.unwrap_or_else(|| self.signer.sign_access(Access::default()).to_json())
     }
 
     /// Two changes at once would each lack the other.

@@ -49,6 +49,11 @@ impl OperatorFolder {
         self.signer.authority.operator != self.authority.operator
     }
 
+    /// Whether a rotation has come so far that no manifest names the old keys.
+    pub fn is_finishing_rotation(&self) -> bool {
+        self.has_switched_keys() && self.manifest.spare_keys.is_none()
+    }
+
     /// Refuses a folder that lacks some node's keys, which a rotation has to add to.
     /// Gives the newest for peers, of each node that is not retired.
     pub fn check_node_keys(&self) -> Result<BTreeMap<NodeId, PublicKey>, Error> {
@@ -68,7 +73,7 @@ impl OperatorFolder {
         };
         match &mut keys.next {
             Some(_) if company == before => {}
-            Some(_) if self.has_switched_keys() && self.manifest.spare_keys.is_none() => {
+            Some(_) if self.is_finishing_rotation() => {
                 let reason = "the last rotation is partly finished, so its authority is fixed: \
                               first run this with --finish alone";
                 return Err(Error::Request(reason.into()));
@@ -173,6 +178,13 @@ impl OperatorFolder {
         let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority.after_rotation())?;
         let access = self.access_for_hosts(&self.read_access()?);
         let manifest = Manifest::to_json(latest.signed());
+        // If another copy added a node, only its folder may have the key that clients are to refuse.
+        for node in self.manifest.active_node_ids() {
+            let enclave = self.enclave_of(node)?;
+            if let Some(key) = enclave.next.and(SubjectKey::of(&enclave.client_key)) {
+                self.remember_certified_key(node, key)?;
+            }
+        }
         self.for_each_enclave(|mut enclave| {
             let dir = node_dir(&self.dir, enclave.node);
             if let Some(NextKeys { peer_key, client_key, sealing_key }) = enclave.next.take() {
@@ -197,12 +209,13 @@ impl OperatorFolder {
         let Some(next) = keys.next.take() else { return Ok(()) };
         for node in self.manifest.node_ids() {
             let old = self.certified_key(node)?;
-            keys.replaced_client_keys
-                .extend(old.clone().filter(|_| keys.current.company.is_some()));
             let new = match self.manifest.is_retired(node) {
-                true => old,
+                true => old.clone(),
                 false => SubjectKey::of(&self.enclave_of(node)?.client_key),
             };
+            if keys.current.company.is_some() && old != new {
+                keys.replaced_client_keys.extend(old);
+            }
             keys.certified_keys
                 .resize(keys.certified_keys.len().max(node as usize + 1), <_>::default());
             keys.certified_keys[usize::from(node)] = new.unwrap_or_default();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pawl_core::{Clearable, NodeId, ProcessId};
-use pawl_trust::{Address, Identity};
+use pawl_trust::{Address, Identity, Roster};
 use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -64,7 +64,7 @@ fn begin_answer(node: &Arc<Node>, caller: Caller, pending: &Arc<Mutex<PendingHan
     });
 }
 
-/// Gives no link if the caller came only to hand over a manifest.
+/// Gives no link if the caller came only to hand over a manifest, or to fetch one.
 async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, Error> {
     let (layout, clearings) = (node.layout(), node.clearings());
     if caller.is_introduction {
@@ -91,9 +91,20 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) {
     });
 }
 
-async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
+async fn call(node: &Arc<Node>, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
+    let roster = Arc::clone(&node.layout().roster);
+    if let Some(link) = call_by(node, &roster, peer, lane).await {
+        return Some(link);
+    }
+    let link = call_by(node, &Arc::new(roster.with_other_addresses(peer)?), peer, lane).await?;
+    let node = Arc::clone(node);
+    spawn_blocking(move || node.take_up_other_addresses(peer)).await.ok();
+    Some(link)
+}
+
+async fn call_by(node: &Node, roster: &Arc<Roster>, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
     let (layout, clearings) = (node.layout(), node.clearings());
-    let address = &layout.roster.addresses.get(usize::from(peer))?.peer;
+    let address = &roster.addresses.get(usize::from(peer))?.peer;
     let opened = async {
         let socket = connect(address).await?;
         open(socket, Opening::dial(&layout.roster, peer, || node.hello(lane, &layout))?).await
@@ -105,7 +116,7 @@ async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
         && lane == Lane::Status
         && layout.serial() > 0
     {
-        let roster = Arc::clone(&layout.roster);
+        let roster = Arc::clone(roster);
         spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
     }
     let link = opened.and_then(|(channel, hello)| admit(node, channel, hello, clearings));

@@ -260,10 +260,23 @@ impl Node {
         let layout = Arc::new(before.rekeyed(before.roster.rekeyed(later)?));
         let is_genuine = access.signed().clone().verify(&later.authority).is_ok();
         anyhow::ensure!(is_genuine, "a key that they drop has signed its list of users");
+        self.publish(layout);
+        Ok(())
+    }
+
+    /// Goes by the manifest's addresses for this peer from now on, and tells clients those.
+    pub fn take_up_other_addresses(&self, peer: NodeId) {
+        let (_manifest, before) = (self.adopting.lock(), self.layout());
+        if let Some(roster) = before.roster.with_other_addresses(peer) {
+            tracing::info!(peer, "found a peer where the manifest has it, and not addresses.toml");
+            self.publish(Arc::new(before.rekeyed(roster)));
+        }
+    }
+
+    fn publish(&self, layout: Arc<Layout>) {
         *self.layout.write() = Arc::clone(&layout);
         self.layout_edition.store(layout.edition, SeqCst);
         self.mailboxes().chain([&self.lease_loop]).for_each(Mailbox::wake);
-        Ok(())
     }
 
     /// Adopts the manifest if it is genuine and newer. It is published before any replica takes it

@@ -1,4 +1,4 @@
-//! TLS on the client port. A node never checks a certificate's dates, since its clock is the host's.
+//! TLS on the client port. A node starts whatever its certificate's dates, since its clock is the host's.
 
 use std::path::Path;
 use std::sync::{Arc, RwLock};
@@ -46,6 +46,11 @@ impl ShownCertificate {
     /// The Unix time, in seconds, from which stock clients refuse it.
     pub fn expiry(&self) -> Option<u64> {
         self.get().cert.iter().filter_map(expiry_of).min()
+    }
+
+    /// In DER.
+    pub fn chain(&self) -> Vec<Vec<u8>> {
+        self.get().cert.iter().map(|it| it.to_vec()).collect()
     }
 
     fn get(&self) -> Arc<CertifiedKey> {

@@ -11,7 +11,8 @@ use pawl_client::{Blocking, Config};
 use crate::logins::{launch_secure, log_in};
 use crate::support::*;
 
-const NEW_KEY: &str = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+pub const NEW_KEY: &str = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+pub const SIGNS: &str = "-addext keyUsage=keyCertSign";
 
 #[test]
 fn a_company_certifies_the_nodes_and_renews_with_no_restart() {
@@ -22,14 +23,14 @@ fn a_company_certifies_the_nodes_and_renews_with_no_restart() {
         openssl(
             office,
             &format!(
-                "req -x509 {NEW_KEY} -days 900 -subj /CN={root} -keyout {root}.key -out {root}.pem"
+                "req -x509 {NEW_KEY} {SIGNS} -days 900 -subj /CN={root} -keyout {root}.key -out {root}.pem"
             ),
         );
     }
     openssl(
         office,
         &format!(
-            "req -x509 {NEW_KEY} -days 400 -subj /CN=issuing -CA root.pem -CAkey root.key -keyout issuing.key -out issuing.pem"
+            "req -x509 {NEW_KEY} {SIGNS} -days 400 -subj /CN=issuing -CA root.pem -CAkey root.key -keyout issuing.key -out issuing.pem"
         ),
     );
     // The issuer's certificate comes first, and the lines end as on Windows.
@@ -93,12 +94,49 @@ fn a_company_certifies_the_nodes_and_renews_with_no_restart() {
     assert!(Blocking::connect(Config::from_folder(cluster.dir(), "reader").unwrap()).is_ok());
 }
 
+#[test]
+fn no_chain_is_accepted_that_openssl_would_refuse() {
+    let (cluster, office) = (launch_secure(), tempfile::tempdir().unwrap());
+    let (office, at) = (office.path(), office.path().display());
+    let make = |name: &str, more: &str| {
+        let files = format!("-keyout {name}.key -out {name}.pem");
+        openssl(office, &format!("req -x509 {NEW_KEY} -subj /CN={name} {files} {more}"));
+        format!("rotate-keys --yes --authority {at}/{name}.pem")
+    };
+    let sign = |by: &str, extensions: &str| {
+        fs::write(office.join("extensions"), extensions).unwrap();
+        let request = cluster.node_dir(0).join("next-certificate.csr");
+        let words =
+            format!("-copy_extensions copy -extfile extensions -CA {by}.pem -CAkey {by}.key");
+        let own = openssl(office, &format!("x509 -req -in {} {words}", request.display()));
+        let issuer = fs::read_to_string(office.join(format!("{by}.pem"))).unwrap();
+        fs::write(office.join("signed.pem"), own + &issuer).unwrap();
+        format!("certificate --install {at}/signed.pem")
+    };
+    let root =
+        make("root", &format!("{SIGNS} -addext basicConstraints=critical,CA:TRUE,pathlen:0"));
+    for (command, fault) in [
+        (make("bare", "-days 9"), "keyUsage"),
+        (make("lax", &format!("{SIGNS} -addext basicConstraints=CA:TRUE")), "critical"),
+        (make("mail", &format!("{SIGNS} -addext extendedKeyUsage=emailProtection")), "serverAuth"),
+        (make("issuing", &format!("{SIGNS} -CA root.pem -CAkey root.key")), "not self-signed"),
+    ] {
+        assert_says(&fails(&cluster, &command), fault);
+    }
+    succeeds(&cluster, &root);
+    assert_says(&fails(&cluster, &sign("issuing", "keyUsage=digitalSignature")), "pathlen");
+    assert_says(&fails(&cluster, &sign("root", "keyUsage=cRLSign")), "digitalSignature");
+    let nameless = sign("root", "authorityKeyIdentifier=none");
+    assert_says(&fails(&cluster, &nameless), "authorityKeyIdentifier");
+    succeeds(&cluster, &sign("root", "keyUsage=digitalSignature"));
+}
+
 fn days_left(cluster: &Cluster, node: usize) -> u64 {
     let expiry = cluster.metric(node, "pawl_certificate_expiry_timestamp_seconds").unwrap();
     (expiry - UNIX_EPOCH.elapsed().unwrap().as_secs()).div_ceil(24 * 3600)
 }
 
-fn openssl(dir: &Path, args: &str) -> String {
+pub fn openssl(dir: &Path, args: &str) -> String {
     let done = Command::new("openssl").args(args.split(' ')).current_dir(dir).output().unwrap();
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
     String::from_utf8(done.stdout).unwrap()

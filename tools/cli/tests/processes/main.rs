@@ -46,6 +46,7 @@ mod revocation;
 mod rollback;
 mod rotation;
 mod signals;
+mod stale_keys;
 mod stalls;
 mod stored;
 mod support;

@@ -18,8 +18,8 @@ use redis::Connection;
 use crate::logins::{launch_secure, log_in, tls_client};
 use crate::support::*;
 
-const BEGIN: &str = "rotate-keys --yes";
-const FINISH: &str = "rotate-keys --finish --yes";
+pub const BEGIN: &str = "rotate-keys --yes";
+pub const FINISH: &str = "rotate-keys --finish --yes";
 
 #[test]
 fn every_key_is_replaced_and_no_request_fails() {
@@ -291,11 +291,11 @@ fn write_and_read(client: &mut Connection, key: usize, value: u64) {
     assert_eq!(ask(client, &format!("GET k{key}")), value.to_string());
 }
 
-fn operate_in(dir: &Path, command: &str) -> Output {
+pub fn operate_in(dir: &Path, command: &str) -> Output {
     Command::new(PAWL).args(command.split(' ')).arg("--dir").arg(dir).output().unwrap()
 }
 
-fn copy_node_files(from: &Path, to: &Path, node: usize, only: Option<&str>) {
+pub fn copy_node_files(from: &Path, to: &Path, node: usize, only: Option<&str>) {
     let [from, to] = [from, to].map(|it| it.join(format!("node-{node}")));
     for file in fs::read_dir(from).unwrap().flatten() {
         if file.path().is_file() && only.is_none_or(|it| file.file_name() == it) {
@@ -305,7 +305,7 @@ fn copy_node_files(from: &Path, to: &Path, node: usize, only: Option<&str>) {
 }
 
 /// Without the state folders.
-fn copy_of(dir: &Path) -> tempfile::TempDir {
+pub fn copy_of(dir: &Path) -> tempfile::TempDir {
     let copy = tempfile::tempdir().unwrap();
     for file in files_in(dir) {
         let to = copy.path().join(file.strip_prefix(dir).unwrap());

@@ -23,6 +23,7 @@ pub(crate) use self::planner::Scope;
 use self::planner::{Plan, Request, Site, Tenure};
 use crate::distrust;
 use crate::fleet::Fleet;
+use crate::key_reports;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revocation::confirm_manifest;
@@ -118,6 +119,9 @@ impl Operation<'_> {
 
     /// Returns whether it went ahead.
     pub fn carry_out(mut self, scope: Scope) -> anyhow::Result<bool> {
+        if !self.intent.leaving.is_empty() {
+            key_reports::check_rotations(&self.fleet)?;
+        }
         let plan = self.plan(scope).map_err(|why| anyhow!("{why}.\nNothing was changed."))?;
         let is_renaming = self.manifest != *self.fleet.folder().manifest;
         let has_moves = preview::show(&self.fleet.survey, &plan, &self.intent);
@@ -252,7 +256,7 @@ impl Operation<'_> {
         folder.publish_addresses()?;
         confirm_manifest(folder, &format!("the host may still be able to bring back {nodes}"))?;
         println!("Retired for good: {nodes}. A write quorum of every shard has confirmed it.");
-        distrust::explain(folder, &nodes)
+        distrust::explain(folder, &nodes, leaving)
     }
 
     fn save_intent(&self) -> anyhow::Result<()> {

@@ -66,7 +66,10 @@ impl OperatorFolder {
             let (peer_key, key) = keys::generate_ed25519();
             let (client_key, certified_key) = certificates::generate_key()?;
             let (authority, sealing_key) = (self.authority, keys::random());
-            let authority = Authority { next_operator: None, ..authority };
+            let authority = match self.is_finishing_rotation() {
+                true => authority.after_rotation(),
+                false => Authority { next_operator: None, ..authority },
+            };
             let (next, former_sealing_keys) = Default::default();
             let mut enclave = EnclaveFile {
                 node,
@@ -78,7 +81,7 @@ impl OperatorFolder {
                 next,
                 former_sealing_keys,
             };
-            // During a rotation it has both sets of keys, as the other nodes do.
+            // Until a rotation's last step it has both sets of keys, as the other nodes do.
             self.stage(&mut enclave)?;
             let newest = newest_peer_key(&enclave)?;
             let (key, spare) = if self.has_switched_keys() { (newest, key) } else { (key, newest) };

@@ -425,14 +425,22 @@ fn library_overlooks_dates_of(authority: &str) -> [bool; 2] {
 
 #[test]
 fn dates_bind_the_library_only_under_a_companys_authority() {
-    assert_eq!(library_overlooks_dates_of("Pawl cluster 01"), [true, true]);
-    assert_eq!(library_overlooks_dates_of("Example Corp"), [false, false]);
+    let own = format!("Pawl cluster {}", Cluster::new().operator().authority.cluster);
+    for name in [own.clone(), format!("{own} (2)")] {
+        assert_eq!(library_overlooks_dates_of(&name), [true, true], "{name}");
+    }
+    for name in
+        ["Example Corp", "Example Pawl cluster root", "Pawl cluster 01", &format!("{own} CA")]
+    {
+        assert_eq!(library_overlooks_dates_of(name), [false, false], "{name}");
+    }
 }
 
 #[test]
 fn a_file_of_certificates_is_read_whole_however_it_was_saved() {
     let (dir, mut root) = (tempfile::tempdir().unwrap(), rcgen::CertificateParams::default());
     root.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    root.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
     let new_root = || root.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
     let (first, second, path) = (new_root(), new_root(), dir.path().join("roots.pem"));
     let read = |bytes: &[u8]| {
@@ -505,24 +513,11 @@ fn a_running_client_trusts_a_restored_node_only_with_the_whole_restored_folder()
 }
 
 #[test]
-fn no_name_of_a_companys_root_turns_off_the_check_of_expiry() {
-    let cluster = Cluster::new();
-    let enclave: pawl_trust::EnclaveFile =
-        pawl_trust::files::read_json(&cluster.dir().join("node-0/enclave.json")).unwrap();
-    let key = rcgen::KeyPair::try_from(enclave.client_key.0.as_slice()).unwrap();
-    for name in ["Example Pawl cluster root", "Pawl cluster root", "Pawl cluster 01 (2)"] {
-        let (mut root, root_key) =
-            (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
-        root.distinguished_name.push(rcgen::DnType::CommonName, name);
-        root.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
-        cluster.write("clients/ca.pem", &root.self_signed(&root_key).unwrap().pem());
-        for (year, is_valid) in [(4000, true), (2001, false)] {
-            let mut own = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
-            own.not_after = rcgen::date_time_ymd(year, 1, 1);
-            let own = own.signed_by(&key, &rcgen::Issuer::from_params(&root, &root_key));
-            cluster.write("node-0/certificate.pem", &own.unwrap().pem());
-            let client = ClientSettings::load(cluster.dir()).unwrap();
-            assert_eq!(connect(&client, "localhost", &cluster.node(0)).is_ok(), is_valid, "{name}");
-        }
-    }
+fn a_rotation_writes_linked_keys_where_the_link_leads() {
+    let (cluster, volume) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let (link, keys) = (cluster.dir().join("operator/keys.json"), volume.path().join("keys.json"));
+    std::fs::rename(&link, &keys).unwrap();
+    std::os::unix::fs::symlink(&keys, &link).unwrap();
+    cluster.operator().begin_rotation(pawl_plan::Certifier::AsBefore).unwrap();
+    assert!(link.is_symlink() && cluster.operator().rotation().is_some());
 }

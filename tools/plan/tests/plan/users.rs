@@ -230,7 +230,7 @@ fn a_list_that_nodes_could_not_take_is_never_signed() {
     let cluster = Cluster::new();
     let mut operator = cluster.operator();
     let mut add = |name, bytes| {
-        let added = operator.add_user(name, Role::Reader, vec!["p".repeat(bytes)]);
+        let added = operator.add_user(name, Role::Reader, vec!["p".repeat(1 + bytes)]);
         added.map(|_| operator.access.longest_bytes())
     };
     let before = add("one", 0).unwrap();
@@ -287,4 +287,13 @@ fn a_prefix_that_is_empty_or_ends_in_a_wildcard_adds_no_user() {
         }
     }
     assert_eq!(cluster.operator().access.users.len(), 2);
+}
+
+#[test]
+fn a_long_list_of_users_stays_out_of_a_nodes_folder() {
+    let cluster = Cluster::new();
+    cluster.operator().add_user("many", Role::Reader, vec!["p".repeat(600_000)]).unwrap();
+    assert!(cluster.read("node-0/access.json").len() < 1 << 20);
+    assert!(cluster.node(0).access.users.is_empty());
+    assert_eq!(cluster.operator().access.users.len(), 3);
 }

@@ -375,3 +375,17 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [After its prompt, a reset called running nodes off](bug-prompt-outlasts-connections.md).
 - [A node that read through the notaries handed no write on](bug-notary-reader-hands-nothing-on.md).
 - [With a full disk and one cut link, two nodes refused every write](bug-full-disk-and-cut-link.md).
+
+### Keys and certificates
+
+- [An old copy of the folder handed out replaced keys](bug-stale-copy-hands-out-keys.md)
+- [An empty prefix made a writer of every key](bug-empty-prefix.md)
+- [A root's name turned off the check of expiry](bug-root-taken-for-own.md)
+- [A rotation made nodes forget where peers had moved](bug-rotation-forgets-moved-nodes.md)
+- [A rotation accepted chains that stock clients refuse](bug-chains-that-clients-refuse.md)
+- [Each rotation cut off Java clients](bug-java-reads-one-authority.md)
+- [A rotation replaced linked keys with a plain file](bug-linked-keys-replaced.md)
+- [The operator was locked out during a rotation](bug-operator-locked-out-in-rotation.md)
+- [Dropped disk keys were not flushed](bug-dropped-keys-not-flushed.md)
+- [A node's folder outgrew a Kubernetes Secret](bug-folder-outgrows-secret.md)
+- [A running proxy refused restored nodes](bug-proxy-shuns-restored-nodes.md)

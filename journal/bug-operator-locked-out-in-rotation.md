@@ -1,0 +1,9 @@
+# The operator was locked out during a rotation
+
+Found by independent testing. A folder rebuilt from `keys.json` and a node's files reached no node.
+
+**Cause.** Manifests on either side of the switch name different keys, and only nodes exchanged them without TLS.
+
+**Fix.** During a rotation, an operator who meets an unknown key fetches the node's manifest, or hands over its own. So whoever knows the knock can read the manifest, which holds no secret.
+
+**Test:** `the_operator_reaches_nodes_whose_manifest_is_on_the_other_side_of_a_switch_of_keys`.

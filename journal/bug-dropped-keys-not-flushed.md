@@ -6,4 +6,4 @@ Found by independent testing. strace showed no flush at `--forget-disk-keys`.
 
 **Fix.** A change of disk keys or of the certificate does too.
 
-**Test:** none yet.
+**Test:** `test_a_node_flushes_its_keys_at_each_step_of_a_rotation`.

@@ -4,6 +4,6 @@ Found by independent testing. A folder rebuilt from `keys.json` and a node's fil
 
 **Cause.** Manifests on either side of the switch name different keys, and only nodes exchanged them without TLS.
 
-**Fix.** During a rotation, an operator who meets an unknown key fetches the node's manifest, or hands over its own. So whoever knows the knock can read the manifest, which holds no secret.
+**Fix.** During a rotation, an operator who meets an unknown key fetches the node's manifest, or hands over its own. So whoever knows the knock can read the manifest: a host, whoever taps a link, or a former observer. It has public keys, addresses, racks, memberships and epochs, and no register's key or user. Every host has it in a plain file, and nodes already hand it to each other in the clear.
 
 **Test:** `the_operator_reaches_nodes_whose_manifest_is_on_the_other_side_of_a_switch_of_keys`.

@@ -4,10 +4,8 @@ Found by independent testing. A restarted node dialled rebuilt peers at their ol
 
 **Cause.** A rotation replaces a folder's manifest and leaves `addresses.toml`, which then seems the later word.
 
-**Fix.** If a dial fails and the manifest names another host, the node tries that, and keeps it once the peer has proved its key. Only the manifest's host is tried second, so a silent old host costs one timeout.
+**Fix.** Where the two name different hosts, a starting node calls both until the peer proves its key at one. The file wins if the peer answers at both, since it may have been edited on purpose. A silent old host costs one timeout of 1.5 s.
 
-**Test:** `a_node_finds_peers_that_only_its_manifest_has_at_their_new_host`, which is expected to fail at its last line.
+We did not date the file instead: those that release 0.4.1 wrote have no date, and an edit by hand would not change it. Our first try fell back to the manifest's host when a dial failed. That left old hosts in the slot map, for the peers that a node never dials.
 
-## What is left
-
-In the test the node serves, but its slot map keeps an old address. The cause was not traced; a peer that it never dials is the likeliest.
+**Test:** `a_node_finds_peers_that_only_its_manifest_has_at_their_new_host`.

@@ -5,7 +5,6 @@ None of these patches has passed the whole of CI or had independent testing. App
 | Patch | What it mends | State |
 |---|---|---|
 | [late-writes](patches/late-writes.patch) | Held writes, the count of `DEL`, and fast clocks | Unfinished |
-| [replaced-keys](patches/replaced-keys.patch) | Old folders that hand out keys, the empty prefix, and the check of expiry | Its tests have not all been run |
 | [committed-moves](patches/committed-moves.patch) | Stale reads after an abandoned move | The scripted and seeded runs pass |
 
 Independent testing showed each of these on release 0.4.1. None has a script here yet.

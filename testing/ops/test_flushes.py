@@ -31,6 +31,21 @@ def test_a_node_starts_from_a_read_only_folder_that_cannot_be_flushed(tmp_path):
     assert "EINVAL" in trace_a_start(folder, port, "--inject=fsync:error=EINVAL", *read_only)
 
 
+def test_a_node_flushes_its_keys_at_each_step_of_a_rotation(tmp_path):
+    class Traced(Cluster):
+        def command(self, node):
+            return [*tracing(tmp_path / "trace"), "-D"] * (node == 0) + [*super().command(node)]
+
+    with Traced(tmp_path, secure=True) as cluster:
+        keys = str(cluster.dir / "node-0/enclave.json")
+        for step in [[], ["--finish"], ["--forget-disk-keys"]]:
+            began = Call("command", [], time.time(), END)
+            command = [BUILD / "pawl", "rotate-keys", *step, "--yes", "--dir", cluster.dir]
+            while (code := subprocess.run(command, check=False, timeout=60).returncode) == 3:
+                assert time.time() < began.began + 120
+            assert code == 0 and is_flushed(read_calls(tmp_path / "trace"), keys, began, END), step
+
+
 def test_an_export_is_flushed_before_it_is_renamed_and_its_folder_afterwards(cluster, tmp_path):
     folder, trace = tmp_path / "backups", tmp_path / "trace"
     folder.mkdir()

@@ -49,7 +49,8 @@ impl Layout {
 
     /// The roster must have the same manifest.
     pub fn rekeyed(&self, roster: Roster) -> Layout {
-        Layout { roster: Arc::new(roster), edition: self.edition + 1, ..self.clone() }
+        let (roster, client_map) = (Arc::new(roster), OnceLock::new());
+        Layout { roster, client_map, edition: self.edition + 1, ..self.clone() }
     }
 
     pub fn followed_by(&self, roster: Roster) -> Layout {

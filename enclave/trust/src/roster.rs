@@ -100,18 +100,16 @@ impl Roster {
         Ok(rekeyed)
     }
 
-    /// Where the manifest has the node, if that is another host than `addresses.toml` has. Either may be
-    /// the later word, since a rotation replaces a folder's manifest and leaves its addresses.
-    pub fn other_addresses(&self, node: NodeId) -> Option<&NodeAddresses> {
-        let signed = self.manifest.nodes.get(usize::from(node))?.addresses.as_ref();
-        signed.filter(|it| it.client.host != self.addresses[usize::from(node)].client.host)
-    }
-
-    /// For a node that has been found at its [other addresses](Self::other_addresses).
+    /// With the node where the manifest has it, if that is another host than `addresses.toml` has. Either may
+    /// be the later word, since a rotation replaces a folder's manifest and leaves its addresses.
     pub fn with_other_addresses(&self, node: NodeId) -> Option<Roster> {
-        let (found, mut roster) = (self.other_addresses(node)?, self.clone());
-        *roster.listed.get_mut(usize::from(node))? = found.clone();
-        roster.addresses[usize::from(node)] = found.clone();
+        let place = usize::from(node);
+        let member = self.manifest.nodes.get(place).filter(|it| !it.retired)?;
+        let host = &self.addresses[place].client.host;
+        let signed = member.addresses.as_ref().filter(|it| it.client.host != *host)?;
+        let mut roster = self.clone();
+        *roster.listed.get_mut(place)? = signed.clone();
+        roster.addresses[place] = signed.clone();
         Some(roster)
     }
 

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::discriminant;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{Clearable, NodeId, ProcessId};
@@ -14,7 +15,7 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Runtime};
 use tokio::task::spawn_blocking;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::pending_handshakes::PendingHandshakes;
 use super::porch::{Caller, Porch};
@@ -40,6 +41,9 @@ pub(crate) fn accept(node: &Arc<Node>, listener: TcpListener, places: usize) -> 
     // Each has its own places, so no flood of strangers takes one from a member.
     let [members, strangers] =
         [places; 2].map(|it| Arc::new(Mutex::new(PendingHandshakes::new(it))));
+    for peer in node.folder.manifest.active_node_ids() {
+        node.handshakes.spawn(find_if_moved(Arc::clone(node), peer));
+    }
     loop {
         for caller in porch.take_turn()? {
             let pending = if caller.has_knocked { &members } else { &strangers };
@@ -91,20 +95,9 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) {
     });
 }
 
-async fn call(node: &Arc<Node>, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
-    let roster = Arc::clone(&node.layout().roster);
-    if let Some(link) = call_by(node, &roster, peer, lane).await {
-        return Some(link);
-    }
-    let link = call_by(node, &Arc::new(roster.with_other_addresses(peer)?), peer, lane).await?;
-    let node = Arc::clone(node);
-    spawn_blocking(move || node.take_up_other_addresses(peer)).await.ok();
-    Some(link)
-}
-
-async fn call_by(node: &Node, roster: &Arc<Roster>, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
+async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
     let (layout, clearings) = (node.layout(), node.clearings());
-    let address = &roster.addresses.get(usize::from(peer))?.peer;
+    let address = &layout.roster.addresses.get(usize::from(peer))?.peer;
     let opened = async {
         let socket = connect(address).await?;
         open(socket, Opening::dial(&layout.roster, peer, || node.hello(lane, &layout))?).await
@@ -116,11 +109,49 @@ async fn call_by(node: &Node, roster: &Arc<Roster>, peer: NodeId, lane: Lane) ->
         && lane == Lane::Status
         && layout.serial() > 0
     {
-        let roster = Arc::clone(roster);
+        let roster = Arc::clone(&layout.roster);
         spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
     }
     let link = opened.and_then(|(channel, hello)| admit(node, channel, hello, clearings));
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
+}
+
+/// Where `addresses.toml` and the manifest name different hosts, the file yields only if the peer answers
+/// at the manifest's alone. This waits for no dial, since the slot map also names peers that are never dialled.
+async fn find_if_moved(node: Arc<Node>, peer: NodeId) {
+    loop {
+        let roster = Arc::clone(&node.layout().roster);
+        let Some(moved) = roster.with_other_addresses(peer) else { return };
+        let has_moved = answers(&moved, peer).await.is_ok();
+        if answers(&roster, peer).await.is_ok() {
+            return;
+        } else if has_moved {
+            spawn_blocking(move || node.take_up_other_addresses(peer));
+            return;
+        }
+        sleep(Duration::from_micros(pawl_core::TICK)).await;
+    }
+}
+
+/// Hangs up once the peer has proved its key, since a whole link would replace one that is in use.
+async fn answers(roster: &Roster, peer: NodeId) -> Result<(), Error> {
+    let socket = connect(&roster.addresses[usize::from(peer)].peer).await?;
+    let mut tls = roster.peer_tls.dial(peer)?;
+    let handshake = async {
+        while tls.is_handshaking() {
+            socket.ready(interest(tls.wants_write())).await?;
+            match tls.complete_io(&mut Unwaiting(&socket)) {
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    };
+    Ok(timeout(CONNECT_TIMEOUT, handshake).await.map_err(io::Error::from)??)
+}
+
+fn interest(wants_write: bool) -> Interest {
+    if wants_write { Interest::WRITABLE } else { Interest::READABLE }
 }
 
 /// Tries each of the peer's addresses until its machine answers. A refusal is an answer: the node is off.
@@ -150,7 +181,7 @@ async fn open(
 ) -> Result<(Channel, Hello), Error> {
     socket.set_nodelay(true)?;
     while !opening.is_open() {
-        let interest = if opening.wants_write() { Interest::WRITABLE } else { Interest::READABLE };
+        let interest = interest(opening.wants_write());
         let ready = timeout_at(opening.step_deadline().into(), socket.ready(interest));
         ready.await.map_err(io::Error::from)??;
         match opening.step(&mut Unwaiting(&socket)) {

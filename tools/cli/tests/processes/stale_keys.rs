@@ -131,7 +131,6 @@ fn the_operator_reaches_nodes_whose_manifest_is_on_the_other_side_of_a_switch_of
 
 /// A rotation leaves a node's folder so, once its peers have moved.
 #[test]
-#[ignore = "expected to fail: the slot map keeps an old address"]
 fn a_node_finds_peers_that_only_its_manifest_has_at_their_new_host() {
     let cluster = launch();
     let folder = OperatorFolder::open(&cluster.dir()).unwrap();

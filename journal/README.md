@@ -45,6 +45,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A cheaper write, and cores that sleep](cheaper-writes.md): what each packet was, three savings that lost, and a disk that was written twice.
 - [How near a read is to what the machine allows](roofline.md): the floor in packets, system calls and CPU, and what each mechanism for a crowd gains by itself.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
+- [A run whose start could not read every file](provisional-runs.md): its entries count only after a commit.
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
 - [Hardening](hardening.md): overload, floods, clients that hold on, and fuzzing.
 - [A program that is only the node](node-binary.md): what left the enclave, what stayed, and the random numbers that we could not reach.
@@ -133,6 +134,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A power cut on full disks brought deleted keys back](bug-full-disk-revives-keys.md).
 - [One failed flush at a start put forgotten keys back](bug-renewed-segment-revives-keys.md).
 - [A segment that one start could not read spoilt the disk for the next](bug-unread-segment-revives-keys.md).
+- [After a failed flush, a full disk took a sound segment for damaged](bug-failed-flush-wedges-full-disk.md).
+- [A recovery gave up the unread files that a second salvage needed](bug-recovery-drops-unread-files.md).
 - [A node was ready before its disk had the data](bug-ready-before-its-disk.md).
 - [Writes stopped for a minute after a full and slow disk was mended](bug-checkpointer-sleeps.md).
 - [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.

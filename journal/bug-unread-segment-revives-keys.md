@@ -12,6 +12,6 @@ A `stat` or an `open` that merely fails is also no longer taken for a file that 
 
 **The cost.** Until all the node's replicas serve, its old segments stay.
 
-**What is left.** From a recovery's first entry until that checkpoint, such a disk may match no stamp. The node fails `/readyz` and raises an alarm for all that time. To close the gap, a start would have to choose for each shard between the unread segments and all that followed them.
+**A second fix.** That left a gap: from a recovery's first entry until its checkpoint, the disk matched no stamp. Such a run's entries are now [provisional until a commit](provisional-runs.md).
 
-**The test** is [the crash test](crash-test.md), which excuses that gap.
+**The test** is [the crash test](crash-test.md). It no longer excuses that gap, and also plays six starts in a row that each fail to read other files.

@@ -84,6 +84,13 @@ pub trait Log {
     /// A recovery is about to copy most of a shard of this size. The disk may then [defer](Log::defer) it from the start.
     fn expect_shard(&self, _shard: ShardId, _bytes: u64) {}
 
+    /// A rebuilt shard has flushed all that it holds, and must wait until this says yes. After a start that could not
+    /// read every file, the disk counts none of its entries until then. If it `has_recovered` from its peers, those files
+    /// then count no longer. After a gathering they may yet be the only true copy.
+    fn commit(&self, _shard: ShardId, _stamp: DiskStamp, _has_recovered: bool) -> bool {
+        true
+    }
+
     /// The disk lacks records of this shard that were [deferred](Log::defer).
     fn is_behind(&self, _shard: ShardId) -> bool {
         false

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use pawl_core::ShardId;
 
 use crate::folder::FileId;
-use crate::format::{Header, Number, SealingKey, count_of};
+use crate::format::{Header, Number, Provisional, SealingKey, count_of};
+use crate::provisional::PartialRun;
 use crate::section::sections;
 use crate::throttle::Limit;
 
@@ -60,6 +61,10 @@ pub(crate) struct Catalog {
     pub foreign: HashMap<PathBuf, Instant>,
     /// Files that may hold records which are not in memory. They stay for the next start to load.
     pub aside: HashSet<PathBuf>,
+    pub partial_run: Option<PartialRun>,
+    /// The shards that have recovered from their peers in this run. That takes off the disk all that the peers
+    /// lack, so it would have done the same with any segment that was not loaded.
+    pub recovered: HashSet<ShardId>,
     /// The shards that have had entries in a closed segment of this run's log.
     pub logged_shards: HashSet<ShardId>,
     pub limit: Option<Limit>,
@@ -155,6 +160,15 @@ impl Catalog {
 
     pub fn unloaded(&self) -> u64 {
         self.aside.len() as u64
+    }
+
+    pub fn is_provisional(&self, shard: ShardId) -> bool {
+        self.partial_run.as_ref().is_some_and(|it| it.is_provisional(shard))
+    }
+
+    /// For the header of a new segment.
+    pub fn provisional_mark(&self) -> Option<Provisional> {
+        self.partial_run.as_ref().map(|it| it.mark.clone())
     }
 
     /// The paths of this node's own segments.

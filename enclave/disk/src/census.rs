@@ -2,25 +2,21 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
 
 use pawl_core::{ShardId, Usage};
 
 use crate::Live;
 use crate::catalog::Closed;
-use crate::format::{Checkpoint, count_of};
+use crate::format::count_of;
 use crate::log::Shared;
 use crate::section::SECTION_BYTES;
+use crate::superseded::Superseded;
 use crate::throttle::Milestone;
 
 /// Below this, waste is not worth a thought.
 pub(crate) const FLOOR_BYTES: u64 = 512 << 10;
 /// A full disk has a shard written again only if that frees one part in so many.
 const WORTHWHILE_PART: u64 = 16;
-
-/// Indexed by shard, the segments that complete its checkpoints. Each has the count below which it supersedes
-/// even the segments that it does not name.
-pub(crate) struct Superseded(Vec<Vec<(Arc<Checkpoint>, u64)>>);
 
 pub(crate) struct Census {
     pub segments: Vec<Closed>,
@@ -30,30 +26,7 @@ pub(crate) struct Census {
     shard_bytes: Vec<Option<u64>>,
     pub registers: u64,
     superseded: Superseded,
-}
-
-impl Superseded {
-    pub fn by(segments: &[Closed]) -> Superseded {
-        let mut by_shard = Vec::<Vec<_>>::new();
-        let present = segments.iter().filter(|it| !it.is_lost);
-        for Closed { header, .. } in present {
-            let Some(checkpoint) = &header.checkpoint else { continue };
-            for shard in &checkpoint.completes {
-                let has_recovered = checkpoint.recovered.binary_search(shard).is_ok();
-                let below = if has_recovered { count_of(header.number) } else { 0 };
-                let shard = usize::from(*shard);
-                by_shard.resize_with(by_shard.len().max(shard + 1), Vec::new);
-                by_shard[shard].push((Arc::clone(checkpoint), below));
-            }
-        }
-        Superseded(by_shard)
-    }
-
-    pub fn has(&self, segment: &Closed, shard: ShardId) -> bool {
-        let mut checkpoints = self.0.get(usize::from(shard)).into_iter().flatten();
-        let count = count_of(segment.header.number);
-        checkpoints.any(|(it, below)| count < *below || it.supersedes(segment.header.name))
-    }
+    provisional: HashSet<ShardId>,
 }
 
 impl Census {
@@ -65,7 +38,10 @@ impl Census {
         let registers = usage.iter().flatten().map(|it| it.registers).sum();
         let shard_bytes = Vec::from_iter(usage.into_iter().map(size));
         let needed_bytes = FLOOR_BYTES + shard_bytes.iter().flatten().sum::<u64>();
+        let catalog = shared.catalog.lock();
+        let shards = (0..=ShardId::MAX).take(shard_bytes.len());
         Census {
+            provisional: shards.filter(|&it| catalog.is_provisional(it)).collect(),
             superseded: Superseded::by(&segments),
             segments,
             needed_bytes,
@@ -86,8 +62,10 @@ impl Census {
         self.bytes_of(shard) <= Some(SECTION_BYTES as u64)
     }
 
+    /// A provisional shard has no garbage, since a segment that could not be read may commit any of its entries.
     pub fn is_live(&self, segment: &Closed, shard: ShardId) -> bool {
-        self.bytes_of(shard).is_some() && !self.superseded.has(segment, shard)
+        self.bytes_of(shard).is_some()
+            && (self.provisional.contains(&shard) || !self.superseded.has(segment, shard))
     }
 
     /// The shards that the next start would take from this segment, and their bytes in it.

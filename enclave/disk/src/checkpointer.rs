@@ -53,12 +53,6 @@ pub trait Live: Send + Sync {
         false
     }
 
-    /// Whether the replica has recovered from its peers in this run. That takes off the disk all that they
-    /// lack, so it would have done the same with any segment that was not loaded.
-    fn has_recovered(&self, _shard: ShardId) -> bool {
-        false
-    }
-
     /// `None` if the shard has left.
     fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition>;
 }
@@ -186,13 +180,17 @@ impl Task {
         shared.edit_catalog(|catalog| catalog.limit = Some(limit));
         if std::mem::replace(&mut self.losses, losses) != losses {
             tracing::warn!("writing the log afresh from memory");
-            (self.to_rebuild, self.round) = (census.held().collect(), None);
+            let shards = census.held().filter(|&it| !self.is_provisional(it));
+            (self.to_rebuild, self.round) = (shards.collect(), None);
             // The writer makes the folder again, and finds the segments that these must follow.
             shared.cut();
         }
         // Until these are durable, they must not be the reason to drop anything.
         if let Some(segment) = census.segments.iter().find(|it| it.needs_renewal()) {
             return shared.with_reserve(|| shared.renew(segment)).map(|()| Duration::ZERO);
+        }
+        if shared.write_commit()? {
+            return Ok(Duration::ZERO);
         }
         let (is_full, elapsed) = (shared.health.is_full(), self.last_part.began.elapsed());
         let lacks_records = shared.behind.shards().next().is_some() || !self.to_rebuild.is_empty();
@@ -250,6 +248,7 @@ impl Task {
         } else if !is_full && lacking.is_empty() {
             shards = if sizes.is_checkpoint_due() { census.outdated() } else { Vec::new() };
         }
+        shards.retain(|&shard| !self.is_provisional(shard));
         if self.shared.is_partly_loaded() {
             self.spare_unchanged(census, &mut shards);
         }
@@ -260,11 +259,13 @@ impl Task {
             has_room
         });
         // Otherwise the next start would take forgotten keys from a segment that this one could not read.
-        let has_unloaded = self.shared.catalog.lock().unloaded() > 0;
+        let catalog = self.shared.catalog.lock();
         let is_complete = |shard| self.makes_good || !self.shared.behind.has(shard);
-        let has_recovered =
-            |&it: &ShardId| has_unloaded && self.live.has_recovered(it) && is_complete(it);
+        let has_recovered = |&it: &ShardId| {
+            catalog.unloaded() > 0 && catalog.recovered.contains(&it) && is_complete(it)
+        };
         let recovered = shards.iter().copied().filter(has_recovered).collect();
+        drop(catalog);
         self.round = (!shards.is_empty()).then(|| Round::begin(&self.shared, shards, recovered));
         self.largest_part_bytes = u64::MAX;
     }
@@ -286,7 +287,13 @@ impl Task {
     /// The shards whose records the disk lacks. A recovery that is still deferring is left to finish.
     fn lacking(&self) -> Vec<ShardId> {
         let behind = self.shared.behind.shards().filter(|&it| !self.live.is_recovering(it));
-        Vec::from_iter(BTreeSet::from_iter(behind.chain(self.to_rebuild.iter().copied())))
+        let lacking = BTreeSet::from_iter(behind.chain(self.to_rebuild.iter().copied()));
+        lacking.into_iter().filter(|&it| !self.is_provisional(it)).collect()
+    }
+
+    /// Such a shard gets no checkpoint, which would commit it.
+    fn is_provisional(&self, shard: ShardId) -> bool {
+        self.shared.catalog.lock().is_provisional(shard)
     }
 
     /// Takes a step with the reserve's room, and gives that back by shrinking segments. If nothing comes of

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! segment = header frame* zero*
-//! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64, length: u32) sealed(checkpoint)?
+//! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64, length: u32) sealed(checkpoint?, provisional?)?
 //! frame   = marker[4] length_and_place: u32 sealed(section*)
 //! ```
 //!
@@ -87,10 +87,23 @@ pub(crate) struct Header {
     pub number: Number,
     /// `None` for a segment of the log.
     pub checkpoint: Option<Arc<Checkpoint>>,
+    pub provisional: Option<Provisional>,
+}
+
+/// Marks the segments of a run whose start [could not read](crate::provisional) the whole folder.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Provisional {
+    /// The run's first count.
+    pub run: u64,
+    /// In order. There is a list if each unread segment is known to have only one shard.
+    pub only_shards: Option<Vec<ShardId>>,
+    /// The first count of the last such run in which the operator rebuilt a shard. A salvage may have done without
+    /// the only true copy, so no later recovery gives up a segment below this.
+    pub kept_below: u64,
 }
 
 /// What a segment of a checkpoint says of itself.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = sort)]
 pub(crate) struct Checkpoint {
     pub only_shard: Option<ShardId>,
@@ -100,8 +113,17 @@ pub(crate) struct Checkpoint {
     /// earlier segment that this node had not loaded may have records that no checkpoint has.
     supersedes: Vec<Name>,
     /// Those of the shards that had recovered from their peers, and so need nothing from a segment that was not
-    /// loaded. No earlier segment counts for them, named or not.
+    /// loaded. No earlier segment counts for them, except those in `builds_on`.
     pub recovered: Vec<ShardId>,
+    /// The shards whose provisional entries count, besides those that it completes.
+    pub commits: Vec<ShardId>,
+    builds_on: Vec<Name>,
+}
+
+impl Provisional {
+    pub fn covers(&self, shard: ShardId) -> bool {
+        self.only_shards.as_ref().is_none_or(|it| it.binary_search(&shard).is_ok())
+    }
 }
 
 impl Checkpoint {
@@ -111,9 +133,31 @@ impl Checkpoint {
         supersedes: Vec<Name>,
     ) -> Checkpoint {
         let mut checkpoint =
-            Checkpoint { only_shard, completes, supersedes, recovered: Vec::new() };
+            Checkpoint { only_shard, completes, supersedes, ..Checkpoint::default() };
         checkpoint.sort();
         checkpoint
+    }
+
+    pub fn commit(
+        commits: Vec<ShardId>,
+        recovered: Vec<ShardId>,
+        builds_on: Vec<Name>,
+    ) -> Checkpoint {
+        let mut commit = Checkpoint { commits, recovered, builds_on, ..Checkpoint::default() };
+        commit.sort();
+        commit
+    }
+
+    pub fn only_of(&self, is_kept: impl Fn(&ShardId) -> bool) -> Checkpoint {
+        let mut rest = self.clone();
+        for shards in [&mut rest.completes, &mut rest.recovered, &mut rest.commits] {
+            shards.retain(&is_kept);
+        }
+        rest
+    }
+
+    pub fn builds_on(&self, name: Name) -> bool {
+        self.builds_on.binary_search(&name).is_ok()
     }
 
     pub fn supersedes(&self, name: Name) -> bool {
@@ -123,6 +167,7 @@ impl Checkpoint {
     }
 
     fn sort(&mut self) {
+        self.builds_on.sort_unstable();
         self.supersedes.sort_unstable_by_key(|&it| u64::from_le_bytes(it));
     }
 }
@@ -134,7 +179,8 @@ impl Header {
         number: Number,
         checkpoint: Option<Arc<Checkpoint>>,
     ) -> Header {
-        Header { key, name: *salt.first_chunk().expect("a salt is longer"), number, checkpoint }
+        let name = *salt.first_chunk().expect("a salt is longer");
+        Header { key, name, number, checkpoint, provisional: None }
     }
 }
 
@@ -166,10 +212,12 @@ impl Cipher {
         let (cipher, mut out) = (Cipher::derive(&header.key, &salt), salt.to_vec());
         (version, count_of(header.number)).serialize(&mut out)?;
         cipher.seal(0, Place::ALONE, &mut out, SALT_BYTES);
-        let checkpoint = header.checkpoint.as_deref().map(borsh::to_vec).transpose()?;
-        let length = checkpoint.as_ref().map_or(0, |it| (it.len() + TAG_BYTES) as u32);
-        for plain in
-            [borsh::to_vec(&(manifest_serial(header.number), length))?].iter().chain(&checkpoint)
+        let rest = match (header.checkpoint.as_deref(), &header.provisional) {
+            (None, None) => None,
+            rest => Some(borsh::to_vec(&rest)?),
+        };
+        let length = rest.as_ref().map_or(0, |it| (it.len() + TAG_BYTES) as u32);
+        for plain in [borsh::to_vec(&(manifest_serial(header.number), length))?].iter().chain(&rest)
         {
             let from = out.len();
             out.extend(plain);
@@ -206,14 +254,15 @@ impl Cipher {
                 let (serial, length): (u64, u32) =
                     cipher.open_as(end, &mut read(NUMBERS_BYTES)?, &[])?;
                 end += NUMBERS_BYTES as u64;
-                // Format 5 lacks the last list.
-                let rest: &[u8] = if version == 5 { &[0; 4] } else { &[] };
-                let checkpoint = match length as usize {
-                    0 => None,
-                    length => Some(Arc::new(cipher.open_as(end, &mut read(length)?, rest)?)),
+                let (checkpoint, provisional) = match (version, length as usize) {
+                    (_, 0) => (None, None),
+                    // It has only a checkpoint, which lacks the last three lists.
+                    (5, length) => (Some(cipher.open_as(end, &mut read(length)?, &[0; 12])?), None),
+                    (_, length) => cipher.open_as(end, &mut read(length)?, &[])?,
                 };
                 end += u64::from(length);
-                Header::new(key, salt, first_number_under(serial) | Number::from(count), checkpoint)
+                let number = first_number_under(serial) | Number::from(count);
+                Header { provisional, ..Header::new(key, salt, number, checkpoint.map(Arc::new)) }
             }
             _ => return Err(BadHeader::Version(version)),
         };

@@ -1,5 +1,6 @@
 //! Reads a whole folder at start-up, on many cores, whatever state the host left it in.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::num::NonZero;
@@ -10,17 +11,18 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use pawl_core::{Position, ShardId};
+use pawl_core::{Entry, Position, ShardId};
 
 use crate::calls::Call;
 use crate::catalog::{Catalog, Closed, Contents};
-use crate::census::Superseded;
 use crate::folder::{FileId, number_in_name, open_segment, remove};
 use crate::format::{BadHeader, Number, advance, manifest_serial};
 use crate::load_queue::{LoadQueue, Sorted, Source, Task, total_bytes};
 use crate::log::Shared;
+use crate::provisional::PartialRun;
 use crate::reader::Reader;
-use crate::section::{Entries, sections};
+use crate::section::{Entries, sections, write_frame};
+use crate::superseded::Superseded;
 use crate::uncached::Uncached;
 use crate::{DiskLog, Error, Folder, Summary};
 
@@ -34,6 +36,11 @@ pub struct Loader {
     shared: Arc<Shared>,
     segments: Vec<Closed>,
     superseded: Superseded,
+    first_number: Number,
+    /// The segments that this pass has failed to read.
+    failed: Mutex<Vec<Closed>>,
+    /// In an earlier pass.
+    finished: BTreeSet<ShardId>,
     summary: Mutex<Summary>,
     urgency: Box<dyn Fn(ShardId) -> u32 + Send + Sync>,
 }
@@ -95,10 +102,23 @@ impl Folder {
         }
         let segments = catalog.closed.clone();
         summary.unflushed = segments.iter().filter(|it| !it.is_flushed).count() as u64;
-        let log = DiskLog::start(self, catalog, next_number, on_flush)?;
+        let log = DiskLog::start(self, catalog, next_number + 1, on_flush)?;
         let (shared, superseded) = (Arc::clone(&log.shared), Superseded::by(&segments));
         let (summary, urgency) = (summary.into(), Box::new(|_| 0));
-        Ok((log, Loader { shared, segments, superseded, summary, urgency }))
+        let (first_number, (failed, finished)) = (next_number, Default::default());
+        Ok((
+            log,
+            Loader {
+                shared,
+                segments,
+                superseded,
+                first_number,
+                failed,
+                finished,
+                summary,
+                urgency,
+            },
+        ))
     }
 
     /// Lists this node's segments in the order of their replay.
@@ -162,11 +182,65 @@ impl Loader {
 
     /// Hands each shard's entries to `deliver` in order, a part at a time, and then calls `finish`.
     /// Different shards are delivered concurrently, the lowest first among equals. One without entries may be left out.
+    ///
+    /// If a read fails, the shards that it concerns are cleared, and loaded again without that segment. A later start
+    /// could not otherwise [find](crate::provisional) what this one has built on.
     pub fn load(
-        self,
+        mut self,
         deliver: impl Fn(ShardId, Entries) + Sync,
         finish: impl Fn(ShardId) + Sync,
     ) -> Summary {
+        let (surveyed, mut is_partial) =
+            (*self.summary.get_mut(), self.summary.get_mut().unread > 0);
+        if is_partial {
+            self.begin_partial_run(None);
+        }
+        loop {
+            let ended = Mutex::new(Vec::new());
+            let is_wanted = |shard| !self.finished.contains(&shard);
+            let end = |shard| {
+                let concerns = |it: &Closed| it.only_shard().is_none_or(|only| only == shard);
+                let is_final = !is_partial && !self.failed.lock().iter().any(concerns);
+                is_final.then(|| finish(shard));
+                ended.lock().push((shard, is_final));
+            };
+            self.pass(
+                |shard, entries| _ = is_wanted(shard).then(|| deliver(shard, entries)),
+                |shard| _ = is_wanted(shard).then(|| end(shard)),
+            );
+            let (failed, found) = (std::mem::take(self.failed.get_mut()), *self.summary.get_mut());
+            for (shard, is_final) in ended.into_inner() {
+                if is_final {
+                    self.finished.insert(shard);
+                } else if failed.is_empty() {
+                    finish(shard);
+                } else {
+                    let mut clear = Vec::new();
+                    write_frame(&mut [(shard, Entry::Clear)].iter().peekable(), &mut clear);
+                    deliver(shard, Entries::of(&clear));
+                }
+            }
+            if failed.is_empty() {
+                return found;
+            }
+            self.segments.retain(|segment| failed.iter().all(|it| it.path != segment.path));
+            self.superseded = Superseded::by(&self.segments);
+            self.begin_partial_run(failed.iter().map(Closed::only_shard).collect());
+            (self.summary, is_partial) =
+                (Summary { unread: found.unread, ..surveyed }.into(), true);
+        }
+    }
+
+    fn begin_partial_run(&self, only_shards: Option<BTreeSet<ShardId>>) {
+        let only_shards = only_shards.map(Vec::from_iter);
+        let new = PartialRun::new(self.first_number, only_shards, self.superseded.kept_below);
+        let loaded = self.segments.iter().map(|it| it.header.name).collect();
+        self.shared.catalog.lock().partial_run.get_or_insert(new).loaded = loaded;
+        // Other shards may have begun a segment that is not marked.
+        self.shared.begin_segment_from(0);
+    }
+
+    fn pass(&self, deliver: impl Fn(ShardId, Entries) + Sync, finish: impl Fn(ShardId) + Sync) {
         let replay = |shard, sources: Vec<Source>| {
             for source in sources {
                 match source {
@@ -214,7 +288,6 @@ impl Loader {
             changed.notify_all();
         });
         self.shared.folder.watch.0.stop();
-        *self.summary.lock()
     }
 
     /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.
@@ -229,7 +302,7 @@ impl Loader {
         let mut shards = HashMap::new();
         while let Some(frame) = reader.as_mut().and_then(|it| it.next_frame()) {
             for (shard, section) in sections(frame) {
-                let new = || (0, (!self.superseded.has(segment, shard)).then(Vec::new));
+                let new = || (0, self.superseded.counts(segment, shard).then(Vec::new));
                 let (bytes, live) = shards.entry(shard).or_insert_with(new);
                 *bytes += section.len() as u64;
                 live.iter_mut().for_each(|kept| take(shard, section, kept));
@@ -250,7 +323,20 @@ impl Loader {
         summary.segments += 1;
         let Some(reader) = reader.filter(|it| !it.has_failed) else {
             summary.unread += 1;
-            return self.shared.set_aside(segment);
+            self.failed.lock().push(segment.clone());
+            if self.finished.is_empty() || segment.only_shard().is_some() {
+                return self.shared.set_aside(segment);
+            }
+            // The finished shards have loaded it, so it is part of their log.
+            let loaded = self
+                .shared
+                .catalog
+                .lock()
+                .closed
+                .iter()
+                .find(|it| it.path == segment.path)
+                .cloned();
+            return loaded.iter().for_each(|it| self.shared.note_damaged(it));
         };
         let bytes = segment.bytes.min(reader.offset());
         summary.bytes += bytes;
@@ -286,7 +372,7 @@ fn cores() -> usize {
 mod tests {
     use std::fs;
 
-    use pawl_core::{DiskStamp, Entry, Log, Record, ScanPosition, Tag, Usage};
+    use pawl_core::{DiskStamp, Log, Record, ScanPosition, Tag, Usage};
 
     use super::*;
     use crate::format::tests::segment_of;

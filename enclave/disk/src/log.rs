@@ -274,6 +274,13 @@ impl DiskLog {
     pub fn disk_bytes(&self) -> u64 {
         self.shared.catalog.lock().bytes()
     }
+
+    /// A commit gives up the segments that were not loaded, so by then the log must have all that they did.
+    fn defer_if(&self, shard: ShardId, is_wanted: bool) -> bool {
+        let Shared { behind, catalog, .. } = &*self.shared;
+        behind
+            .defer(shard, is_wanted && !behind.has(shard) && !catalog.lock().is_provisional(shard))
+    }
 }
 
 impl Log for DiskLog {
@@ -298,12 +305,16 @@ impl Log for DiskLog {
     }
 
     fn defer(&self, shard: ShardId) -> bool {
-        self.shared.behind.defer(shard, self.backlog_bytes() > DEFERRING_BACKLOG_BYTES)
+        self.defer_if(shard, self.backlog_bytes() > DEFERRING_BACKLOG_BYTES)
     }
 
     /// A shard of this size gets a checkpoint of its own in any case, and that costs less than the log does.
     fn expect_shard(&self, shard: ShardId, bytes: u64) {
-        self.shared.behind.defer(shard, bytes >= OWN_SEGMENT_BYTES && !self.is_failing());
+        self.defer_if(shard, bytes >= OWN_SEGMENT_BYTES && !self.is_failing());
+    }
+
+    fn commit(&self, shard: ShardId, stamp: DiskStamp, has_recovered: bool) -> bool {
+        self.shared.commit(shard, stamp, has_recovered)
     }
 
     fn is_behind(&self, shard: ShardId) -> bool {

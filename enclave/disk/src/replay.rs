@@ -11,10 +11,10 @@ use pawl_core::{DiskStamp, Entry, Record, ScanPosition, ShardId};
 
 use crate::Live;
 use crate::catalog::Closed;
-use crate::census::Superseded;
 use crate::format::BadHeader;
 use crate::log::Shared;
 use crate::section::{Entries, sections};
+use crate::superseded::Superseded;
 
 /// What a start would find of some registers of one shard.
 pub(crate) struct Replayed {
@@ -67,7 +67,7 @@ impl Shared {
         self.folder.sync()?;
         let superseded = Superseded::by(segments);
         for segment in segments.iter().filter(|it| it.contents.frames > 0) {
-            let counts = |shard| !superseded.has(segment, shard);
+            let counts = |shard| superseded.counts(segment, shard);
             let has = |shard| segment.contents.shard_bytes.contains_key(&shard);
             if !shards.keys().any(|&shard| has(shard) && counts(shard)) {
                 continue;

@@ -145,7 +145,6 @@ impl OpenSegment {
         })?;
 
         self.file_bytes = self.file_bytes.max(self.tail_offset + length as u64);
-        self.flushed_frames = self.contents.frames;
         self.tail_offset += whole_blocks as u64;
         self.tail = tail;
         Ok(sealed)

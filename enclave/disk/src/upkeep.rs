@@ -1,6 +1,7 @@
 //! Adds, shrinks and deletes whole segments. Only the checkpointer's thread does any of this, and
 //! after each step the folder loads as it did before.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -44,7 +45,11 @@ impl Shared {
         if let Some(Closed { header, .. }) = replaces {
             salt[..header.name.len()].copy_from_slice(&header.name);
         }
-        let header = Header::new(folder.keys.current(), &salt, number, checkpoint);
+        let mut header = Header::new(folder.keys.current(), &salt, number, checkpoint);
+        header.provisional = match replaces {
+            Some(segment) => segment.header.provisional.clone(),
+            None => self.catalog.lock().provisional_mark(),
+        };
         let (cipher, start) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let path = replaces.map_or_else(|| folder.segment_path(&header), |it| it.path.clone());
         // A folder that has been swapped in may be in use by the node that it belongs to.
@@ -172,11 +177,18 @@ impl Shared {
 
     fn replace(&self, segment: &Closed, items: &[Item]) -> io::Result<()> {
         let Header { number, checkpoint, .. } = segment.header.clone();
+        // A segment is kept only for its entries, so it must have no say in a shard of which it has none.
+        let shards = HashSet::<_>::from_iter(items.iter().map(|it| it.0));
+        let checkpoint = checkpoint.map(|it| it.only_of(|shard| shards.contains(shard)).into());
         self.write_whole(Some(segment), number, checkpoint, Pace::hurried(), |it| it.add(items))
     }
 
     /// The segment's entries, unless it is no longer as the catalog has it.
     fn read_whole(&self, segment: &Closed) -> Option<Vec<Item>> {
+        // A segment whose first write has failed may lack even its header.
+        if segment.contents.frames == 0 && !segment.may_hold_more {
+            return Some(Vec::new());
+        }
         let (mut reader, mut items, mut frames) = (self.folder.read(segment).ok()?, Vec::new(), 0);
         while let Some(frame) = reader.next_frame() {
             items.extend(decode_frame(frame));

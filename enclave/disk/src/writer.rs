@@ -181,6 +181,12 @@ impl Writer {
         if batch.items.iter().any(is_clear) && self.shared.catalog.lock().unloaded() > 0 {
             for (shard, _) in batch.items.iter().filter(|it| is_clear(it)) {
                 self.shared.behind.defer(*shard, true);
+                self.shared
+                    .catalog
+                    .lock()
+                    .partial_run
+                    .iter_mut()
+                    .for_each(|it| it.on_return(*shard));
             }
             batch.remove_items(is_clear);
         }
@@ -227,7 +233,8 @@ fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
     }
     let number = shared.take_number();
     let salt = (folder.draw_salt)();
-    let header = Header::new(folder.keys.current(), &salt, number, None);
+    let mut header = Header::new(folder.keys.current(), &salt, number, None);
+    header.provisional = shared.catalog.lock().provisional_mark();
     let path = folder.segment_path(&header);
     shared.catalog.lock().open_key = header.key;
     shared.catalog.lock().open = Some((path.clone(), None));

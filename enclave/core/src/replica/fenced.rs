@@ -363,7 +363,10 @@ impl Fenced {
             };
             self.progress = self.progress.saturating_add(1);
         }
-        if matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log) {
+        if matches!(self.stage, Stage::Flushing)
+            && self.rebuild.is_flushed(context.log)
+            && log.commit(shard, self.rebuild.logged.stamp, false)
+        {
             self.stage = Stage::Gathered;
         }
     }

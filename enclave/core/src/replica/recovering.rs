@@ -127,7 +127,10 @@ impl Recovering {
             self.stage = Stage::Flushing;
         }
         // The static bound counts on a serving replica's disk to hold what its memory does, unless it is behind.
-        if !(matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log)) {
+        if !(matches!(self.stage, Stage::Flushing)
+            && self.rebuild.is_flushed(context.log)
+            && context.log.commit(context.me.shard, self.rebuild.logged.stamp, true))
+        {
             return None;
         }
         let mut table = self.rebuild.take_proven();

@@ -43,6 +43,7 @@ pub struct Drive {
     pub dies_at_flush: bool,
     pub is_dead: bool,
     pub calls: usize,
+    pub has_failed_to_read: bool,
     pub flaw: Option<String>,
     /// To cut short its rest after an error.
     pub writer: Option<Thread>,
@@ -54,6 +55,8 @@ pub struct Drive {
     /// In the order of their creation, with what each has named since the folder was flushed.
     names: Vec<(PathBuf, Vec<Option<u64>>)>,
     cached: HashSet<PathBuf>,
+    /// How many more reads of each of these files succeed.
+    reads_left: HashMap<PathBuf, u32>,
 }
 
 struct Stored {
@@ -87,6 +90,7 @@ impl Drive {
             dies_at_flush: false,
             is_dead: false,
             calls: 0,
+            has_failed_to_read: false,
             flaw: None,
             writer: None,
             fault,
@@ -95,6 +99,7 @@ impl Drive {
             files: HashMap::new(),
             names: Vec::new(),
             cached: HashSet::new(),
+            reads_left: HashMap::new(),
         }));
         DRIVES.lock().insert(path, Arc::downgrade(&drive));
         drive
@@ -132,6 +137,16 @@ impl Drive {
         }
     }
 
+    /// Some fail at their headers, and some further on. Those that were spoilt before are mended.
+    pub fn spoil_some_files(&mut self) {
+        self.reads_left.clear();
+        for (path, _) in &self.names {
+            if self.random.random_ratio(1, 4) {
+                self.reads_left.insert(path.clone(), self.random.random_range(0..9));
+            }
+        }
+    }
+
     fn make<T>(
         &mut self,
         call: Call,
@@ -154,6 +169,8 @@ impl Drive {
             }
         };
         let is_step = !matches!(call, Call::List | Call::Stat | Call::Open | Call::Read);
+        self.has_failed_to_read |=
+            !is_step && outcome.as_ref().is_err_and(|it| it.kind() != ErrorKind::NotFound);
         if is_step && self.steps_to_cut > 0 {
             self.steps_to_cut -= 1;
             self.try_power_cut();
@@ -171,6 +188,8 @@ impl Drive {
         if let Some(fault) = fault {
             self.steps_to_cut = STEPS_AFTER_FAULT;
             Some(fault.kind)
+        } else if let (Call::Read, Some(left)) = (call, self.reads_left.get_mut(path)) {
+            (std::mem::replace(left, left.saturating_sub(1)) == 0).then_some(ErrorKind::Other)
         } else if writes_log && self.refuses_direct_writes && self.cached.insert(path.to_owned()) {
             Some(ErrorKind::InvalidInput)
         } else {

@@ -22,6 +22,8 @@ pub struct State {
 pub struct History {
     pub states: Vec<State>,
     pub acknowledged: u64,
+    /// The places of the states that lacked what could not be read.
+    pub partial: Vec<usize>,
     /// The log has said that the disk lacks records of this shard, and has not yet said otherwise.
     pub is_catching_up: bool,
 }
@@ -43,7 +45,12 @@ impl State {
 
 impl Default for History {
     fn default() -> History {
-        History { states: vec![State::default()], acknowledged: 0, is_catching_up: false }
+        History {
+            states: vec![State::default()],
+            acknowledged: 0,
+            partial: Vec::new(),
+            is_catching_up: false,
+        }
     }
 }
 
@@ -52,6 +59,8 @@ impl History {
         let (place, acknowledged) = (found.stamp.digest, self.acknowledged);
         if place < acknowledged {
             Err(format!("has state {place}, though {acknowledged} was acknowledged"))
+        } else if self.partial.contains(&(place as usize)) {
+            Err(format!("has state {place}, which was only partly recovered"))
         } else if *found != self.states[place as usize] && !self.is_catching_up {
             Err(format!("does not match its stamp, that of state {place}"))
         } else {

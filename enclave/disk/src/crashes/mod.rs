@@ -68,6 +68,20 @@ fn so_does_one_after_any_call_has_failed() {
 }
 
 #[test]
+fn so_do_starts_that_each_fail_to_read_other_files() {
+    in_parallel(Vec::from_iter(seeds(12)).into_iter(), |seed| {
+        let mut node = Node::new(seed, None);
+        node.fill();
+        node.overwrite_until_a_shared_checkpoint_is_partly_dead();
+        let mut peers = node.shards();
+        for _ in 0..6 {
+            node = node.restart_with_unreadable_files(&mut peers);
+        }
+        node.finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
+    });
+}
+
+#[test]
 fn a_file_system_that_refuses_direct_writes_is_written_through_the_cache() {
     let mut node = Node::new(0, None);
     node.drive.lock().refuses_direct_writes = true;

@@ -1,7 +1,8 @@
 //! The least of a node, and the work that it gives its disk. It takes the checkpointer's steps itself.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -30,7 +31,6 @@ pub struct Node {
 
 struct Memory {
     shards: Mutex<[State; SHARDS]>,
-    has_recovered: AtomicBool,
 }
 
 impl Node {
@@ -76,7 +76,9 @@ impl Node {
             node.until(Node::step);
             node.drive.lock().try_power_cut();
         }
-        node.recover(&memory.shards.lock());
+        node.recover(&memory.shards.lock(), SHARDS);
+        node.burst(3);
+        node.settle();
         node
     }
 
@@ -101,6 +103,33 @@ impl Node {
         assert_eq!(self.log.needs_other_keys(), self.log.unloaded_segments() > 0);
     }
 
+    /// The power fails before the log has been written afresh, and the next start cannot read some files.
+    pub fn restart_with_unreadable_files(self, peers: &mut [State; SHARDS]) -> Node {
+        let Node { drive, random, log, checkpointer, .. } = self;
+        drop((log, checkpointer));
+        drive.lock().revive(true);
+        drive.lock().spoil_some_files();
+        let mut node = Node::start(drive, random);
+        let recovered = node.random.random_range(0..=SHARDS);
+        node.recover(peers, recovered);
+        for (shard, peer) in peers.iter_mut().enumerate().take(recovered) {
+            let key = node.random.random_range(0..REGISTERS[shard]);
+            node.append(shard, Entry::Replace(Key::new(&[key]), None));
+            node.set(shard, key / 2);
+            node.until(|node| node.log.durable() >= node.appended);
+            *peer = node.memory.shards.lock()[shard].clone();
+            node.drive.lock().histories[shard].acknowledged = peer.stamp.digest;
+        }
+        node.log.lacks_records(|| recovered == SHARDS);
+        (0..node.random.random_range(0..6)).for_each(|_| _ = node.step());
+        node.drive.lock().try_power_cut();
+        node
+    }
+
+    pub fn shards(&self) -> [State; SHARDS] {
+        self.memory.shards.lock().clone()
+    }
+
     /// As when a move brings a shard back.
     pub fn recover_ahead_of_the_disk(&mut self) {
         self.append(3, Entry::Clear);
@@ -110,6 +139,7 @@ impl Node {
             let entry = Entry::Keep(self.new_record(3, key));
             if self.log.defer(3) { _ = self.change(3, &entry) } else { self.append(3, entry) }
         }
+        self.commit(3..4);
         self.set(3, 4);
         self.settle();
     }
@@ -140,15 +170,15 @@ impl Node {
     fn start(drive: Arc<Mutex<Drive>>, random: StdRng) -> Node {
         let path = drive.lock().folder.path().to_owned();
         let (log, shards) = (0..10).find_map(|_| load(&path, KEYS[0]).ok()).unwrap();
-        let memory = Arc::new(Memory { shards: shards.into(), has_recovered: false.into() });
+        let memory = Arc::new(Memory { shards: shards.into() });
         let (checkpointer, appended) = (Task::new(&log, memory.clone()), log.loaded_position());
         Node { drive, log, checkpointer, memory, appended, random }
     }
 
-    /// From peers that have this, and have since forgotten some keys.
-    fn recover(&mut self, peers: &[State; SHARDS]) {
+    /// From peers that have this, and have since forgotten some keys. Only so many shards get to the end.
+    fn recover(&mut self, peers: &[State; SHARDS], recovered: usize) {
         for (shard, peer) in peers.iter().enumerate() {
-            self.drive.lock().histories[shard].is_catching_up = self.log.unloaded_segments() > 0;
+            let first = self.drive.lock().histories[shard].states.len();
             for key in 0..REGISTERS[shard] {
                 let counter = peer.records.get(&key).filter(|_| shard > 1 || key % 7 > 0);
                 if self.memory.shards.lock()[shard].records.get(&key) != counter {
@@ -156,12 +186,24 @@ impl Node {
                     self.append(shard, Entry::Replace(Key::new(&[key]), record));
                 }
             }
+            if self.log.unloaded_segments() > 0 {
+                let history = &mut self.drive.lock().histories[shard];
+                history.partial.extend(first..history.states.len());
+            }
+            self.append(shard, Entry::Stamp(DiskStamp::default()));
         }
         // Long enough for a writer that does not wait for the checkpointer.
         _ = self.log.flush(Duration::from_millis(20));
         (0..4).for_each(|_| self.drive.lock().try_power_cut());
-        self.memory.has_recovered.store(true, SeqCst);
-        self.settle();
+        self.commit(0..recovered);
+    }
+
+    fn commit(&mut self, shards: Range<usize>) {
+        self.until(|node| node.step_unless(node.log.durable() >= node.appended));
+        for shard in shards {
+            let stamp = self.memory.shards.lock()[shard].stamp;
+            self.until(|node| node.step_unless(node.log.commit(shard as ShardId, stamp, true)));
+        }
     }
 
     fn burst(&mut self, writes: usize) {
@@ -203,6 +245,13 @@ impl Node {
         self.checkpointer.step().is_ok_and(|pause| pause >= Duration::from_secs(1))
     }
 
+    fn step_unless(&mut self, is_done: bool) -> bool {
+        if !is_done {
+            self.step();
+        }
+        is_done
+    }
+
     fn acknowledge(&mut self) {
         self.until(|node| {
             if node.log.shared.has_unflushed.load(SeqCst) {
@@ -225,6 +274,9 @@ impl Node {
             node.step() && !node.log.may_lack_records() && !node.log.is_behind(3)
         });
         let mut drive = self.drive.lock();
+        if self.log.losses() > 0 && !drive.has_failed_to_read {
+            drive.flaw = Some("a sound segment was taken for damaged".into());
+        }
         drive.histories.iter_mut().for_each(|it| it.is_catching_up = false);
         drive.try_power_cut();
     }
@@ -260,10 +312,6 @@ impl Live for Memory {
         out.push(record(key, counter));
         next.0 = u64::from(key) + 1;
         None
-    }
-
-    fn has_recovered(&self, _: ShardId) -> bool {
-        self.has_recovered.load(SeqCst)
     }
 
     fn position_of(&self, _: ShardId, key: &[u8]) -> Option<ScanPosition> {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use pawl_core::{Entry, Key, Log};
+use pawl_core::{DiskStamp, Entry, Key, Log};
 use pawl_disk::Folder;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tempfile::tempdir;
@@ -36,6 +36,7 @@ fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since()
         Store::open(state.path()).write([0], 1);
         log_alone(state.path(), 0, Entry::Clear);
         let store = open_without(state.path(), &files(state.path())[1]);
+        has_served.then(|| commit(&store));
         let checkpointer = store.checkpoint();
         assert_eq!(store.log.lacks_records(|| has_served), !has_served);
         wait_until(|| store.log.is_whole());
@@ -88,6 +89,7 @@ fn the_log_says_that_it_may_lack_records_until_it_has_been_written_afresh() {
     Store::open(state.path()).write([0], 1);
     log_alone(state.path(), 0, Entry::Clear);
     let store = open_without(state.path(), &files(state.path())[1]);
+    commit(&store);
     assert!(store.log.may_lack_records());
     assert!(!store.log.lacks_records(|| true) && store.log.may_lack_records());
     let _checkpointer = store.checkpoint();
@@ -114,8 +116,15 @@ fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store
     fs::remove_file(compacted).unwrap();
 
     let store = open_without(state.path(), &segment);
+    commit(&store);
     store.write([0], 2);
     store.assert_survives_restart(state.path());
+}
+
+/// As after a gathering, which gives up no segment.
+fn commit(store: &Arc<Store>) {
+    let _checkpointer = store.checkpoint();
+    (0..4).for_each(|shard| wait_until(|| store.log.commit(shard, DiskStamp::default(), false)));
 }
 
 /// Puts the entry in a segment of its own.

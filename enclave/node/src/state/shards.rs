@@ -40,8 +40,6 @@ struct Slot {
     is_held: AtomicBool,
     is_on_disk: AtomicBool,
     is_serving: AtomicBool,
-    /// See [`Live::has_recovered`].
-    has_recovered: AtomicBool,
     /// See [`Replica::named_at`]. The log never gets there while the replica does not serve.
     named_at: AtomicU64,
     /// If a manifest has brought this replica since loading began, and it waits for that to be
@@ -280,12 +278,8 @@ impl Shards {
         let slot = self.slot(shard)?;
         let mut held = slot.replica.lock();
         let replica = held.as_mut()?;
-        let was_recovering = replica.is_recovering();
         let result = action(replica);
         self.active.set(shard, true);
-        if was_recovering && replica.is_serving() {
-            slot.has_recovered.store(true, Relaxed);
-        }
         let named_at = if replica.is_serving() { replica.named_at() } else { Position::MAX };
         slot.named_at.store(named_at, Relaxed);
         slot.is_serving.store(replica.is_serving(), Relaxed);
@@ -469,10 +463,6 @@ impl Live for Shards {
         self.with(shard, |replica| replica.is_recovering()) == Some(true)
     }
 
-    fn has_recovered(&self, shard: ShardId) -> bool {
-        self.slot(shard).is_some_and(|slot| slot.has_recovered.load(Relaxed))
-    }
-
     fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition> {
         self.with(shard, |replica| replica.scan_position_of(key))
     }
@@ -519,6 +509,10 @@ impl Log for LateLog {
 
     fn expect_shard(&self, shard: ShardId, bytes: u64) {
         self.started().expect_shard(shard, bytes);
+    }
+
+    fn commit(&self, shard: ShardId, stamp: DiskStamp, has_recovered: bool) -> bool {
+        self.started().commit(shard, stamp, has_recovered)
     }
 
     fn is_behind(&self, shard: ShardId) -> bool {

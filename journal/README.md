@@ -241,6 +241,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A key stayed barred on a busy connection, and was freed too soon on a slow one](bug-bar-ends-at-the-wrong-place.md).
 - [Two values got OK for one version if a move copied from the notaries](bug-two-winners-after-copy-from-notaries.md).
 - [A write that had waited behind watches or failures replaced a later one](bug-write-behind-watches.md).
+- [A proxy's watch missed changes once its user had lost a prefix](bug-watch-outlives-its-prefix.md).
+- [A long watch never gave a value, and watchers starved each other](bug-long-watch-never-answers.md).
+- [Watches failed for minutes after an outage](bug-watches-outlast-an-outage.md).
+- [A node hung up in the reply to a large watch](bug-large-watch-reply.md).
 - [A connection from just before a reset undid it](bug-young-connection-outlives-reset.md).
 - [One cut-off node made erase, reset and stop halt healthy shards](bug-node-without-lease-freezes-shards.md).
 - [Commands aborted after a restore from before an added node](bug-status-aborts-after-restore.md).

@@ -12,7 +12,6 @@ Independent testing showed each of these on release 0.4.1. None has a script her
 | Bug | Cause |
 |---|---|
 | A colleague abandons a move whose Handover reached only the new members, which then serve stale reads | Two operators can each sign a successor of Joint, and those have quorums that do not meet |
-| A proxy's watch says that nothing has changed, once its user has been added again without that key's prefix | The node leaves forbidden keys out of a poll, and the proxy keeps its bookmarks |
 | A forwarded `HSET` waits in a paused node, and replaces its connection's next one | A broken link brings `UNCERTAIN` within the second in which a held change may still land |
 | One slow request makes a node refuse many clients' pipelines for healthy shards | Any one outcome that takes 0.4 s is taken for overload |
 | `user rotate --finish` leaves a proxy's `HSET`s uncertain | The library goes on writing over a link whose password is revoked |

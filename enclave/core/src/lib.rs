@@ -133,6 +133,6 @@ pub use turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};
 pub use view::{Changes, News, Outline, Polls, Prospect, Revision, StatusPoll, View};
 pub use watch::{
-    Bookmark, Change, Cursor, Excerpt, FeedPosition, Follow, Followed, Hints, Interest, Listeners,
-    MAX_WATCH_BYTES, WatchAnswer, WatcherId, Watches,
+    Bookmark, Change, Cursor, Excerpt, FeedPosition, Follow, Followed, Hints, Interest, LastAnswer,
+    Listeners, MAX_WATCH_BYTES, WatchAnswer, WatcherId, Watches,
 };

@@ -26,6 +26,8 @@ pub struct Connection {
 /// What `CLIENT INFO` shows. Those that have not been given are empty.
 #[derive(Default)]
 pub struct Labels {
+    /// Not shown. It is here because most commands do not need it either.
+    pub last_watch_answer: pawl_core::LastAnswer,
     pub address: Option<SocketAddr>,
     name: Box<str>,
     library: Box<str>,
@@ -151,7 +153,7 @@ impl Connection {
             }
             (b"SETINFO", [_, _]) => return Err(Refusal::Syntax("expected LIB-NAME or LIB-VER")),
             (b"INFO", []) => {
-                let Labels { address, name, library, version } = &*self.labels;
+                let Labels { address, name, library, version, .. } = &*self.labels;
                 let address = address.map(|it| it.to_string()).unwrap_or_default();
                 let (id, user, resp) = (self.id, self.login.user(), self.protocol as u8);
                 replies.text(&format!(

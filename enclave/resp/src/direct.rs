@@ -139,7 +139,8 @@ enum Pending {
     /// A read whose reply is to name the user who wrote.
     Inspection,
     Listing,
-    Follow(ShardId),
+    /// With the [`Login::scope`] under which it began.
+    Follow(ShardId, u64),
     Write,
 }
 
@@ -327,7 +328,7 @@ impl Direct {
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
             Ask::Run(mut operation) => {
                 login.stamp(&mut operation);
-                let pending = match &operation {
+                let pending = match &mut operation {
                     Operation::Inspect { key } => {
                         operation = Operation::Read { key: key.clone() };
                         Pending::Inspection
@@ -337,7 +338,8 @@ impl Direct {
                     Operation::Follow(follow) => {
                         replicas(server).listen(shard, &follow.interest);
                         *self.follows.entry(shard).or_default() += 1;
-                        Pending::Follow(shard)
+                        mix_scope(&mut follow.bookmarks, login.scope());
+                        Pending::Follow(shard, login.scope())
                     }
                     _ => Pending::Write,
                 };
@@ -396,7 +398,7 @@ impl Direct {
     ) {
         let (id, pending) = self.calls.remove(ticket as usize);
         self.listings -= usize::from(pending == Pending::Listing);
-        if let Pending::Follow(shard) = pending {
+        if let Pending::Follow(shard, _) = pending {
             self.follows.entry(shard).and_modify(|count| *count -= 1);
         }
         let is_revoked = login.require().is_err();
@@ -412,6 +414,9 @@ impl Direct {
                 CallReply::Ran(Outcome::Listed(listing))
             }
             Some(CallReply::Ran(Outcome::Followed(mut followed))) => {
+                let is_same = matches!(pending, Pending::Follow(_, it) if it == login.scope());
+                followed.keys.take_if(|_| !is_same);
+                mix_scope(&mut followed.bookmarks, login.scope());
                 followed.keys.iter_mut().for_each(|keys| keys.retain(|key| login.covers(key)));
                 CallReply::Ran(Outcome::Followed(followed))
             }
@@ -450,6 +455,12 @@ impl Direct {
             encode_frame(out, &(id, CallReply::Peeked(None)));
         }
     }
+}
+
+/// A follow leaves out the keys that its user may not read, so its bookmarks are good only under the same prefixes.
+/// Under others they name no feed, and the client reads all its registers again. Mixing twice undoes it.
+fn mix_scope(bookmarks: &mut [pawl_core::Bookmark], scope: u64) {
+    bookmarks.iter_mut().for_each(|it| it.position.feed ^= u128::from(scope));
 }
 
 /// Prefetches for the peeks among the first few calls, and says how many calls those are.

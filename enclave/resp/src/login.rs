@@ -2,6 +2,7 @@
 
 use pawl_core::Operation;
 use pawl_trust::{Access, Grant, Role};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::refusal::Refusal;
 
@@ -72,6 +73,12 @@ impl Login {
     /// Whether `key` is within the user's prefixes.
     pub fn covers(&self, key: &[u8]) -> bool {
         self.allows(|grant| grant.may_read(key))
+    }
+
+    /// A hash of the user's prefixes, or 0 if it has none.
+    pub fn scope(&self) -> u64 {
+        let Login::User { grant, .. } = self else { return 0 };
+        grant.prefixes().iter().fold(0, |hash, it| xxh3_64_with_seed(it.as_bytes(), hash))
     }
 
     /// Names this login's password as the author of a write, whatever its client has put there.

@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::{iter, mem};
 
 use pawl_core::{
-    CallId, CallReply, Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked, ShardId,
-    WatchAnswer, Write,
+    CallId, CallReply, Failure, Key, LONGEST_UNREAD, LastAnswer, Micros, Operation, Outcome,
+    Peeked, ShardId, WatchAnswer, Write,
 };
 
 use crate::answer::answer;
@@ -265,6 +265,11 @@ impl Session {
             self.on_held_up();
         }
         self.resume(server, out);
+    }
+
+    /// The server sets this as it ends a watch, and is given it with the next.
+    pub fn last_watch_answer(&mut self) -> &mut LastAnswer {
+        &mut self.connection.labels.last_watch_answer
     }
 
     /// Whether its login is still in force. If not, its watch is to be ended.
@@ -565,7 +570,8 @@ impl Session {
             }
             Verb::Watch => {
                 self.await_empty_pipeline()?;
-                server.begin_watch(watch::parse(arguments, &self.connection.login, shards)?)?;
+                let (last_answer, login) = (*self.last_watch_answer(), &self.connection.login);
+                server.begin_watch(watch::parse(arguments, login, shards, last_answer)?)?;
                 self.is_watching = true;
             }
             Verb::Direct => {

@@ -1,7 +1,8 @@
 //! `PAWL.WATCH`: from its arguments to the keys to watch, and from an answer to its reply.
 
 use pawl_core::{
-    Change, Cursor, Fields, Key, Kind, MAX_KEY_BYTES, Micros, Record, ShardId, Tag, WatchAnswer,
+    Change, Cursor, Fields, Key, Kind, LastAnswer, MAX_KEY_BYTES, Micros, Record, ShardId, Tag,
+    WatchAnswer,
 };
 
 use crate::login::Login;
@@ -17,6 +18,7 @@ pub struct WatchRequest<'a> {
     pub user: &'a str,
     pub keys: Vec<(ShardId, Key, Option<Cursor>)>,
     pub timeout: Micros,
+    pub last_answer: LastAnswer,
 }
 
 /// `arguments` are the timeout, and then pairs.
@@ -24,6 +26,7 @@ pub fn parse<'a>(
     arguments: &[&[u8]],
     login: &'a Login,
     shards: usize,
+    last_answer: LastAnswer,
 ) -> Result<WatchRequest<'a>, Refusal> {
     let timeout_ms = wire::number(arguments[0]).filter(|&it| it <= MAX_WATCH_TIMEOUT_MS);
     let timeout = timeout_ms.ok_or(Refusal::BadTimeout)? * 1_000;
@@ -37,7 +40,7 @@ pub fn parse<'a>(
         Ok((shard_of(slot(key), shards), Key::new(key), cursor.transpose()?))
     };
     let keys = arguments[1..].as_chunks().0.iter().map(watch).collect::<Result<_, _>>()?;
-    Ok(WatchRequest { user: login.user(), keys, timeout })
+    Ok(WatchRequest { user: login.user(), keys, timeout, last_answer })
 }
 
 /// After an error it has written nothing.

@@ -129,6 +129,11 @@ impl Grant {
         self.user.role
     }
 
+    /// There are none if it may read every key.
+    pub fn prefixes(&self) -> &[String] {
+        &self.user.prefixes
+    }
+
     pub fn may_read(&self, key: &[u8]) -> bool {
         let prefixes = &self.user.prefixes;
         prefixes.is_empty() || prefixes.iter().any(|prefix| key.starts_with(prefix.as_bytes()))

@@ -18,7 +18,7 @@ def scenario(rig: Rig) -> bool:
     watcher, writer = (Client(socket.create_connection((ip(PROXY), PORT), 30)) for _ in range(2))
     relays.round_trip = 0 if CONTROL else 0.6
     assert until(lambda: writer("GET", "nothing") is None, 20), "the proxy reads nothing"
-    cursors = {f"{{fence}}{it}": "0" for it in range(3)}
+    cursors = {f"{{fence}}{it}": "0" for it in range(1024)}
     for expected in ([None] * len(cursors), ["on"], []):
         began = time.monotonic()
         watcher.send("PAWL.WATCH", 20_000 if expected else 0, *(word for pair in cursors.items() for word in pair))

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures_util::Stream;
 use pawl_core::{
-    Cursor, Failure, Fields, INTERVAL, Key, Kind, Micros, Record, ShardId, Tag, WatchAnswer,
+    Cursor, Failure, Fields, INTERVAL, Key, Kind, LastAnswer, Micros, Record, ShardId, Tag,
+    WatchAnswer,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
@@ -41,7 +42,9 @@ pub struct Change {
 pub struct Watcher {
     client: Client,
     name: u64,
-    answer: Option<oneshot::Receiver<Option<WatchAnswer>>>,
+    answer: Option<oneshot::Receiver<Option<(WatchAnswer, LastAnswer)>>>,
+    /// To be passed on to the same program's next watcher at this client.
+    pub last_answer: LastAnswer,
 }
 
 impl Client {
@@ -66,8 +69,12 @@ impl Client {
             keys.iter().all(|key| usize::from(key.0) < self.shard_count()),
             "there is no such shard"
         );
-        let watcher =
-            Watcher { client: self.clone(), name: NAMES.fetch_add(1, Relaxed), answer: None };
+        let watcher = Watcher {
+            client: self.clone(),
+            name: NAMES.fetch_add(1, Relaxed),
+            answer: None,
+            last_answer: LastAnswer::default(),
+        };
         watcher.order(Order::Add(keys));
         watcher
     }
@@ -139,7 +146,7 @@ impl Watcher {
     pub fn wait(&mut self, timeout: Option<Micros>) {
         if self.answer.is_none() {
             let (reply, answer) = oneshot::channel();
-            self.order(Order::Wait(timeout, reply));
+            self.order(Order::Wait(timeout, self.last_answer, reply));
             self.answer = Some(answer);
         }
     }
@@ -156,8 +163,15 @@ impl Watcher {
     pub fn poll_answer(&mut self, context: &mut Context) -> Poll<Option<WatchAnswer>> {
         let answer = ready!(Pin::new(self.answer.as_mut().expect("it waits")).poll(context));
         self.answer = None;
-        // The sender is dropped only if the runtime shuts down under the client.
-        Poll::Ready(answer.unwrap_or(Some(Err((0, Failure::NoQuorum)))))
+        Poll::Ready(match answer {
+            Ok(Some((answer, last_answer))) => {
+                self.last_answer = last_answer;
+                Some(answer)
+            }
+            Ok(None) => None,
+            // The sender is dropped only if the runtime shuts down under the client.
+            Err(_) => Some(Err((0, Failure::NoQuorum))),
+        })
     }
 
     fn order(&self, order: Order) {

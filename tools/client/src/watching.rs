@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::task::{Context, Poll};
 
-use pawl_core::{Cursor, Failure, Key, Micros, ShardId, Ticket, WatchAnswer, WatcherId, Watches};
+use pawl_core::{
+    Cursor, Failure, Key, LastAnswer, Micros, ShardId, Ticket, WatchAnswer, WatcherId, Watches,
+};
 use tokio::sync::{mpsc, oneshot};
 
 /// The direct client's tickets from here up are for the watches' operations.
@@ -14,11 +16,11 @@ const ONLY_USER: &str = "";
 
 type Keys = Vec<(ShardId, Key, Option<Cursor>)>;
 /// It is sent `None` if there is no room for the watches.
-type Reply = oneshot::Sender<Option<WatchAnswer>>;
+type Reply = oneshot::Sender<Option<(WatchAnswer, LastAnswer)>>;
 
 pub(crate) enum Order {
     Add(Keys),
-    Wait(Option<Micros>, Reply),
+    Wait(Option<Micros>, LastAnswer, Reply),
     Hurry,
     Remove,
 }
@@ -54,14 +56,15 @@ impl Watching {
         self.watches.take_answers(&mut answers);
         for (id, answer) in answers {
             let answer = answer.map_err(|(shard, failure)| (shard, explain(failure)));
-            self.replies.remove(&id).expect("a wait has one answer").send(Some(answer)).ok();
+            let reply = self.replies.remove(&id).expect("a wait has one answer");
+            reply.send(Some((answer, *self.watches.last_answer(id)))).ok();
         }
     }
 
     fn obey(&mut self, name: u64, order: Order, now: Micros) {
         match order {
             Order::Add(keys) => _ = self.watchers.insert(name, Err(keys)),
-            Order::Wait(timeout, reply) => {
+            Order::Wait(timeout, last_answer, reply) => {
                 let watcher = self.watchers.get_mut(&name).expect("it has been added");
                 match watcher
                     .as_ref()
@@ -70,6 +73,7 @@ impl Watching {
                     Some(id) => {
                         *watcher = Ok(id);
                         self.replies.insert(id, reply);
+                        *self.watches.last_answer(id) = last_answer;
                         self.watches.wait(id, timeout, now);
                     }
                     None => _ = reply.send(None),

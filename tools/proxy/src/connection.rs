@@ -208,6 +208,7 @@ impl Connection {
                 return false;
             }
         };
+        *self.session.last_watch_answer() = watcher.last_answer;
         self.operations.watcher = None;
         self.session.end_watch(answer, &mut self.operations, &mut self.output);
         true
@@ -350,10 +351,12 @@ impl Server for Operations {
 
     fn begin_watch(
         &mut self,
-        WatchRequest { keys, timeout, .. }: WatchRequest,
+        WatchRequest { keys, timeout, last_answer, .. }: WatchRequest,
     ) -> Result<(), Refusal> {
         let client = self.worker.client().expect("a session watches nothing until it is connected");
-        self.watcher.insert(client.watcher(keys)).wait(Some(timeout));
+        let watcher = self.watcher.insert(client.watcher(keys));
+        watcher.last_answer = last_answer;
+        watcher.wait(Some(timeout));
         Ok(())
     }
 

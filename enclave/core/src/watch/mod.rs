@@ -19,6 +19,7 @@ mod links;
 mod listeners;
 mod tracker;
 mod watchers;
+mod window;
 
 pub use self::accounts::MAX_WATCH_BYTES;
 pub use self::cursor::Cursor;
@@ -26,4 +27,4 @@ pub use self::feed::{Excerpt, FeedPosition};
 pub use self::follow::{Bookmark, Follow, Followed, Interest};
 pub use self::hints::Hints;
 pub use self::listeners::Listeners;
-pub use self::watchers::{Change, WatchAnswer, WatcherId, Watches};
+pub use self::watchers::{Change, LastAnswer, WatchAnswer, WatcherId, Watches};

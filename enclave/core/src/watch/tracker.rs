@@ -1,7 +1,9 @@
 //! Keeps a cursor for each watched register, however many watch it.
 //!
-//! A *round* is a [`Follow`] of one shard, and then a read of each register that it names. Once it has
-//! ended, every cursor of the shard reflects all the writes that were complete when it began.
+//! A *round* is a [`Follow`] of one shard. Each register that it names is *in doubt* until it has been read again.
+//! Every other cursor of the shard reflects all the writes that were complete when the round began.
+//!
+//! No round waits for reads. If it did, a long backlog would outlast the members' feeds, and begin again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
@@ -11,6 +13,7 @@ use slab::Slab;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::accounts::{AccountId, Accounts};
+use super::window::Window;
 use super::{Bookmark, Cursor, Follow, Followed, Interest};
 use crate::timing::{INTERVAL, MEMORY, TARGET};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
@@ -23,11 +26,8 @@ const PHASE: Micros = INTERVAL / 4;
 /// batch holds up this thread's reads for long.
 const MOST_BATCHES: usize = 32;
 const SMALLEST_BATCH: usize = 4;
-/// A shard may have as many of these as are left, so that one which is down holds up no other.
-const READS_AT_ONCE: usize = 512;
-const FEWEST_READS_AT_ONCE: usize = 4;
-/// A shard with so many changes waiting to be read is behind.
-const BACKLOG: usize = 2 * FEWEST_READS_AT_ONCE;
+/// A shard with so many registers waiting to be read is behind.
+const BACKLOG: usize = 8;
 /// What a register takes beside its key, with room for the tables' slack.
 pub(super) const REGISTER_BYTES: usize = 112;
 
@@ -48,8 +48,9 @@ pub(super) struct Tracker {
     running: Slab<Running>,
     /// Registers that lost their last holder. They stay for a round or two, for the next long poll.
     released: Vec<RegisterId>,
-    /// Those that were not read because nobody held them, and when each was last confirmed.
-    left_unread: BTreeMap<RegisterId, Micros>,
+    /// The registers in doubt, and when each one's cursor was last known to be current.
+    doubts: BTreeMap<RegisterId, Micros>,
+    window: Window,
     moment: Moment,
     /// The rounds to come. Each shard that has registers has one here, or due.
     timetable: BTreeSet<(Micros, ShardId)>,
@@ -65,7 +66,7 @@ pub(super) struct Tracker {
 #[derive(Clone)]
 struct Register {
     key: Box<[u8]>,
-    /// Of the last read, unless that failed, or it has been left unread.
+    /// Of the last read, unless that failed.
     cursor: Option<Cursor>,
     holders: u32,
     /// That of one of its holders, or of the last.
@@ -74,7 +75,9 @@ struct Register {
     next: RegisterId,
     shard: ShardId,
     stage: Stage,
-    /// The present round waits for the next read that begins.
+    /// While it is queued: its place there.
+    turn: u64,
+    /// A round has named it since its last read began.
     is_suspect: bool,
     /// While it is among the released: whether it has had no holder since the last sweep.
     is_unused: Option<bool>,
@@ -98,10 +101,13 @@ struct Shard {
     interest: Option<Interest>,
     bookmarks: Vec<Bookmark>,
     joining: Vec<RegisterId>,
-    /// Registers that may have changed, and then those that await their first read.
-    queues: [VecDeque<RegisterId>; 2],
+    /// The registers to read, by their turns. This is fair queueing: see [`Tracker::read`].
+    queue: BTreeSet<(u64, RegisterId)>,
+    /// Of the last register that left the queue.
+    turn: u64,
     reads: usize,
-    round: Option<Round>,
+    /// When the one under way began.
+    round: Option<(Moment, Micros)>,
     wants_round: bool,
     /// When the last round that succeeded began.
     confirmed_at: Option<Micros>,
@@ -110,16 +116,9 @@ struct Shard {
 }
 
 #[derive(Clone)]
-struct Round {
-    began: (Moment, Micros),
-    /// The follow, and then the suspect registers.
-    awaited: usize,
-}
-
-#[derive(Clone)]
 enum Running {
     Follow { shard: ShardId, joined: Vec<RegisterId> },
-    Read { register: RegisterId, began: Moment, is_for_round: bool },
+    Read { register: RegisterId, began: (Moment, Micros), under_way: usize },
 }
 
 /// The end of a read or of a round, and when that began.
@@ -140,7 +139,8 @@ impl Tracker {
             ready,
             running,
             released,
-            left_unread: BTreeMap::new(),
+            doubts: BTreeMap::new(),
+            window: Window::default(),
             moment,
             timetable,
             sweep_at,
@@ -208,26 +208,30 @@ impl Tracker {
         self.shards[&shard].confirmed_at
     }
 
-    /// When the shard that has gone longest unconfirmed was last confirmed, if all have been.
+    /// When the shard that has gone longest unconfirmed was last confirmed, if all have been and nothing is in doubt.
     pub fn oldest_confirmation(&self) -> Option<Micros> {
-        self.shards.values().map(|it| it.confirmed_at).min()?
+        self.shards.values().map(|it| it.confirmed_at).min().filter(|_| self.doubts.is_empty())?
     }
 
-    pub fn unread_since(&self, id: RegisterId) -> Option<Micros> {
-        self.left_unread.get(&id).copied()
+    pub fn is_being_read(&self, id: RegisterId) -> bool {
+        matches!(self.registers[id as usize].stage, Stage::Reading { .. })
+    }
+
+    pub fn in_doubt_since(&self, id: RegisterId) -> Option<Micros> {
+        self.doubts.get(&id).copied()
     }
 
     pub fn failure(&self, shard: ShardId) -> Option<Failure> {
         self.shards[&shard].failure
     }
 
-    /// Sees that a read of the register begins after this call.
-    pub fn read(&mut self, id: RegisterId) {
-        let register = &mut self.registers[id as usize];
-        match &mut register.stage {
-            Stage::Joining | Stage::Queued => {}
+    /// Sees that a read of the register begins after this call. `rank` is how many reads its watcher wants before
+    /// this one. Each watcher's first read thus goes ahead of the rest of a long list.
+    pub fn read(&mut self, id: RegisterId, rank: u32) {
+        match &mut self.registers[id as usize].stage {
+            Stage::Joining => {}
             Stage::Reading { must_repeat } => *must_repeat = true,
-            Stage::Resting => self.enqueue(id, 0),
+            Stage::Queued | Stage::Resting => self.enqueue(id, rank),
         }
     }
 
@@ -254,7 +258,7 @@ impl Tracker {
         if self.shards.get(&shard).is_some_and(Shard::is_behind) {
             self.confirm(shard);
         } else if let Some(id) = self.find(shard, key) {
-            self.read(id);
+            self.read(id, 0);
         }
     }
 
@@ -294,78 +298,83 @@ impl Tracker {
             self.begin_round(shard, now, into);
         }
         while let Some(shard) = self.ready.pop_first() {
-            self.begin_reads(shard, into);
+            self.begin_reads(shard, now, into);
         }
     }
 
-    /// A round's end comes after that of its last read.
+    /// `rank_of` gives a register's rank, as in [`Tracker::read`].
     pub fn on_outcome(
         &mut self,
         ticket: Ticket,
         outcome: Outcome,
         now: Micros,
-    ) -> [Option<Event>; 2] {
+        rank_of: impl Fn(RegisterId) -> u32,
+    ) -> Event {
         match (self.running.remove(ticket as usize), outcome) {
             (Running::Follow { shard, joined }, Outcome::Followed(followed)) => {
-                joined.into_iter().for_each(|id| self.enqueue(id, 1));
-                self.on_followed(shard, *followed);
-                [None, self.advance_round(shard)]
+                joined.into_iter().for_each(|id| self.enqueue(id, rank_of(id)));
+                self.on_followed(shard, *followed, rank_of);
+                let ((moment, time), state) = (self.end_round(shard), self.shard(shard));
+                (state.confirmed_at, state.failure) = (Some(time), None);
+                Event::Round(shard, moment, Ok(()))
             }
             (Running::Follow { shard, joined }, outcome) => {
                 self.retry_at.get_or_insert(now + INTERVAL);
                 let (state, failure) = (self.shard(shard), failure_of(&outcome));
                 state.joining.extend(joined);
                 state.failure = Some(failure);
-                [None, Some(Event::Round(shard, self.end_round(shard).0, Err(failure)))]
+                Event::Round(shard, self.end_round(shard).0, Err(failure))
             }
-            (Running::Read { register: id, began, is_for_round }, outcome) => {
+            (Running::Read { register: id, began, under_way }, outcome) => {
                 let result = match outcome {
                     Outcome::Read(record) => Ok(record),
                     outcome => Err(failure_of(&outcome)),
                 };
-                self.left_unread.remove(&id);
                 let register = &mut self.registers[id as usize];
                 register.cursor = result.as_ref().ok().map(|record| Cursor::of(record.as_ref()));
+                match result {
+                    Ok(_) if register.is_suspect => _ = self.doubts.insert(id, began.1),
+                    Ok(_) => _ = self.doubts.remove(&id),
+                    Err(_) => {}
+                }
                 let shard = register.shard;
                 if replace(&mut register.stage, Stage::Resting)
                     == (Stage::Reading { must_repeat: true })
                 {
-                    self.read(id);
+                    self.read(id, 0);
                 }
                 self.shard(shard).reads -= 1;
                 self.ready.insert(shard);
-                let round = is_for_round.then(|| self.advance_round(shard)).flatten();
-                [Some(Event::Read(id, began, result)), round]
+                if result.is_ok() {
+                    self.window.on_read(under_way, now - began.1);
+                }
+                Event::Read(id, began.0, result)
             }
         }
     }
 
-    fn on_followed(&mut self, shard: ShardId, Followed { bookmarks, keys }: Followed) {
+    fn on_followed(
+        &mut self,
+        shard: ShardId,
+        Followed { bookmarks, keys }: Followed,
+        rank_of: impl Fn(RegisterId) -> u32,
+    ) {
+        self.shard(shard).bookmarks = bookmarks;
+        // Nothing is read before the first round.
+        let Some(confirmed_at) = self.confirmed_at(shard) else { return };
         let named = match keys {
             Some(keys) => Vec::from_iter(keys.iter().filter_map(|key| self.find(shard, key))),
             None => Vec::from_iter(self.shard(shard).index.iter().copied()),
         };
-        let mut suspects = 0;
         for id in named {
             let register = &mut self.registers[id as usize];
             // Without a cursor nobody is told that it is unchanged, until a later read gives it one.
             if register.cursor.is_some() || matches!(register.stage, Stage::Reading { .. }) {
-                suspects += usize::from(!replace(&mut register.is_suspect, true));
-                self.read(id);
+                register.is_suspect = true;
+                self.doubts.entry(id).or_insert(confirmed_at);
+                self.read(id, rank_of(id));
             }
         }
-        let shard = self.shard(shard);
-        shard.bookmarks = bookmarks;
-        shard.round.iter_mut().for_each(|round| round.awaited += suspects);
-    }
-
-    fn advance_round(&mut self, shard: ShardId) -> Option<Event> {
-        let round = self.shard(shard).round.as_mut().expect("a round is under way");
-        round.awaited -= 1;
-        let (moment, time) = (round.awaited == 0).then(|| self.end_round(shard))?;
-        let state = self.shard(shard);
-        (state.confirmed_at, state.failure) = (Some(time), None);
-        Some(Event::Round(shard, moment, Ok(())))
     }
 
     /// Gives when it began.
@@ -373,7 +382,7 @@ impl Tracker {
         let state = self.shard(shard);
         let (round, is_due) = (state.round.take(), state.wants_round);
         self.due.extend(is_due.then_some(shard));
-        round.expect("a round is under way").began
+        round.expect("a round is under way")
     }
 
     fn begin_round(
@@ -386,7 +395,7 @@ impl Tracker {
         let moment = self.next_moment();
         let state = self.shards.get_mut(&shard).expect("a shard is tracked while it wants a round");
         state.wants_round = false;
-        state.round = Some(Round { began: (moment, now), awaited: 1 });
+        state.round = Some((moment, now));
         let keys = state.index.iter().map(|&id| &*self.registers[id as usize].key);
         let interest = state.interest.get_or_insert_with(|| Interest::of(keys)).clone();
         let follow = Follow { bookmarks: state.bookmarks.clone(), interest };
@@ -395,35 +404,49 @@ impl Tracker {
         into.push((ticket as Ticket, shard, Operation::Follow(Box::new(follow))));
     }
 
-    fn begin_reads(&mut self, shard: ShardId, into: &mut Vec<(Ticket, ShardId, Operation)>) {
-        let began = self.next_moment();
+    fn begin_reads(
+        &mut self,
+        shard: ShardId,
+        now: Micros,
+        into: &mut Vec<(Ticket, ShardId, Operation)>,
+    ) {
+        let began = (self.next_moment(), now);
+        // A shard has this many in any case, so that one which is down holds up no other.
+        let share = self.window.size.div_ceil(self.shards.len().max(1));
         let Some(state) = self.shards.get_mut(&shard) else { return };
-        while state.reads
-            < FEWEST_READS_AT_ONCE.max(READS_AT_ONCE.saturating_sub(self.running.len()))
-            && let Some(id) = state.queues.iter_mut().find_map(VecDeque::pop_front)
+        let is_behind = state.is_behind();
+        while state.reads < share.max(self.window.size.saturating_sub(self.running.len()))
+            && let Some((turn, id)) = state.queue.pop_first()
         {
+            state.turn = turn;
             let register = &mut self.registers[id as usize];
             // Its next holder would read a change again anyway.
-            if register.holders == 0
-                && let Some(confirmed_at) = state.leave_unread(register)
-            {
-                self.left_unread.entry(id).or_insert(confirmed_at);
+            if register.holders == 0 && is_behind {
+                register.stage = Stage::Resting;
                 continue;
             }
             state.reads += 1;
-            register.stage = Stage::Reading { must_repeat: false };
-            let is_for_round = take(&mut register.is_suspect);
-            let ticket = self.running.insert(Running::Read { register: id, began, is_for_round });
+            (register.stage, register.is_suspect) = (Stage::Reading { must_repeat: false }, false);
+            let under_way = self.running.len() + 1;
+            let ticket = self.running.insert(Running::Read { register: id, began, under_way });
             into.push((ticket as Ticket, shard, Operation::Read { key: Key::new(&register.key) }));
         }
     }
 
-    fn enqueue(&mut self, id: RegisterId, queue: usize) {
+    fn enqueue(&mut self, id: RegisterId, rank: u32) {
         let register = &mut self.registers[id as usize];
-        register.stage = Stage::Queued;
-        let shard = register.shard;
-        self.shard(shard).queues[queue].push_back(id);
-        self.ready.insert(shard);
+        let state = self.shards.get_mut(&register.shard).expect("a register's shard is tracked");
+        let turns_ahead = 1 + u64::from(rank);
+        if replace(&mut register.stage, Stage::Queued) == Stage::Queued {
+            // Each part of a long answer would otherwise move all the rest a little.
+            if register.turn < state.turn + 2 * turns_ahead {
+                return;
+            }
+            state.queue.remove(&(register.turn, id));
+        }
+        register.turn = state.turn + turns_ahead;
+        state.queue.insert((register.turn, id));
+        self.ready.insert(register.shard);
     }
 
     fn find(&self, shard: ShardId, key: &[u8]) -> Option<RegisterId> {
@@ -441,6 +464,7 @@ impl Tracker {
             next: 0,
             shard,
             stage: Stage::Joining,
+            turn: 0,
             is_suspect: false,
             is_unused: None,
         }) as RegisterId;
@@ -456,7 +480,7 @@ impl Tracker {
 
     /// Forgets the registers that have had no holder since the last sweep, and the shards that have none left.
     fn sweep(&mut self) {
-        let Tracker { seed, registers, shards, released, left_unread, accounts, .. } = self;
+        let Tracker { seed, registers, shards, released, doubts, accounts, .. } = self;
         // The registers that wait for a shard that is down would otherwise stay for as long as it is.
         for shard in shards.values_mut() {
             shard.joining.retain(|&id| {
@@ -465,7 +489,6 @@ impl Tracker {
                 register.stage = if is_wanted { Stage::Joining } else { Stage::Resting };
                 is_wanted
             });
-            shard.queues.iter_mut().filter(|it| it.is_empty()).for_each(VecDeque::shrink_to_fit);
         }
         released.retain(|&id| {
             let register = &mut registers[id as usize];
@@ -479,7 +502,7 @@ impl Tracker {
             let entry = shard.index.find_entry(xxh3_64_with_seed(&key, *seed), |&it| it == id);
             entry.expect("a register is in its shard's index").remove();
             shard.interest = None;
-            left_unread.remove(&id);
+            doubts.remove(&id);
             accounts.refund(payer, REGISTER_BYTES + key.len());
             false
         });
@@ -490,6 +513,9 @@ impl Tracker {
         if registers.is_empty() {
             *registers = Slab::new();
         }
+        if shards.values().all(|it| it.reads == 0) {
+            self.window = Window::default();
+        }
     }
 
     fn shard(&mut self, shard: ShardId) -> &mut Shard {
@@ -499,18 +525,7 @@ impl Tracker {
 
 impl Shard {
     fn is_behind(&self) -> bool {
-        self.queues[0].len() >= BACKLOG
-    }
-
-    /// If the shard is behind, takes a register's cursor away in place of a read. Gives when that was last confirmed.
-    fn leave_unread(&mut self, register: &mut Register) -> Option<Micros> {
-        let confirmed_at = self.confirmed_at.filter(|_| self.is_behind())?;
-        if register.is_suspect {
-            // Only an outcome ends a round.
-            self.round.as_mut().filter(|it| it.awaited > 1)?.awaited -= 1;
-        }
-        (register.cursor, register.stage, register.is_suspect) = (None, Stage::Resting, false);
-        Some(confirmed_at)
+        self.queue.len() >= BACKLOG
     }
 }
 

@@ -5,6 +5,7 @@ use std::mem::replace;
 
 use slab::Slab;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Cursor;
 use super::accounts::AccountId;
@@ -15,6 +16,8 @@ use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
 
 /// What a watch takes beside its register.
 const WATCH_BYTES: usize = 32;
+/// An answer ends with the value that takes it past this. The next wait gives the rest.
+const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// Of the values that have been found for some watchers, and wait for those watchers' other reads.
 const MAX_FOUND_BYTES: usize = 64 << 20;
 /// How long after a timeout its rounds may begin: the most that is a tenth of it, or else the least.
@@ -31,6 +34,17 @@ pub struct Change {
     pub key: Key,
     pub cursor: Cursor,
     pub record: Option<Record>,
+}
+
+/// What a watcher's last answer left it knowing. A connection carries this from one watcher to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LastAnswer {
+    #[default]
+    Whole,
+    /// Other registers may have differed since this time. Parts would hide that for ever, so it keeps running.
+    Part(Micros),
+    /// It knows that it is behind, so its reads have their whole time again.
+    Error,
 }
 
 /// All the watches of one thread. Its clock must never go back.
@@ -55,6 +69,9 @@ struct Watcher {
     watches: Box<[Watch]>,
     shards: Box<[ShardId]>,
     wait: Option<Wait>,
+    last_answer: LastAnswer,
+    /// It is given only reads that began after this: its last wait, or the first of those that had parts.
+    asked: Moment,
 }
 
 #[derive(Clone)]
@@ -68,7 +85,7 @@ struct Watch {
 
 #[derive(Clone, Default)]
 struct Wait {
-    began: (Moment, Micros),
+    began: Micros,
     /// `None` once that time has come.
     timeout_at: Option<Micros>,
     /// One of [`SLACKS`], or 0 if its rounds are not to be put off.
@@ -80,6 +97,10 @@ struct Wait {
     unread: BTreeSet<u32>,
     /// Their time runs from then.
     unread_since: Micros,
+    /// When the registers in doubt were last added to them.
+    doubts_added: Moment,
+    /// When one of them was last read.
+    progress_at: Micros,
     /// The moment of its entries in [`Watches::unconfirmed`], and how many there are.
     unconfirmed: (Moment, usize),
     found: BTreeMap<u32, (Cursor, Option<Record>)>,
@@ -141,8 +162,14 @@ impl Watches {
             Watch { register, link: self.links.push(register, (id, place)), cursor: *cursor }
         });
         let shards = BTreeSet::from_iter(keys.iter().map(|key| key.0)).into_iter().collect();
-        self.watchers.insert(Watcher { account, watches: watches.collect(), shards, wait: None });
+        let (watches, last_answer) = (watches.collect(), LastAnswer::default());
+        let asked = self.tracker.next_moment();
+        self.watchers.insert(Watcher { account, watches, shards, wait: None, last_answer, asked });
         Some(id)
+    }
+
+    pub fn last_answer(&mut self, id: WatcherId) -> &mut LastAnswer {
+        &mut self.watchers[id as usize].last_answer
     }
 
     /// It gets no answer after this, and its id may be used again.
@@ -169,28 +196,27 @@ impl Watches {
 
     /// One answer will follow, which moves the watcher's cursors on. It must not be waiting already.
     pub fn wait(&mut self, id: WatcherId, timeout: Option<Micros>, now: Micros) {
-        let began = (self.tracker.next_moment(), now);
+        let moment = self.tracker.next_moment();
         let timeout = timeout.unwrap_or(Micros::MAX);
         let slack = SLACKS.into_iter().find(|&it| it <= timeout / 10).unwrap_or(INTERVAL);
         let slack = if timeout == 0 { 0 } else { slack };
         let timeout_at = Some(now.saturating_add(timeout));
-        let mut wait = Wait { began, timeout_at, slack, unread_since: now, ..Wait::default() };
         let watcher = &mut self.watchers[id as usize];
-        for (watch, place) in watcher.watches.iter().zip(0..) {
-            if watch.cursor.is_none() || watch.cursor != self.tracker.cursor(watch.register) {
-                wait.unread.insert(place);
-                let since = self.tracker.unread_since(watch.register);
-                wait.unread_since = wait.unread_since.min(since.unwrap_or(now));
-                self.tracker.read(watch.register);
+        let (unread_since, excused_until) = match watcher.last_answer {
+            LastAnswer::Part(since) => (since, 0),
+            LastAnswer::Whole | LastAnswer::Error => {
+                watcher.asked = moment;
+                (now, now + INTERVAL)
             }
-        }
+        };
+        let wait =
+            Wait { began: now, timeout_at, slack, excused_until, unread_since, ..Wait::default() };
         let is_recent = |&shard: &ShardId| {
             self.tracker.confirmed_at(shard).is_some_and(|at| now < at + self.deadline)
         };
         let are_recent = watcher.shards.iter().all(is_recent);
-        let has_time = are_recent && now < wait.unread_since + self.deadline;
-        wait.excused_until = if has_time { 0 } else { now + INTERVAL };
         assert!(watcher.wait.replace(wait).is_none(), "a watcher waits once at a time");
+        self.await_reads(id, |watch, cursor| watch.cursor.is_none() || watch.cursor != cursor);
         if !are_recent {
             self.await_rounds(id, 0, now);
         }
@@ -211,11 +237,10 @@ impl Watches {
 
     /// Takes the outcome of an operation that [`Watches::poll`] gave.
     pub fn on_outcome(&mut self, ticket: Ticket, outcome: Outcome, now: Micros) {
-        for event in self.tracker.on_outcome(ticket, outcome, now).into_iter().flatten() {
-            match event {
-                Event::Read(register, began, result) => self.on_read(register, began, &result),
-                Event::Round(shard, began, result) => self.on_round(shard, began, result),
-            }
+        let rank_of = |register| self.links.of(register).iter().map(|it| it.1).min().unwrap_or(0);
+        match self.tracker.on_outcome(ticket, outcome, now, rank_of) {
+            Event::Read(register, began, result) => self.on_read(register, began, &result, now),
+            Event::Round(shard, began, result) => self.on_round(shard, began, result),
         }
     }
 
@@ -234,7 +259,7 @@ impl Watches {
         let mut oldest = None;
         while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
             let wait = self.wait_of(id);
-            if wait.unread.is_empty()
+            if wait.is_idle()
                 && wait.timeout_at > Some(now)
                 && let Some(at) = *oldest.get_or_insert_with(|| self.tracker.oldest_confirmation())
                 && now + INTERVAL < at + self.deadline
@@ -260,10 +285,13 @@ impl Watches {
         register: RegisterId,
         began: Moment,
         result: &Result<Option<Record>, Failure>,
+        now: Micros,
     ) {
         let (shard, cursor) = (self.tracker.shard_of(register), self.tracker.cursor(register));
+        let is_in_doubt = self.tracker.in_doubt_since(register).is_some();
         for (id, place) in SmallVec::<[Link; 2]>::from_slice(self.links.of(register)) {
-            let Watcher { watches, wait: Some(wait), .. } = &mut self.watchers[id as usize] else {
+            let Watcher { watches, wait: Some(wait), asked, .. } = &mut self.watchers[id as usize]
+            else {
                 continue;
             };
             let (record, cursor) = match result {
@@ -273,22 +301,25 @@ impl Watches {
                     continue;
                 }
             };
-            let size = |record: &Option<Record>| record.as_ref().map_or(0, Record::size_bytes);
             let others_bytes = self.found_bytes - wait.found_bytes;
-            wait.found_bytes -= wait.found.remove(&place).map_or(0, |old| size(&old.1));
-            wait.unread.remove(&place);
-            if watches[place as usize].cursor != Some(cursor) {
-                // An earlier read may be older than what the watcher was last given, here or elsewhere.
-                if began > wait.began.0 {
-                    wait.found.insert(place, (cursor, record.clone()));
-                    wait.found_bytes += size(record);
-                } else {
-                    wait.unread.insert(place);
-                    self.tracker.read(register);
-                }
+            wait.found_bytes -= wait.found.remove(&place).map_or(0, |old| size_bytes(&old.1));
+            let was_unread = wait.unread.remove(&place);
+            wait.progress_at = if was_unread { now } else { wait.progress_at };
+            let differs = watches[place as usize].cursor != Some(cursor);
+            // An earlier read may be older than what the watcher was last given, here or elsewhere.
+            if differs && began > *asked {
+                wait.found.insert(place, (cursor, record.clone()));
+                wait.found_bytes += size_bytes(record);
+            } else if differs || (is_in_doubt && began < wait.doubts_added) {
+                wait.unread.insert(place);
+                self.tracker.read(register, 0);
             }
             self.found_bytes = others_bytes + wait.found_bytes;
-            if !self.answer_if_ready(id) && others_bytes > MAX_FOUND_BYTES {
+            let is_full = wait.found_bytes > MAX_ANSWER_BYTES;
+            let lacks_room = wait.found_bytes > 0 && self.found_bytes > MAX_FOUND_BYTES;
+            let is_answered =
+                self.answer_if_ready(id) || ((is_full || lacks_room) && self.answer_in_part(id));
+            if !is_answered && lacks_room {
                 self.fail(id, shard, Failure::Overloaded);
             }
         }
@@ -297,10 +328,16 @@ impl Watches {
     fn on_round(&mut self, shard: ShardId, began: Moment, result: Result<(), Failure>) {
         let served = self.unconfirmed.extract_if((shard, 0, 0)..(shard, began, 0), |_| true);
         for (_, _, id) in Vec::from_iter(served) {
-            self.wait_of(id).unconfirmed.1 -= 1;
-            match result {
-                Ok(()) => _ = self.answer_if_ready(id),
-                Err(failure) => self.fail(id, shard, failure),
+            let wait = self.wait_of(id);
+            wait.unconfirmed.1 -= 1;
+            if let Err(failure) = result {
+                self.fail(id, shard, failure);
+            } else if wait.unconfirmed.1 == 0 {
+                if wait.is_idle() {
+                    self.wait_of(id).unread_since = self.oldest_round(id).0;
+                }
+                self.await_reads(id, |_, _| false);
+                self.answer_if_ready(id);
             }
         }
     }
@@ -317,19 +354,74 @@ impl Watches {
         if self.answer_if_ready(id) {
             return;
         }
-        let Watcher { watches, shards, wait, .. } = &mut self.watchers[id as usize];
-        let wait = wait.as_mut().expect("it is waiting");
-        let confirmed =
-            |&shard: &ShardId| (self.tracker.confirmed_at(shard).unwrap_or(wait.began.1), shard);
-        let unread = wait.unread.first().map(|&place| watches[place as usize].register);
-        let unread = unread.map(|register| (wait.unread_since, self.tracker.shard_of(register)));
-        let oldest = shards.iter().map(confirmed).chain(unread).min();
-        let lapses_at =
-            oldest.map_or(Micros::MAX, |(at, _)| at + self.deadline).max(wait.excused_until);
-        if let Some((_, shard)) = oldest.filter(|_| lapses_at <= now) {
-            return self.fail(id, shard, self.tracker.failure(shard).unwrap_or(Failure::NoQuorum));
+        let (round, read, deadline) = (self.oldest_round(id), self.oldest_read(id), self.deadline);
+        let (since, shard) = read.map_or(round, |it| it.min(round));
+        let (wait, due_at) = (self.wait_of(id), since.saturating_add(deadline));
+        if wait.is_idle() {
+            wait.unread_since = since;
         }
-        self.set_timer(id, lapses_at);
+        let had_time = due_at > wait.began;
+        let lapses_at = if had_time { due_at } else { wait.excused_until };
+        if now < lapses_at {
+            return self.set_timer(id, lapses_at);
+        }
+        // Its reads are many, and not stuck. Thrown away, they would only be made again.
+        let is_slow = now < wait.progress_at + deadline / 2 && now < round.0 + deadline;
+        if is_slow && had_time && self.answer_in_part(id) {
+            return;
+        }
+        let had_part = matches!(self.last_answer(id), LastAnswer::Part(_));
+        let cause = if had_part { Failure::Overloaded } else { Failure::NoQuorum };
+        self.fail(id, shard, self.tracker.failure(shard).unwrap_or(cause));
+    }
+
+    /// The watcher's shard that has gone longest unconfirmed, and since when.
+    fn oldest_round(&self, id: WatcherId) -> (Micros, ShardId) {
+        let Watcher { shards, wait, .. } = &self.watchers[id as usize];
+        let began = wait.as_ref().expect("it is waiting").began;
+        let confirmed = |&shard| (self.tracker.confirmed_at(shard).unwrap_or(began), shard);
+        shards.iter().map(confirmed).min().unwrap_or((Micros::MAX, 0))
+    }
+
+    /// Since when one of the watcher's registers has awaited a read, and its shard.
+    fn oldest_read(&self, id: WatcherId) -> Option<(Micros, ShardId)> {
+        let watcher = &self.watchers[id as usize];
+        let wait = watcher.wait.as_ref().expect("it is waiting");
+        let in_doubt = |it: &Watch| Some((watcher.in_doubt_since(it, &self.tracker)?, it.register));
+        let unread = |&place| (wait.unread_since, watcher.watches[place as usize].register);
+        let all =
+            watcher.watches.iter().filter_map(in_doubt).chain(wait.unread.first().map(unread));
+        all.min().map(|(since, register)| (since, self.tracker.shard_of(register)))
+    }
+
+    /// The watcher waits for a read of each register that is in doubt, or that `may_differ` from its cursor here.
+    fn await_reads(&mut self, id: WatcherId, may_differ: impl Fn(&Watch, Option<Cursor>) -> bool) {
+        let (moment, watcher) = (self.tracker.next_moment(), &mut self.watchers[id as usize]);
+        let began = watcher.wait.as_ref().expect("it is waiting").began;
+        let (mut reads, mut oldest) = (Vec::new(), Micros::MAX);
+        for (watch, place) in watcher.watches.iter().zip(0..) {
+            let since = watcher.in_doubt_since(watch, &self.tracker);
+            if since.is_some() || may_differ(watch, self.tracker.cursor(watch.register)) {
+                let has_time = since.is_none_or(|at| began < at + self.deadline);
+                reads.push((place, watch.register, has_time));
+                oldest = oldest.min(since.unwrap_or(oldest));
+            }
+        }
+        let wait = watcher.wait.as_mut().expect("it is waiting");
+        wait.unread.append(&mut reads.iter().map(|it| it.0).collect());
+        (wait.unread_since, wait.doubts_added) = (wait.unread_since.min(oldest), moment);
+
+        // If the first always went first, those that keep changing could fill every part.
+        let first = (xxh3_64(&moment.to_le_bytes()) as usize).checked_rem(reads.len());
+        reads.rotate_left(first.unwrap_or(0));
+        // Until those that are out of time have been read, each wait fails and wastes its other reads.
+        reads.sort_by_key(|&(.., has_time)| has_time);
+        for ((_, register, _), rank) in reads.into_iter().zip(0..) {
+            // One under way may be enough, and its end will show that.
+            if !self.tracker.is_being_read(register) {
+                self.tracker.read(register, rank);
+            }
+        }
     }
 
     fn set_timer(&mut self, id: WatcherId, lapses_at: Micros) {
@@ -351,29 +443,49 @@ impl Watches {
         }
     }
 
-    /// An answer vouches for all the watcher's registers. Otherwise one that keeps changing could hide
+    /// A whole answer vouches for all the watcher's registers. Otherwise one that keeps changing could hide
     /// that another cannot be read.
     fn answer_if_ready(&mut self, id: WatcherId) -> bool {
         let wait = self.wait_of(id);
-        // A change that comes in the slack is told at once, as it would have been before the timeout.
-        let is_in_slack = wait.timeout_at.is_none() && wait.slack > 0;
-        let is_confirmed = wait.unconfirmed.1 == 0 || (is_in_slack && !wait.found.is_empty());
-        let is_known = wait.unread.is_empty() && is_confirmed;
+        let is_known = wait.unread.is_empty() && wait.is_confirmed();
         if !is_known || (wait.found.is_empty() && wait.timeout_at.is_some()) {
             return false;
         }
-        let found = self.end_wait(id).expect("it is waiting").found;
-        let changes = found.into_iter().map(|(place, (cursor, record))| {
-            let watch = &mut self.watchers[id as usize].watches[place as usize];
-            watch.cursor = Some(cursor);
-            Change { key: Key::new(self.tracker.key(watch.register)), cursor, record }
-        });
-        self.answers.push((id, Ok(changes.collect())));
+        self.answer(id);
         true
+    }
+
+    /// False if it has nothing to give, or a shard may be down.
+    fn answer_in_part(&mut self, id: WatcherId) -> bool {
+        let wait = self.wait_of(id);
+        (!wait.found.is_empty() && wait.is_confirmed()).then(|| self.answer(id)).is_some()
+    }
+
+    fn answer(&mut self, id: WatcherId) {
+        let Wait { mut found, unread, unread_since, .. } =
+            self.end_wait(id).expect("it is waiting");
+        let (watcher, mut changes, mut bytes) = (&mut self.watchers[id as usize], Vec::new(), 0);
+        while bytes <= MAX_ANSWER_BYTES
+            && let Some((place, (cursor, record))) = found.pop_first()
+        {
+            let watch = &mut watcher.watches[place as usize];
+            watch.cursor = Some(cursor);
+            bytes += size_bytes(&record);
+            changes.push(Change {
+                key: Key::new(self.tracker.key(watch.register)),
+                cursor,
+                record,
+            });
+        }
+        let is_whole = found.is_empty() && unread.is_empty();
+        watcher.last_answer =
+            if is_whole { LastAnswer::Whole } else { LastAnswer::Part(unread_since) };
+        self.answers.push((id, Ok(changes)));
     }
 
     fn fail(&mut self, id: WatcherId, shard: ShardId, failure: Failure) {
         self.end_wait(id);
+        *self.last_answer(id) = LastAnswer::Error;
         self.answers.push((id, Err((shard, failure))));
     }
 
@@ -394,6 +506,33 @@ impl Watches {
     fn wait_of(&mut self, id: WatcherId) -> &mut Wait {
         self.watchers[id as usize].wait.as_mut().expect("it is waiting")
     }
+}
+
+impl Watcher {
+    /// If one of its registers is in doubt: when the time for reading it began to run.
+    fn in_doubt_since(&self, watch: &Watch, tracker: &Tracker) -> Option<Micros> {
+        let since = tracker.in_doubt_since(watch.register)?;
+        let after_error = self.wait.as_ref().filter(|_| self.last_answer == LastAnswer::Error);
+        Some(after_error.map_or(since, |wait| since.max(wait.began)))
+    }
+}
+
+impl Wait {
+    /// As far as is known, the watcher has every register's value.
+    fn is_idle(&self) -> bool {
+        self.unread.is_empty() && self.found.is_empty()
+    }
+
+    fn is_confirmed(&self) -> bool {
+        // A change that comes in the slack is told at once, as it would have been before the timeout.
+        let is_in_slack = self.timeout_at.is_none() && self.slack > 0;
+        self.unconfirmed.1 == 0 || (is_in_slack && !self.found.is_empty())
+    }
+}
+
+/// Its key has been charged to the watcher's account.
+fn size_bytes(record: &Option<Record>) -> usize {
+    record.as_ref().and_then(Record::value).map_or(0, <[u8]>::len)
 }
 
 /// Never 0, so that its account stays open.

@@ -41,6 +41,7 @@ impl Watching {
         let id = self.watches.add(request.user, &request.keys).ok_or(Refusal::TooManyWatches)?;
         self.watchers.insert(slot, id);
         self.slots.insert(id, slot);
+        *self.watches.last_answer(id) = request.last_answer;
         self.watches.wait(id, Some(request.timeout), now);
         Ok(())
     }
@@ -129,8 +130,9 @@ impl Clients {
         let id = watching.watchers.remove(&slot).expect("the client is watching");
         watching.slots.remove(&id);
         let is_long = watching.watches.count_of(id) >= LONG_LIST;
-        watching.watches.remove(id);
         let client = &mut self.all[slot];
+        *client.session.last_watch_answer() = *watching.watches.last_answer(id);
+        watching.watches.remove(id);
         if is_long {
             client.moving_to = Some(self.node.workers.len() - 1).filter(|&it| it != self.worker);
             client.placed_among = self.node.worker_count.active();

@@ -273,6 +273,33 @@ fn a_watcher_hears_of_no_key_outside_its_prefixes() {
 }
 
 #[test]
+fn a_bookmark_is_good_only_under_the_prefixes_that_it_was_given_under() {
+    let (mut client, mut operator, _dir) = entered_as(Role::Reader);
+    let position = pawl_core::FeedPosition { feed: 7, count: 1 };
+    let bookmarks = vec![pawl_core::Bookmark { node: 0, position, is_proven: true }];
+    client.send(frames(&[follow(0)]));
+    let made = pawl_core::Followed { bookmarks: bookmarks.clone(), keys: None };
+    client.end(0, Outcome::Followed(Box::new(made)));
+    let [CallReply::Ran(Outcome::Followed(given))] = &replies(&mut client)[..] else { panic!() };
+
+    for (prefix, is_good) in [("m:", true), ("other:", false)] {
+        operator.remove_user("app").unwrap();
+        let password = operator.add_user("app", Role::Reader, vec![prefix.into()]).unwrap();
+        let mut client = Client::new();
+        client.node.access = Some((*operator.access).clone());
+        client.expect(&[(&format!("AUTH app {password}"), "+OK")]);
+        let mut client = entered(client);
+        let next = pawl_core::Follow { bookmarks: given.bookmarks.clone(), ..Default::default() };
+        client.send(frames(&[Call {
+            ask: Ask::Run(Operation::Follow(Box::new(next))),
+            ..follow(0)
+        }]));
+        let (.., Operation::Follow(run)) = &client.node.running[0] else { panic!() };
+        assert_eq!(run.bookmarks == bookmarks, is_good);
+    }
+}
+
+#[test]
 fn a_client_has_only_a_few_follows_of_a_shard_at_once() {
     let (mut client, ..) = entered_as(Role::Reader);
     client.send(frames(&[0, 0, 0, 0, 0, 1].map(follow)));

@@ -25,6 +25,7 @@ mod laggards;
 mod late_orders;
 mod leases;
 mod listings;
+mod long_watches;
 mod lost_pages;
 mod lost_registers;
 mod mended_mistakes;

@@ -250,6 +250,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Commands aborted after a restore from before an added node](bug-status-aborts-after-restore.md).
 - [A command that had lost its network signed an old placement](bug-late-yes-undoes-a-move.md).
 - [Two operators both succeeded, and one change was lost](bug-two-operators-lose-a-user.md).
+- [A move that was abandoned after an unseen Handover gave stale reads](bug-abandon-after-unseen-handover.md).
 - [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).

@@ -14,7 +14,7 @@ from .halts import FOREVER
 from .resets import Register
 from .restarts import disturb, restart_some
 
-STAGES = ["preparing", "joint", "handover"]
+STAGES = ["preparing", "joint", "committed", "handover"]
 EVERY_NODE = list(range(MOST_NODES))
 
 

@@ -19,7 +19,7 @@ def scenario(rig):
     rig.form(racks="abcde" * 3, shards=2, flags=["--placement", rig.root / "placement", "--notaries=0"])
     first, second = rig.dir, shutil.copytree(rig.dir, rig.root / "second")
     tracer = rig.begin_slowly("retire", "--yes", "--node=0,1,2,3,4")
-    assert until(lambda: "handover" in (first / "manifest.json").read_text().lower(), 60, 0.005), rig.log("retire")
+    assert until(lambda: "committed" in (first / "manifest.json").read_text().lower(), 60, 0.005), rig.log("retire")
     os.kill(int(Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text()), signal.SIGKILL)
 
     rig.dir = second
@@ -33,7 +33,7 @@ def scenario(rig):
     rig.put(0, "key", 2, "current")
     rig.tell("status", dir=first)
     say("the shard that was moving reads", seen := rig.ask(0, "GET", "key", seconds=5))
-    return seen != "current"
+    return seen != "current" or bool(rig.status()["shards"][1].get("move"))
 
 
 main(scenario)

@@ -28,7 +28,7 @@ def scenario(rig):
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     fast = [] if CONTROL else ["env", f"LD_PRELOAD={library}", "FAKETIME=+60", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     tracer = rig.begin("retire", "--yes", "--node=0,1,2,3,4", on=[*SLOW_DISK, *fast])
-    assert until(lambda: "handover" in (first / "manifest.json").read_text().lower(), 60, 0.005), rig.log("retire")
+    assert until(lambda: "committed" in (first / "manifest.json").read_text().lower(), 60, 0.005), rig.log("retire")
     os.kill(int(Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text()), signal.SIGKILL)
 
     rig.dir = second
@@ -41,7 +41,7 @@ def scenario(rig):
     rig.wake(*away)
     rig.tell("status", dir=first)
     say("version 2 was acknowledged, and nodes read", seen := [rig.ask(it, "PAWL.GET", "key", seconds=5) for it in (0, 5)])
-    return seen != [[2, "current"]] * 2
+    return seen != [[2, "current"]] * 2 or bool(rig.status()["shards"][0].get("move"))
 
 
 main(scenario)

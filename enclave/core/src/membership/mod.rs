@@ -10,6 +10,7 @@
 //! |-----------|-------------------------|------------------------|
 //! | Preparing | the old side            | the old side           |
 //! | Joint     | both                    | the old side           |
+//! | Committed | both                    | the old side           |
 //! | Handover  | both                    | the new side           |
 //! | Steady    | the new side            | the new side           |
 
@@ -51,6 +52,8 @@ pub enum MoveStage {
     Preparing,
     Joint,
     Handover,
+    /// Comes between Joint and Handover, with Joint's quorums. It cannot be abandoned.
+    Committed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -144,7 +147,7 @@ impl Membership {
     /// Where the shard will be once the move under way, if any, has ended.
     pub fn destination(&self) -> &Side {
         match self.moving() {
-            Some((MoveStage::Preparing | MoveStage::Joint, new)) => new,
+            Some((MoveStage::Preparing | MoveStage::Joint | MoveStage::Committed, new)) => new,
             Some((MoveStage::Handover, _)) | None => &self.sides.side,
         }
     }
@@ -159,17 +162,17 @@ impl Membership {
         )
     }
 
-    /// Calls a move off. `None` unless one is under way and reads still use the old side. Until
-    /// then every write quorum includes one of the old side, so there is nothing to wait for.
+    /// Calls a move off. `None` unless one is under way and not yet committed. Another operator may have
+    /// signed the next step unseen, but that too reads from the old side, so there is nothing to wait for.
     pub fn abandoned(&self) -> Option<Membership> {
         let is_early = matches!(self.moving(), Some((MoveStage::Preparing | MoveStage::Joint, _)));
         is_early.then(|| self.next(self.sides.side.clone(), None))
     }
 
-    /// Whether this is Joint, and `later` reads from another side because of this very move. If that
+    /// Whether this is Committed, and `later` reads from another side because of this very move. If that
     /// were abandoned, the next could hand over no sooner than four steps from here.
     pub(crate) fn is_handed_over_by(&self, later: &Membership) -> bool {
-        matches!(self.sides.moving, Some((MoveStage::Joint, _)))
+        matches!(self.sides.moving, Some((MoveStage::Committed, _)))
             && later.sides.side != self.sides.side
             && (self.step + 1..self.step + 4).contains(&later.step)
     }
@@ -180,7 +183,7 @@ impl Membership {
             && (self.step < other.step || self.clone().numbered(other.number) == *other)
     }
 
-    /// Whether the shard may have left this side and come back by `later`. Handovers are four steps apart.
+    /// Whether the shard may have left this side and come back by `later`. Handovers are at least four steps apart.
     pub(crate) fn may_move_twice_by(&self, later: &Membership) -> bool {
         later.step > self.step + 4
     }
@@ -191,7 +194,8 @@ impl Membership {
             (self.sides.side.clone(), self.sides.moving.clone().expect("it is moving"));
         match stage {
             MoveStage::Preparing => self.next(side, Some((MoveStage::Joint, other))),
-            MoveStage::Joint => self.next(other, Some((MoveStage::Handover, side))),
+            MoveStage::Joint => self.next(side, Some((MoveStage::Committed, other))),
+            MoveStage::Committed => self.next(other, Some((MoveStage::Handover, side))),
             MoveStage::Handover => self.next(side, None),
         }
     }

@@ -7,7 +7,9 @@
 //! 1. *Preparing* lasts until the new side has recovered, so that the next step stalls no write.
 //! 2. Once *Joint* is complete, no write can complete on the old side alone. The new side then
 //!    copies an old read quorum, and so has all those that did.
-//! 3. Once *Handover* is complete, nobody reads or recovers from the old side, so it can go.
+//! 3. Once *Committed* is complete, no operator can call the move off. The copy is repeated, since a
+//!    member's copy counts only under one membership. It finds little to fetch.
+//! 4. Once *Handover* is complete, nobody reads or recovers from the old side, so it can go.
 //!
 //! Nothing but the membership itself is remembered, so a new run simply repeats the current step.
 
@@ -109,7 +111,7 @@ impl Mover {
                     |node| current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot);
                 let is_complete = membership.is_write_quorum(has_confirmed);
                 *steps += 1;
-                if is_complete && stage == MoveStage::Joint {
+                if is_complete && stage != MoveStage::Handover {
                     self.round = Some(Round::Copying { ballot: ledger.next_ballot(self.issuer) });
                 } else if *steps > MOST_STEPS {
                     self.round = None;

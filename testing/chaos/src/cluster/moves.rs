@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use pawl_core::MoveStage;
 use pawl_plan::OperatorFolder;
+use pawl_trust::Manifest;
 
 use super::{Cluster, PATIENCE, Running};
 
@@ -29,20 +30,25 @@ impl Cluster {
     /// Starts `pawl ARGS`, and returns it as soon as it has issued a manifest, for the caller to
     /// kill or pause. `None` if it has succeeded without issuing one.
     pub fn begin_step(&self, args: &[&str]) -> anyhow::Result<Option<Running>> {
-        let before = self.operators_manifest()?;
+        let before = self.content_of_manifest()?;
         self.await_step(self.begin(args)?, &before)
+    }
+
+    /// Without its serial, since to sign it again unchanged is no step.
+    pub fn content_of_manifest(&self) -> anyhow::Result<Manifest> {
+        Ok(Manifest { serial: 0, ..Manifest::clone(&OperatorFolder::open(&self.dir())?.manifest) })
     }
 
     /// The same for a command that is running, and a manifest that it has issued.
     pub fn await_step(
         &self,
         mut command: Running,
-        before: &[u8],
+        before: &Manifest,
     ) -> anyhow::Result<Option<Running>> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let has_exited = command.has_exited();
-            if self.operators_manifest()? != before {
+            if self.content_of_manifest()? != *before {
                 return Ok(Some(command));
             }
             if has_exited {

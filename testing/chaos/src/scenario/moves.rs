@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_core::MoveStage::{Handover, Joint, Preparing};
+use pawl_core::MoveStage::{Committed, Handover, Joint, Preparing};
 use pawl_load::clock::now_ns;
 use rand::RngExt;
 
@@ -60,12 +60,12 @@ pub fn with_a_dying_command(stage: &mut Stage) -> anyhow::Result<()> {
             stage.read_canaries()?;
             stage.write_canaries()?;
         }
-        let counts = [Preparing, Joint, Handover]
+        let counts = [Preparing, Joint, Committed, Handover]
             .map(|wanted| deaths.iter().filter(|stages| stages.contains(&wanted)).count());
-        let [preparing, joint, handover] = counts;
+        let [preparing, joint, committed, handover] = counts;
         let text = format!(
-            "`pawl {}` was killed {} times: {preparing} with shards at Preparing, {joint} at Joint \
-             and {handover} at Handover",
+            "`pawl {}` was killed {} times: {preparing} with shards at Preparing, {joint} at Joint, \
+             {committed} at Committed and {handover} at Handover",
             command.args()[0],
             deaths.len()
         );

@@ -91,7 +91,7 @@ impl Stage<'_> {
         loop {
             let mut running = step.with_context(|| format!("no move was caught at {wanted:?}"))?;
             running.pause();
-            let manifest = cluster.operators_manifest()?;
+            let manifest = cluster.content_of_manifest()?;
             if cluster.move_stages()?.contains(&wanted) {
                 self.mark(format!("a move is at {wanted:?}"));
                 return Ok(running);

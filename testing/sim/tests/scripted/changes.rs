@@ -6,7 +6,7 @@ use pawl_core::{
 use pawl_sim::script::Round::{Confirm, Query, Store};
 use pawl_sim::script::*;
 
-use crate::moves::{JOINT, NEW, NODES, PREPARING, X, Y, Z, moving};
+use crate::moves::{COMMITTED, JOINT, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::{WRITTEN, value};
 
 pub const YES: Outcome = Outcome::Changed { count: 1, old: None };
@@ -244,7 +244,7 @@ fn a_write_that_is_overtaken_learns_who_won_its_version_unless_the_members_have_
 fn a_write_that_is_overtaken_in_a_move_learns_who_won_only_if_the_new_side_saw_that() {
     let both = [A, B, X, Y];
     for (number, nodes, outcome) in
-        [(PREPARING, &both[..2], UNCERTAIN), (JOINT, &both, LOST_THE_RACE)]
+        [(PREPARING, &both[..2], UNCERTAIN), (COMMITTED, &both, LOST_THE_RACE)]
     {
         let mut shard = moving(&[C, X, Y], &[], number);
         shard.announce(&NODES);

@@ -387,7 +387,7 @@ fn a_life_that_died_unadmitted_does_not_outrank_the_next() {
     assert!(shard.is_serving(A));
 }
 
-/// Every node has Preparing, the newcomers have recovered, and Joint has been issued.
+/// Every node has Preparing, the newcomers have recovered, and Committed has been issued.
 fn moving_to(replicas: &[NodeId]) -> Script {
     let first = Membership::of(0, side(&OLD, &[]), None).unwrap();
     let mut shard = clone_safe(Script::among(NODES.len(), first));
@@ -398,6 +398,9 @@ fn moving_to(replicas: &[NodeId]) -> Script {
 fn prepare_for(shard: &mut Script, replicas: &[NodeId]) {
     shard.issue(shard.membership().preparing_for(&side(replicas, &[])).unwrap());
     assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+    // The nodes never hear of Joint, so that no earlier copy hides a flaw in the one that counts.
+    let committed = Some((pawl_core::MoveStage::Committed, side(replicas, &[])));
+    shard.issue(Membership::of(shard.membership().step() + 1, side(&OLD, &[]), committed).unwrap());
 }
 
 /// Gives the latest membership to hidden lives, and reads from them.
@@ -481,7 +484,7 @@ fn a_leaver_sponsors_nobody() {
     });
     assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
     let mut mover = Mover::new(0);
-    assert!(shard.move_on(&mut mover, &[&NODES]) && shard.move_on(&mut mover, &[&NODES]));
+    assert!((0..3).all(|_| shard.move_on(&mut mover, &[&NODES])));
     earlier.iter_mut().for_each(|life| shard.swap(life));
     [A, X, Y].into_iter().for_each(|node| shard.take_up_latest(node));
     [X, Y].into_iter().for_each(|node| shard.connect(&[A, node]));
@@ -573,17 +576,18 @@ fn a_fenced_life_does_not_bring_its_memory_to_the_new_side() {
 
 #[test]
 fn a_copy_for_a_move_that_was_abandoned_is_no_good_for_the_next() {
-    let mut shard = moving_to(&NEW);
+    let mut shard = preparing();
+    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
     let (mut mover, mut handed_over) = (Mover::new(0), shard.clone());
-    assert!(handed_over.move_on(&mut mover, &[&NODES]));
+    assert!((0..2).all(|_| handed_over.move_on(&mut mover, &[&NODES])));
     let earlier = [X, Y].map(|node| handed_over.clone_node(node));
     shard.ledger = handed_over.ledger;
     shard.issue(shard.membership().abandoned().unwrap());
     shard.announce(&NODES);
     assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
 
-    prepare_for(&mut shard, &NEW);
-    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+    shard.issue(shard.membership().preparing_for(&side(&NEW, &[])).unwrap());
+    assert!((0..3).all(|_| shard.move_on(&mut Mover::new(0), &[&NODES])));
     assert_eq!(read_from(shard, [X, Y], earlier), None);
 }
 

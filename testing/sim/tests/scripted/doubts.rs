@@ -7,7 +7,7 @@ use pawl_sim::script::*;
 use crate::changes::{
     LOST_THE_RACE, UNCERTAIN, YES, forget, race, run, set, stamped, swap, with_a_limit,
 };
-use crate::moves::{JOINT, MOVED, NEW, NODES, PREPARING, X, Y, Z, moving};
+use crate::moves::{COMMITTED, JOINT, MOVED, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::tombstones::{collect_among, leave_a_high_tombstone};
 use crate::{WRITTEN, value};
 
@@ -102,9 +102,9 @@ fn a_replica_that_has_copied_the_notaries_does_not_say_who_won_before() {
 
 #[test]
 fn a_write_from_joint_learns_who_won_though_an_earlier_counter_was_higher() {
-    let mut shard = moving(&NEW, &[], JOINT);
-    shard.behind = Some(PREPARING);
-    assert!(run(&mut shard, stamped(of_another_key(), 1000), &[A, B, C]).is_success());
+    let mut shard = moving(&NEW, &[], COMMITTED);
+    shard.behind = Some(JOINT);
+    assert!(run(&mut shard, stamped(of_another_key(), 1000), &NODES).is_success());
     shard.announce(&NODES);
     let [slow, quick] = race(&mut shard, &NODES);
     assert_eq!(shard.finish(quick, &NODES), WRITTEN);

@@ -90,7 +90,7 @@ fn a_dead_replica_is_replaced_though_the_others_lose_touch_as_they_copy() {
 #[test]
 fn a_write_under_joint_needs_the_new_side() {
     let mut shard = moving(&NEW, &[], HANDOVER);
-    shard.behind = Some(JOINT);
+    shard.behind = Some(COMMITTED);
     let is_written = shard.write(0, "new", &OLD) == WRITTEN;
     shard.announce(&NEW);
     assert_eq!((is_written, shard.read(&NEW)), (false, value("old")));
@@ -101,24 +101,25 @@ fn the_new_side_cannot_write_alone_while_the_old_side_can_read() {
     let mut shard = moving(&NEW, &[], HANDOVER);
     shard.finish_move(&NEW);
     let is_written = shard.write(0, "new", &NEW) == WRITTEN;
-    shard.behind = Some(JOINT);
+    shard.behind = Some(COMMITTED);
     assert_eq!((is_written, shard.read(&OLD)), (false, value("old")));
 }
 
 #[test]
 fn the_end_waits_for_a_second_round_of_handover() {
     let (mut shard, mut mover) = (moving(&NEW, &[], HANDOVER), Mover::new(0));
-    let reports = take_back_from_a(&mut shard, JOINT);
+    let reports = take_back_from_a(&mut shard, COMMITTED);
     for _ in 0..3 {
         shard.step_move(&mut mover, &reports);
     }
-    shard.behind = Some(JOINT);
+    shard.behind = Some(COMMITTED);
     assert_eq!(shard.read(&[A, C]), value("old"));
     assert_eq!(shard.membership().number(), HANDOVER);
 }
 
 #[test]
-fn a_move_is_abandoned_at_once_but_only_before_handover() {
+fn a_move_is_abandoned_at_once_but_only_before_it_is_committed() {
+    assert_eq!(moving(&NEW, &[], COMMITTED).membership().abandoned(), None);
     assert_eq!(moving(&NEW, &[], HANDOVER).membership().abandoned(), None);
 
     let mut shard = moving(&NEW, &[], JOINT);
@@ -129,9 +130,23 @@ fn a_move_is_abandoned_at_once_but_only_before_handover() {
     assert_eq!(shard.read(&[B, C]), value("new"));
 }
 
+/// The step after Joint reaches only the new side, and the old side is told that the move is off.
+#[test]
+fn a_step_that_another_operator_did_not_see_gives_no_stale_read() {
+    let mut shard = moving(&NEW, &[], JOINT);
+    let abandoned = shard.membership().abandoned().unwrap();
+    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+    shard.announce(&NEW);
+    shard.issue(abandoned.numbered(JOINT + 2));
+    shard.announce(&OLD);
+    assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
+    shard.behind = Some(JOINT + 1);
+    assert_eq!(shard.read(&NEW), None);
+}
+
 #[test]
 fn a_move_carries_on_after_a_stop_or_a_salvage_at_any_stage() {
-    for number in [PREPARING, JOINT, HANDOVER] {
+    for number in [PREPARING, JOINT, COMMITTED, HANDOVER] {
         for goal in [Goal::Resume, Goal::Salvage] {
             let mut shard = moving(&NEW, &[], number);
             shard.behind = Some(number - 1);

@@ -14,8 +14,9 @@ pub const NODES: [NodeId; 9] = [A, B, C, X, Y, Z, N1, N2, N3];
 // The numbers of the memberships in a shard's first move.
 pub const PREPARING: MembershipNumber = 1;
 pub const JOINT: MembershipNumber = 2;
-pub const HANDOVER: MembershipNumber = 3;
-pub const MOVED: MembershipNumber = 4;
+pub const COMMITTED: MembershipNumber = 3;
+pub const HANDOVER: MembershipNumber = 4;
+pub const MOVED: MembershipNumber = 5;
 
 pub fn side(replicas: &[NodeId], notaries: &[NodeId]) -> Side {
     Side::new(replicas, notaries, QuorumRule::Counted { write: 2 }, |node| node).unwrap()

@@ -12,7 +12,7 @@ use crate::{WRITTEN, value};
 #[test]
 fn a_read_under_an_old_membership_is_refused() {
     let mut shard = moved_unknown_to_the_leavers();
-    shard.behind = Some(JOINT);
+    shard.behind = Some(COMMITTED);
     assert_eq!(shard.read(&OLD), None);
 }
 
@@ -39,7 +39,7 @@ fn a_confirm_under_an_old_membership_is_refused() {
 #[test]
 fn nobody_recovers_under_an_old_membership() {
     let mut shard = moved_unknown_to_the_leavers();
-    shard.restart_under(JOINT, X, EMPTY);
+    shard.restart_under(COMMITTED, X, EMPTY);
     shard.recover(X, &OLD);
     shard.announce(&[X, Z]);
     assert_eq!(shard.read(&[X, Z]), None);
@@ -181,7 +181,7 @@ fn a_notary_that_has_become_a_replica_begins_afresh() {
 }
 
 /// The move has ended, and X and Y have taken "new". A and B still run under Handover, and C under
-/// Joint.
+/// Committed.
 fn moved_unknown_to_the_leavers() -> Script {
     let mut shard = moving(&NEW, &[], HANDOVER);
     assert!(shard.move_on(&mut Mover::new(0), &[&[A, B, X, Y]]));

@@ -207,7 +207,7 @@ fn the_command_can_be_killed_at_each_stage_and_run_again() {
             seen.insert(under_way["stage"].as_str().unwrap().to_owned());
         }
     }
-    assert!(seen.iter().eq(["handover", "joint", "preparing"]), "{seen:?}");
+    assert!(seen.iter().eq(["committed", "handover", "joint", "preparing"]), "{seen:?}");
     assert!(manifest(&cluster).is_retired(0));
     writer.finish(&cluster, 5);
 }
@@ -244,7 +244,7 @@ fn a_move_past_its_handover_is_finished_and_says_what_it_waits_for() {
     lacks_consent(&cluster, "rebalance --abandon");
     assert_says(&succeeds(&cluster, "rebalance --abandon --dry-run"), "Nothing was changed");
     let said = fails(&cluster, "rebalance --abandon --yes --wait=1");
-    assert_says(&said, "Past the handover");
+    assert_says(&said, "Committed to the new members");
     assert_says(&said, "it must take writes again");
     start(&cluster, &[1, 2]);
     succeeds(&cluster, "rebalance --abandon --yes");
@@ -403,7 +403,8 @@ fn a_copy_of_the_observers_folder_outlasts_the_nodes_that_it_was_made_with() {
 fn a_stop_and_a_salvage_work_at_each_stage_of_a_move() {
     let cluster = launch_with_a_spare_node();
     let nodes = Vec::from_iter(cluster.nodes());
-    for stage in [MoveStage::Preparing, MoveStage::Joint, MoveStage::Handover] {
+    for stage in [MoveStage::Preparing, MoveStage::Joint, MoveStage::Committed, MoveStage::Handover]
+    {
         move_until(&cluster, stage);
         stop_and_start(&cluster);
         succeeds(&cluster, "resume");

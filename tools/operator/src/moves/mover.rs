@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use pawl_core::{Membership, MoveStep, Mover, NodeId, ShardId, Side};
+use pawl_core::{Membership, MoveStage, MoveStep, Mover, NodeId, ShardId, Side};
 use pawl_wire::Orders;
 
 use super::waiting::{self, Leaving};
@@ -46,6 +46,11 @@ pub fn run(
     leaving: &Leaving,
     pace: &Pace,
 ) -> anyhow::Result<()> {
+    // Another copy may have called such a move off, and not yet told the nodes. This outranks that.
+    let is_committed = |it: &Membership| matches!(it.moving(), Some((MoveStage::Committed, _)));
+    if fleet.folder().manifest.memberships().iter().any(is_committed) {
+        fleet.change_manifest(|_| Ok(()))?;
+    }
     // The nodes must hear of what the caller has changed, even if nothing is left to move.
     fleet.poll();
     let mut moves = Moves::new(fleet, routes, leaving);

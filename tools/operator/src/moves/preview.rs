@@ -58,7 +58,10 @@ pub fn show_abandonment(early: Vec<ShardId>, late: Vec<ShardId>) {
         println!("To stay with the old members: {}.", words::list("shard", early));
     }
     if !late.is_empty() {
-        println!("Past the handover, and to be finished: {}.", words::list("shard", late));
+        println!(
+            "Committed to the new members, and to be finished: {}.",
+            words::list("shard", late)
+        );
     }
     println!("Shards that have moved stay where they are, and no others will follow.");
 }

@@ -118,7 +118,9 @@ impl Health {
         let remarks = moves.map(|(shard, Move { stage, joining, leaving })| {
             let stage = match stage {
                 MoveStage::Preparing => "the new members are recovering it",
-                MoveStage::Joint => "writes go to both sides, and reads to the old",
+                MoveStage::Joint | MoveStage::Committed => {
+                    "writes go to both sides, and reads to the old"
+                }
                 MoveStage::Handover => "writes go to both sides, and reads to the new",
             };
             let clause = |word, members: &[Member]| match members {

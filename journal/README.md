@@ -252,6 +252,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Two operators both succeeded, and one change was lost](bug-two-operators-lose-a-user.md).
 - [A move that was abandoned after an unseen Handover gave stale reads](bug-abandon-after-unseen-handover.md).
 - [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
+- [A restart or a fast clock let an old connection undo a reset](bug-era-dated-too-early.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).
 - [A node dropped prompt clients to make room for others' waiting values](bug-prompt-client-dropped.md).

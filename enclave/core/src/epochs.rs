@@ -7,7 +7,11 @@
 
 use std::collections::HashMap;
 
-use crate::{Epoch, Era, FIRST_ERA, Micros, NodeId, Period, ShardId};
+use crate::{Epoch, Era, FIRST_ERA, LONGEST_UNREAD, Micros, NodeId, Period, ShardId};
+
+/// Enough for a connection that has just come. A proxy dates an era by an age from another machine's clock, so a
+/// greater one would let their drift add up.
+const GREATEST_AGE: Micros = LONGEST_UNREAD;
 
 /// What a node or a proxy has seen of each shard's epoch.
 #[derive(Clone, Default)]
@@ -84,9 +88,11 @@ impl Epochs {
         &mut self.latest[index]
     }
 
-    /// By shard, each with the least age that its era can have. It may end before the last.
-    pub fn latest(&self, now: Micros) -> Vec<(Period, Micros)> {
-        self.latest.iter().map(|it| (it.period, now.saturating_sub(it.unreset_since()))).collect()
+    /// By shard, each with an age that its era has reached. It may end before the last. An era that was known
+    /// before a restart may have begun just before that.
+    pub fn latest(&self, started_at: Micros, now: Micros) -> Vec<(Period, Micros)> {
+        let age = |it: &Sighting| now.saturating_sub(it.unreset_since().max(started_at));
+        self.latest.iter().map(|it| (it.period, age(it).min(GREATEST_AGE))).collect()
     }
 
     /// An epoch that is out of date does no harm, since the coordinator checks it.

@@ -289,7 +289,8 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn epochs(&self) -> Vec<(Period, Micros)> {
-        self.requests.node.view.read().epochs.latest(self.exchange.links.now)
+        let node = &self.requests.node;
+        node.view.read().epochs.latest(node.started_unix, self.exchange.links.now)
     }
 
     fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation) {

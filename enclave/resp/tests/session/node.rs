@@ -188,7 +188,7 @@ impl Replicas for Node {
     }
 
     fn epochs(&self) -> Vec<(Period, Micros)> {
-        self.epochs.latest(self.clock)
+        self.epochs.latest(0, self.clock)
     }
 
     fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}

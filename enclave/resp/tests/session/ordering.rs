@@ -628,7 +628,7 @@ fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
         earlier.into_iter().for_each(|period| _ = epochs.on_report(0, 0, period, 0));
         later.iter().for_each(|&period| _ = epochs.on_report(0, 0, period, old));
         let binding =
-            if may_write { Binding::To(epochs.latest(0)[0].0) } else { Binding::Outdated };
+            if may_write { Binding::To(epochs.latest(0, 0)[0].0) } else { Binding::Outdated };
         assert_eq!(epochs.binding(0, 0), binding, "{earlier:?}, then {later:?}");
     }
 }
@@ -642,4 +642,11 @@ fn an_era_that_a_node_knew_before_it_restarted_is_older_than_its_connections() {
         epochs.on_report(0, 1, period, old);
         assert_eq!(epochs.binding(1, 0) == Binding::To(period), may_write);
     }
+}
+
+#[test]
+fn the_age_that_a_node_gives_for_an_era_is_short_and_within_its_uptime() {
+    let (epochs, started_at) = (Epochs::knowing(&[(0, 7)]), 1_000 * LONGEST_UNREAD);
+    let age_after = |uptime| epochs.latest(started_at, started_at + uptime)[0].1;
+    assert_eq!([age_after(5), age_after(100 * LONGEST_UNREAD)], [5, LONGEST_UNREAD]);
 }

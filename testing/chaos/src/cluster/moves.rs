@@ -36,7 +36,9 @@ impl Cluster {
 
     /// Without its serial, since to sign it again unchanged is no step.
     pub fn content_of_manifest(&self) -> anyhow::Result<Manifest> {
-        Ok(Manifest { serial: 0, ..Manifest::clone(&OperatorFolder::open(&self.dir())?.manifest) })
+        let mut manifest = Manifest::clone(&OperatorFolder::open(&self.dir())?.manifest);
+        manifest.serial = 0;
+        Ok(manifest)
     }
 
     /// The same for a command that is running, and a manifest that it has issued.

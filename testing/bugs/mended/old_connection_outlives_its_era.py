@@ -1,4 +1,4 @@
-"""A proxy's connection that is older than a reset must not write after it, even if the nodes have restarted since, with clocks that run fast.
+"""A proxy's connection that is older than a reset must not write after it, even if the nodes have restarted since, with fast clocks.
 
 The control restarts no node.
 """

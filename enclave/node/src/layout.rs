@@ -15,7 +15,7 @@ const AMENDMENTS_KEPT: usize = 32;
 #[derive(Clone)]
 pub(crate) struct Layout {
     pub roster: Arc<Roster>,
-    /// Rises with each new manifest, and each change of this node's keys.
+    /// Rises with each new manifest, and each change of this node's keys or of a peer's address.
     pub edition: u64,
     pub settings: Arc<Settings>,
     /// Indexed by shard.

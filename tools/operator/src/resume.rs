@@ -95,11 +95,9 @@ fn find_moved_nodes(dir: &Path) -> anyhow::Result<()> {
     let mut signed = Roster::clone(&fleet.folder().roster);
     let mut moved = Vec::new();
     for node in fleet.survey.absent() {
-        let listed = &mut signed.addresses[usize::from(node)];
-        let other = signed.manifest.nodes[usize::from(node)].addresses.as_ref();
-        if let Some(other) = other.filter(|it| it.client.host != listed.client.host) {
-            *listed = other.clone();
-            moved.push((node, other.client.host.clone()));
+        if let Some(other) = signed.with_other_addresses(node) {
+            moved.push((node, other.addresses[usize::from(node)].client.host.clone()));
+            signed = other;
         }
     }
     if moved.is_empty() {

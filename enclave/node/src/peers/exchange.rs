@@ -371,7 +371,7 @@ impl Exchange {
     /// Comes before each frame too, since the frame may rely on a manifest that came by another
     /// link.
     fn follow_manifest(&mut self) {
-        if self.node.manifest_serial() > self.layout.serial() {
+        if self.node.layout_edition() > self.layout.edition {
             self.layout = self.node.adopted_layout();
             self.links.follow_manifest();
             self.coordinator.adopt(&self.layout.settings, self.links.now, &mut self.links);

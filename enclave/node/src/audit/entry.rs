@@ -21,7 +21,9 @@ pub(crate) enum Source {
 }
 
 pub(super) enum Event {
-    Start,
+    Start {
+        after_gap: bool,
+    },
     Stop,
     Dropped {
         count: u64,
@@ -74,6 +76,8 @@ struct Line<'a> {
     reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     count: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    after_gap: bool,
 }
 
 /// Escapes all but printable ASCII, so that no key can steer a terminal or look like the end of a line.
@@ -152,7 +156,7 @@ impl Entry {
             None => {}
         }
         match &self.event {
-            Event::Start => line.event = "start",
+            Event::Start { after_gap } => (line.event, line.after_gap) = ("start", *after_gap),
             Event::Stop => line.event = "stop",
             Event::Dropped { count } => (line.event, line.count) = ("dropped", Some(*count)),
             Event::Write { attempt, outcome } => {
@@ -176,6 +180,13 @@ impl Entry {
         line.serialize(serializer).expect("writing to memory succeeds");
         out.push(b'\n');
     }
+}
+
+/// Whether the node's last whole line in this text is anything but its `stop`.
+pub(super) fn ends_in_a_gap(text: &[u8], node: NodeId) -> bool {
+    let mut lines =
+        text.rsplit(|&it| it == b'\n').flat_map(serde_json::from_slice::<serde_json::Value>);
+    lines.find(|line| line["node"] == node).is_some_and(|line| line["event"] != "stop")
 }
 
 impl<'a> Line<'a> {

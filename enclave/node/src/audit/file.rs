@@ -5,6 +5,9 @@ use std::io::{self, ErrorKind, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+/// More than a line, since nodes may share a file, and a power cut may leave zeros at its end.
+const TAIL_BYTES: u64 = 1 << 20;
+
 pub(super) struct LogFile {
     path: PathBuf,
     open: Option<(File, Metadata)>,
@@ -18,6 +21,17 @@ impl LogFile {
             Ok(()) | Err((ErrorKind::StorageFull | ErrorKind::QuotaExceeded, _)) => Ok(file),
             Err((_, error)) => Err(error),
         }
+    }
+
+    /// The end of the file, if it is a regular one that can be read.
+    pub fn tail(&self) -> Option<Vec<u8>> {
+        let length = self.open.as_ref().filter(|(_, metadata)| metadata.is_file())?.1.len();
+        let mut tail = vec![0; length.min(TAIL_BYTES) as usize];
+        File::open(&self.path)
+            .ok()?
+            .read_exact_at(&mut tail, length.saturating_sub(TAIL_BYTES))
+            .ok()?;
+        Some(tail)
     }
 
     /// After an error, `lines` is left with those that are not whole in the file.

@@ -62,7 +62,9 @@ impl AuditLog {
     pub fn open(path: &Path, node: NodeId) -> anyhow::Result<AuditLog> {
         let file = LogFile::open(path)
             .with_context(|| format!("cannot open the audit log {}", path.display()))?;
-        let queue = Queue { entries: vec![Entry::now(Event::Start)], ..Queue::default() };
+        let after_gap = entry::ends_in_a_gap(&file.tail().unwrap_or_default(), node);
+        let entries = vec![Entry::now(Event::Start { after_gap })];
+        let queue = Queue { entries, ..Queue::default() };
         Ok(AuditLog { node, file: file.into(), queue: queue.into(), changed: Condvar::new() })
     }
 

@@ -114,3 +114,24 @@ fn a_users_refusals_are_limited_and_hide_nobody_elses() {
         assert_eq!(log.dropped() - before, 7);
     }
 }
+
+#[test]
+fn a_start_records_a_gap_only_if_that_node_did_not_stop() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, line) = (dir.path().join("log"), |node, event| {
+        format!("{{\"node\":{node},\"event\":\"{event}\"}}\n")
+    });
+    for (before, has_gap) in [
+        (String::new(), false),
+        (line(0, "stop") + &line(1, "write"), false),
+        (line(0, "write") + &line(1, "stop"), true),
+        (line(0, "start") + "{\"node\":0,\"event\":\"stop\0\0\0", true),
+    ] {
+        fs::write(&path, &before).unwrap();
+        let log = AuditLog::open(&path, 0).unwrap();
+        log.queue.lock().is_closing = true;
+        log.write_out(|_| None);
+        let added = parse(fs::read_to_string(&path).unwrap()[before.len()..].trim());
+        assert_eq!(added[0]["after_gap"] == true, has_gap, "{before}");
+    }
+}

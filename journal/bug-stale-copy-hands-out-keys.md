@@ -6,8 +6,10 @@ Found by independent testing. A second copy of the operator's folder brought bac
 
 **Fix.** Nodes report their certificate and fingerprints of their disk keys. A command that is behind them refuses, and otherwise records the keys that it lacked. A running node refuses a dropped disk key, the loss of one that it needs, and an expired certificate. This changes the peer format, and costs those commands one more connection to each node.
 
+A copy learns from a report only if the node answers. So `add` and `retire` also sign the node's keys for clients into the manifest, at 71 bytes each.
+
 **Test:** `tools/cli/tests/processes/stale_keys.rs`.
 
 ## What is left
 
-A copy learns a key only from a node that answers. If it retires a dead node that another copy added, it fails at the end and asks for the key. If another copy both added and retired the node, this one's `cluster.json` omits it. The manifest should carry each added node's key for clients; that has not been built.
+Release 0.4.1 recorded an added node's key only in the copy that added it. If another copy retires that node while it is dead, nothing within its reach has the key. The command then fails at its end, and asks for the key or for another authority. It does not refuse sooner, since a rotation needs every node that is not retired, and so could never begin.

@@ -63,6 +63,13 @@ impl<K: Copy + PartialEq> TrustedKeys<K> {
         self.trusts(spare)
     }
 
+    /// The sets that a node obeys under this manifest. One whose files are from the middle of a rotation
+    /// would otherwise obey the old operator's key for as long as it ran.
+    pub fn under(&self, listed: ListedKeys<K>) -> Self {
+        let has_ended = self.next == Some(listed.in_use) && listed.spare != Some(self.current);
+        if has_ended { Self::only(listed.in_use) } else { *self }
+    }
+
     /// Whether a running node takes up `later`. It never trusts again a set that it has dropped.
     pub fn may_become(&self, later: &Self) -> bool {
         self.trusts(later.current)

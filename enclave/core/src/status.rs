@@ -42,6 +42,8 @@ pub enum Alarm {
     AtMemoryQuota(NodeId),
     /// Its disk takes writes, but has segments that were not loaded.
     DiskUnread(NodeId),
+    /// Its enclave lacks a rotation's last step, so old keys seal its disk and face its clients.
+    OldKeys(NodeId),
 }
 
 impl Status {

@@ -93,3 +93,18 @@ fn a_running_node_does_not_go_back_to_keys_that_it_has_dropped() {
     let (before, during) = (TrustedKeys::only(0), TrustedKeys { current: 0, next: Some(1) });
     assert!(!TrustedKeys::only(1).may_become(&before) && !TrustedKeys::only(1).may_become(&during));
 }
+
+#[test]
+fn an_enclave_from_the_middle_of_a_rotation_obeys_the_old_key_only_until_it_hears_of_the_end() {
+    let (mut cluster, during) = (Cluster::new(), TrustedKeys { current: 0, next: Some(1) });
+    cluster.rotate(0, false, |_| {});
+    let before_the_end = cluster.signed.len();
+    cluster.rotate(0, true, |_| {});
+    cluster.rotate(1, false, |_| {});
+    for (place, &listed) in
+        cluster.signed.iter().enumerate().filter(|it| during.trusts(it.1.in_use))
+    {
+        let obeyed = during.under(listed);
+        assert_eq!([obeyed.trusts(0), obeyed.trusts(1)], [place < before_the_end, true]);
+    }
+}

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use pawl_core::NodeId;
+use pawl_core::{ListedKeys, NodeId};
 use rustls::{crypto::CryptoProvider, sign::SigningKey};
 
 use crate::{Addresses, Authority, Error, Manifest, NodeAddresses, PeerTls, Signed, Verified};
@@ -16,6 +16,8 @@ pub struct Roster {
     /// The folder that it was first read from.
     pub dir: PathBuf,
     pub authority: Authority,
+    /// That authority, less a key that the manifest has left behind.
+    pub obeyed: Authority,
     pub manifest: Verified<Manifest>,
     /// One for each node of the manifest: from `addresses.toml`, or else from the manifest.
     pub addresses: Vec<NodeAddresses>,
@@ -67,11 +69,13 @@ impl Roster {
             let found = listed.get(node).or(manifest.nodes[node].addresses.as_ref());
             found.cloned().ok_or_else(|| Error::malformed(dir.join(Addresses::FILE), reason()))
         };
+        let obeyed = obeyed_under(&manifest, authority);
         Ok(Roster {
             addresses: (0..manifest.nodes.len()).map(address).collect::<Result<_, _>>()?,
-            peer_tls: PeerTls::new(&manifest, &authority, &own_keys, provider.clone())?,
+            peer_tls: PeerTls::new(&manifest, &obeyed, &own_keys, provider.clone())?,
             dir: dir.into(),
             authority,
+            obeyed,
             manifest,
             listed,
             own_keys,
@@ -118,7 +122,7 @@ impl Roster {
         if offered.claimed_serial() <= self.manifest.serial {
             return None;
         }
-        self.following(offered.verify(&self.authority).ok()?).ok()
+        self.following(offered.verify(&self.obeyed).ok()?).ok()
     }
 
     /// `addresses.toml` was written beside an earlier manifest. If the operator has given a node a new
@@ -134,4 +138,17 @@ impl Roster {
         }
         Roster::with_keys(&self.dir, self.authority, later, listed, keys, self.provider.clone())
     }
+}
+
+fn obeyed_under(manifest: &Verified<Manifest>, authority: Authority) -> Authority {
+    let after = authority.after_rotation();
+    let Some(in_use) =
+        authority.next_operator.filter(|_| manifest.signed().clone().verify(&after).is_ok())
+    else {
+        return authority;
+    };
+    let spare = manifest.spare_keys.as_ref().map(|it| it.operator);
+    let operator = authority.trusted().under(ListedKeys { in_use, spare }).current;
+    // The next key stays named, so that its signature on a list of users replaces the old key's.
+    Authority { operator, next_operator: Some(in_use), ..after }
 }

@@ -56,13 +56,15 @@ pub enum Error {
         "it needs at least peer format {0}, and this build speaks none above {FORMAT_VERSION}; upgrade this one"
     )]
     TooNew(u32),
+    #[error("it obeys an operator's key that a rotation has replaced; give it its newest files")]
+    OldOperator,
 }
 
 impl Error {
-    /// Whether the peer may have refused this end's key. Its alert can be overtaken by its reset.
-    pub fn may_be_unknown_key(&self) -> bool {
+    /// Whether a newer manifest may mend it. A peer's alert about an unknown key can be overtaken by its reset.
+    pub fn may_need_manifest(&self) -> bool {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData};
-        let Error::Io(error) = self else { return false };
+        let Error::Io(error) = self else { return matches!(self, Error::OldOperator) };
         matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset)
     }
 }

@@ -1,4 +1,5 @@
-//! The steps that open a connection: TLS, then the formats, then a hello each way.
+//! The steps that open a connection: TLS, then the formats, then a hello each way, with the oldest of the
+//! operator's keys that its sender obeys.
 //!
 //! Nothing here waits. So a node drives all of its handshakes on one thread, and a tool can block on one.
 
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::NodeId;
-use pawl_trust::{Identity, Roster};
+use pawl_trust::{Identity, PublicKey, Roster};
 use rustls::Connection;
 
 use crate::frame::{body_length, encode, longest_frame_from};
@@ -130,7 +131,11 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
             }
             Stage::Hello(peer, format) => match self.receive(peer)? {
                 None => return Ok(false),
-                Some(hello) => Stage::Nothing(peer, format, hello),
+                // Whoever has the dropped key could make that node say anything.
+                Some((_, obeyed)) if self.must_shun(peer, obeyed) => {
+                    return Err(Error::OldOperator);
+                }
+                Some((hello, _)) => Stage::Nothing(peer, format, hello),
             },
         };
         Ok(true)
@@ -144,7 +149,15 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
             // A long list of users on a narrow link may take as long as it needs, while it moves.
             self.deadline = None;
         }
-        self.send(&hello)
+        self.send(&(hello, self.roster.obeyed.operator))
+    }
+
+    /// Only a node shuns a node. The operator must reach such a one, to give it the manifest.
+    fn must_shun(&self, peer: Identity, obeyed: PublicKey) -> bool {
+        let tls = &self.roster.peer_tls;
+        let own = tls.shown.and_then(|key| tls.owner_of(key));
+        matches!((own, peer), (Some(Identity::Node(_)), Identity::Node(_)))
+            && !self.roster.authority.trusted().trusts(obeyed)
     }
 
     fn send(&mut self, frame: &impl BorshSerialize) -> io::Result<()> {

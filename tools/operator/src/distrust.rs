@@ -6,14 +6,19 @@ use anyhow::ensure;
 use pawl_core::NodeId;
 use pawl_plan::OperatorFolder;
 
+use crate::fleet::Fleet;
 use crate::output::println;
-use crate::words;
+use crate::{key_reports, words};
 
 /// Release 0.2 wrote nothing there at a retirement, and an old copy of the folder has missed some.
 pub(crate) fn renew(folder: &OperatorFolder) -> anyhow::Result<()> {
     let manifest = &folder.manifest;
     let retired = Vec::from_iter(manifest.node_ids().filter(|&node| manifest.is_retired(node)));
     if !retired.is_empty() {
+        if let Err(behind) = key_reports::check_rotations(&Fleet::look(&folder.dir)?) {
+            println!("Do not hand out this folder's clients/ca.pem, since {behind}");
+            return Ok(());
+        }
         folder.publish_addresses()?;
         explain(folder, &words::list("node", retired), &BTreeSet::new())?;
     }

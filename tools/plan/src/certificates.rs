@@ -15,7 +15,7 @@ use std::net::Ipv6Addr;
 
 use pawl_client::folder::OWN_AUTHORITY;
 use pawl_core::NodeId;
-use pawl_trust::{ClusterId, Error, PrivateKey};
+use pawl_trust::{ClientKey, ClusterId, Error, PrivateKey};
 use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
     GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
@@ -136,6 +136,10 @@ impl CertificateAuthority {
 }
 
 impl SubjectKey {
+    pub fn of_node(self, node: NodeId) -> ClientKey {
+        ClientKey { node, key: self.0 }
+    }
+
     pub fn certified_by(certificate: &CertificateDer) -> Option<SubjectKey> {
         let parsed = Certificate::from_der(certificate).ok()?;
         let key = &parsed.tbs_certificate().subject_public_key_info().subject_public_key;

@@ -12,8 +12,8 @@ use pawl_core::{Issuer, Micros, NodeId};
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
-    Access, Addresses, EnclaveFile, Error, Manifest, PasswordHash, Role, Roster, Signable, Signed,
-    SignedAccess, VerifiedAccess,
+    Access, Addresses, ClientKey, EnclaveFile, Error, Manifest, PasswordHash, Role, Roster,
+    Signable, Signed, SignedAccess, VerifiedAccess,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -449,10 +449,10 @@ impl OperatorFolder {
         let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority)?;
         let retired = Vec::from_iter(latest.node_ids().filter(|&it| latest.is_retired(it)));
         let replaced = self.keys.replaced_client_keys.iter();
-        let mut retired_keys = Vec::from_iter(replaced.map(SubjectKey::to_string));
-        for &node in &retired {
-            retired_keys.extend(self.certified_key(node)?.map(|key| key.to_string()));
-        }
+        let mut retired_keys = BTreeSet::from_iter(replaced.map(SubjectKey::to_string));
+        let known = &latest.client_keys | &self.client_keys_of(retired.iter().copied())?;
+        let known = known.into_iter().filter(|it| latest.is_retired(it.node));
+        retired_keys.extend(known.map(|it| hex::encode(it.key)));
         retired_keys.extend(self.record_later_keys(&retired)?.iter().map(SubjectKey::to_string));
         // A backup may have been made without it.
         files::create_dir(&self.dir.join(CLIENTS), Visibility::Public)?;
@@ -466,7 +466,7 @@ impl OperatorFolder {
             addresses: self.addresses.iter().map(|node| node.client.clone()).collect(),
             retired_names: own_names(&retired),
             retired,
-            retired_keys,
+            retired_keys: retired_keys.into_iter().collect(),
         };
         file.save(&self.dir)
     }
@@ -496,6 +496,23 @@ impl OperatorFolder {
 
     pub(crate) fn certified_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
         Ok(self.recorded_key(node)?.or_else(|| self.key_in_folder_of(node)))
+    }
+
+    /// Those that the manifest lists, and those that only this copy may know.
+    pub fn client_keys_of(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Result<BTreeSet<ClientKey>, Error> {
+        let mut keys = BTreeSet::new();
+        for node in nodes {
+            keys.extend(self.manifest.client_keys.iter().filter(|it| it.node == node).cloned());
+            let next =
+                self.enclave_of(node).ok().and_then(|it| SubjectKey::of(&it.next?.client_key));
+            keys.extend(
+                self.certified_key(node)?.into_iter().chain(next).map(|it| it.of_node(node)),
+            );
+        }
+        Ok(keys)
     }
 
     /// Records it unless the node has one on record.
@@ -533,7 +550,9 @@ impl OperatorFolder {
         for node in self.manifest.node_ids().filter(|&it| self.manifest.is_retired(it)) {
             let is_nameless = self.may_have_nameless_certificates()?
                 || self.keys.sets().any(|it| it.company.is_some());
-            nodes.extend((is_nameless && self.certified_key(node)?.is_none()).then_some(node));
+            nodes.extend(
+                (is_nameless && self.client_keys_of(node..=node)?.is_empty()).then_some(node),
+            );
         }
         Ok(nodes)
     }

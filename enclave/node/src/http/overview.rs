@@ -196,6 +196,7 @@ impl Notice {
             Alarm::Flapping(node) => ("flapping", node),
             Alarm::DiskFailing(node) | Alarm::DiskUnread(node) => ("disk-failing", node),
             Alarm::AtMemoryQuota(node) => ("memory-quota", node),
+            Alarm::OldKeys(node) => ("old-keys", node),
         };
         Notice { alarm, node }
     }

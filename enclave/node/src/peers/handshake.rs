@@ -105,7 +105,7 @@ async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
     let opened = opened.await;
     // The status loop dials every peer that matters, and goes on until it is let in. A plan's
     // manifest is news to nobody.
-    if opened.as_ref().is_err_and(Error::may_be_unknown_key)
+    if opened.as_ref().is_err_and(Error::may_need_manifest)
         && lane == Lane::Status
         && layout.serial() > 0
     {

@@ -356,7 +356,7 @@ impl Node {
     pub fn offer_access(&self, offered: SignedAccess) {
         // Readers go on meanwhile, but no other offer does, so none is lost.
         let access = self.access.upgradable_read();
-        if let Some(merged) = access.successor(offered, &self.layout().roster.authority) {
+        if let Some(merged) = access.successor(offered, &self.layout().roster.obeyed) {
             let revoked = merged.revoked.count();
             tracing::info!(serial = merged.serial, revoked, "adopted a newer access list");
             let mut access = RwLockUpgradableReadGuard::upgrade(access);

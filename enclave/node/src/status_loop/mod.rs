@@ -280,7 +280,7 @@ impl StatusLoop {
     }
 
     fn obey(&mut self, orders: Signed<Orders>) {
-        let Ok(orders) = orders.verify(&self.node.layout().roster.authority) else {
+        let Ok(orders) = orders.verify(&self.node.layout().roster.obeyed) else {
             return tracing::warn!("ignored orders that the operator did not sign");
         };
         for order in &orders.replicas {
@@ -295,7 +295,7 @@ impl StatusLoop {
 
     /// Its own reports show any later command that counts on this node. Its peers' spare one that was left out.
     fn consider(&mut self, dismissal: Signed<Dismissal>) {
-        let Ok(dismissal) = dismissal.verify(&self.node.layout().roster.authority) else {
+        let Ok(dismissal) = dismissal.verify(&self.node.layout().roster.obeyed) else {
             return tracing::warn!("ignored orders that the operator did not sign");
         };
         if dismissal.process != self.node.incarnation {
@@ -553,6 +553,10 @@ impl StatusLoop {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
         alarms.extend(node.shards.disk_alarm());
+        let roster = &self.exchange.layout.roster;
+        if roster.authority.operator != roster.obeyed.operator {
+            alarms.push(Alarm::OldKeys(node.id));
+        }
         Status {
             incarnation: node.incarnation,
             reports,

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Electorate, EpochLog, NodeId, ShardId};
 
 use super::written::Shard;
-use super::{Manifest, Member, positions_of};
+use super::{ClientKey, Manifest, Member, positions_of};
 use crate::Signed;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -20,6 +20,8 @@ pub struct Amendment {
     epochs: Option<EpochLog>,
     /// The same.
     electorate: Option<Option<Electorate>>,
+    /// Those that are new.
+    client_keys: Vec<ClientKey>,
     /// Those that have changed, and then those that have been added.
     nodes: Vec<(NodeId, Member)>,
     shards: Vec<(ShardId, Shard)>,
@@ -36,12 +38,14 @@ impl Amendment {
             && after.skipped_epochs == before.skipped_epochs
             && after.trusts_single_copies == before.trusts_single_copies
             && after.spare_keys == before.spare_keys
+            && after.client_keys.is_superset(&before.client_keys)
             && settings(after) == settings(before);
         fits.then(|| Amendment {
             serial: after.serial,
             history: after.history,
             epochs: (after.epochs != before.epochs).then(|| after.epochs.clone()),
             electorate: (after.electorate != before.electorate).then(|| after.electorate.clone()),
+            client_keys: after.client_keys.difference(&before.client_keys).cloned().collect(),
             nodes: changed(&before.nodes, &after.nodes, Member::clone),
             shards: changed(&before.memberships, &after.memberships, Shard::of),
             signature,
@@ -51,6 +55,7 @@ impl Amendment {
     /// The result has yet to be verified, which fails if `before` was the wrong manifest.
     pub fn apply(&self, before: &Manifest) -> Option<Signed<Manifest>> {
         let mut after = Manifest { serial: self.serial, history: self.history, ..before.clone() };
+        after.client_keys.extend(self.client_keys.iter().cloned());
         if let Some(epochs) = &self.epochs {
             after.epochs.clone_from(epochs);
         }

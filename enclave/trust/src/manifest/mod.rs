@@ -4,7 +4,12 @@
 mod amendment;
 pub(crate) mod written;
 
-use std::{borrow::Cow, collections::HashMap, ops::Range, path::Path};
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, HashMap},
+    ops::Range,
+    path::Path,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::legacy::log_of_manifest;
@@ -57,6 +62,9 @@ pub struct Manifest {
     pub electorate: Option<Electorate>,
     /// Only during a rotation.
     pub spare_keys: Option<SpareKeys>,
+    /// Those of the nodes that were added or retired, so that every copy of the operator's folder can tell
+    /// clients to refuse a retired one.
+    pub client_keys: BTreeSet<ClientKey>,
     /// Indexed by [`NodeId`]. A retired node keeps its place, so no number is used twice.
     pub nodes: Vec<Member>,
     memberships: Vec<Membership>,
@@ -84,6 +92,25 @@ pub struct SpareKeys {
     pub operator: PublicKey,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<PublicKey>,
+}
+
+/// A public key that a node has, or once had, for its certificate.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ClientKey {
+    pub node: NodeId,
+    #[serde(with = "hex")]
+    pub key: Vec<u8>,
 }
 
 impl Member {
@@ -139,6 +166,7 @@ impl Manifest {
             observer: None,
             electorate: None,
             spare_keys: None,
+            client_keys: BTreeSet::new(),
             memberships: memberships(shards, &positions_of(&nodes))?,
             nodes,
         })

@@ -1,5 +1,6 @@
 //! A manifest as it is signed, stored and sent. Reading one back repeats every check.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::ops::Range;
 
@@ -9,7 +10,9 @@ use pawl_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Manifest, Member, Position, ShardEntry, SpareKeys, for_each_shard, positions_of};
+use super::{
+    ClientKey, Manifest, Member, Position, ShardEntry, SpareKeys, for_each_shard, positions_of,
+};
 use crate::legacy::manifest::Format2;
 use crate::{ClusterId, PublicKey};
 
@@ -24,6 +27,7 @@ const MARK_3: [u8; 16] = *b"pawl manifest 3\n";
 pub(crate) struct Format4 {
     epochs: EpochLog,
     trusts_single_copies: bool,
+    client_keys: BTreeSet<ClientKey>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -133,6 +137,7 @@ impl From<Manifest> for Written {
             format_4: Format4 {
                 epochs: manifest.epochs,
                 trusts_single_copies: manifest.trusts_single_copies,
+                client_keys: manifest.client_keys,
             },
             skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
@@ -158,6 +163,7 @@ impl TryFrom<Written> for Manifest {
             history: written.history,
             epochs: written.format_4.epochs,
             trusts_single_copies: written.format_4.trusts_single_copies,
+            client_keys: written.format_4.client_keys,
             skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
             round_trip_ms: written.round_trip_ms,

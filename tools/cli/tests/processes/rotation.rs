@@ -255,7 +255,7 @@ fn a_repeated_finish_succeeds_only_if_no_node_trusts_an_old_key() {
         (status.code().unwrap(), String::from_utf8(stderr).unwrap())
     };
 
-    // With these files it serves among the rest, and obeys the old operator too.
+    // With these files it serves among the rest.
     cluster.kill(&[0]);
     copy_node_files(halfway.path(), &cluster.dir(), 0, None);
     cluster.restart(0, &Disk::Honest).unwrap();

@@ -8,6 +8,7 @@ use pawl_chaos::cluster::{Cluster, Disk};
 use pawl_client::folder::ClusterFile;
 use pawl_client::{Blocking, Config};
 use pawl_plan::OperatorFolder;
+use pawl_trust::{NodeFolder, PrivateKey, Roster};
 use rand::prelude::*;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
@@ -34,8 +35,19 @@ fn a_copy_from_the_middle_of_a_rotation_hands_out_nothing_until_it_has_finished_
     cluster.kill(&[4]);
     assert_says(&exits(1, second.path(), FINISH), "has not heard from node 4");
     exits(0, second.path(), "add");
-    let added = pawl_trust::NodeFolder::open(&second.path().join("node-5")).unwrap();
+    let added = NodeFolder::open(&second.path().join("node-5")).unwrap();
     assert_eq!(added.authority, OperatorFolder::open(&cluster.dir()).unwrap().authority);
+}
+
+#[test]
+fn a_copy_from_the_middle_of_a_rotation_does_not_offer_its_clients_folder() {
+    let cluster = launch_secure();
+    let retire = format!("retire --node {} --yes", cluster.add(&[]).unwrap());
+    [&retire, BEGIN].iter().for_each(|it| drop(succeeds(&cluster, it)));
+    let second = copy_of(&cluster.dir());
+    succeeds(&cluster, FINISH);
+    let said = operate_in(second.path(), "resume --accept-old-folder").stdout;
+    assert_says(&String::from_utf8(said).unwrap(), "rotate-keys --finish");
 }
 
 #[test]
@@ -68,6 +80,35 @@ fn no_key_is_dropped_while_it_seals_a_disk() {
     OperatorFolder::open(desk.path()).unwrap().forget_disk_keys().unwrap();
     copy_node_files(desk.path(), &cluster.dir(), 0, None);
     eventually("a refusal", || cluster.log(0).contains("a key that still seals its disk"));
+}
+
+#[test]
+fn a_node_with_files_from_the_middle_of_a_rotation_serves_only_once_it_shuts_out_the_old_operator()
+{
+    let cluster = launch();
+    let old: serde_json::Value =
+        serde_json::from_str(&read(&cluster.dir(), "operator/keys.json")).unwrap();
+    let old: PrivateKey = serde_json::from_value(old["signing_key"].clone()).unwrap();
+    succeeds(&cluster, BEGIN);
+    let halfway = copy_of(&cluster.dir());
+    succeeds(&cluster, FINISH);
+    let desk = copy_of(&cluster.dir());
+    cluster.kill(&[0]);
+
+    let stale = NodeFolder::open(&halfway.path().join("node-0")).unwrap();
+    let first_frame = link_to(&stale, 1).map(|mut link| link.receive::<pawl_wire::Frame>());
+    assert!(!matches!(first_frame, Ok(Ok(_))), "a peer lets it in");
+
+    copy_node_files(halfway.path(), &cluster.dir(), 0, None);
+    cluster.restart(0, &Disk::Empty).unwrap();
+    cluster.wait_until_whole().unwrap();
+    let (manifest, addresses) = (stale.manifest.clone(), stale.addresses.clone());
+    let (key, tls) = (old.for_tls().unwrap(), pawl_trust::tls::PROVIDER.clone());
+    let thief = Roster::new(&stale.dir, stale.authority, manifest, addresses, key, tls).unwrap();
+    assert!(link_to(&thief, 0).is_err());
+    await_alarm(&cluster, "old-keys", 0);
+    copy_node_files(desk.path(), &cluster.dir(), 0, None);
+    eventually("the alarm to end", || !succeeds(&cluster, "status --json").contains("old-keys"));
 }
 
 #[test]
@@ -106,6 +147,37 @@ fn a_copy_bans_the_right_keys_of_nodes_that_another_has_added() {
     copy_node_files(&cluster.dir(), second.path(), kept, None);
     company.rotate(&cluster, second.path(), &[0, 1, 2, 3, 4, kept]).unwrap();
     assert_eq!([&before[0], &client_key(&cluster, kept)].map(is_banned), [true, false]);
+}
+
+#[test]
+fn a_copy_bans_the_keys_of_retired_nodes_that_it_has_never_heard_from() {
+    let (cluster, company) = (launch_secure(), Company::new());
+    company.rotate(&cluster, &cluster.dir(), &ALL).unwrap();
+    let second = copy_of(&cluster.dir());
+    let added = [(); 2].map(|()| cluster.add(&[]).unwrap());
+    added.iter().for_each(|&node| company.install(&cluster.dir(), node, "certificate.csr", 90));
+    let keys = added.map(|node| client_key(&cluster, node));
+    succeeds(&cluster, &format!("retire --node {} --yes", added[0]));
+    exits(0, second.path(), &format!("retire --node {} --yes", added[1]));
+    assert_eq!(keys.map(|key| banned_keys(second.path()).contains(&key)), [true; 2]);
+}
+
+#[test]
+fn a_rotation_finishes_though_every_node_has_lost_its_manifest_before_the_last_files_came() {
+    let cluster = launch();
+    let desk = copy_of(&cluster.dir());
+    see_through(&cluster, desk.path(), BEGIN).unwrap();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");
+    exits(3, desk.path(), FINISH);
+    exits(0, desk.path(), "stop");
+    for node in ALL {
+        cluster.wait_for_exit(node).unwrap();
+        fs::remove_file(cluster.node_dir(node).join("state/manifest.json")).unwrap();
+    }
+    start(&cluster, &ALL);
+    exits(0, desk.path(), "resume");
+    see_through(&cluster, desk.path(), FINISH).unwrap();
+    heals(&mut connect(&cluster, 0), "GET key", "value");
 }
 
 #[test]
@@ -208,7 +280,7 @@ fn run_chain(seed: u64) {
         eventually("every node to serve", || operate_in(dir, "status").status.success());
         for node in ALL {
             shown_by(dir, node);
-            pawl_trust::NodeFolder::open(&cluster.node_dir(node)).unwrap();
+            NodeFolder::open(&cluster.node_dir(node)).unwrap();
             assert!(!banned_keys(dir).contains(&client_key(&cluster, node)));
         }
         let library = Blocking::connect(Config::from_folder(dir, "reader").unwrap()).unwrap();
@@ -286,7 +358,7 @@ fn shown_by(dir: &Path, node: usize) -> String {
 }
 
 fn client_key(cluster: &Cluster, node: usize) -> String {
-    let key = pawl_trust::NodeFolder::open(&cluster.node_dir(node)).unwrap().enclave.client_key();
+    let key = NodeFolder::open(&cluster.node_dir(node)).unwrap().enclave.client_key();
     key.public_key().unwrap().last_chunk::<65>().unwrap().map(|it| format!("{it:02x}")).concat()
 }
 
@@ -295,7 +367,7 @@ fn banned_keys(dir: &Path) -> Vec<String> {
 }
 
 fn disk_keys(cluster: &Cluster) -> Vec<[u8; 32]> {
-    pawl_trust::NodeFolder::open(&cluster.node_dir(0)).unwrap().enclave.disk_keys()
+    NodeFolder::open(&cluster.node_dir(0)).unwrap().enclave.disk_keys()
 }
 
 fn read(dir: &Path, file: &str) -> String {

@@ -245,7 +245,9 @@ impl Operation<'_> {
             if leaving.iter().any(|&node| self.fleet.survey.status(node).is_ok()) {
                 std::thread::sleep(CLIENTS_GRACE);
             }
+            let keys = self.fleet.folder().client_keys_of(leaving.iter().copied())?;
             self.fleet.change_manifest(|manifest| {
+                manifest.client_keys.extend(keys.iter().cloned());
                 leaving.iter().for_each(|&node| manifest.nodes[usize::from(node)].retired = true);
                 Ok(())
             })?;

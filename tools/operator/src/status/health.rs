@@ -270,6 +270,11 @@ impl Raised {
                 node,
                 "its disk is full, hung or failing, or could not all be read: see its log",
             ),
+            Alarm::OldKeys(node) => (
+                "old-keys",
+                node,
+                "it still uses keys that a rotation has replaced: give it the files in the operator's node-I",
+            ),
             Alarm::AtMemoryQuota(node) => {
                 ("memory-quota", node, "it is at --max-memory, and refuses writes that need more")
             }

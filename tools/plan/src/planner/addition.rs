@@ -88,6 +88,12 @@ impl OperatorFolder {
             manifest.spare_keys.iter_mut().for_each(|it| it.nodes.push(spare));
             provision::write_node(&self.dir, &enclave, &site)?;
             self.record_certified_key(node, certified_key)?;
+            let next_key = enclave.next.as_ref().map(|it| &it.client_key);
+            let keys = next_key
+                .into_iter()
+                .chain([&enclave.client_key])
+                .flat_map(certificates::SubjectKey::of);
+            manifest.client_keys.extend(keys.map(|it| it.of_node(node)));
             check_hosts(&[&site.host])?;
             self.certify(&enclave, &[&site.host])?;
 

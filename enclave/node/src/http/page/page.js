@@ -9,6 +9,7 @@ const ALARMS = {
   "flapping": "keeps restarting. Each restart brings its shards nearer to a halt for a while.",
   "disk-failing": "cannot write to its disk.",
   "memory-quota": "is at its memory quota, and refuses writes that need more.",
+  "old-keys": "still uses keys that a rotation has replaced. Give it its newest files.",
 };
 
 const byId = (id) => document.getElementById(id);

@@ -75,6 +75,19 @@ fn every_key_is_replaced_and_no_request_fails() {
     eventually("a write", || library.wait(library.set("after", Some(b"value"))).is_ok());
 }
 
+/// An open bug: see `journal/bug-digest-key-stays.md`.
+#[test]
+#[should_panic(expected = "the digest key stays")]
+fn a_rotation_replaces_the_digest_key() {
+    let cluster = launch();
+    let key = || NodeFolder::open(&cluster.node_dir(0)).unwrap().enclave.digest_key();
+    let before = key();
+    [BEGIN, FINISH].iter().for_each(|it| drop(succeeds(&cluster, it)));
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    assert!(key() != before, "the digest key stays");
+}
+
 #[test]
 fn old_keys_stay_shut_out_after_a_rollback() {
     let cluster = launch();

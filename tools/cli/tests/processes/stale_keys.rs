@@ -194,8 +194,12 @@ fn the_operator_reaches_nodes_whose_manifest_is_on_the_other_side_of_a_switch_of
     exits(3, desk.path(), FINISH);
     restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
     let serial = OperatorFolder::open(desk.path()).unwrap().manifest.serial;
+    eventually("status to name the cause", || {
+        String::from_utf8_lossy(&operate_in(desk.path(), "status").stdout)
+            .contains("before the new keys")
+    });
     eventually("the nodes to have the manifest", || {
-        operate_in(desk.path(), "status");
+        operate_in(desk.path(), "resume");
         let folder = OperatorFolder::open(desk.path()).unwrap();
         link_to(&folder, 0).is_ok_and(|mut it| survey(&mut it).manifest_serial == serial)
     });

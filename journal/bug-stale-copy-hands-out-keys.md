@@ -8,7 +8,9 @@ Found by independent testing. A second copy of the operator's folder brought bac
 
 A copy learns from a report only if the node answers. So `add` and `retire` also sign the node's keys for clients into the manifest, at 71 bytes each.
 
-**Test:** `tools/cli/tests/processes/stale_keys.rs`.
+The remedies are `--finish` and `--forget-disk-keys`, which need every node. But a copy is often brought out just because a machine has died. So each first drops its own old keys, if any node shows that another copy has done so.
+
+**Tests:** `stale_keys.rs` in `tools/cli/tests/processes`, and the seeded chains in `key_chains.rs`.
 
 ## What is left
 

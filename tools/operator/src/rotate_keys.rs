@@ -198,6 +198,12 @@ impl Command {
                 return Ok(command);
             }
         }
+        // The same, so that it can rebuild one. No node dropped them until every disk was sealed afresh.
+        let forgetful = folder.witnesses_of(Missed::ForgottenDiskKeys, &reports);
+        if args.forget_disk_keys && forgetful.iter().any(|it| !reports[it].has_former_disk_keys()) {
+            folder.forget_disk_keys()?;
+            println!("Another copy had dropped the old disk keys, and this one now has too.");
+        }
         let mut changes = vec![Missed::BeginningOfRotation];
         changes.extend((!args.finish).then_some(Missed::EndOfRotation));
         changes.extend((!args.forget_disk_keys).then_some(Missed::ForgottenDiskKeys));

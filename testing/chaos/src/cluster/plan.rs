@@ -123,8 +123,13 @@ impl Cluster {
 
     /// Runs `pawl add ARGS`, and returns the new node. It is not started, and has no proxies.
     pub fn add(&self, args: &[&str]) -> anyhow::Result<usize> {
+        self.add_by(|| self.operate(&[&["add"], args].concat())?.success())
+    }
+
+    /// The same, where `command` makes the node's folder.
+    pub fn add_by<T>(&self, command: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<usize> {
         self.ports.grow_to(3 * (self.nodes().end + 1))?;
-        self.operate(&[&["add"], args].concat())?.success()?;
+        command()?;
         self.processes.lock().push(None);
         Ok(self.nodes().end - 1)
     }

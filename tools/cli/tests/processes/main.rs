@@ -21,6 +21,8 @@ mod full_disks;
 mod hashes;
 mod history;
 mod intruders;
+mod key_chains;
+mod key_procedures;
 mod late_orders;
 mod late_writes;
 mod leases;

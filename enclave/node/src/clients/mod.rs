@@ -250,7 +250,7 @@ impl Clients {
             };
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
-            self.requests.shedder.on_outcome(&client.backlog, exchange.links.now);
+            self.requests.shedder.on_outcome(&client.backlog, &outcome, exchange.links.now);
             let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
             let unsent = client.output.len();
             client.session.complete(ticket, outcome, server, &mut client.output);

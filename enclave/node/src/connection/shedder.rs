@@ -7,7 +7,7 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
-use pawl_core::{BRIEF_WAIT, MEMORY, Micros};
+use pawl_core::{BRIEF_WAIT, MEMORY, Micros, Outcome};
 
 /// How many unanswered operations a client may always have. With more, it is *deep*.
 const SHARE: usize = 16;
@@ -25,6 +25,10 @@ pub(crate) struct Shedder {
     /// How many of the clients were last deep in each period.
     deep_clients: BTreeMap<u64, usize>,
     slow_until: Micros,
+    /// When the latest input came that has been served promptly.
+    prompt_at: Option<Micros>,
+    /// How many operations that came after it have been served slowly.
+    slow: usize,
 }
 
 /// What one client has asked for, as of the last time that its socket was read.
@@ -67,8 +71,17 @@ impl Shedder {
         }
     }
 
-    pub fn on_outcome(&mut self, backlog: &Backlog, now: Micros) {
-        if now >= backlog.came_at + SLOW {
+    /// An overload slows everything that comes. So one that was overtaken has waited for its own shard, and so has
+    /// one that failed. A few with nothing after them show nothing either.
+    pub fn on_outcome(&mut self, backlog: &Backlog, outcome: &Outcome, now: Micros) {
+        if matches!(outcome, Outcome::Failed(_)) || Some(backlog.came_at) <= self.prompt_at {
+            return;
+        }
+        if now < backlog.came_at + SLOW {
+            (self.prompt_at, self.slow) = (Some(backlog.came_at), 0);
+        } else if self.slow < CROWD {
+            self.slow += 1;
+        } else {
             self.slow_until = now + SPELL;
         }
     }
@@ -101,8 +114,28 @@ mod tests {
     fn after(clients: usize, depth: usize, took: Micros) -> Shedder {
         let mut shedder = Shedder::default();
         assert_eq!(send(&mut shedder, clients, depth, 0), 0);
-        shedder.on_outcome(&Backlog::default(), took);
+        end(&mut shedder, clients * depth, Outcome::Read(None), took);
         shedder
+    }
+
+    fn end(shedder: &mut Shedder, count: usize, outcome: Outcome, now: Micros) {
+        (0..count).for_each(|_| shedder.on_outcome(&Backlog::default(), &outcome, now));
+    }
+
+    #[test]
+    fn a_sick_shard_is_no_overload() {
+        let failure = Outcome::Failed(pawl_core::Failure::NoQuorum);
+        for (prompt, slow, outcome) in [
+            (0, 1, Outcome::Read(None)),
+            (1, 9 * CROWD, Outcome::Read(None)),
+            (0, 9 * CROWD, failure),
+        ] {
+            let shedder = &mut Shedder::default();
+            send(shedder, 2 * CROWD, 256, 0);
+            end(shedder, prompt, Outcome::Read(None), 1);
+            end(shedder, slow, outcome, SLOW);
+            assert_eq!(send(shedder, 1, SHARE + 1, SLOW), 0);
+        }
     }
 
     #[test]

@@ -10,4 +10,4 @@
 
 **What that cost.** Nothing. A write that is still on its way when the node closes the connection is in doubt as before.
 
-**Which test shows it.** `every_write_that_is_in_hand_at_a_revocation_is_refused_cleanly`, in `enclave/resp/tests/session/direct.rs`.
+**Which test shows it.** `every_write_that_is_on_its_way_at_a_revocation_is_refused_cleanly`, in `enclave/resp/tests/session/direct.rs`.

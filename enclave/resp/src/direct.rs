@@ -260,7 +260,7 @@ impl Direct {
         }
         if login.require().is_err() {
             report_denied(&call.ask, login, server);
-            // The connection is about to close, which alone would leave a write in doubt.
+            // To hang up would leave the writes on their way in doubt. The client does, or is dropped as a stranger.
             if let Ask::Run(_) = call.ask {
                 encode_frame(out, &(call.id, CallReply::Ran(Outcome::Failed(Failure::Withdrawn))));
             }

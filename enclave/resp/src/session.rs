@@ -464,9 +464,6 @@ impl Session {
             let is_held_up = self.pipeline.holds_writes();
             let taken = direct.take_call(input, is_held_up, &self.connection.login, server, out);
             self.connection.closing = taken.is_err();
-            if self.connection.login.require().is_err() {
-                self.turned_away = Some(TurnedAway::CutOff);
-            }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
         if self.is_watching {

@@ -158,20 +158,22 @@ impl Driver {
         let is_timer_due = self.timer.is_elapsed();
         let mut failed = Vec::new();
         self.links.receive(context, &mut failed);
-        let (now, mut has_moved, mut revoked) = (self.now(), false, None);
+        let (now, mut has_moved) = (self.now(), false);
         while let Some((node, id, reply)) = self.links.next_reply(&mut failed) {
             self.heard_at = now;
             match &reply {
                 CallReply::Moved(..) => has_moved = true,
                 CallReply::Hint(shard, keys) => self.watching.watches.on_hint(*shard, keys),
-                CallReply::Revoked => revoked = self.links.password(node),
+                CallReply::Revoked => self.links.on_revoked(self.links.password(node)),
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
                 CallReply::Epochs(given) => self.epochs.send_modify(|known| known.learn(given)),
                 _ => {}
             }
             self.core.on_reply(node, id, reply, now, &mut self.links);
         }
-        revoked.into_iter().for_each(|password| self.on_revoked(password, now));
+        while let Some(node) = self.links.next_drained() {
+            self.on_failed(node, &io::Error::other("its password has been revoked"), now);
+        }
         // Other shards may have moved too.
         if has_moved {
             self.refresh.want();
@@ -288,7 +290,7 @@ impl Driver {
     /// While every shard is halted no node lets a client in, so only a dial can learn of the halt. A
     /// request still waits its whole time, since the operator may have just ended it.
     ///
-    /// Likewise a node hangs up on a password that has been revoked, and only a dial learns why.
+    /// Likewise a revocation ends every connection, and only a dial learns why.
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         for (shard, epoch) in self.core.take_fallen_epochs() {
@@ -354,17 +356,6 @@ impl Driver {
                 failed.push((node, io::ErrorKind::TimedOut.into()));
             } else {
                 self.refresh.want_urgently();
-            }
-        }
-    }
-
-    /// Every connection that was made with this password is as good as lost, but a node hangs up only when
-    /// it is next called. A request that found that out node by node would run out of time.
-    fn on_revoked(&mut self, password: PasswordHash, now: Micros) {
-        let error = io::Error::other("its password has been revoked");
-        for node in Vec::from_iter(self.links.connected()) {
-            if self.links.password(node) == Some(password) && !self.links.has_writes(node) {
-                self.on_failed(node, &error, now);
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
 use parking_lot::Mutex;
-use pawl_core::{Ask, Call, CallId, CallReply, Calls, NodeId, Operation};
+use pawl_core::{Ask, Call, CallId, CallReply, Calls, Failure, NodeId, Operation, Outcome};
 use pawl_resp::{decode_frame, encode_frame};
 use pawl_trust::PasswordHash;
 use tokio::io::ReadBuf;
@@ -28,6 +28,8 @@ pub(crate) struct Links {
     /// Those that have been read, and may have replies that have not been given out.
     undecoded: VecDeque<NodeId>,
     unflushed: Vec<NodeId>,
+    /// Those whose password has been revoked.
+    revoked: Vec<NodeId>,
     ready: Arc<Ready>,
 }
 
@@ -36,6 +38,8 @@ struct Link {
     password: Option<PasswordHash>,
     /// Those that have no outcome yet.
     writes: HashSet<CallId>,
+    /// Once its password has been revoked: the writes that are to be refused without being sent.
+    unsent_writes: Option<Vec<CallId>>,
     waker: Waker,
     input: Vec<u8>,
     /// How much of that has been given out.
@@ -59,6 +63,7 @@ impl Links {
             stream,
             password,
             writes: HashSet::new(),
+            unsent_writes: None,
             waker,
             input: Vec::new(),
             decoded_bytes: 0,
@@ -68,6 +73,7 @@ impl Links {
 
     pub fn close(&mut self, node: NodeId) {
         self.all[usize::from(node)] = None;
+        self.revoked.retain(|&it| it != node);
     }
 
     pub fn is_open(&self, node: NodeId) -> bool {
@@ -82,8 +88,26 @@ impl Links {
         self.all[usize::from(node)].as_ref()?.password
     }
 
+    /// Every connection that was made with this password is as good as lost, but a node says so only when it is next
+    /// called. A request that found that out node by node would run out of time.
+    pub fn on_revoked(&mut self, password: Option<PasswordHash>) {
+        for (node, link) in (0..).zip(&mut self.all) {
+            if let Some(link @ Link { unsent_writes: None, .. }) = link
+                && link.password == password
+            {
+                link.unsent_writes = Some(Vec::new());
+                self.revoked.push(node);
+            }
+        }
+    }
+
+    /// One of those that may now be closed.
+    pub fn next_drained(&self) -> Option<NodeId> {
+        self.revoked.iter().copied().find(|&node| !self.has_writes(node))
+    }
+
     /// Whether to close this connection would leave a write in doubt.
-    pub fn has_writes(&self, node: NodeId) -> bool {
+    fn has_writes(&self, node: NodeId) -> bool {
         self.all[usize::from(node)].as_ref().is_some_and(|link| !link.writes.is_empty())
     }
 
@@ -137,6 +161,10 @@ impl Calls for Links {
         }
         if matches!(&call.ask, Ask::Run(Operation::Write(write)) if !write.only_seeks_floor()) {
             link.writes.insert(call.id);
+            if let Some(unsent) = &mut link.unsent_writes {
+                unsent.push(call.id);
+                return link.waker.wake_by_ref();
+            }
         }
         encode_frame(&mut link.output, &call);
     }
@@ -162,6 +190,10 @@ impl Link {
 
     #[inline]
     fn next_reply(&mut self) -> io::Result<Option<(CallId, CallReply)>> {
+        if let Some(id) = self.unsent_writes.as_mut().and_then(Vec::pop) {
+            self.writes.remove(&id);
+            return Ok(Some((id, CallReply::Ran(Outcome::Failed(Failure::Withdrawn)))));
+        }
         let rest = &self.input[self.decoded_bytes..];
         let Some(((id, reply), length)) = decode_frame(rest, MAX_REPLY_BYTES)? else {
             self.input.drain(..std::mem::take(&mut self.decoded_bytes));

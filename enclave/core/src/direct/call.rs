@@ -66,7 +66,7 @@ pub enum CallReply {
     /// An epoch that has opened, and the least age of its era, for each shard that has left its first. It may be
     /// out of date, so it ranks no write.
     Epochs(Vec<(ShardId, (Period, Micros))>),
-    /// The password of this connection has been revoked, and the node is about to hang up.
+    /// The password of this connection has been revoked, so the node refuses all that it is sent from now on.
     Revoked,
     /// These registers have just settled. It comes unasked, for a few seconds after a follow of the shard.
     Hint(ShardId, Vec<Key>),

@@ -332,12 +332,12 @@ fn a_call_that_no_client_should_make_closes_the_connection() {
 }
 
 #[test]
-fn a_revocation_closes_the_connection_and_withholds_all_but_the_news_of_a_write() {
+fn a_revocation_makes_a_stranger_and_withholds_all_but_the_news_of_a_write() {
     let (mut client, mut operator, _dir) = entered_as(Role::Writer);
     client.send(frames(&[read("m:1"), write("m:1", 1, 1)]));
     revoke(&mut client, &mut operator);
     client.send(frames(&[peek("m:1")]));
-    assert!(client.session.should_close());
+    assert!(client.session.is_anonymous());
 
     client.apply(0);
     client.apply(0);
@@ -348,11 +348,12 @@ fn a_revocation_closes_the_connection_and_withholds_all_but_the_news_of_a_write(
 }
 
 #[test]
-fn every_write_that_is_in_hand_at_a_revocation_is_refused_cleanly() {
+fn every_write_that_is_on_its_way_at_a_revocation_is_refused_cleanly() {
     let (mut client, mut operator, _dir) = entered_as(Role::Writer);
     revoke(&mut client, &mut operator);
-    client.send(frames(&[peek("m:1"), write("m:1", 0, 1), write("m:2", 1, 1)]));
-    assert!(client.session.should_close() && client.session.is_idle());
+    client.send(frames(&[peek("m:1"), write("m:1", 0, 1)]));
+    client.send(frames(&[write("m:2", 1, 1)]));
+    assert!(client.session.is_anonymous() && client.session.is_idle());
     let refusal = CallReply::Ran(Outcome::Failed(Failure::Withdrawn));
     assert_eq!(replies(&mut client), [CallReply::Revoked, refusal.clone(), refusal]);
 }

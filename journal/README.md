@@ -244,6 +244,11 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A proxy's watch missed changes once its user had lost a prefix](bug-watch-outlives-its-prefix.md).
 - [A long watch never gave a value, and watchers starved each other](bug-long-watch-never-answers.md).
 - [Watches failed for minutes after an outage](bug-watches-outlast-an-outage.md).
+- [After a burst, a light load kept narrow links full](bug-burst-jams-links.md).
+- [A sick shard made a node refuse pipelines for healthy ones](bug-sick-shard-sheds-pipelines.md).
+- [A password's rotation left a proxy's writes uncertain](bug-rotation-leaves-writes-uncertain.md).
+- [A scan's pattern held up other clients](bug-pattern-holds-up-clients.md).
+- [A paused node put off its recovery](bug-pause-puts-off-recovery.md).
 - [A node hung up in the reply to a large watch](bug-large-watch-reply.md).
 - [A connection from just before a reset undid it](bug-young-connection-outlives-reset.md).
 - [One cut-off node made erase, reset and stop halt healthy shards](bug-node-without-lease-freezes-shards.md).

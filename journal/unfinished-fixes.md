@@ -11,5 +11,3 @@ Independent testing showed each of these on release 0.4.1. None has a script her
 | Bug | Cause |
 |---|---|
 | A forwarded `HSET` waits in a paused node, and replaces its connection's next one | A broken link brings `UNCERTAIN` within the second in which a held change may still land |
-| One slow request makes a node refuse many clients' pipelines for healthy shards | Any one outcome that takes 0.4 s is taken for overload |
-| `user rotate --finish` leaves a proxy's `HSET`s uncertain | The library goes on writing over a link whose password is revoked |

@@ -15,7 +15,7 @@ use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
 use super::handshake;
-use crate::connection::Link;
+use crate::connection::{Link, OwedStores};
 use crate::layout::Layout;
 use crate::state::Node;
 
@@ -82,6 +82,7 @@ struct Open {
     /// Its entry in [`Links::holding`].
     holds_until: Option<Micros>,
     marks_owed: u64,
+    stores: OwedStores,
 }
 
 #[derive(Clone)]
@@ -408,11 +409,16 @@ impl Links {
         while self.inbox.len() < frames
             && let Some(&slot) = self.undecoded.front()
         {
-            let Open { link, serial, .. } = &mut self.open[slot];
+            let Open { link, serial, stores, .. } = &mut self.open[slot];
             let route =
                 Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
             match link.next_frame() {
-                Ok(Some(frame)) => self.inbox.push_back((route, frame)),
+                Ok(Some(frame)) => {
+                    if let Frame::Message(message) = &frame {
+                        stores.on_received(message);
+                    }
+                    self.inbox.push_back((route, frame))
+                }
                 Ok(None) => _ = self.undecoded.pop_front(),
                 Err(error) => self.close(slot, &error),
             }
@@ -493,6 +499,7 @@ impl Links {
             frames: 0,
             holds_until: None,
             marks_owed: 0,
+            stores: OwedStores::default(),
         });
         self.readable.push(slot);
         // The manifest and the list may have changed since the hello.
@@ -509,8 +516,7 @@ impl Links {
 
     fn queue(&mut self, slot: usize, frame: &Frame) {
         let open = &mut self.open[slot];
-        open.link.queue(frame);
-        open.frames += 1;
+        open.queue(frame, self.now);
         open.is_urgent |= matches!(frame, Frame::Message(message) if message.may_hold_up_a_read());
         self.mark_unflushed(slot);
     }
@@ -536,6 +542,15 @@ impl Links {
             self.outgoing[usize::from(peer)] = Outgoing::Closed { redial_at: self.now };
         }
         self.lost.extend(was_in_use.then_some(peer));
+    }
+}
+
+impl Open {
+    fn queue(&mut self, frame: &Frame, now: Micros) {
+        if !matches!(frame, Frame::Message(message) if !self.stores.admit(message, now)) {
+            self.link.queue(frame);
+            self.frames += 1;
+        }
     }
 }
 
@@ -575,8 +590,7 @@ impl Outbox for Links {
         self.follow_manifest();
         match self.slot_to(to) {
             Some(slot) => {
-                self.open[slot].link.queue(&Frame::Message(message));
-                self.open[slot].frames += 1;
+                self.open[slot].queue(&Frame::Message(message), self.now);
                 self.hold_at_most(slot, self.now + SLOW_ROUND);
             }
             None => self.send(to, message),

@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use pawl_core::{Micros, ShardId};
+use pawl_core::{MEMORY, Micros, ShardId};
 
-/// After a pass, the loop leaves this many times as long to its other work.
+/// After a pass, the loop leaves this many times as long to its other work. That has a limit, since the whole
+/// process may have been paused in the pass.
 const PAUSE_PER_PASS: Micros = 8;
 
 #[derive(Default)]
@@ -33,7 +34,7 @@ impl Agenda {
 
     /// The pass has gone as far as there was room for.
     pub fn on_passed(&mut self, began: Micros, now: Micros) {
-        self.may_pass_at = now + PAUSE_PER_PASS * (now - began);
+        self.may_pass_at = now + (PAUSE_PER_PASS * (now - began)).min(MEMORY);
     }
 
     pub fn owed_pass_at(&self) -> Option<Micros> {
@@ -57,6 +58,13 @@ impl Agenda {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pause_of_the_process_in_a_pass_does_not_put_off_the_next() {
+        let mut agenda = Agenda::default();
+        agenda.on_passed(0, 10 * MEMORY);
+        assert!(agenda.try_pass(Vec::new, 11 * MEMORY));
+    }
 
     #[test]
     fn between_passes_only_a_shard_with_a_page_is_polled_again() {

@@ -37,6 +37,9 @@ const URGENT_TICK: Micros = pawl_core::INTERVAL;
 const PAUSE_PER_REVIEW: Micros = 8;
 /// A write is abandoned once it has stayed unsettled from one sweep to the next.
 const SWEEP_INTERVAL: Micros = 2 * pawl_core::TICK;
+/// Of the records that one sweep finishes. More could fill a narrow link, where they would hold up the heartbeat
+/// and have as many new writes abandoned.
+const SWEEP_BYTES: usize = 64 << 10;
 
 pub(crate) struct StatusLoop {
     node: Arc<Node>,
@@ -505,7 +508,7 @@ impl StatusLoop {
         let recovery_plan = self.recovery_plan(working);
         *self.node.recovery_plan.write() = recovery_plan;
         let now = self.node.now();
-        self.may_review_at = now + PAUSE_PER_REVIEW * (now - began);
+        self.may_review_at = now + (PAUSE_PER_REVIEW * (now - began)).min(pawl_core::MEMORY);
         if was_rebuilding && self.rebuilding.is_empty() {
             tracing::info!("every replica and notary is serving");
             // The ticks slow down now, and peers that started with this node were last seen loading.
@@ -579,11 +582,12 @@ impl StatusLoop {
         ShardState::of(settings.membership(shard), &self.node.view.read().reports(shard, settings))
     }
 
-    /// Only so many are finished at once, so each sweep begins at another shard.
+    /// Only so many are finished at once, so each sweep of each node begins at another shard.
     fn finish_abandoned_writes(&mut self) {
         let mut shards = self.node.shards.active();
-        let first = (self.swept_at / SWEEP_INTERVAL) as usize % shards.len().max(1);
+        let first = self.node.folder.enclave.random_u128() as usize % shards.len().max(1);
         shards.rotate_left(first);
+        let mut bytes = 0;
         for shard in shards {
             if self.state(shard) != ShardState::Serving {
                 continue;
@@ -592,7 +596,10 @@ impl StatusLoop {
             for (epoch, record) in
                 self.node.shards.with(shard, Replica::abandoned).unwrap_or_default()
             {
-                coordinator.finish_abandoned(shard, epoch, record, links.now, links);
+                if bytes < SWEEP_BYTES {
+                    bytes += record.size_bytes();
+                    coordinator.finish_abandoned(shard, epoch, record, links.now, links);
+                }
             }
             if let Some(limits) = self.node.shards.with(shard, |it| it.wanted_limits()).flatten() {
                 coordinator.raise_limits(shard, limits, links.now, links);

@@ -55,6 +55,9 @@ pub struct Trial {
     /// How long the case lasts
     #[arg(long, default_value_t = 10)]
     pub seconds: u64,
+    /// The seconds of usual load after it
+    #[arg(long, default_value_t = TAIL)]
+    pub tail: u64,
     #[arg(long, default_value_t = 1_000)]
     pub clients: usize,
     /// How many requests a client is given at once, or 0 for no limit. The rest wait their turn
@@ -79,6 +82,7 @@ impl Trial {
             case,
             load: 1.0,
             seconds,
+            tail: TAIL,
             clients: 1_000,
             connections: 0,
             client_cores: 0,
@@ -112,7 +116,7 @@ impl Trial {
             (crowd.link(node).packets_a_second, crowd.link(node).delay) = (packets, 0);
             crowd.machine(node).stolen = 0.0;
         }
-        crowd.run(TAIL, Traffic::usual(1.0));
+        crowd.run(self.tail, Traffic::usual(1.0));
         crowd.finish()
     }
 

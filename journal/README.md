@@ -381,6 +381,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An import wrote a plain line twice, over a client's change](bug-import-repeats-doubtful-write.md).
 - [A byte order mark in a client's file was refused with no word of the cause](bug-byte-order-marks.md).
 - [A taint or a rollback could delete many nodes of the chart at once](bug-chart-deletes-nodes.md).
+- [`pawl dev` in a real cluster's folder halted or stopped that cluster](bug-dev-stops-a-real-cluster.md).
+- [Exit code 1 hid a lock that was taken, and a read that had failed](bug-misleading-exit-codes.md).
+- [Commands advised starting nodes that ran another release](bug-running-nodes-called-off.md).
 - [The migration recipes changed the meaning of data](bug-migration-recipes.md).
 - [An import that stopped had written more than it said](bug-import-count.md).
 - [A confined user's export passed for whole](bug-confined-export.md).

@@ -10,3 +10,6 @@ An empty `--prefix`, which exported everything, and one with a `*` that matches 
 **Cost.** Two reads.
 
 **Test.** `an_export_that_cannot_see_all_it_was_asked_for_leaves_the_earlier_file`.
+
+**Since then.** Independent testing replaced a good backup with an empty one, by a `--prefix` that ended in a carriage return. An export to a file now fails if its prefix matches nothing, which the same test shows.
+The middle lines of an export, with both marks gone, still import. They are the same bytes as a user's own file, and no cut transfer loses both ends at the ends of lines.

@@ -9,7 +9,8 @@ Before it asks, the command has a read quorum of each shard list the matching ke
 
 A repeat must still succeed, since that is how an interrupted erasure is finished. So the command's history keeps a digest of each prefix that it has begun to erase. Comparing command lines instead would pass a mistyped command the second time, and the erasure's tombstones are forgotten too soon to show it. Counting during the erasure would come after the question.
 
-A file cut to a single line such as `m:` still passes, and only its count shows the mistake. Another copy of the folder does not know that a prefix is a repeat.
+Independent testing then cut a list to `m:us:`, with which no other line began, and erased 20 live merchants. So the last line now needs its line end, which is the one sure sign of a cut. Comparing its separators with the other lines' would spare some editors' files, but fails for a list of mixed depths.
+A cut line that another program has since ended passes unless it starts another line, and only its count shows the mistake. Another copy of the folder does not know that a prefix is a repeat.
 
 **Cost.** Two replicas of each affected shard are walked, 4,096 registers a round trip, and the peer format has one more inquiry. It was not timed.
 

@@ -51,8 +51,9 @@ def old(request, tmp_path):
         yield client
 
 
-def dump(old, *flags):
-    return run(sys.executable, "-c", recipe("python"), f"redis://127.0.0.1:{old.get_connection_kwargs()['port']}/0", *flags)
+def dump(old, *flags, database="0"):
+    url = f"redis://127.0.0.1:{old.get_connection_kwargs()['port']}/{database}"
+    return run(sys.executable, "-c", recipe("python"), url, *flags)
 
 
 def assert_stops(done, cause):
@@ -81,6 +82,12 @@ def test_a_dump_of_redis_stops_at_what_pawl_cannot_keep(old, command, cause):
     assert (dump(old, "--one-database").returncode == 0) == (cause == "db1")
 
 
+def test_a_dump_of_one_database_needs_its_number(old):
+    old.move("plain:0", 1)
+    assert_stops(dump(old, "--one-database", database="db1"), "the database's number")
+    assert '"registers": 1}' in dump(old, "--one-database", database="1").stdout
+
+
 @NEEDS_VALKEY
 @pytest.mark.parametrize("old", [VALKEY], indirect=True)
 def test_a_dump_stops_at_a_field_that_expires(old):
@@ -100,14 +107,28 @@ def test_a_dump_of_etcd_keeps_every_key_or_stops_at_a_lease(insecure, tmp_path):
     with serving("ready to serve client requests", "etcd", f"--data-dir={tmp_path}/etcd", *flags):
         assert shell("etcdctl put /a one; etcdctl put /b ''; etcdctl put /c three").returncode == 0
         assert shell(recipe("sh")).returncode == 0
-        assert_imports_only_whole(insecure, file.read_text())
+        assert_imports_only_whole(insecure, whole := file.read_text())
         assert redis.Redis(port=insecure.ports[0]).mget("/a", "/b", "/c") == [b"one", b"", b"three"]
 
         assert shell("etcdctl put /lock held --lease=$(etcdctl lease grant 1000 | cut -d' ' -f2)").returncode == 0
         stopped = shell(recipe("sh"))
         assert stopped.returncode != 0
         assert "/lock has a lease" in stopped.stderr
-        assert "the input is empty" in load(insecure, file.read_text()).stderr
+        assert "the input is empty" in load(insecure, file.with_suffix(".part").read_text()).stderr
+
+    assert shell("ETCDCTL_COMMAND_TIMEOUT=1s\n" + recipe("sh")).returncode != 0
+    assert file.read_text() == whole
+
+
+def test_the_stand_in_for_a_transaction_notices_a_put_on_an_imported_key(insecure):
+    read, write = re.findall("`([A-Z.]+)`", next(it for it in GUIDE.splitlines() if "`put`" in it))[:2]
+    assert load(insecure, '{"key": "imported", "value": "41"}').returncode == 0
+    client = redis.Redis(port=insecure.ports[0])
+    seen, _ = client.execute_command("PAWL.GET", "imported")
+    version = [client.execute_command(read, "imported")[0] + 1] if write == "PAWL.SET" else []
+    client.execute_command(write, "imported", *version, "500 one-token")
+    with pytest.raises(redis.ResponseError, match="STALE"):
+        client.execute_command("PAWL.SET", "imported", seen + 1, "42 another-token")
 
 
 def test_the_stand_in_for_a_transaction_has_one_winner(insecure, proxy):

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -9,8 +10,8 @@ import pytest
 
 from cluster import ROOT
 
-HELM = Path(__file__).parent / ".venv/helm/bin/helm"
-pytestmark = pytest.mark.skipif(not HELM.exists(), reason="`run` installs Helm only if it finds micromamba")
+HELM = shutil.which("helm") or shutil.which(Path(__file__).parent / ".venv/helm/bin/helm")
+pytestmark = pytest.mark.skipif(not HELM, reason="`run` installs Helm only if it finds micromamba")
 
 
 def render(kind, **changes):

@@ -219,6 +219,8 @@ def test_a_node_is_added_and_another_retired_without_a_restart(release):
     release.pawl("retire", "--node", 0, "--yes")
     release.helm("upgrade", nodes=[{"retired": True}, *NODES[1:], {"zone": "a"}])
     until("node 0 to go", lambda: attempt("kubectl", "get", "pod", "pawl-0-0").returncode)
+    with pytest.raises(AssertionError, match="would end pawl-1 and start pawl-0 again"):
+        release.helm("upgrade", nodes=[NODES[1], {"retired": True}, *NODES[3:], {"zone": "a"}, {"zone": "a"}])
     until("the budget to allow an eviction", lambda: may_evict("pawl-5-0"))
     assert release.pods.started[before:] == [f"pawl-{new}-0"]
     assert release.pawl("get", "key") == "current"

@@ -2,7 +2,7 @@
 
 use std::{
     fmt, io,
-    net::{SocketAddr, ToSocketAddrs},
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
     path::Path,
     str::FromStr,
 };
@@ -71,6 +71,10 @@ impl Addresses {
 }
 
 impl Address {
+    pub fn is_loopback(&self) -> bool {
+        self.host == "localhost" || self.host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+    }
+
     /// At least one address, with IPv4 first, since a node may listen on that alone. Blocks if the host is a name.
     pub fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
         let mut found = Vec::from_iter((self.host.as_str(), self.port).to_socket_addrs()?);

@@ -66,6 +66,7 @@ fn main() -> ExitCode {
     let mut syntax = Command::command();
     let matches = syntax.get_matches_mut();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let is_get = matches!(command, Command::Registers(registers::Command::Get(_)));
     let outcome = match recorded::invocation(&syntax, &matches) {
         Some((dir, invocation)) => command_log::record(&dir, invocation, || run(command)),
         None => run(command),
@@ -80,11 +81,11 @@ fn main() -> ExitCode {
             return ExitCode::from(3);
         }
         eprintln!("error: {error:#}");
-        // A script must be able to tell a write that may take effect from one that was refused.
-        match error.downcast_ref() {
-            Some(pawl_resp::Refusal::Uncertain(_)) => ExitCode::from(3),
-            _ => ExitCode::FAILURE,
-        }
+        // A script must be able to tell a write that may take effect from one that was refused, and a
+        // read that failed from one that found no value.
+        let is_unknown = matches!(error.downcast_ref(), Some(pawl_resp::Refusal::Uncertain(_)))
+            || (is_get && !error.is::<registers::NoValue>());
+        if is_unknown { ExitCode::from(3) } else { ExitCode::FAILURE }
     })
 }
 
@@ -92,7 +93,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         // Its terminal may be gone by the end, and its exit code says whether the data was kept.
         Command::Dev(args) => return dev::run(&args).map(|()| ExitCode::SUCCESS),
-        Command::Registers(command) => command.run()?,
+        Command::Registers(command) => return command.run().map(|()| ExitCode::SUCCESS),
         Command::Plan(args) => plan::run(&args)?,
         Command::Node(args) => pawl_node::run(&args)?,
         Command::Proxy(args) => proxy::run(&args)?,

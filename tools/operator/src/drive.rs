@@ -364,13 +364,16 @@ pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String
             let start = format!("Start {}", words::list("node", survey.absent()));
             let mend =
                 format!("whose disk hangs while it is read: {}", words::list("node", hung.clone()));
-            match (survey.is_complete(), hung.is_empty()) {
+            let remedy = match (survey.is_complete(), hung.is_empty()) {
                 (_, true) => format!("{start}, and run {again}."),
                 (true, false) => format!("Mend each node {mend}. Then run {again}."),
                 (false, false) => {
                     format!("{start}, or mend each node {mend}. Then run {again}.")
                 }
-            }
+            };
+            words::group(survey.failures()).into_iter().fold(remedy, |text, (cause, nodes)| {
+                format!("{text}\n  As for {}: {cause}.", words::list("node", nodes))
+            })
         }
         Obstacle::FailingDisks => {
             let mend = format!(

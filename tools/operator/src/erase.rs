@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(value_name = "PREFIX", required_unless_present = "file")]
     prefixes: Vec<OsString>,
     /// Take further prefixes from this file, one on a line, or from standard input if it is -. Each
-    /// must end in : / | or }, so that a heading or a cut line erases nothing
+    /// must end in : / | or } and a line end, so that a heading or a cut line erases nothing
     #[arg(long, value_name = "FILE")]
     file: Option<PathBuf>,
     /// The operator's folder, from `pawl plan` or `pawl dev`

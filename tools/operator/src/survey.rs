@@ -65,6 +65,14 @@ impl Survey {
         matches!(self.contacts[usize::from(node)], Contact::Failed(_) | Contact::Closed(_))
     }
 
+    /// Why each node that may well be running gave no status.
+    pub fn failures(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        self.absent().filter_map(|node| match &self.contacts[usize::from(node)] {
+            Contact::Failed(cause) => Some((node, cause.as_str())),
+            _ => None,
+        })
+    }
+
     /// Whether this process of the node has been seen to end.
     pub fn has_exited(&self, node: NodeId, process: Incarnation) -> bool {
         match &self.contacts[usize::from(node)] {

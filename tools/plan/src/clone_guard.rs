@@ -1,7 +1,6 @@
 //! What keeps a second copy of a node from causing a wrong answer, and who votes on leases.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 
 use pawl_core::{Electorate, Membership, NodeId, RackId, Voter};
 use pawl_trust::{Manifest, NodeAddresses};
@@ -24,10 +23,7 @@ pub enum CloneGuard {
 
 impl CloneGuard {
     pub fn default_for(manifest: &Manifest, addresses: &[NodeAddresses]) -> CloneGuard {
-        let is_on_loopback = |node| {
-            let host = &addresses[usize::from(node)].peer.host;
-            host == "localhost" || host.parse::<IpAddr>().is_ok_and(|it| it.is_loopback())
-        };
+        let is_on_loopback = |node| addresses[usize::from(node)].peer.is_loopback();
         if manifest.active_node_ids().count() >= FEWEST_NODES_FOR_LEASES {
             CloneGuard::Leases
         } else if manifest.active_node_ids().all(is_on_loopback) {

@@ -5,6 +5,19 @@
 {{- if dig "spec" "replicas" 0 (lookup "apps/v1" "StatefulSet" .Release.Namespace $unlisted) }}
 {{- fail (printf "%s is running, and `nodes` has no entry for it. Use values that list every node" $unlisted) }}
 {{- end }}
+{{- /* Taking an entry out shifts a live node's entry onto a retired node, and perhaps a retired one's onto a live node. */}}
+{{- $started := "" }}
+{{- $ended := "" }}
+{{- range $number, $node := .Values.nodes }}
+{{- $name := printf "%s-%d" $.Release.Name $number }}
+{{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
+{{- if and .spec.replicas $node.retired }}{{ $ended = $name }}{{ end }}
+{{- if not (or .spec.replicas $node.retired) }}{{ $started = $name }}{{ end }}
+{{- end }}
+{{- end }}
+{{- if and $started $ended }}
+{{- fail (printf "these values would end %s and start %s again. Put back any entry that was taken out of `nodes`, even a retired node's. If you mean both, start the one in an upgrade of its own" $ended $started) }}
+{{- end }}
 {{- /* Without these, Kubernetes deletes every pod of a zone that has been cut off for five minutes, whatever the budget. */}}
 {{- $tolerations := list }}
 {{- range list "unreachable" "not-ready" }}

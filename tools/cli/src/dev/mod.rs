@@ -4,18 +4,18 @@ mod nodes;
 mod shutdown;
 mod signals;
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use pawl_operator::command_log::{Invocation, record};
 use pawl_operator::output::println;
 use pawl_operator::{Start, command_line, init, resume, status};
 use pawl_plan::{OperatorFolder, PlanArgs};
-use pawl_trust::Addresses;
+use pawl_trust::{Address, Addresses};
 
 use self::nodes::Nodes;
 
@@ -81,27 +81,37 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Plans the cluster if it is new, and makes sure that its ports are free.
+/// Plans the cluster if it is new, and makes sure that none of its nodes is running.
 fn prepare(args: &Args) -> anyhow::Result<OperatorFolder> {
     let is_new = !args.dir.join(Addresses::FILE).exists();
     if is_new {
-        check_free(args.base_port..args.base_port.saturating_add(3 * NODES))
+        let ports = args.base_port..args.base_port.saturating_add(3 * NODES);
+        check_free(ports.map(|port| ("127.0.0.1", port)))
             .context("cannot use these ports; choose others with --base-port")?;
         let plan = PlanArgs::loopback(&args.dir, NODES.into(), SHARDS, args.base_port);
         let plan = PlanArgs { insecure_clients: true, ..plan };
         record(&args.dir, Invocation::of("plan"), || Ok(pawl_plan::plan(&plan)?))?;
     }
     let folder = OperatorFolder::open(&args.dir)?;
-    let addresses = folder.addresses.iter().flat_map(|node| [&node.client, &node.peer, &node.http]);
-    check_free(addresses.map(|address| address.port)).context(
+    let nodes = folder.manifest.active_node_ids().map(|it| &folder.addresses[usize::from(it)]);
+    let addresses = Vec::from_iter(nodes.flat_map(|node| [&node.client, &node.peer, &node.http]));
+    // Its nodes would be clones of the real ones, and its stop would go to those.
+    if let Some(Address { host, .. }) = addresses.iter().find(|it| !it.is_loopback()) {
+        bail!(
+            "{} is the folder of a cluster with a node on {host}, and `pawl dev` runs only one that \
+             is all on loopback. Nothing was started. Give it a new --dir",
+            args.dir.display()
+        );
+    }
+    check_free(addresses.iter().map(|it| (it.host.as_str(), it.port))).context(
         "is this cluster running already? If not, free its ports, or use a new --dir and --base-port",
     )?;
     Ok(folder)
 }
 
-fn check_free(ports: impl IntoIterator<Item = u16>) -> anyhow::Result<()> {
-    for port in ports {
-        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| format!("port {port}"))?;
+fn check_free<'a>(addresses: impl IntoIterator<Item = (&'a str, u16)>) -> anyhow::Result<()> {
+    for (host, port) in addresses {
+        TcpListener::bind((host, port)).with_context(|| format!("port {port}"))?;
     }
     Ok(())
 }

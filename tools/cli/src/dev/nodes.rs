@@ -44,7 +44,7 @@ impl<'a> Nodes<'a> {
             let addresses = &folder.addresses[usize::from(node)];
             let dir = node_dir(&self.folder.dir, node);
             let is_running = self.running.iter().any(|(running, _)| *running == dir);
-            if !is_running && check_free([addresses.peer.port]).is_ok() {
+            if !is_running && check_free([(&*addresses.peer.host, addresses.peer.port)]).is_ok() {
                 println!("Starting {} again.", dir.display());
                 let log = File::options().append(true).create(true).open(dir.with_extension("log"));
                 self.spawn(dir, log?)?;

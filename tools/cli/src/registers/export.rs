@@ -69,6 +69,12 @@ pub fn run(args: Args) -> Result<()> {
             let writing = || format!("writing {}", path.display());
             let draft = Draft::of(path).with_context(writing)?;
             let counts = export(&args, &draft.file)?;
+            ensure!(
+                counts.saved > 0 || args.prefix.is_none(),
+                "no register to save begins with `{}`, so {} was not written",
+                args.prefix().escape_ascii(),
+                path.display()
+            );
             draft.publish().with_context(writing)?;
             counts
         }

@@ -26,6 +26,15 @@ pub struct Args {
     target: Target,
 }
 
+/// The read succeeded, and there is nothing to print.
+#[derive(Debug, thiserror::Error)]
+pub enum NoValue {
+    #[error("that register holds no value")]
+    Register,
+    #[error("that hash has no such field")]
+    Field,
+}
+
 pub fn run(args: Args) -> Result<()> {
     let client = args.target.connect()?;
     let name = args.key.as_encoded_bytes();
@@ -39,8 +48,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         read => {
             let value = Register::from_read(name, read).value;
-            [show(value.context("that register holds no value")?, args.field)?, b"\n".into()]
-                .concat()
+            [show(value.ok_or(NoValue::Register)?, args.field)?, b"\n".into()].concat()
         }
     };
     Ok(stdout().write_all(&output)?)
@@ -51,7 +59,7 @@ fn show(value: Value, field: Option<OsString>) -> Result<Vec<u8>> {
         (Value::String(bytes), None) => bytes.into(),
         (Value::String(_), Some(_)) => bail!(Refusal::WrongType),
         (Value::Hash(hash), Some(name)) => {
-            hash.get(name.as_encoded_bytes()).context("that hash has no such field")?.into()
+            hash.get(name.as_encoded_bytes()).ok_or(NoValue::Field)?.into()
         }
         (Value::Hash(hash), None) => {
             let text = fields::encode(&hash).0;

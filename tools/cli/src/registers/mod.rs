@@ -17,6 +17,10 @@ mod target;
 mod watch;
 mod window;
 
+use pawl_operator::output::require_whole;
+
+pub use self::get::NoValue;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print a register's value
@@ -54,10 +58,13 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Get(args) => get::run(args),
+            // Their exit code says what became of the write, even if the `OK` could not be printed.
             Command::Set(args) => set::run(args),
             Command::Del(args) => del::run(args),
             Command::Watch(args) => watch::run(args),
-            Command::Import(args) => import::run(args),
+            Command::Import(args) => {
+                import::run(args).and_then(|()| require_whole("All else was done"))
+            }
             Command::Export(args) => export::run(args),
         }
     }

@@ -165,6 +165,15 @@ pub fn cut_short_among(
 }
 
 #[test]
+fn a_refused_stop_says_why_running_nodes_did_not_answer() {
+    let cluster = launch();
+    let mut addresses = pawl_trust::Addresses::load(&cluster.dir()).unwrap();
+    addresses.nodes.swap(3, 4);
+    addresses.save(&cluster.dir()).unwrap();
+    assert_says(&fails(&cluster, "stop"), "As for nodes 3-4: it runs, but");
+}
+
+#[test]
 fn an_entry_that_was_taken_out_of_the_addresses_is_named_after_a_growth_too() {
     let cluster = launch();
     cluster.add(&[]).unwrap();

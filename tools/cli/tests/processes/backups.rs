@@ -43,6 +43,7 @@ fn an_export_that_cannot_see_all_it_was_asked_for_leaves_the_earlier_file() {
         ("--user=one --prefix=m:{1}", "NOPERM"),
         ("--user=one --prefix=m:{2}:", "NOPERM"),
         ("--prefix=m:*", "no wildcard"),
+        ("--prefix=m:{3}:", "no register to save begins with `m:{3}:`"),
         ("--prefix=", "a value is required"),
     ] {
         assert_says(&fails(&cluster, &format!("{export} {flags}")), cause);
@@ -193,25 +194,46 @@ fn an_import_sits_out_a_halt() {
 #[test]
 fn an_import_that_was_suspended_has_its_patience_left() {
     let cluster = launch();
-    let path = cluster.dir().join("pipe");
-    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
-    let mut import = cluster.begin(&["import", &path.display().to_string()]).unwrap();
-    let mut pipe = fs::File::options().write(true).open(&path).unwrap();
-    writeln!(pipe, r#"{{"key":"key","value":"before"}}"#).unwrap();
-    eventually("the first line", || ask(&mut connect(&cluster, 0), "GET key") == "before");
+    let [(mut versioned, mut to_versioned), (mut plain, mut to_plain)] = ["versioned", "plain"]
+        .map(|key| {
+            let path = cluster.dir().join(key);
+            mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+            let import = cluster.begin(&["import", &path.display().to_string()]).unwrap();
+            let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+            writeln!(pipe, r#"{{"key":"{key}","value":"before"}}"#).unwrap();
+            let read = || ask(&mut connect(&cluster, 0), &format!("GET {key}"));
+            eventually("the first line", || read() == "before");
+            (import, pipe)
+        });
 
-    // Its next line is under way when it is suspended, and has failed when it wakes.
+    // The next lines are under way when the imports are suspended, and have failed when they wake.
     cluster.pause_all(&ALL);
-    writeln!(pipe, r#"{{"key":"key","version":1,"value":"after"}}"#).unwrap();
-    drop(pipe);
+    writeln!(to_versioned, r#"{{"key":"versioned","version":1,"value":"after"}}"#).unwrap();
+    writeln!(to_plain, r#"{{"key":"plain","value":"after"}}"#).unwrap();
+    drop(to_versioned);
     sleep(Duration::from_secs(1));
-    import.pause();
+    versioned.pause();
+    plain.pause();
     sleep(Duration::from_secs(31));
-    import.unpause();
+    versioned.unpause();
+    plain.unpause();
     sleep(Duration::from_secs(1));
     ALL.iter().for_each(|&node| cluster.unpause(node));
-    import.finish().unwrap().success().unwrap();
-    heals(&mut connect(&cluster, 0), "GET key", "after");
+    versioned.finish().unwrap().success().unwrap();
+    let reader = &mut connect(&cluster, 0);
+    heals(reader, "GET versioned", "after");
+
+    // A plain line that is in doubt must not be repeated. It is named, and the import goes on.
+    cluster.wait_until_whole().unwrap();
+    writeln!(to_plain, r#"{{"key":"later","value":"after"}}"#).unwrap();
+    drop(to_plain);
+    let plain = plain.finish().unwrap();
+    heals(reader, "GET later", "after");
+    if plain.status.success() {
+        heals(reader, "GET plain", "after");
+    } else {
+        assert_says(&plain.stderr, "Gave up on plain: UNCERTAIN");
+    }
 }
 
 #[test]

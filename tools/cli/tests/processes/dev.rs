@@ -44,6 +44,37 @@ fn ctrl_c_keeps_the_data_and_a_kill_is_explained() {
     dev.press_ctrl_c();
 }
 
+#[test]
+fn the_folder_of_a_cluster_on_other_hosts_is_refused() {
+    let home = tempfile::tempdir().unwrap();
+    let hosts = String::from_iter(ALL.map(|node| format!("node-{node}.invalid\n")));
+    std::fs::write(home.path().join("hosts"), hosts).unwrap();
+    run(home.path(), "plan --dir pawl-dev --hosts hosts").unwrap();
+    assert_says(&run(home.path(), "dev").unwrap_err(), "with a node on node-0.invalid");
+    assert!(!home.path().join("pawl-dev/node-0.log").exists());
+}
+
+#[test]
+fn the_exit_code_of_a_read_or_a_write_says_what_became_of_it() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let code = |command: &str| {
+        pawl(home.path()).args(command.split(' ')).stdout(full_disk()).status().unwrap().code()
+    };
+    for (command, expected) in [
+        ("set lock mine --if-absent", 0),
+        ("set lock mine --if-absent", 1),
+        ("get lock", 3),
+        ("del lock --if-equals mine", 0),
+        ("get lock", 1),
+    ] {
+        assert_eq!(code(command), Some(expected), "{command}");
+    }
+    dev.press_ctrl_c();
+    assert_eq!(code("get lock"), Some(3));
+}
+
 /// The README's other commands are `dev` itself, `./test`, and a scenario that `tools/cli/tests/chaos.rs` runs.
 #[test]
 fn the_session_in_the_readme_is_true() {

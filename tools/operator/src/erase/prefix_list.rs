@@ -42,7 +42,8 @@ fn read_file(path: &Path) -> io::Result<Vec<u8>> {
 
 fn parse_lines(bytes: &[u8]) -> anyhow::Result<Vec<Vec<u8>>> {
     let text = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
-    let lines = text.context("it is not UTF-8 text")?.lines().flat_map(|line| line.split('\r'));
+    let text = text.context("it is not UTF-8 text")?;
+    let lines = text.lines().flat_map(|line| line.split('\r'));
     // Each of several joined files may have a byte order mark.
     let lines = (1u64..).zip(lines.map(|line| line.trim_start_matches('\u{feff}')));
     let mut prefixes = Vec::new();
@@ -56,8 +57,14 @@ fn parse_lines(bytes: &[u8]) -> anyhow::Result<Vec<Vec<u8>>> {
         }
         prefixes.push((prefix, number));
     }
-    ensure!(!prefixes.is_empty(), "the file has no prefix");
+    let &(last, number) = prefixes.last().context("the file has no prefix")?;
     // A cut can fall just after a separator, and leave `m:` of `m:{42}:`.
+    ensure!(
+        !bytes.ends_with(last),
+        "line {number}, `{}`, has no line end, so the file may have been cut short. If it is whole, end that line",
+        escape(last)
+    );
+    // Another program may have ended such a line since.
     prefixes.sort_unstable();
     for ((wide, number), (narrow, other)) in prefixes.iter().zip(&prefixes[1..]) {
         ensure!(
@@ -99,7 +106,7 @@ mod tests {
     #[test]
     fn a_file_as_people_save_it_gives_the_same_prefixes() {
         for text in
-            ["a:\nb/{c}", "\u{feff}a:\r\n\r\n\u{feff}b/{c}\r\n", "a:\rb/{c}\r", "a:\n \nb/{c}\n"]
+            ["a:\nb/{c}\n", "\u{feff}a:\r\n\r\n\u{feff}b/{c}\r\n", "a:\rb/{c}\r", "a:\n \nb/{c}\n"]
         {
             assert_eq!(parse_lines(text.as_bytes()).unwrap(), [&b"a:"[..], b"b/{c}"]);
         }
@@ -111,7 +118,9 @@ mod tests {
             (&b"merchant\nm:{1}:\n"[..], "line 1, `merchant`, does not end in a separator"),
             (b"m:acme:\nm:acme-", "line 2, `m:acme-`, does not end in a separator"),
             (b"m:{1}:\nm:{9", "line 2, `m:{9`, has an unclosed brace"),
-            (b"m:{1}:\nm:", "line 2, `m:`, is only the start of line 1"),
+            (b"m:eu:{1}:\nm:us:", "line 2, `m:us:`, has no line end"),
+            (b"m:", "line 1, `m:`, has no line end"),
+            (b"m:{1}:\nm:\n", "line 2, `m:`, is only the start of line 1"),
             (b"m:{eu:", "has an unclosed brace"),
             (b"m:{}:", "has nothing between its braces"),
             (b"m:{1}:\tAcme:", "has a tab"),

@@ -44,11 +44,11 @@ fn requests_on_five_replicas() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 29, bytes: 3325, allocations: 30, lookups: 19, digests: 10 }
+        Cost { messages: 29, bytes: 3309, allocations: 30, lookups: 19, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 24, bytes: 2431, allocations: 21, lookups: 17, digests: 10 }
+        Cost { messages: 30, bytes: 3236, allocations: 42, lookups: 19, digests: 10 }
     );
 }
 
@@ -62,11 +62,11 @@ fn requests_on_three_racks_with_notaries() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 42, bytes: 4792, allocations: 40, lookups: 27, digests: 16 }
+        Cost { messages: 42, bytes: 4776, allocations: 40, lookups: 27, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 37, bytes: 3826, allocations: 31, lookups: 25, digests: 16 }
+        Cost { messages: 43, bytes: 4631, allocations: 52, lookups: 27, digests: 16 }
     );
 }
 
@@ -144,7 +144,6 @@ impl Cluster {
 
     fn run(&mut self, requests: impl Iterator<Item = Operation>) {
         self.now += 100;
-        self.client.on_clock(self.now);
         requests.for_each(|it| self.client.submit(0, 0, it, self.now, &mut self.calls));
         while !(self.calls.is_empty() && self.nodes.iter().all(|node| node.2.is_empty())) {
             self.client.before_sending();

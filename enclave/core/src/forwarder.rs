@@ -2,13 +2,14 @@
 //!
 //! A node may have lost too many of a shard's members to write it, while a peer still hears them. A stock
 //! client stays with such a node, and nothing makes it leave without breaking the order of its commands. So the
-//! node does what the library would. It stamps the write with a guess at its rank, and has that peer
-//! coordinate it. One copy is out at a time, and the peer never forwards it again.
+//! node does what the library would. It has that peer coordinate the write, and accepts its [offers](crate::offer).
+//! One copy is out at a time, and the peer never forwards it again.
 
 use std::collections::BTreeMap;
 
-use crate::rank::Ranks;
-use crate::{Failure, Micros, NodeId, Outcome, Period, ShardId, Ticket, Write};
+use crate::known_epochs::KnownEpochs;
+use crate::offer::Accepted;
+use crate::{Failure, Micros, NodeId, Offer, Outcome, Period, Relayed, ShardId, Ticket, Write};
 
 /// This many of the largest writes fit in what a link may have unsent.
 const MAX_FORWARDED: usize = 2_048;
@@ -16,7 +17,7 @@ const MAX_FORWARDED: usize = 2_048;
 /// The sending side. Each [`Forward`] that it gives must reach its peer at most once.
 #[derive(Clone)]
 pub struct Forwarder {
-    ranks: Ranks,
+    epochs: KnownEpochs,
     /// By number, which is also the order of their deadlines.
     pending: BTreeMap<u64, Pending>,
     count: u64,
@@ -44,19 +45,18 @@ struct Pending {
     sent: Forward,
 }
 
-/// Where a write entered, which is the only place that may rank it.
-#[derive(Clone, Copy)]
+/// Where a write entered, which is the only place that knows whether its client still waits.
+#[derive(Clone)]
 enum Origin {
     Library,
     /// With the epoch that its connection is bound to.
-    Here(Option<Period>),
+    Here(Option<Period>, Accepted),
 }
 
 impl Forwarder {
-    /// `entropy` must be freshly drawn at random.
-    pub fn new(entropy: u128, deadline: Micros) -> Forwarder {
-        let (pending, count, outcomes) = Default::default();
-        Forwarder { ranks: Ranks::new(entropy), pending, count, deadline, outcomes }
+    pub fn new(deadline: Micros) -> Forwarder {
+        let (epochs, pending, count, outcomes) = Default::default();
+        Forwarder { epochs, pending, count, deadline, outcomes }
     }
 
     /// Gives what to send to `peer`, unless there is no room. Exactly one outcome will follow under `ticket`.
@@ -73,13 +73,14 @@ impl Forwarder {
             self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
             return None;
         }
-        let origin = if write.stamp.is_some() {
+        let origin = if write.relayed.is_some() {
             Origin::Library
         } else {
-            let bound = self.ranks.stamp(&mut write);
-            self.ranks.on_clock(now);
-            self.ranks.guess(&mut write, bound.unwrap_or(self.ranks.latest(shard)));
-            Origin::Here(bound)
+            let bound = write.last_epoch.take();
+            write.relayed = Some(Relayed::default());
+            write.last_epoch =
+                (write.version > 0).then(|| bound.unwrap_or(self.epochs.latest(shard)));
+            Origin::Here(bound, Accepted::default())
         };
         self.count += 1;
         let sent = Forward { number: self.count, shard, access_version, write };
@@ -88,7 +89,7 @@ impl Forwarder {
         Some(sent)
     }
 
-    /// Gives what to send back to that peer, if it has turned down this node's guess.
+    /// Gives what to send back to that peer, if the write entered here and takes another copy.
     pub fn on_answer(
         &mut self,
         from: NodeId,
@@ -98,33 +99,45 @@ impl Forwarder {
     ) -> Option<Forward> {
         let Pending { began, origin, sent, .. } =
             self.pending.get_mut(&number).filter(|it| it.peer == from)?;
-        let outcome = match (outcome, *origin) {
-            (Outcome::Floor(epoch, floor), Origin::Here(bound)) => {
-                // A copy that left late would still be out at the deadline.
-                let is_in_time = now.abs_diff(*began) < self.deadline / 2;
-                if is_in_time && self.ranks.rank(sent.shard, &mut sent.write, bound, epoch, floor) {
-                    return Some(sent.clone());
-                }
-                Outcome::Failed(Failure::NoQuorum)
-            }
-            (written @ (Outcome::Written { .. } | Outcome::Changed { .. }), Origin::Here(_)) => {
-                self.ranks.on_written(sent.shard, &sent.write);
-                written
-            }
-            (Outcome::Read(_) | Outcome::Listed(_) | Outcome::Followed(_), _) => {
+        let mut outcome = match outcome {
+            Outcome::Read(_) | Outcome::Listed(_) | Outcome::Followed(_) => {
                 Outcome::Failed(Failure::Uncertain)
             }
-            (outcome, _) => outcome,
+            outcome => outcome,
         };
-        let pending = self.pending.remove(&number)?;
-        self.end(pending, outcome);
+        if let Origin::Here(bound, accepted) = origin {
+            let write = Write { last_epoch: None, ..sent.write.clone() };
+            outcome = accepted.on_outcome(&write, outcome, write.accepts().is_some());
+            let mut admit = |epoch| self.epochs.admit(sent.shard, *bound, epoch);
+            let next = match &outcome {
+                // A copy that left late would still be out at the deadline.
+                _ if now.abs_diff(*began) >= self.deadline / 2 => None,
+                Outcome::Offer(offer) => admit(offer.period)
+                    .and_then(|period| accepted.accept(&write, Offer { period, ..*offer.clone() })),
+                &Outcome::Epoch(epoch) => {
+                    admit(epoch).map(|it| Write { last_epoch: Some(it), ..write })
+                }
+                Outcome::Resolved(None) => Some(accepted.copy_of(&write)),
+                _ => None,
+            };
+            if let Some(next) = next {
+                sent.write = next;
+                return Some(sent.clone());
+            }
+            outcome = match outcome {
+                Outcome::Written { .. } | Outcome::Changed { .. } => outcome,
+                _ if !accepted.is_empty() => Outcome::Failed(Failure::Uncertain),
+                Outcome::Stale { .. } | Outcome::Failed(_) => outcome,
+                _ => Outcome::Failed(Failure::NoQuorum),
+            };
+        }
+        self.outcomes.push((self.pending.remove(&number)?.ticket, outcome));
         None
     }
 
     pub fn on_link_failed(&mut self, peer: NodeId) {
-        for (_, lost) in Vec::from_iter(self.pending.extract_if(.., |_, it| it.peer == peer)) {
-            self.end(lost, Outcome::Failed(Failure::Uncertain));
-        }
+        let lost = self.pending.extract_if(.., |_, it| it.peer == peer);
+        self.outcomes.extend(lost.map(|(_, it)| it.unanswered()));
     }
 
     /// When [`Forwarder::tick`] next has something to do.
@@ -136,8 +149,7 @@ impl Forwarder {
         while let Some(due) =
             self.pending.first_entry().filter(|it| now.abs_diff(it.get().began) >= self.deadline)
         {
-            let due = due.remove();
-            self.end(due, Outcome::Failed(Failure::Uncertain));
+            self.outcomes.push(due.remove().unanswered());
         }
     }
 
@@ -145,11 +157,15 @@ impl Forwarder {
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
         into.append(&mut self.outcomes);
     }
+}
 
-    fn end(&mut self, pending: Pending, outcome: Outcome) {
-        if let (Outcome::Failed(Failure::Uncertain), Origin::Here(_)) = (&outcome, pending.origin) {
-            self.ranks.on_uncertain(&pending.sent.write);
-        }
-        self.outcomes.push((pending.ticket, outcome));
+impl Pending {
+    fn unanswered(&self) -> (Ticket, Outcome) {
+        let write = &self.sent.write;
+        let may_take_effect = write.version > 0
+            || write.accepts().is_some()
+            || matches!(&self.origin, Origin::Here(_, accepted) if !accepted.is_empty());
+        let failure = if may_take_effect { Failure::Uncertain } else { Failure::NoQuorum };
+        (self.ticket, Outcome::Failed(failure))
     }
 }

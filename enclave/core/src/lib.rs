@@ -35,6 +35,7 @@ mod fields;
 mod forwarder;
 mod held;
 mod horizon;
+mod known_epochs;
 mod lease;
 pub mod legacy;
 mod listing;
@@ -42,11 +43,11 @@ mod log;
 mod logins;
 mod membership;
 mod message;
+mod offer;
 mod operation;
 mod operator;
 mod prefixes;
 mod proposal;
-mod rank;
 mod read_rule;
 mod record;
 mod register;
@@ -97,7 +98,8 @@ pub use message::{
     Answer, Checksum, Content, Difference, Message, Newest, Outbox, Page, Pull, Question,
     RangeAnswer, Refusal, Request, Source,
 };
-pub use operation::{Failure, Operation, Outcome, Stamp, Write};
+pub use offer::{MAX_ATTEMPTS, Offer, OfferId, Relayed};
+pub use operation::{Failure, Operation, Outcome, Write};
 pub use operator::{
     Abandoned, Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, Loss, MoveStep, Mover, Objection,
     Obstacle, Order, Past, Procedure, SalvageChoices, Step, date_of, proof_of_loss,

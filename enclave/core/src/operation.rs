@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Authorship, Command, Key, Period, Record, Tag, Value};
+use crate::{Authorship, Command, Key, Offer, OfferId, Period, Proposal, Record, Relayed, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -32,30 +32,15 @@ pub struct Write {
     pub authorship: Authorship,
     /// The write is stored in no other epoch or era, so a copy that is held up cannot undo a reset or a salvage.
     pub last_epoch: Option<Period>,
-    /// `None` while the write is still where it entered Pawl. A coordinator there ranks it by its own query.
-    pub stamp: Option<Stamp>,
-    /// It has been outbid under its stamp, so it goes on as a change.
-    pub was_outbid: bool,
-}
-
-/// What a write is given where it enters, in the library or at a node, before any copy of it is sent on.
-/// Nobody else changes it, so a copy that is held up cannot outrank what was written meanwhile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Stamp {
-    /// The same in every copy of this write, and in no other write.
-    pub nonce: u128,
-    /// A blind write's tag has it, and a change's is above it. It is 0 in a versioned write.
-    pub counter: u64,
-    /// The epoch and the counter rest on no floor. Unless the coordinator's query bears them out, nothing is
-    /// stored, and the outcome is the floor.
-    pub is_guess: bool,
+    /// `None` while the write is still at the node that read it from a Redis client.
+    pub relayed: Option<Relayed>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
     /// The current record, which may be a tombstone; `None` if there has never been one, or it has been forgotten.
     Read(Option<Record>),
-    /// The write took effect, now or before. `existed` is whether it saw a value there.
+    /// The write took effect, now or before. For a plain delete, `existed` is whether it removed a value.
     Written {
         existed: bool,
     },
@@ -66,9 +51,8 @@ pub enum Outcome {
     /// It includes every key written before the listing began, unless its tombstone has been forgotten.
     Listed(crate::Listing),
     Failed(Failure),
-    /// This copy stored nothing, since it is a wrong guess, or a delete that met its own tombstone. These are
-    /// the shard's epoch, and a tag that is at least that of every record which was complete when the copy arrived.
-    Floor(Period, Tag),
+    /// This copy of a relayed, versioned write stored nothing, since it does not name the shard's epoch.
+    Epoch(Period),
     /// A [`Command`] other than `Put` was carried out. Each says what it counts.
     Changed {
         count: u32,
@@ -81,6 +65,10 @@ pub enum Outcome {
         user: Option<String>,
     },
     Followed(Box<crate::Followed>),
+    /// A relayed plain write is ready to be stored, if its sender still waits for it.
+    Offer(Box<Offer>),
+    /// The end of an inquiry: the attempt that has taken effect, or `None` if none has or ever will.
+    Resolved(Option<Proposal>),
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
@@ -150,43 +138,32 @@ impl Write {
     /// As [`Write::new`].
     pub fn of(key: &[u8], version: u64, command: Command) -> Write {
         let (key, authorship) = (Key::new(key), Authorship::default());
-        Write {
-            key,
-            version,
-            command,
-            authorship,
-            last_epoch: None,
-            stamp: None,
-            was_outbid: false,
-        }
+        Write { key, version, command, authorship, last_epoch: None, relayed: None }
     }
 
-    /// A copy that names no epoch is stored in none. Its sender learns the floor, and risks no doubt.
-    pub fn only_seeks_floor(&self) -> bool {
-        self.stamp.is_some() && self.last_epoch.is_none()
+    /// A relayed, versioned write that names no epoch is stored in none. Its sender learns the epoch, and risks no doubt.
+    pub fn only_seeks_epoch(&self) -> bool {
+        self.version > 0 && self.relayed.is_some() && self.last_epoch.is_none()
     }
 
-    /// Whether it needs no promise. Any other write is a change.
+    pub fn accepts(&self) -> Option<OfferId> {
+        self.relayed.as_ref()?.accepts.as_deref().copied()
+    }
+
+    /// See [`Relayed::attempts`].
+    pub fn attempts(&self) -> &[Proposal] {
+        self.relayed.as_ref().map_or(&[], |relayed| &relayed.attempts)
+    }
+
+    /// Whether neither its effect nor its reply depends on what a plain register holds. Any other write is a change,
+    /// including a delete, because of its count.
     pub(crate) fn is_blind(&self) -> bool {
-        self.version == 0 && matches!(self.command, Command::Put(_)) && !self.was_outbid
+        self.version == 0 && matches!(self.command, Command::Put(Some(_)))
     }
 
-    /// Whether every copy of it makes the same record.
-    pub(crate) fn has_fixed_tag(&self) -> bool {
-        self.is_blind() && self.stamp.is_some()
-    }
-
-    /// Whether it takes effect at most once, however many copies of it are sent.
-    pub(crate) fn is_repeatable(&self) -> bool {
-        self.version > 0 || self.has_fixed_tag()
-    }
-
-    pub(crate) fn is_guess(&self) -> bool {
-        self.stamp.is_some_and(|stamp| stamp.is_guess)
-    }
-
-    pub(crate) fn counter(&self) -> Option<u64> {
-        self.stamp.map(|stamp| stamp.counter)
+    /// A versioned write needs none, since however late it comes it replaces only a lower version.
+    pub(crate) fn needs_an_offer(&self) -> bool {
+        self.version == 0 && self.relayed.is_some()
     }
 }
 

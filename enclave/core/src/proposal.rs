@@ -38,10 +38,14 @@ pub struct Limits {
     pub(crate) of_earlier_memberships: u64,
 }
 
-/// The part of a query that asks for a promise.
+/// The part of a query that asks for a promise, a reservation or both.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Prepare {
     pub proposal: Proposal,
+    /// The replica is to promise to store nothing below the proposal.
+    pub is_a_change: bool,
+    /// The replica is to tell later writes to outrank the proposal, which will be [offered](crate::offer).
+    pub reserves: bool,
     /// What this change has itself made complete, and in which epoch.
     pub limits: (Epoch, Limits),
     /// Its earlier attempts, lowest first.
@@ -55,6 +59,9 @@ pub struct Promised {
     pub counter: u64,
     /// The same, for the registers that it remembers no promise of.
     pub minimum: u64,
+    /// No proposal that it has reserved is higher. A write that begins now must outrank this, but unlike a promise
+    /// it stops none that is under way.
+    pub reserved: Proposal,
 }
 
 /// What has become of a [`Prepare`].

@@ -19,8 +19,6 @@ pub const MAX_VERSION: u64 = i64::MAX as u64;
 
 /// However far the host moves a clock, it leaves most of the counter's range unused.
 pub(crate) const HIGHEST_CLOCK: u64 = 1 << 62;
-/// Past this a counter rises only by one, so that no client can use up a register's counters.
-pub(crate) const HIGHEST_LEAP: u64 = 1 << 63;
 
 /// The ballot of one of the operator's vouches for a shard. No replica ever serves in epoch 0.
 pub type Epoch = u64;
@@ -73,8 +71,7 @@ pub struct Tag {
     /// Chosen by the client of a versioned write; 0 for a plain one.
     pub version: u64,
     pub counter: u64,
-    /// A number that is never drawn twice or, for a versioned write, a hash of the value. Either
-    /// way, a register's tag names exactly one record.
+    /// A number that is never drawn twice, so that a register's tag names exactly one record.
     pub writer: u128,
 }
 

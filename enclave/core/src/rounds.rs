@@ -59,6 +59,11 @@ impl Rounds {
         }
     }
 
+    /// The round of this key that began last, unless it has ended.
+    pub fn newest(&self, key: &Key) -> Option<Id> {
+        Some(self.of_keys.get(key)?.newest?.0)
+    }
+
     pub fn on_held(&mut self, key: &Key, id: Id) {
         self.of_keys.entry_ref(key).or_default().held = Some(id);
     }

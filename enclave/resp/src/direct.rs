@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Held, Key, MAX_HASH_BYTES,
-    MAX_KEY_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS,
-    Peeked, Period, ShardId, ShardMap, Tag, Write, WriteName,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Held, Key, MAX_ATTEMPTS,
+    MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, NodeId, Operation, Outcome,
+    PREFETCH_KEYS, Peeked, Period, ShardId, ShardMap, Tag, Write, WriteName,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -26,8 +26,8 @@ use crate::{Server, Topology, shard_of, slot};
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "5";
 
-/// Room for the largest write.
-const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (1 << 10);
+/// Room for the largest write, and its attempts.
+const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (3 << 10);
 /// With the largest hashes, this holds a connection to about 64 MB under way.
 const MAX_CALLS: usize = 4_096;
 /// A client has one at a time, unless it has given up on some. Each may take the replicas long.
@@ -283,6 +283,9 @@ impl Direct {
         }
         let is_listing = matches!(ask, Ask::Run(Operation::List { .. }));
         let has_room = self.has_room() && !(is_listing && self.listings >= MAX_LISTINGS);
+        // To shed an acceptance would waste its round, and to shed an inquiry would leave a write in doubt.
+        let is_under_way = matches!(&ask, Ask::Run(Operation::Write(it))
+            if it.accepts().is_some() || !it.attempts().is_empty());
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {
             Ask::Peek { ref key, .. } if !login.covers(key) => {
@@ -317,7 +320,7 @@ impl Direct {
                 refusal(Failure::Forbidden)
             }
             // It would be ranked only now, above whatever was written while it waited.
-            Ask::Run(Operation::Write(Write { stamp: None, .. })) if is_held_up => {
+            Ask::Run(Operation::Write(Write { relayed: None, .. })) if is_held_up => {
                 refusal(Failure::NoQuorum)
             }
             Ask::Run(Operation::Follow(_))
@@ -325,7 +328,9 @@ impl Direct {
             {
                 refusal(Failure::Overloaded)
             }
-            Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
+            Ask::Run(_) if !has_room || (!is_under_way && server.shed()) => {
+                refusal(Failure::Overloaded)
+            }
             Ask::Run(mut operation) => {
                 login.stamp(&mut operation);
                 let pending = match &mut operation {
@@ -501,9 +506,12 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
         Ask::Peek { key, .. } | Ask::Run(Operation::Read { key } | Operation::Inspect { key }) => {
             is_home(key)
         }
-        Ask::Run(Operation::Write(Write { key, version, command, .. }))
-        | Ask::Announce(Operation::Write(Write { key, version, command, .. })) => {
-            is_home(key) && *version <= MAX_VERSION && command.is_well_formed(*version)
+        Ask::Run(Operation::Write(write)) | Ask::Announce(Operation::Write(write)) => {
+            let most_attempts = if write.version == 0 { MAX_ATTEMPTS } else { 0 };
+            is_home(&write.key)
+                && write.version <= MAX_VERSION
+                && write.command.is_well_formed(write.version)
+                && write.attempts().len() <= most_attempts
         }
         Ask::Run(Operation::List { bucket }) => {
             *bucket < BUCKETS || *bucket == pawl_core::NO_BUCKET

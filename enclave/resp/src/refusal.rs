@@ -174,7 +174,9 @@ impl Refusal {
             | Outcome::Inspected { .. }
             | Outcome::Listed(_)
             | Outcome::Followed(_)
-            | Outcome::Floor(..) => None,
+            | Outcome::Epoch(_)
+            | Outcome::Offer(_)
+            | Outcome::Resolved(_) => None,
         }
     }
 

@@ -104,9 +104,18 @@ fn frames() -> Vec<Frame> {
     let [mut before, after] = [7, 8].map(manifest);
     before.nodes[6].retired = false;
     let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
+    let proposal = Proposal { counter: 5, writer: 6 };
+    let id = pawl_core::OfferId { proposal, slot: 7, place: 8 };
+    let offer = pawl_core::Offer {
+        id,
+        period: 4.into(),
+        count: 1,
+        old: Some([9].into()),
+        attempts: vec![proposal],
+    };
     let write = pawl_core::Write {
         last_epoch: Some(4.into()),
-        stamp: Some(pawl_core::Stamp { nonce: 6, counter: 5, is_guess: true }),
+        relayed: Some(pawl_core::Relayed { accepts: Some(Box::new(id)), attempts: vec![proposal] }),
         ..pawl_core::Write::new(&key(), 0, Some(&[6]))
     };
     let header = RecordHeader {
@@ -127,6 +136,8 @@ fn frames() -> Vec<Frame> {
             announced: Revision { process: 3, number: 4 },
         })),
         Frame::Changes(Box::new(changes())),
+        Frame::Delegated { number: 1, outcome: Box::new(Outcome::Offer(Box::new(offer))) },
+        Frame::Delegated { number: 1, outcome: Box::new(Outcome::Resolved(Some(proposal))) },
         Frame::AskKeys,
         Frame::Keys(Some(Box::new(pawl_trust::KeyReport {
             operator: pawl_trust::PublicKey([1; 32]),
@@ -200,8 +211,13 @@ fn messages() -> impl Iterator<Item = Message> {
 }
 
 fn requests() -> [Request; 8] {
-    let prepare =
-        Prepare { proposal: PROPOSAL, limits: (5, Limits::default()), attempts: vec![PROPOSAL] };
+    let prepare = Prepare {
+        proposal: PROPOSAL,
+        is_a_change: true,
+        reserves: false,
+        limits: (5, Limits::default()),
+        attempts: vec![PROPOSAL],
+    };
     let confirmation = Confirmation { tag: TAG, attempt: 7, decider: Some(8) };
     [
         Request::Read { key: key(), have: TAG },
@@ -250,7 +266,7 @@ fn answers() -> [Answer; 8] {
         Answer::Excerpt(Box::new(pawl_core::Excerpt { end: POSITION, keys: Some(vec![key()]) })),
         Answer::Keys { page: [key()].into_iter().collect(), more: true },
         Answer::AtRest(reading, 6),
-        Answer::Outbid(Promised { counter: 5, minimum: 6 }),
+        Answer::Outbid(Promised { counter: 5, minimum: 6, reserved: PROPOSAL }),
     ]
 }
 

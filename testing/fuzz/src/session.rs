@@ -183,7 +183,7 @@ impl Server for Node {
             _ if shard == 2 => Outcome::Failed(Failure::Overloaded),
             Operation::Read { .. } if shard == 1 => Outcome::Failed(Failure::Lost),
             Operation::Read { .. } => Outcome::Read(None),
-            Operation::Write(write) if write.only_seeks_floor() => Outcome::Floor(1.into(), pawl_core::Tag::NONE),
+            Operation::Write(write) if write.only_seeks_epoch() => Outcome::Epoch(1.into()),
             Operation::Write(write) if matches!(write.command, pawl_core::Command::Put(_)) => Outcome::Written { existed: true },
             Operation::Write(_) => Outcome::Changed { count: 1, old: None },
             Operation::Inspect { .. } => Outcome::Inspected { record: None, user: None },

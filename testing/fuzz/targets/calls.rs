@@ -3,22 +3,24 @@
 #![no_main]
 
 use borsh::BorshDeserialize;
-use pawl_core::{Ask, Call, Key, Operation, Stamp, Write};
+use pawl_core::{Ask, Call, Key, OfferId, Operation, Proposal, Relayed, Write};
 use pawl_fuzz::session::{self, Kind};
 use pawl_fuzz::{bytes, seed};
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let key = Key::new(b"a");
-    let stamp = Some(Stamp { nonce: 1, counter: 1, is_guess: true });
+    let proposal = Proposal { counter: 1, writer: 1 };
+    let accepts = Some(Box::new(OfferId { proposal, slot: 0, place: 0 }));
+    let (first, later) = (Some(Relayed::default()), Some(Relayed { accepts, attempts: vec![proposal] }));
     let last_epoch = Some(pawl_core::Period::FIRST);
     let asks = [
         Ask::Peek { key: key.clone(), wants_value: true },
         Ask::Run(Operation::Read { key: key.clone() }),
         Ask::Announce(Operation::write(&key, 1, None)),
         Ask::Epochs,
-        Ask::Run(Write { stamp, ..Write::new(&key, 0, None) }.into()),
-        Ask::Run(Write { stamp, last_epoch, ..Write::new(&key, 0, None) }.into()),
-        Ask::Run(Write { stamp, last_epoch, ..Write::new(&key, 1, Some(&[1])) }.into()),
+        Ask::Run(Write { relayed: first.clone(), ..Write::new(&key, 0, None) }.into()),
+        Ask::Run(Write { relayed: later, last_epoch, ..Write::new(&key, 0, None) }.into()),
+        Ask::Run(Write { relayed: first, last_epoch, ..Write::new(&key, 1, Some(&[1])) }.into()),
         Ask::Run(Operation::List { bucket: 0 }),
         Ask::Run(Operation::Follow(Box::new(pawl_fuzz::samples::follow()))),
     ];

@@ -24,14 +24,16 @@ fn with_packets_to_spare_a_read_is_one_round_trip_and_no_node_is_busy() {
     assert!(all.reads.p99() < MILLISECOND / 2);
 }
 
-/// A round trip takes 0.2 ms here, and a flush 1. Half of the writes are versioned, and a few of either
-/// kind wait for another's flush.
+/// A round trip takes 0.2 ms here, and a flush 1. A third of the writes are versioned. The rest take one more
+/// for their offers, and in a quiet shard two more for its limit. A few of either kind wait for another's flush.
 #[test]
-fn a_write_takes_four_round_trips_and_a_flush() {
+fn a_write_takes_four_or_five_round_trips_and_a_flush() {
     let run = play(Trial { packets: 0, load: 0.2, clients: 200, ..Trial::of(Case::Steady, 3) });
     let times = run.over(seconds(0..3)).writes.served;
-    let prompt = times.iter().filter(|&&time| time <= 4 * 200 + MILLISECOND).count();
-    assert!(3 * prompt > 2 * times.len(), "{prompt} of {}", times.len());
+    for (trips, ninths) in [(4, 2), (5, 5), (7, 7)] {
+        let prompt = times.iter().filter(|&&time| time <= trips * 200 + MILLISECOND).count();
+        assert!(9 * prompt > ninths * times.len(), "{prompt} of {} took {trips}", times.len());
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
@@ -222,7 +222,6 @@ impl Driver {
                 Poll::Ready(count) => room -= count,
             }
             let is_refused = self.is_refused_everywhere();
-            self.core.on_clock(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros);
             for Request { shard, operation, made_at, reply } in self.requests.drain(..) {
                 if is_refused {
                     reply.send(Outcome::Failed(Failure::Forbidden)).ok();

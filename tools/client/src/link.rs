@@ -159,7 +159,7 @@ impl Calls for Links {
         if link.output.is_empty() || link.output.len() > MAX_UNSENT_BYTES {
             self.unflushed.push(to);
         }
-        if matches!(&call.ask, Ask::Run(Operation::Write(write)) if !write.only_seeks_floor()) {
+        if matches!(&call.ask, Ask::Run(Operation::Write(write)) if !write.only_seeks_epoch()) {
             link.writes.insert(call.id);
             if let Some(unsent) = &mut link.unsent_writes {
                 unsent.push(call.id);

@@ -44,7 +44,11 @@ impl Meter {
             Outcome::Written { .. } | Outcome::Changed { .. } => {
                 return self.write_durations.observe(took.as_micros() as u64);
             }
-            Outcome::Listed(_) | Outcome::Followed(_) | Outcome::Floor(..) => return,
+            Outcome::Listed(_)
+            | Outcome::Followed(_)
+            | Outcome::Epoch(_)
+            | Outcome::Offer(_)
+            | Outcome::Resolved(_) => return,
             Outcome::Stale { .. } => &self.stale,
             Outcome::Failed(failure) => match failure {
                 Failure::NoQuorum | Failure::Withdrawn => &self.no_quorum,

@@ -7,6 +7,7 @@ mod finish;
 mod follow;
 mod list;
 mod listings;
+mod offering;
 mod preparing;
 mod query;
 mod read;
@@ -95,10 +96,10 @@ pub struct ReadCounts {
 
 #[derive(Clone, Hash)]
 struct Task {
-    /// `None` if nobody waits for it, as for an abandoned write or an announced one.
+    /// `None` if nobody waits for it, as for a write that is abandoned, announced or on offer.
     ticket: Option<Ticket>,
     /// The requests that share its round, in the order in which they came.
-    riders: Vec<Ticket>,
+    riders: Vec<Option<Ticket>>,
     shard: ShardId,
     /// Its deadline counts from then.
     started: Micros,
@@ -139,7 +140,7 @@ impl Coordinator {
 
     /// Begins an operation. Exactly one outcome will follow under `ticket`.
     ///
-    /// `now` should be close to the Unix time, which orders abandoned plain writes sensibly.
+    /// `now` should be close to the Unix time, since writes are outbid less often if the nodes agree on it.
     pub fn submit(
         &mut self,
         ticket: Ticket,
@@ -148,6 +149,10 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
+        if matches!(&operation, Operation::Write(it) if self.take_acceptance(ticket, it, now, out))
+        {
+            return;
+        }
         if let Operation::List { bucket } = operation {
             if !self.listings.push(shard, ticket, bucket, now) {
                 self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
@@ -285,7 +290,10 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        let Some(outcome) = outcome else { return self.wake_for(slot) };
+        let Some(outcome) = outcome else {
+            self.send_offers(slot);
+            return self.wake_for(slot);
+        };
         let shard = self.tasks[slot].shard;
         if matches!(outcome, Outcome::Listed(_)) {
             self.listings.on_answered(shard, now);
@@ -381,9 +389,8 @@ impl Coordinator {
             .map(|(slot, _)| slot)
             .collect();
         for slot in due {
-            // The rounds ahead of a held one may be stuck where a new one would not be.
             if matches!(self.tasks[slot].work, Work::Held(..)) {
-                self.release(slot, now, out);
+                self.on_hold_expired(slot, now, out);
                 continue;
             }
             if matches!(self.tasks[slot].work, Work::Prepared(..)) {

@@ -4,8 +4,8 @@ use super::round::{Context, EpochCheck, Reply};
 use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
-    Answer, Descent, Epoch, Era, Membership, NodeId, Period, Promise, Promised, Record, Request,
-    RoundId, Tag,
+    Answer, Descent, Epoch, Era, Membership, NodeId, Period, Promise, Promised, Proposal, Record,
+    Request, RoundId, Tag,
 };
 
 #[derive(Clone, Hash)]
@@ -53,7 +53,9 @@ impl Query {
         seen: Seen,
         context: &mut Context,
     ) -> Query {
-        let (round, presumed, awaited) = (context.new_round(), presume(context), Voters::default());
+        let reserves = matches!(&request, Request::Query { prepare: Some(it), .. } if it.reserves);
+        let (round, presumed, awaited) =
+            (context.new_round(), presume(reserves, context), Voters::default());
         let mut query = Query { request, highest_version, round, seen, presumed, awaited };
         query.send(|query, node| !query.presumed.contains(node), context);
         query.set_retry(context);
@@ -116,6 +118,7 @@ impl Query {
         }
         seen.promised.counter = seen.promised.counter.max(newest.promised.counter);
         seen.promised.minimum = seen.promised.minimum.max(newest.promised.minimum);
+        seen.promised.reserved = seen.promised.reserved.max(newest.promised.reserved);
         let is_bare = |record: &Option<Record>| record.as_ref().is_some_and(Record::is_bare);
         seen.bare.retain(|&(node, _)| node != from);
         seen.bare.extend(is_bare(&newest.record).then_some((from, newest.tag)));
@@ -172,9 +175,24 @@ impl Seen {
         Period { epoch: self.epoch, era: self.era }
     }
 
-    /// What a plain write must outrank.
-    pub fn floor(&self) -> Tag {
-        Tag { counter: self.newest.counter.max(self.promised.counter), ..self.newest }
+    /// The counter that a record of this version must pass. Those of an earlier epoch do not count, so a counter
+    /// that a wrong clock has put far ahead spreads no further than its own epoch.
+    pub fn highest_counter(&self, version: u64) -> u64 {
+        let rival = Some(self.newest).filter(|it| it.version == version).unwrap_or(Tag::NONE);
+        Proposal::of(rival, self.epoch)
+            .max(self.promised.reserved)
+            .counter
+            .max(self.promised.counter)
+    }
+
+    /// What a plain write must outrank, once a read quorum has told: every record that was complete when the query
+    /// began, and every offer that had been made. `None` if a versioned record hides those.
+    pub fn floor(&self, membership: &Membership) -> Option<Tag> {
+        let is_known =
+            self.newest.version == 0 && membership.is_read_quorum(|node| self.told.contains(node));
+        is_known.then(|| {
+            Proposal::of(self.newest, self.epoch).max(self.promised.reserved).tag(self.epoch, 0)
+        })
     }
 
     /// Whether the register has lately had any. A blind write would hide from them what had become of their attempts.
@@ -187,14 +205,27 @@ impl Seen {
     }
 }
 
+/// Whether every later query meets one of these replicas. A query counts no notary's reply.
+pub(super) fn holds_a_reservation(membership: &Membership, has: impl Fn(NodeId) -> bool) -> bool {
+    membership.is_write_quorum(|node| has(node) || membership.is_notary(node))
+}
+
 /// The members that a write need not ask: those that are ready, but for a read quorum of replicas.
 /// That is the one which this node's reads use, so that the query shares their packets.
-fn presume(context: &Context) -> Voters {
+/// A query that `reserves` needs a write quorum of replicas.
+fn presume(reserves: bool, context: &Context) -> Voters {
     let Context { shard, membership, now, .. } = *context;
     let choice = &context.shared.choice;
     let mut ranked = choice.rank(shard, membership, context.shared.node, now);
     ranked.retain(|node| membership.is_replica(*node));
-    let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
+    let needed = if reserves {
+        let suffice =
+            |&count: &usize| holds_a_reservation(membership, |it| ranked[..count].contains(&it));
+        (0..ranked.len()).find(suffice).map(|count| ranked[..count].into())
+    } else {
+        membership.complete_read_quorum(|_| false, &ranked)
+    };
+    let needed = needed.unwrap_or(ranked);
     let is_spared = |&node: &NodeId| !needed.contains(&node) && choice.is_ready(shard, node, now);
     membership.members().iter().copied().filter(is_spared).collect()
 }

@@ -4,6 +4,7 @@
 //! back, and has sent nothing. Reads all get that round's answer. Writes are applied in turn, and
 //! stored as one record.
 
+use super::offering::offer_timeout;
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
 use crate::rounds::Place;
@@ -21,7 +22,13 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         let (key, kind) = (operation.key().cloned(), usize::from(operation.is_write()));
-        match key.as_ref().map_or(Place::Begin, |key| self.rounds[kind].place(key)) {
+        // A round follows one list of attempts, and an inquiry brings its own.
+        let is_inquiry = matches!(&operation, Operation::Write(it) if !it.attempts().is_empty());
+        match key
+            .as_ref()
+            .filter(|_| !is_inquiry)
+            .map_or(Place::Begin, |key| self.rounds[kind].place(key))
+        {
             Place::Join(slot) if self.tasks[slot as usize].can_take(shard, &operation, came_at) => {
                 if operation.is_write() {
                     self.admission.on_ended(shard);
@@ -46,6 +53,23 @@ impl Coordinator {
         }
     }
 
+    /// The rounds ahead of a held one may be stuck where a new one would not be. But if each round began before the
+    /// last one's offer could be accepted, a distant client would never write a hot register.
+    pub(super) fn on_hold_expired(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
+        let (task, settings) = (&self.tasks[slot], &self.settings);
+        let key = task.work.key().filter(|_| task.work.is_write());
+        let ahead = key.and_then(|key| self.rounds[usize::from(true)].newest(&key));
+        let ahead = ahead.and_then(|slot| self.tasks[slot as usize].work.writing());
+        if ahead.is_some_and(|it| it.is_worth_waiting_for(settings, now))
+            && now.abs_diff(task.started) < offer_timeout(settings)
+        {
+            let Task { shard, retry, .. } = &mut self.tasks[slot];
+            self.shared.context(settings, slot, *shard, retry, now, out).retry_in(SLOW_ROUND);
+        } else {
+            self.release(slot, now, out);
+        }
+    }
+
     /// Begins a round that has been held.
     pub(super) fn release(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
         let task = &mut self.tasks[slot];
@@ -66,7 +90,7 @@ impl Coordinator {
         outcome: &Outcome,
     ) -> Option<usize> {
         for (&ticket, place) in task.riders.iter().zip(1..) {
-            self.conclude(Some(ticket), task.shard, task.work.outcome_of(place, outcome.clone()));
+            self.conclude(ticket, task.shard, task.work.outcome_of(place, outcome.clone()));
         }
         let (rounds, had_begun) = (
             &mut self.rounds[usize::from(task.work.is_write())],
@@ -82,34 +106,28 @@ impl Coordinator {
 }
 
 impl Task {
-    /// A round has one deadline, so those that share it must have come at about the same time.
+    /// A round has one deadline, so one that a pause of this node has kept for long takes no more.
     fn can_take(&self, shard: ShardId, new: &Operation, came_at: Micros) -> bool {
-        let Work::Held(held, riders) = &self.work else { return false };
+        let Work::Held(held, _) = &self.work else { return false };
         self.shard == shard
-            && came_at.abs_diff(self.started) <= BRIEF_WAIT / 2
+            && (came_at.abs_diff(self.started) <= BRIEF_WAIT / 2
+                || came_at.abs_diff(self.retry.at) <= SLOW_ROUND)
             && match (held, new) {
-                (Operation::Write(held), Operation::Write(new)) => {
-                    // Another copy of a blind rider may be stored later, so its counter must be the lower.
-                    let mut all = [held].into_iter().chain(riders);
-                    let is_tied =
-                        new.has_fixed_tag() && all.any(|it| it.counter() == new.counter());
-                    kind_of(held) == kind_of(new) && held.last_epoch == new.last_epoch && !is_tied
-                }
+                (Operation::Write(held), Operation::Write(new)) => kind_of(held) == kind_of(new),
                 _ => !new.is_write(),
             }
     }
 
     fn take(&mut self, ticket: Ticket, new: Operation, came_at: Micros) {
         self.started = self.started.min(came_at);
-        self.riders.push(ticket);
+        self.riders.push(Some(ticket));
         if let (Work::Held(_, riders), Operation::Write(write)) = (&mut self.work, new) {
             riders.push(write);
         }
     }
 }
 
-/// Only writes of one kind share a round. A guess must be held against the query, so it cannot ride on a
-/// write that is not.
+/// Only writes of one kind share a round. Its highest version is the one promised, so none may be of another epoch.
 fn kind_of(write: &Write) -> impl Eq {
-    (write.version > 0, write.only_seeks_floor(), write.has_fixed_tag().then(|| write.is_guess()))
+    (write.version > 0).then(|| (write.only_seeks_epoch(), write.last_epoch))
 }

@@ -2,6 +2,7 @@
 //!
 //! A blind write needs only the newest tag. A [change](crate::proposal) needs the record, and promises with it.
 //! Whoever is outbid pauses and goes on as a change, even a reader that was only finishing another's record.
+//! A relayed plain write also reserves its proposal, and [offers](crate::offer) it to its sender before each store.
 
 use std::hint::black_box;
 
@@ -9,36 +10,42 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::{Batch, Each, Effect};
 use super::finish::{Finish, Finished};
-use super::query::{Query, Seen};
+use super::offering::Offering;
+use super::query::{Query, Seen, holds_a_reservation};
 use super::round::{Context, Reply};
-use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
+use crate::record::HIGHEST_CLOCK;
 use crate::timing::{GRANULE, INTERVAL};
 use crate::{
-    Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Outcome, Parent,
-    Prepare, Proposal, Record, Request, RoundId, Value, Write,
+    Content, Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Offer,
+    OfferId, Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag,
+    Value, Write,
 };
 
 #[derive(Clone, Hash)]
 pub(super) struct Writing {
     key: Key,
     batch: Batch,
-    /// The clock ranks a write that has no stamp above an earlier one that was abandoned. It is read as the
+    /// The clock ranks a blind write above an earlier one that was abandoned. It is read as the
     /// write begins, so that a pause of this node cannot raise it.
     began: Micros,
     /// Of the record that it means to store.
     version: u64,
-    /// `None` while it is blind, or only finishes another's record.
+    /// False while it is blind, or only finishes another's record.
+    is_a_change: bool,
+    /// `None` unless it is a change or is to be offered.
     proposal: Option<Proposal>,
     proposed_at: Micros,
     /// A counter that its next proposal must pass.
     above: u64,
+    /// As its first query found it. What later ones find above this has overlapped its writes.
+    floor: Option<Tag>,
     losses: u32,
     limits: (Epoch, Limits),
     /// Once it has sent a record, it goes on in no other.
     epoch: Option<Epoch>,
     /// Another's record that it has tried to finish. What it completes is at least this.
     helped: Option<Record>,
-    /// Its records that have left this node, lowest first, and what each would mean.
+    /// Its records that have left this node, or those that an inquiry names, lowest first, and what each would mean.
     attempts: Each<(Proposal, Effect)>,
     stage: Stage,
 }
@@ -47,6 +54,7 @@ pub(super) struct Writing {
 enum Stage {
     Querying(Query),
     RaisingLimit(Finish),
+    Offering(Offering),
     /// With the outcomes to give once the record is complete.
     Finishing(Finish, Each<Outcome>),
     /// With what is left of the pause after the timer that is set.
@@ -62,6 +70,8 @@ enum Step {
     RaiseLimit,
     /// Query again with a higher proposal, for this version.
     Propose(u64),
+    /// The same for a blind write, which stays one.
+    Reserve,
     Pause,
     /// Finish the newest record as it is.
     Help(Record, Each<Outcome>),
@@ -70,12 +80,23 @@ enum Step {
 
 impl Writing {
     pub fn begin(first: Write, others: Vec<Write>, context: &mut Context) -> Writing {
-        let key = first.key.clone();
-        let mut writing = Writing::new(key, Batch::new([first].into_iter().chain(others)), context);
-        if writing.batch.writes().all(|it| it.is_blind() || it.only_seeks_floor()) {
-            writing.query(context);
-        } else {
+        let (key, mut attempts) = (first.key.clone(), first.attempts().to_vec());
+        let epoch = first.last_epoch.filter(|_| !attempts.is_empty()).map(|it| it.epoch);
+        attempts.sort_unstable();
+        let attempts = Each::from_iter(attempts.into_iter().map(|attempt| {
+            let outcomes = [Outcome::Resolved(Some(attempt))].into();
+            (attempt, Effect { outcomes, shown: Each::new() })
+        }));
+        let batch = Batch::new([first].into_iter().chain(others));
+        let mut writing = Writing { epoch, attempts, ..Writing::new(key, batch, context) };
+        if !(writing.attempts.is_empty()
+            && writing.batch.writes().all(|it| it.is_blind() || it.only_seeks_epoch()))
+        {
             writing.propose(context);
+        } else if writing.reserves() {
+            writing.bid(context);
+        } else {
+            writing.query(context);
         }
         writing
     }
@@ -106,9 +127,11 @@ impl Writing {
             version: batch.version(),
             batch,
             began: context.now,
+            is_a_change: false,
             proposal: None,
             proposed_at: context.now,
             above: 0,
+            floor: None,
             losses: 0,
             limits: Default::default(),
             epoch: None,
@@ -137,7 +160,7 @@ impl Writing {
         match &self.stage {
             Stage::Querying(query) => query.awaits(round),
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.awaits(round),
-            Stage::Pausing(_) | Stage::Ended(_) => false,
+            Stage::Offering(_) | Stage::Pausing(_) | Stage::Ended(_) => false,
         }
     }
 
@@ -163,12 +186,46 @@ impl Writing {
 
     /// Whether a client's value has left this node.
     pub fn may_take_effect(&self) -> bool {
-        !self.attempts.is_empty()
+        self.attempts.iter().any(|(_, effect)| !effect.shown.is_empty())
+    }
+
+    /// Whether it is a plain change that has yet to store, so that the register's next round would outbid it.
+    pub fn is_worth_waiting_for(&self, settings: &Settings, now: Micros) -> bool {
+        match &self.stage {
+            _ if self.version > 0 || !self.is_a_change => false,
+            Stage::Offering(offering) => !offering.is_overdue(settings, now),
+            _ => !self.is_finishing(),
+        }
+    }
+
+    /// Those that have not been accepted. `slot` is its task's.
+    pub fn offers(&self, slot: usize) -> Each<Offer> {
+        let Stage::Offering(offering) = &self.stage else { return Each::new() };
+        let offer = |&place: &usize| offering.offer(slot, place, self.attempts_of(place).collect());
+        offering.awaited.iter().map(offer).collect()
+    }
+
+    /// False unless that offer is open, and was made to this write.
+    pub fn on_accepted(&mut self, id: OfferId, write: &Write, context: &mut Context) -> bool {
+        let Stage::Offering(offering) = &mut self.stage else { return false };
+        let is_same = self.batch.at(id.place as usize).is_some_and(|it| {
+            (&it.key, &it.command, it.authorship.password)
+                == (&write.key, &write.command, write.authorship.password)
+        });
+        let is_open = is_same && id.proposal == offering.proposal();
+        let Some(index) =
+            offering.awaited.binary_search(&(id.place as usize)).ok().filter(|_| is_open)
+        else {
+            return false;
+        };
+        offering.awaited.remove(index);
+        self.store_once_accepted(context);
+        true
     }
 
     /// What becomes of the write that came at this place, now that the round has had this `end`.
     pub fn outcome_of(&self, place: usize, end: &Outcome) -> Outcome {
-        let has_left = self.attempts.iter().any(|(_, effect)| effect.shown.contains(&place));
+        let has_left = self.attempts_of(place).next().is_some();
         match (&self.stage, end) {
             (Stage::Ended(outcomes), _) => outcomes[place].clone(),
             (_, &Outcome::Failed(failure)) if !has_left => {
@@ -218,7 +275,7 @@ impl Writing {
             }
             (Finished::Complete(_, limits), _) => {
                 self.limits = limits;
-                self.propose(context);
+                self.bid(context);
             }
         }
         None
@@ -230,7 +287,7 @@ impl Writing {
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => {
                 finish.begin_again(context)
             }
-            Stage::Pausing(_) | Stage::Ended(_) => {}
+            Stage::Offering(_) | Stage::Pausing(_) | Stage::Ended(_) => {}
         }
     }
 
@@ -241,6 +298,14 @@ impl Writing {
                 self.pause(context)
             }
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.retry(context),
+            // An offer that holds up no other write stays open until the deadline.
+            Stage::Offering(offering) => {
+                let has_others = self.batch.writes().count() > offering.awaited.len();
+                if has_others && offering.is_overdue(context.settings, context.now) {
+                    self.batch.drop_places(&offering.awaited);
+                    self.bid(context);
+                }
+            }
             Stage::Pausing(0) => self.propose(context),
             &mut Stage::Pausing(left) => self.pause_for(left, context),
             Stage::Ended(_) => {}
@@ -251,13 +316,22 @@ impl Writing {
         if let Stage::Querying(query) = &self.stage { Some(query) } else { None }
     }
 
+    fn reserves(&self) -> bool {
+        self.version == 0
+            && self.batch.writes().any(|it| it.needs_an_offer() && it.attempts().is_empty())
+    }
+
+    fn attempts_of(&self, place: usize) -> impl Iterator<Item = Proposal> {
+        self.attempts.iter().filter(move |(_, effect)| effect.shown.contains(&place)).map(|it| it.0)
+    }
+
     /// Does what the replies to its query so far call for.
     fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
+        self.floor = self.floor.or(self.querying()?.seen.floor(context.membership));
         let step = self.decide(self.querying()?, context);
         let Stage::Querying(query) = &mut self.stage else { unreachable!("it has just decided") };
-        let Seen { epoch, newest, promised, .. } = query.seen;
-        let rival = if newest.version == self.version { newest.counter } else { 0 };
-        self.above = self.above.max(promised.counter).max(rival);
+        let period @ Period { epoch, .. } = query.seen.period();
+        self.above = self.above.max(query.seen.highest_counter(self.version));
         match step {
             Step::Wait => query.ask_more(context),
             Step::Answer(outcomes) => {
@@ -273,27 +347,48 @@ impl Writing {
                 self.version = version;
                 self.propose(context);
             }
+            Step::Reserve => self.bid(context),
             Step::Pause => self.pause(context),
             Step::Help(record, outcomes) => self.help(epoch, record, outcomes, context),
             Step::Store(record, parent, effect) => {
-                let limits = self.proposal.map(|_| self.next_limits(context));
-                let outcomes = effect.outcomes.clone();
-                if !effect.shown.is_empty() {
-                    self.attempts.push((Proposal::of(record.tag(), epoch), effect));
-                }
-                let finish =
-                    Finish::begin(epoch, record, parent, limits.unwrap_or_default(), context);
-                (self.epoch, self.stage) = (Some(epoch), Stage::Finishing(finish, outcomes));
+                let needs_an_offer =
+                    |&place: &usize| self.batch.at(place).is_some_and(Write::needs_an_offer);
+                let awaited = effect.shown.iter().copied().filter(needs_an_offer).collect();
+                let made_at = context.now;
+                self.stage =
+                    Stage::Offering(Offering { period, record, parent, effect, made_at, awaited });
+                self.store_once_accepted(context);
             }
         }
         None
+    }
+
+    /// No write's own record leaves this node in any other way.
+    fn store_once_accepted(&mut self, context: &mut Context) {
+        match std::mem::replace(&mut self.stage, Stage::Pausing(0)) {
+            Stage::Offering(offering) if offering.awaited.is_empty() => {
+                let (proposal, epoch) = (offering.proposal(), offering.period.epoch);
+                let Offering { record, parent, effect, .. } = offering;
+                let limits = self.proposal.map(|_| self.next_limits(context)).unwrap_or_default();
+                let outcomes = effect.outcomes.clone();
+                if !effect.shown.is_empty() {
+                    self.attempts.push((proposal, effect));
+                }
+                let finish = Finish::begin(epoch, record, parent, limits, context);
+                (self.epoch, self.stage) = (Some(epoch), Stage::Finishing(finish, outcomes));
+            }
+            waiting => {
+                self.stage = waiting;
+                context.retry_in(INTERVAL);
+            }
+        }
     }
 
     fn decide(&self, query: &Query, context: &mut Context) -> Step {
         let (membership, seen) = (context.membership, &query.seen);
         if self.epoch.is_some_and(|epoch| epoch != seen.epoch) {
             return Step::Fail(Failure::NoQuorum);
-        } else if seen.is_overtaken && self.version == 0 && self.batch.is_unconditional() {
+        } else if seen.is_overtaken && self.version == 0 && self.batch.is_blind() {
             // If nobody saw it, it can be ordered just before the first version.
             return Step::Answer(self.attempts[0].1.outcomes.clone());
         } else if !membership.is_read_quorum(|node| seen.told.contains(node)) {
@@ -305,8 +400,7 @@ impl Writing {
                 self.if_in_doubt(seen.is_overtaken, query, context)
             };
         }
-        let fixed = self.batch.fixed_proposal(context.settings).filter(|_| self.proposal.is_none());
-        let refusals = self.batch.refusals(seen, fixed);
+        let refusals = self.batch.refusals(seen);
         if self.epoch.is_none() && refusals.iter().all(Option::is_some) {
             return Step::Answer(refusals.into_iter().flatten().collect());
         }
@@ -340,31 +434,38 @@ impl Writing {
         // An attempt above the newest record could still take effect, so it must be buried under another.
         let is_outranked =
             |(attempt, _): &(Proposal, _)| attempt.tag(seen.epoch, self.version) <= seen.newest;
-        let needs_no_record = authorship.is_none() && self.attempts.iter().all(is_outranked);
+        // So must a write that was given up before this one began, whose store may still be on its way. Otherwise a
+        // `SET NX` could take a lock after the `DELIFEQ` that found nothing to release.
+        let is_acknowledged =
+            |it: &Outcome| matches!(it, Outcome::Written { .. } | Outcome::Changed { .. });
+        let must_bury = self.version == 0
+            && Some(Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0)) < self.floor
+            && effect.outcomes.iter().any(is_acknowledged);
+        let needs_no_record =
+            authorship.is_none() && !must_bury && self.attempts.iter().all(is_outranked);
         if needs_no_record && seen.is_settled {
             return Step::Answer(effect.outcomes);
         }
         let authorship = authorship.or(seen.record.as_ref().map(Record::authorship));
-        let step =
-            match (self.choose_proposal(contents.version, fixed, seen, context), &seen.record) {
-                (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
-                    let tag = proposal.tag(seen.epoch, contents.version);
-                    let record = contents.to_record(&self.key, tag, authorship.unwrap_or_default());
-                    Step::Store(record, parent, effect)
-                }
-                // The client may act on the answer, so the record that it rests on must be complete.
-                (_, Some(record)) if needs_no_record && self.epoch.is_none() => {
-                    Step::Help(record.clone(), effect.outcomes)
-                }
-                (choice, _) => return choice.err().unwrap_or(Step::Wait),
-            };
+        let step = match (self.choose_proposal(contents.version, seen, context), &seen.record) {
+            (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
+                let tag = proposal.tag(seen.epoch, contents.version);
+                let record = contents.to_record(&self.key, tag, authorship.unwrap_or_default());
+                Step::Store(record, parent, effect)
+            }
+            // The client may act on the answer, so the record that it rests on must be complete.
+            (_, Some(record)) if needs_no_record && self.epoch.is_none() => {
+                Step::Help(record.clone(), effect.outcomes)
+            }
+            (choice, _) => return choice.err().unwrap_or(Step::Wait),
+        };
         once_members_are_ready(step, query, membership)
     }
 
     /// For when the replies do not show what has become of its attempts. That is not final while the record
     /// that hides them is still on its way to the members.
     fn if_in_doubt(&self, is_final: bool, query: &Query, context: &Context) -> Step {
-        match (self.may_take_effect(), is_final) {
+        match (!self.attempts.is_empty(), is_final) {
             (true, true) if query.has_heard_all(context.membership) => {
                 Step::Fail(Failure::Uncertain)
             }
@@ -381,7 +482,7 @@ impl Writing {
             Descent::Apart => None,
             Descent::From(proposal) => self.attempts.iter().find(|it| it.0 == proposal),
             // If nobody saw it, it can be ordered just before that blind write.
-            Descent::Overwritten if self.batch.is_unconditional() => self.attempts.first(),
+            Descent::Overwritten if self.batch.is_blind() => self.attempts.first(),
             Descent::Overwritten | Descent::Unknown => return Err(()),
         };
         Ok(attempt.map(|(_, effect)| effect.outcomes.clone()))
@@ -392,27 +493,33 @@ impl Writing {
     fn choose_proposal(
         &self,
         version: u64,
-        fixed: Option<Proposal>,
         seen: &Seen,
         context: &mut Context,
     ) -> Result<(Proposal, Parent), Step> {
+        if !self.is_a_change && seen.has_changes() {
+            return Err(Step::Propose(version));
+        }
         let Some(proposal) = self.proposal else {
-            if fixed.is_none() && seen.has_changes() {
-                return Err(Step::Propose(version));
-            }
-            // A record that outranks a stamp was not complete when its write began.
-            let counter = (seen.floor().counter + 1).max(self.began.min(HIGHEST_CLOCK));
-            let drawn = || Proposal { counter, writer: context.shared.unique.draw() };
-            return Ok((fixed.unwrap_or_else(drawn), Parent::None));
+            let counter = (seen.highest_counter(0) + 1).max(self.began.min(HIGHEST_CLOCK));
+            return Ok((Proposal { counter, writer: context.shared.unique.draw() }, Parent::None));
         };
+        let tag = proposal.tag(seen.epoch, version);
         if version != self.version {
-            Err(if self.may_take_effect() { Step::Wait } else { Step::Propose(version) })
+            Err(if self.attempts.is_empty() { Step::Propose(version) } else { Step::Wait })
+        } else if !self.is_a_change && (seen.is_outbid || Some(tag) <= self.floor) {
+            Err(Step::Reserve)
         } else if let Some(step) = self.lack_of_promises(seen) {
             Err(step)
-        } else if proposal.tag(seen.epoch, version) <= seen.newest {
+        } else if self.is_a_change && (tag <= seen.newest || Some(tag) <= self.floor) {
             Err(Step::Propose(version))
-        } else {
+        } else if self.reserves()
+            && !holds_a_reservation(context.membership, |it| seen.told.contains(it))
+        {
+            Err(Step::Wait)
+        } else if self.is_a_change {
             Ok((proposal, Parent::Record(Proposal::of(seen.newest, seen.epoch))))
+        } else {
+            Ok((proposal, Parent::None))
         }
     }
 
@@ -426,14 +533,24 @@ impl Writing {
         }
     }
 
-    /// A change that has lost bids ahead of the clock by more than its age, so that newer ones give way to it.
+    /// Goes on as a change.
     fn propose(&mut self, context: &mut Context) {
+        self.is_a_change = true;
+        self.bid(context);
+    }
+
+    /// A change that has lost bids ahead of the clock by more than its age, so that newer ones give way to it.
+    fn bid(&mut self, context: &mut Context) {
         let age = if self.losses > 0 { context.now.abs_diff(self.began) } else { 0 };
         let clock = context.now.min(HIGHEST_CLOCK) + age.min(context.settings.deadline / 4) * 2;
-        let stamp = self.batch.writes().filter_map(Write::counter).max().unwrap_or(0);
-        self.above = self.above.max(context.minimum(self.version)).max(stamp.min(HIGHEST_LEAP));
+        self.above = self.above.max(context.minimum(self.version));
         self.above = clock.max(self.above + 1 + u64::from(self.losses));
-        self.proposal = Some(Proposal::for_a_change(self.above, context.shared.unique.draw()));
+        let (counter, writer) = (self.above, context.shared.unique.draw());
+        self.proposal = Some(if self.is_a_change {
+            Proposal::for_a_change(counter, writer)
+        } else {
+            Proposal { counter, writer }
+        });
         self.proposed_at = context.now;
         self.query(context);
     }
@@ -441,12 +558,13 @@ impl Writing {
     fn query(&mut self, context: &mut Context) {
         let prepare = self.proposal.map(|proposal| {
             let attempts = self.attempts.iter().map(|attempt| attempt.0).collect();
-            Box::new(Prepare { proposal, limits: self.limits, attempts })
+            let (is_a_change, reserves) = (self.is_a_change, self.reserves());
+            Box::new(Prepare { proposal, is_a_change, reserves, limits: self.limits, attempts })
         });
         let (key, size_bytes) = (self.key.clone(), self.batch.size_bytes());
         let request = Request::Query { key, version: self.version, size_bytes, prepare };
         // A higher version does not show whether an attempt took effect before it.
-        let highest_version = if self.may_take_effect() { self.version } else { u64::MAX };
+        let highest_version = if self.attempts.is_empty() { u64::MAX } else { self.version };
         let seen = Seen::new(self.epoch.unwrap_or(0), self.helped.clone());
         self.stage = Stage::Querying(Query::begin(request, highest_version, seen, context));
     }
@@ -496,7 +614,11 @@ impl Writing {
 /// uncertain write.
 fn once_members_are_ready(step: Step, query: &Query, membership: &Membership) -> Step {
     let held_bytes = query.seen.record.as_ref().map(Record::size_bytes);
-    let grows = matches!(&step, Step::Store(record, ..) if Some(record.size_bytes()) > held_bytes);
+    // A plain tombstone is soon forgotten, and a full cluster must still answer a delete of a key that it lacks.
+    let lasts =
+        |record: &Record| record.tag().version > 0 || record.content() != Content::Tombstone;
+    let grows =
+        matches!(&step, Step::Store(it, ..) if lasts(it) && Some(it.size_bytes()) > held_bytes);
     let has_room = |node| !(grows && query.seen.without_room.contains(node));
     if !membership.is_write_quorum(has_room) {
         Step::Fail(Failure::OutOfMemory)

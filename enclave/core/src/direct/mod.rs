@@ -23,13 +23,13 @@ pub use self::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
 use self::dials::Dials;
 use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
-use crate::rank::Ranks;
+use crate::known_epochs::KnownEpochs;
 use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL, Peers};
 use crate::voters::Voters;
 use crate::{
     Advice, Breadth, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period, ShardId,
-    ShardMap, Tag, Ticket, Write,
+    ShardMap, Ticket,
 };
 
 const MAX_TASKS: usize = 1 << 16;
@@ -52,7 +52,7 @@ pub struct DirectClient {
     pub deadline: Micros,
     nodes: Nodes,
     dials: Dials,
-    ranks: Ranks,
+    epochs: KnownEpochs,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
     /// For reads, and for writes. A shard that cannot write may still read, so neither waits behind the other.
@@ -134,7 +134,7 @@ struct Context<'a> {
     shard: ShardId,
     membership: &'a Membership,
     nodes: &'a mut Nodes,
-    ranks: &'a mut Ranks,
+    epochs: &'a mut KnownEpochs,
     last_epoch: Option<Period>,
     deadline: Micros,
     budgets: &'a mut [Budget; 2],
@@ -157,7 +157,7 @@ impl DirectClient {
             deadline: crate::DEADLINE,
             dials: Dials::new(nodes.draw_below(u64::MAX)),
             nodes,
-            ranks: Ranks::new(u128::from(entropy) << 64),
+            epochs: KnownEpochs::default(),
             budgets: Default::default(),
             rate: Default::default(),
             counts: DirectCounts::default(),
@@ -191,11 +191,6 @@ impl DirectClient {
     /// No other node will be dialled. To be called before the first welcome.
     pub fn pin(&mut self, node: NodeId) {
         self.dials.pin(node);
-    }
-
-    /// To be called before writes are submitted. The time ranks them above writes that others abandoned.
-    pub fn on_clock(&mut self, unix_time: Micros) {
-        self.ranks.on_clock(unix_time);
     }
 
     /// Begins an operation. Exactly one outcome will follow under `ticket`.
@@ -232,7 +227,7 @@ impl DirectClient {
             self.count_request(now);
         }
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
-        let mut task = Task::new(id, ticket, shard, operation, &mut self.ranks, self.deadline, now);
+        let mut task = Task::new(id, ticket, shard, operation, self.deadline, now);
         if let (Place::Hold, Some(key)) = (place, task.read_key()) {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
@@ -395,12 +390,12 @@ impl DirectClient {
 
     /// The shards whose epoch has gone back since the last call. Take these before the new ones.
     pub fn take_fallen_epochs(&mut self) -> impl Iterator<Item = (ShardId, Period)> {
-        self.ranks.fallen.drain()
+        self.epochs.fallen.drain()
     }
 
     /// The shards that have been seen in a new epoch since the last call.
     pub fn take_new_epochs(&mut self) -> impl Iterator<Item = (ShardId, Period)> {
-        self.ranks.risen.drain()
+        self.epochs.risen.drain()
     }
 
     pub fn counts(&self) -> DirectCounts {
@@ -552,7 +547,7 @@ impl DirectClient {
             shard,
             membership,
             nodes,
-            ranks: &mut self.ranks,
+            epochs: &mut self.epochs,
             last_epoch: task.last_epoch,
             deadline: self.deadline,
             budgets,
@@ -587,14 +582,14 @@ impl DirectClient {
 }
 
 impl Context<'_> {
-    /// Whether a write that was ranked now would name a later epoch than its caller allows.
+    /// Whether a write that left now would name a later epoch than its caller allows.
     fn is_outdated(&self) -> bool {
-        self.ranks.is_past(self.shard, self.last_epoch)
+        self.epochs.is_past(self.shard, self.last_epoch)
     }
 
-    /// See [`Ranks::rank`].
-    fn rank(&mut self, write: &mut Write, epoch: Period, floor: Tag) -> bool {
-        self.ranks.rank(self.shard, write, self.last_epoch, epoch, floor)
+    /// See [`KnownEpochs::admit`].
+    fn admit(&mut self, epoch: Period) -> Option<Period> {
+        self.epochs.admit(self.shard, self.last_epoch, epoch)
     }
 
     fn call(&mut self, node: NodeId, ask: Ask) {

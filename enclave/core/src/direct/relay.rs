@@ -1,14 +1,16 @@
 //! An operation that a node coordinates for the client, and when it may be sent to another.
 //!
-//! A read, a listing or a put may be sent any number of times, but a put is refused cleanly only if every copy
-//! was. The copies of a plain write are one record, so its [rank](crate::rank) changes only when all have been refused.
-//! A change without a version has one copy. If a write's peek found no quorum, its first copies only seek the floor.
+//! A read, a listing or a versioned write may be sent any number of times, but the write is refused cleanly only if
+//! every copy was. If its peek found no quorum, its first copies only seek the epoch.
+//! A plain write stores nothing until the client accepts an [offer](crate::offer). If that node then fails, another is
+//! asked what became of the offer, and the write begins again only if it can never take effect.
 
 use super::nodes::Fault;
 use super::{Ask, Context, Hedged};
+use crate::offer::Accepted;
 use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL, TARGET};
 use crate::voters::Voters;
-use crate::{Command, Failure, Micros, NodeId, Operation, Outcome, Record, Write};
+use crate::{Command, Failure, Micros, NodeId, Offer, Operation, Outcome, Record, Write};
 
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
@@ -18,10 +20,15 @@ pub(super) struct Relay {
     operation: Operation,
     /// The nodes that have a copy and have not replied.
     awaited: Voters,
-    /// The nodes that owe a floor. They are awaited only until the write leaves. Even then they are
-    /// given no copy, since their reply would be taken for its outcome.
-    finding: Voters,
-    /// The write itself has been sent.
+    /// The nodes whose copies are older than the one that may store. Their replies are ignored, and until then they
+    /// are given no other copy, since the reply would be taken for its outcome.
+    superseded: Voters,
+    accepted: Accepted,
+    /// The node whose offer was accepted last, until it replies.
+    offerer: Option<NodeId>,
+    /// Its time has run out, so no reply may lead to another copy.
+    pub is_over: bool,
+    /// A versioned write has been sent with its epoch.
     has_left: bool,
     copies: u32,
     /// The node that was first given a listing, until it replies. It ends that itself unless pages are coming.
@@ -40,7 +47,10 @@ impl Relay {
         let mut relay = Relay {
             operation,
             awaited: Voters::default(),
-            finding: Voters::default(),
+            superseded: Voters::default(),
+            accepted: Accepted::default(),
+            offerer: None,
+            is_over: false,
             has_left: false,
             copies: 0,
             lister: None,
@@ -54,50 +64,45 @@ impl Relay {
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
-        self.awaited.contains(node) || self.finding.contains(node)
+        self.awaited.contains(node) || self.superseded.contains(node)
     }
 
     /// `outcome` is `None` if the node's connection has failed.
     pub fn on_reply(&mut self, from: NodeId, outcome: Option<Outcome>, context: &mut Context) {
         if !self.awaited.contains(from) {
-            return self.finding.remove(from);
+            return self.superseded.remove(from);
         }
         self.awaited.remove(from);
         self.lister.take_if(|node| *node == from);
-        let was_finding = self.finding.contains(from);
-        self.finding.remove(from);
-        match outcome.filter(|outcome| self.may_end_in(outcome, was_finding)) {
-            // Another copy may have been read and replaced. With a new rank it would take effect twice.
-            Some(Outcome::Floor(..)) if self.may_have_written() => {
-                self.verdict.get_or_insert(Outcome::Failed(Failure::NoQuorum));
-                self.due_at = None;
+        let was_acceptance = self.offerer.take_if(|node| *node == from).is_some();
+        let mut outcome = outcome.filter(|outcome| self.may_end_in(outcome));
+        if let Operation::Write(write) = &self.operation {
+            outcome = outcome.map(|it| self.accepted.on_outcome(write, it, was_acceptance));
+        }
+        match outcome {
+            // It was sent because a peek found its version to be the next, which holds only in that epoch.
+            Some(Outcome::Epoch(_)) if self.has_left => {}
+            Some(step @ (Outcome::Epoch(_) | Outcome::Offer(_) | Outcome::Resolved(_))) => {
+                self.verdict = None;
+                if self.is_over || self.go_on(from, step, context).is_none() {
+                    (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
+                }
                 return;
             }
-            Some(Outcome::Floor(epoch, floor)) => {
-                self.verdict = None;
-                let Operation::Write(write) = &mut self.operation else {
-                    unreachable!("it is a write")
-                };
-                if !context.rank(write, epoch, floor) {
-                    (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
-                    return;
-                }
-                return self.send_copy(Some(from), context);
+            // Every replica has answered an inquiry, and none could tell.
+            Some(doubt @ Outcome::Failed(Failure::Uncertain))
+                if !(was_acceptance || self.accepted.is_empty()) =>
+            {
+                (self.verdict, self.due_at) = (Some(doubt), None);
+                return;
             }
-            None if was_finding => {}
+            None if self.operation.is_write() && !self.has_left => {}
             None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
             Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
             Some(Outcome::Failed(Failure::Overloaded)) if self.lister.is_some() => return,
             // It may have asked members that the shard has left long ago.
             Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
             Some(outcome) => {
-                if let (
-                    Outcome::Written { .. } | Outcome::Changed { .. },
-                    Operation::Write(write),
-                ) = (&outcome, &self.operation)
-                {
-                    context.ranks.on_written(context.shard, write);
-                }
                 self.verdict
                     .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
                 self.verdict.get_or_insert(outcome);
@@ -123,25 +128,18 @@ impl Relay {
             // Another copy would still be out at the end, and make a clean refusal uncertain.
             self.due_at = None;
         } else if self.awaited.is_empty()
-            || (self.may_repeat()
-                && !self.would_hedge_in_vain(context)
+            || (!self.would_hedge_in_vain(context)
                 && context.may_hedge(Hedged::Relay, &self.awaited))
         {
             self.send_copy(None, context);
         } else {
             // A hedge is free if those that are late are dead, which shows once another has answered.
             // Plain writes wait for that as a peek does, or they would add to a crowd's stall.
-            if !self.is_a_plain_write_out() || time_left <= DEADLINE / 2 + 2 * INTERVAL {
+            if !self.is_a_plain_write() || time_left <= DEADLINE / 2 + 2 * INTERVAL {
                 let other = choose_coordinator(&self.awaited, context);
                 self.awaited.iter().chain(other).for_each(|node| context.sound(node));
             }
             self.due_at = Some(context.now.saturating_add(INTERVAL));
-        }
-    }
-
-    pub fn on_uncertain(&self, context: &mut Context) {
-        if let Operation::Write(write) = &self.operation {
-            context.ranks.on_uncertain(write);
         }
     }
 
@@ -162,7 +160,7 @@ impl Relay {
         let is_known = match &self.verdict {
             Some(verdict) if self.is_final(verdict) => true,
             Some(_) => self.awaited.is_empty(),
-            None => self.awaited.is_empty() && (self.due_at.is_none() || !self.may_repeat()),
+            None => self.awaited.is_empty() && self.due_at.is_none(),
         };
         is_known.then(|| self.give_up())
     }
@@ -176,6 +174,29 @@ impl Relay {
         }
     }
 
+    /// Sends `node` the copy that its reply calls for, unless the write may not be made in that epoch.
+    fn go_on(&mut self, node: NodeId, reply: Outcome, context: &mut Context) -> Option<()> {
+        let Operation::Write(write) = &mut self.operation else { unreachable!("it is a write") };
+        if let Outcome::Offer(offer) = reply {
+            let period = context.admit(offer.period)?;
+            let acceptance = self.accepted.accept(write, Offer { period, ..*offer })?;
+            self.supersede_copies();
+            self.offerer = Some(node);
+            self.send(node, acceptance.into(), context);
+        } else {
+            if let Outcome::Epoch(epoch) = reply {
+                write.last_epoch = Some(context.admit(epoch)?);
+            }
+            self.send_copy(Some(node), context);
+        }
+        Some(())
+    }
+
+    fn supersede_copies(&mut self) {
+        self.superseded = self.taken();
+        (self.awaited, self.copies, self.is_in_doubt) = Default::default();
+    }
+
     /// Whether no other copy can make this untrue. A version has one winner, but a higher version does not
     /// show who that was.
     fn is_final(&self, verdict: &Outcome) -> bool {
@@ -184,14 +205,19 @@ impl Relay {
     }
 
     /// The caller is never given an outcome of the wrong kind, whatever comes from the network.
-    fn may_end_in(&self, outcome: &Outcome, was_finding: bool) -> bool {
+    fn may_end_in(&self, outcome: &Outcome) -> bool {
         match (&self.operation, outcome) {
-            _ if was_finding => matches!(outcome, Outcome::Floor(..) | Outcome::Failed(_)),
+            (Operation::Write(write), _) if write.only_seeks_epoch() => {
+                matches!(outcome, Outcome::Epoch(_) | Outcome::Failed(_))
+            }
             (Operation::Read { .. }, Outcome::Read(record))
             | (Operation::Inspect { .. }, Outcome::Inspected { record, .. }) => {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
-            (Operation::Write(write), Outcome::Floor(..)) => write.is_guess() || write.version == 0,
+            (Operation::Write(write), Outcome::Epoch(_)) => write.version > 0,
+            (Operation::Write(write), Outcome::Offer(_) | Outcome::Resolved(_)) => {
+                write.version == 0
+            }
             (Operation::Write(write), Outcome::Written { .. } | Outcome::Changed { .. }) => {
                 matches!(write.command, Command::Put(_))
                     == matches!(outcome, Outcome::Written { .. })
@@ -205,72 +231,76 @@ impl Relay {
     }
 
     /// A dead node would never answer its copy, which would make a clean refusal by the others uncertain.
-    /// And a second copy of a plain write keeps the first from being ranked anew, so it only replaces dead ones.
+    /// And a second copy of a plain write would outbid the first, so it only replaces dead ones.
     fn would_hedge_in_vain(&self, context: &Context) -> bool {
         let seems_dead = |node| context.nodes.seems_dead(node, context.now);
         let would_raise_doubt = || {
             !self.is_in_doubt && choose_coordinator(&self.taken(), context).is_some_and(seems_dead)
         };
-        self.has_left
-            && !self.awaited.iter().all(seems_dead)
-            && (self.is_a_plain_write_out() || would_raise_doubt())
+        !self.awaited.iter().all(seems_dead)
+            && (self.is_a_plain_write() || (self.has_left && would_raise_doubt()))
     }
 
-    /// A second copy of any other command would be applied to what the first had made.
-    fn may_repeat(&self) -> bool {
-        !self.has_left
-            || matches!(&self.operation, Operation::Write(write) if write.is_repeatable())
-    }
-
-    fn is_a_plain_write_out(&self) -> bool {
-        self.has_left && matches!(self.operation, Operation::Write(Write { version: 0, .. }))
+    fn is_a_plain_write(&self) -> bool {
+        matches!(self.operation, Operation::Write(Write { version: 0, .. }))
     }
 
     fn taken(&self) -> Voters {
-        self.awaited.iter().chain(self.finding.iter()).collect()
+        self.awaited.iter().chain(self.superseded.iter()).collect()
     }
 
     /// Whether this is a write of which some copies have ended, and all of those in a clean refusal.
     fn is_being_refused(&self) -> bool {
         self.operation.is_write()
             && !self.is_in_doubt
+            && self.accepted.is_empty()
             && self.copies as usize > self.awaited.iter().count()
     }
 
     /// Whether some copy of a write has not been refused cleanly.
     fn may_have_written(&self) -> bool {
-        self.has_left && (self.is_in_doubt || !self.awaited.is_empty())
+        !self.accepted.is_empty()
+            || (self.has_left && (self.is_in_doubt || !self.awaited.is_empty()))
     }
 
-    /// A copy is late after an interval, which is long enough for a flush, and three round trips.
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
-        let mut wait = TARGET;
         let is_listing = matches!(self.operation, Operation::List { .. });
         let mut taken = self.taken();
         if is_listing {
             context.nodes.full_of_listings().for_each(|node| taken.insert(node));
         }
-        if let Some(node) = to.or_else(|| choose_coordinator(&taken, context)) {
-            let copy = self.operation.clone();
-            if is_listing {
-                context.nodes.on_listing(node, context.id);
-                self.lister = self.lister.or(Some(node).filter(|_| self.copies == 0));
-            } else if matches!(&copy, Operation::Write(write) if write.only_seeks_floor()) {
-                self.finding.insert(node);
-            } else if copy.is_write() && !std::mem::replace(&mut self.has_left, true) {
-                (self.awaited, self.copies, self.is_in_doubt) = Default::default();
-            }
-            let patience = INTERVAL
-                + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
-            // Copies of a distant write that were all under way would outbid each other.
-            let for_distance = context.deadline.saturating_sub(DEADLINE) / 2;
-            let for_distance = if copy.is_write() { for_distance } else { for_distance / 3 };
-            wait = (patience << self.awaited.iter().count().min(3)) + for_distance;
-            wait += 2 * context.nodes.pace(context.now);
-            self.awaited.insert(node);
-            self.copies += 1;
-            context.call(node, Ask::Run(copy));
+        let Some(node) = to.or_else(|| choose_coordinator(&taken, context)) else {
+            self.due_at = Some(context.now.saturating_add(TARGET));
+            return;
+        };
+        let copy = match &self.operation {
+            Operation::Write(write) => self.accepted.copy_of(write).into(),
+            operation => operation.clone(),
+        };
+        let may_store =
+            matches!(&copy, Operation::Write(it) if it.version > 0 && !it.only_seeks_epoch());
+        if is_listing {
+            context.nodes.on_listing(node, context.id);
+            self.lister = self.lister.or(Some(node).filter(|_| self.copies == 0));
+        } else if may_store && !std::mem::replace(&mut self.has_left, true) {
+            self.supersede_copies();
         }
+        self.send(node, copy, context);
+    }
+
+    /// A copy is late after an interval, which is long enough for a flush, and three round trips.
+    fn send(&mut self, node: NodeId, copy: Operation, context: &mut Context) {
+        let patience = INTERVAL
+            + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
+        // Copies of a distant write that were all under way would outbid each other.
+        let for_distance = context.deadline.saturating_sub(DEADLINE) / 2;
+        let for_distance = if copy.is_write() { for_distance } else { for_distance / 3 };
+        let wait = (patience << self.awaited.iter().count().min(3))
+            + for_distance
+            + 2 * context.nodes.pace(context.now);
+        self.awaited.insert(node);
+        self.copies += 1;
+        context.call(node, Ask::Run(copy));
         self.due_at = Some(context.now.saturating_add(wait));
     }
 }

@@ -12,12 +12,11 @@ use super::nodes::Way;
 use super::peek::Peek;
 use super::relay::{Relay, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
-use crate::rank::Ranks;
 use crate::timing::{DEAD_CONNECTION, DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{
-    Contents, Failure, Key, Micros, NodeId, Operation, Outcome, Period, ShardId, Ticket, Verdict,
-    Write,
+    Contents, Failure, Key, Micros, NodeId, Operation, Outcome, Period, Relayed, ShardId, Ticket,
+    Verdict, Write,
 };
 
 /// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
@@ -49,7 +48,7 @@ pub(super) struct Task {
     /// When to look whether the node that has its listing is still alive.
     watch_at: Micros,
     operation: Operation,
-    /// The caller's limit: a write may be ranked only in this epoch, or in another of its era.
+    /// The caller's limit: a write may be stored only in this epoch, or in another of its era.
     pub last_epoch: Option<Period>,
     /// A node has said that the client's user may not write.
     is_read_only: bool,
@@ -63,12 +62,14 @@ impl Task {
         ticket: Ticket,
         shard: ShardId,
         mut operation: Operation,
-        ranks: &mut Ranks,
         deadline: Micros,
         now: Micros,
     ) -> Task {
         let last_epoch = match &mut operation {
-            Operation::Write(write) => ranks.stamp(write),
+            Operation::Write(write) => {
+                write.relayed = Some(Relayed::default());
+                write.last_epoch.take()
+            }
             _ => None,
         };
         let is_plain_write = matches!(operation, Operation::Write(Write { version: 0, .. }));
@@ -132,16 +133,10 @@ impl Task {
             }
             (Operation::Write(write), _) => {
                 let coordinator = choose_coordinator(&Voters::default(), context);
-                let latest = context.ranks.latest(self.shard);
-                let may_guess = |node| {
-                    context.nodes.is_vouched_for(node, context.now)
-                        && self.last_epoch.is_none_or(|last| last.matches(latest))
-                };
-                if write.version == 0 && coordinator.is_some_and(may_guess) {
-                    let mut guess = write.clone();
-                    let named = self.last_epoch.filter(|last| last.era != 0).unwrap_or(latest);
-                    context.ranks.guess(&mut guess, named);
-                    self.relay = Some(Box::new(Relay::begin(guess.into(), coordinator, context)));
+                let is_vouched_for = |node| context.nodes.is_vouched_for(node, context.now);
+                if write.version == 0 && coordinator.is_some_and(is_vouched_for) {
+                    let relay = Relay::begin(self.operation.clone(), coordinator, context);
+                    self.relay = Some(Box::new(relay));
                     return None;
                 }
                 if let Some(node) = coordinator.filter(|_| write.version > 0) {
@@ -161,19 +156,17 @@ impl Task {
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
         self.is_read_only |= matches!(&reply, CallReply::Peeked(Some(it)) if it.is_read_only);
         if let CallReply::Peeked(Some(peeked)) = &reply {
-            context.ranks.on_epoch(self.shard, peeked.epoch);
+            context.epochs.on_epoch(self.shard, peeked.epoch);
         }
         let is_over = self.is_over(context.now);
         match (reply, &mut self.peek, &mut self.relay) {
-            // After a pause, replies come ahead of the tick. The write must not be ranked so late.
-            (CallReply::Ran(Outcome::Floor(..)), _, Some(relay)) if is_over => {
-                relay.on_reply(from, Some(Outcome::Failed(Failure::NoQuorum)), context)
-            }
             (CallReply::Peeked(peeked), Some(peek), _) => peek.on_reply(from, peeked, context),
             (CallReply::FollowUp(peeked), Some(peek), _) => {
                 peek.on_reply(from, Some(peeked), context)
             }
             (CallReply::Ran(outcome), _, Some(relay)) => {
+                // After a pause, replies come ahead of the tick. By then the caller may have given up.
+                relay.is_over = is_over;
                 relay.on_reply(from, Some(outcome), context)
             }
             _ => {}
@@ -253,13 +246,14 @@ impl Task {
             context.counts.relayed += u64::from(is_read);
             let peek = self.peek.take_if(|_| !is_read);
             // Only a quorum shows that the epoch is current.
-            let found =
-                peek.and_then(|it| Some((it.period(), it.readings.floor(context.membership)?)));
+            let found = peek.filter(|it| it.readings.floor(context.membership).is_some());
             let mut operation = self.operation.clone();
-            if let (Some((epoch, floor)), Operation::Write(write)) = (found, &mut operation)
-                && !context.rank(write, epoch, floor)
-            {
-                return Some(Outcome::Failed(Failure::NoQuorum));
+            if let (Some(peek), Operation::Write(write)) = (found, &mut operation) {
+                let Some(epoch) = context.admit(peek.period()) else {
+                    return Some(Outcome::Failed(Failure::NoQuorum));
+                };
+                // A plain write takes its epoch from an offer.
+                write.last_epoch = (write.version > 0).then_some(epoch);
             }
             self.relay = Some(Box::new(Relay::begin(operation, None, context)));
             context.relayed.extend(self.relayed_read().cloned());
@@ -276,11 +270,7 @@ impl Task {
             self.watch_at = self.watch_at.min(context.now.saturating_add(patience));
         }
         let is_over = self.is_over(context.now) && patience == 0;
-        let outcome = outcome.or_else(|| is_over.then(give_up));
-        if let (Some(Outcome::Failed(Failure::Uncertain)), Some(relay)) = (&outcome, &self.relay) {
-            relay.on_uncertain(context);
-        }
-        outcome
+        outcome.or_else(|| is_over.then(give_up))
     }
 
     /// Listings and watches take long by nature, so their age shows no queue.

@@ -2,7 +2,8 @@
 //!
 //! It has a read quorum of replicas promise to store no plain record up to some counter, and then copies them.
 //! It then holds every such record that can ever be complete, or a higher one. Nobody waits for a member
-//! that is away. Any counter would be safe, so the clock only decides when, and how far.
+//! that is away. Any counter would be safe, and it takes that of a tombstone which it saw a period ago.
+//! A counter itself shows no age, since a recovery or a wrong clock puts counters ahead.
 
 use super::Context;
 use super::pull::Arrival;
@@ -10,7 +11,7 @@ use super::serving::Serving;
 use super::witnesses::Witnesses;
 use crate::record::HIGHEST_CLOCK;
 use crate::timing::is_due;
-use crate::{Content, Limits, Log, Micros, NodeId, Record, Report, ShardId, Tag};
+use crate::{Content, Limits, Log, Micros, NodeId, Proposal, Record, Report, ShardId, Tag};
 
 /// So many failed transfers put an attempt off until the next period.
 const MOST_FAILURES: u32 = 4;
@@ -26,6 +27,10 @@ pub(super) struct Collector {
     scanned: Option<(Micros, Tag)>,
     /// The counters of the tombstones that this scan may raise the horizon for.
     due_below: u64,
+    /// When the last period's first scan began, and a counter above the tombstones that it found.
+    noted: (Micros, u64),
+    /// The scan under way is its period's first.
+    is_noting: bool,
     stage: Stage,
 }
 
@@ -128,13 +133,13 @@ impl Serving {
         if !collector.has_tombstones || collector.scanned == scan || is_behind {
             return Stage::Idle;
         }
-        let minimum = self.promises.plain_minimum();
-        collector.due_below = match collector.scanned {
-            Some((began, _)) if began == period_began => 0,
-            // Some clock has put all of the shard's counters ahead of this one, so they show no age.
-            _ if minimum > now + period => minimum.saturating_add(period),
-            _ => period_began.saturating_sub(period),
-        };
+        collector.is_noting = collector.scanned.is_none_or(|(began, _)| began != period_began);
+        collector.due_below = 0;
+        if collector.is_noting {
+            // A horizon above a young tombstone would outbid the writes that are under way.
+            let (noted_at, above) = std::mem::replace(&mut collector.noted, (now, 0));
+            collector.due_below = if now.abs_diff(noted_at) >= period / 2 { above } else { 0 };
+        }
         (collector.scanned, collector.has_tombstones) = (scan, false);
         Stage::Scanning(0, None)
     }
@@ -148,8 +153,13 @@ impl Serving {
                 forgotten.push(register.newest());
             } else if tag.version == 0 {
                 self.collector.has_tombstones = true;
-                let is_due = register.is_settled() && tag.counter < self.collector.due_below;
-                due = due.max(is_due.then_some(tag.counter));
+                // Any horizon of this epoch is above a tombstone of an earlier one.
+                let counter = Proposal::of(tag, self.epoch()).counter;
+                if self.collector.is_noting {
+                    self.collector.noted.1 = self.collector.noted.1.max(counter + 1);
+                }
+                let is_due = register.is_settled() && counter < self.collector.due_below;
+                due = due.max(is_due.then_some(counter));
             }
         }
         for tombstone in forgotten {

@@ -28,6 +28,8 @@ pub(super) struct Promises {
     complete_limits: Limits,
     /// For plain records, and for versioned ones.
     minimums: [Proposal; 2],
+    /// The highest reservation that it has forgotten.
+    reserved: Proposal,
     /// Below this counter, versioned records may be complete that no entry here or at another replica shows.
     forgotten: u64,
     /// Above the counter of every versioned record that it has taken.
@@ -48,6 +50,7 @@ type Entries = IndexMap<(Key, u64), Entry, DefaultHashBuilder>;
 #[derive(Clone, Hash)]
 struct Entry {
     promised: Proposal,
+    reserved: Proposal,
     /// The records that it has been sent, in rising order.
     trail: SmallVec<[Sent; 1]>,
     /// So many of them came before it was last among the older entries.
@@ -78,15 +81,13 @@ impl Promises {
         self.on_new_membership();
         let limit = |version| Proposal { counter: self.limits.of(version), writer: 0 };
         self.minimums = [0, 1].map(|version| self.minimum(version).max(limit(version)));
+        self.reserved = self.reserved.max(limit(0));
         for (&(_, version), entry) in self.recent.iter_mut().chain(&mut self.older) {
             entry.promised = entry.promised.max(limit(version));
+            entry.reserved = entry.reserved.max(limit(0));
             entry.forgotten = entry.forgotten.max(forgotten);
             entry.trail.iter_mut().for_each(|sent| sent.is_accepted = false);
         }
-    }
-
-    pub fn plain_minimum(&self) -> u64 {
-        self.minimum(0).counter
     }
 
     pub fn may_promise_plain(&self, counter: u64) -> bool {
@@ -117,14 +118,16 @@ impl Promises {
     }
 
     pub fn promised(&self, key: &[u8], version: u64) -> Promised {
-        let minimum = self.minimum(version).counter;
-        let counter = self.get(key, version).map_or(minimum, |entry| entry.promised.counter);
-        Promised { counter, minimum }
+        let (entry, minimum) = (self.get(key, version), self.minimum(version).counter);
+        let counter = entry.map_or(minimum, |entry| entry.promised.counter);
+        let reserved = (version == 0).then(|| entry.map_or(self.reserved, |entry| entry.reserved));
+        Promised { counter, minimum, reserved: reserved.unwrap_or_default() }
     }
 
     /// `newest` is the tag that the reply will give.
     pub fn prepare(&mut self, key: &[u8], version: u64, prepare: &Prepare, newest: Tag) -> Promise {
-        let &Prepare { proposal, limits: (epoch, limits), ref attempts } = prepare;
+        let &Prepare { proposal, is_a_change, reserves, limits: (epoch, limits), ref attempts } =
+            prepare;
         self.on_complete(epoch, limits);
         let (limit, newest) = (self.complete_limits.of(version), Proposal::of(newest, self.epoch));
         let entry = self.entry(key, version);
@@ -133,7 +136,12 @@ impl Promises {
         } else if proposal.counter >= limit {
             Promise::OverLimit
         } else {
-            entry.promised = proposal;
+            if is_a_change {
+                entry.promised = proposal;
+            }
+            if reserves {
+                entry.reserved = entry.reserved.max(proposal);
+            }
             Promise::Given(entry.descent(newest, attempts))
         }
     }
@@ -187,6 +195,7 @@ impl Promises {
         let mut forgotten = std::mem::take(&mut self.older);
         for ((_, version), entry) in forgotten.drain(..) {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
+            self.reserved = self.reserved.max(entry.reserved);
             let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
             self.forgotten = self.forgotten.max(above);
         }
@@ -218,8 +227,16 @@ impl Promises {
         if self.recent.len() >= MAX_RECENT {
             self.forget_older();
         }
-        let (promised, forgotten) = (self.minimum(version), self.forgotten);
-        let new = || Entry { promised, trail: SmallVec::new(), aged: 0, accepted: None, forgotten };
+        let (promised, reserved, forgotten) =
+            (self.minimum(version), self.reserved, self.forgotten);
+        let new = || Entry {
+            promised,
+            reserved,
+            trail: SmallVec::new(),
+            aged: 0,
+            accepted: None,
+            forgotten,
+        };
         let entry = self.recent.entry((Key::new(key), version));
         entry.or_insert_with_key(|name| {
             self.older.swap_remove(name).map_or_else(new, Entry::renewed)
@@ -268,7 +285,7 @@ impl Entry {
 /// For the model checker, which must tell states apart.
 impl Hash for Promises {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.limits, self.complete_limits, self.minimums).hash(state);
+        (self.limits, self.complete_limits, self.minimums, self.reserved).hash(state);
         for entries in [&self.recent, &self.older] {
             entries.iter().collect::<std::collections::BTreeMap<_, _>>().hash(state);
         }

@@ -24,8 +24,8 @@ impl Replica {
             return None;
         }
         // Whoever finishes a record and is outbid stores its value again under a new tag, and may do so many times.
-        let unsettled = serving.table().get(record.key()).filter(|it| !it.is_settled());
-        if unsettled.is_some_and(|it| is_same_write(&it.newest(), record)) {
+        // So does a write that changes nothing.
+        if serving.table().get(record.key()).is_some_and(|it| is_same_write(&it.newest(), record)) {
             return None;
         }
         if from != self.me.node && self.membership.contains(from) {

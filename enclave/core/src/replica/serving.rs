@@ -19,8 +19,8 @@ use crate::unique::Unique;
 use crate::watch::feed::Feed;
 use crate::{
     Answer, Content, Digest, Entry, Epoch, Era, Exposure, Held, Lack, Limits, Log,
-    MembershipNumber, Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Reading, Record,
-    Refusal, Report, Request, RoundId, ShardId, Tag,
+    MembershipNumber, Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Promised, Reading,
+    Record, Refusal, Report, Request, RoundId, ShardId, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -341,7 +341,8 @@ impl Serving {
         let register = self.table.get(key);
         let mut is_settled = register.is_none_or(|it| it.is_settled());
         let grows = register.is_none_or(|it| size_bytes > it.size_bytes());
-        let is_needed = |tag: Tag| tag.version >= version.max(prepare.is_none().into());
+        let is_blind = prepare.is_none_or(|it| !it.is_a_change);
+        let is_needed = |tag: Tag| tag.version >= version.max(is_blind.into());
         let absent = (self.table.horizon(), Content::Tombstone);
         let mut newest = Some(register.map_or(absent, |it| (it.newest_tag(), it.content())));
         let mut record = register.filter(|it| is_needed(it.newest_tag())).map(|it| it.newest());
@@ -354,6 +355,8 @@ impl Serving {
             newest = accepted.map(|it| (it.tag(), it.content()));
         }
         let tag = newest.map_or(Tag::NONE, |(tag, _)| tag);
+        // A write need not outrank its own reservation.
+        let reserved = self.promises.promised(key, version).reserved;
         let promise = prepare.map(|prepare| self.promises.prepare(key, version, prepare, tag));
         Newest {
             tag,
@@ -363,7 +366,7 @@ impl Serving {
             record,
             era: self.era,
             promise: promise.unwrap_or_default(),
-            promised: self.promises.promised(key, version),
+            promised: Promised { reserved, ..self.promises.promised(key, version) },
         }
     }
 

@@ -8,6 +8,7 @@ mod limits;
 mod listings;
 mod moves;
 mod notaries;
+mod offers;
 mod reads;
 mod sharing;
 mod writes;
@@ -16,8 +17,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Descent, Epoch, Exposure, Key, Membership, Message, Micros, Newest,
-    NodeId, Operation, Outcome, Promise, Reading, Record, Refusal, Request, RoundId, Settings,
-    Stamp, Tag, Write,
+    NodeId, Operation, Outcome, Promise, Reading, Record, Refusal, Relayed, Request, RoundId,
+    Settings, Tag, Write,
 };
 
 const MILLISECOND: Micros = 1_000;
@@ -104,12 +105,6 @@ fn read() -> Operation {
 
 fn write() -> Operation {
     Operation::write(b"key", 0, Some(&[1; 10]))
-}
-
-/// A plain write as the library sends it.
-fn ranked(value: &str, epoch: Epoch, counter: u64, is_guess: bool) -> Operation {
-    let (last_epoch, stamp) = (Some(epoch.into()), Some(Stamp { nonce: 1, counter, is_guess }));
-    Write { last_epoch, stamp, ..Write::new(b"key", 0, Some(value.as_bytes())) }.into()
 }
 
 /// Requests of different keys never share a round.

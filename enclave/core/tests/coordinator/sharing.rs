@@ -9,13 +9,13 @@ const REPLACED: Outcome = Outcome::Written { existed: true };
 
 impl Rig {
     /// Keeps the requests that are unanswered.
-    fn add(&mut self, ticket: Ticket, operation: Operation) {
+    pub fn add(&mut self, ticket: Ticket, operation: Operation) {
         self.coordinator.submit(ticket, 1, operation, self.now, &mut self.out);
         self.collect();
     }
 
     /// In the order of their tickets.
-    fn sorted_outcomes(&mut self) -> Vec<Outcome> {
+    pub fn sorted_outcomes(&mut self) -> Vec<Outcome> {
         let mut outcomes = Vec::new();
         self.coordinator.take_outcomes(&mut outcomes);
         outcomes.sort_by_key(|(ticket, _)| *ticket);
@@ -37,7 +37,7 @@ impl Rig {
     }
 
     /// Plays replicas whose newest version is `found` until nothing is asked. Gives the records stored.
-    fn serve_writes(&mut self, found: u64) -> Vec<Record> {
+    pub fn serve_writes(&mut self, found: u64) -> Vec<Record> {
         let mut stored = Vec::new();
         while !self.asked.is_empty() {
             for (_, _, request) in self.asked.iter().filter(|(node, ..)| *node == 0) {
@@ -68,7 +68,7 @@ fn healthy(request: &Request, found: u64) -> Answer {
     })
 }
 
-fn set(version: u64, value: &str) -> Operation {
+pub fn set(version: u64, value: &str) -> Operation {
     Operation::write(b"key", version, Some(value.as_bytes()))
 }
 
@@ -80,7 +80,7 @@ fn play(found: u64, writes: impl IntoIterator<Item = Operation>) -> (Vec<Outcome
     (rig.sorted_outcomes().split_off(1), stored)
 }
 
-fn values(records: &[Record]) -> Vec<&str> {
+pub fn values(records: &[Record]) -> Vec<&str> {
     let mut values =
         Vec::from_iter(records.iter().map(|it| str::from_utf8(it.value().unwrap()).unwrap()));
     values.sort_unstable();
@@ -142,45 +142,11 @@ fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
 }
 
 #[test]
-fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
-    let (outcomes, stored) = play(
-        0,
-        [
-            set(0, "a"),
-            ranked("high", 1, 9, false),
-            ranked("late", 1, 2, false),
-            ranked("guess", 1, 3, true),
-            ranked("outdated", 0, 4, false),
-        ],
-    );
-    assert_eq!(outcomes, [REPLACED, WRITTEN, WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
-    assert_eq!(values(&stored), ["a", "guess", "high"]);
-}
-
-/// A late copy of the rider could win the tie, after the other had been read.
-#[test]
-fn a_ranked_write_does_not_ride_on_one_with_the_same_counter() {
-    let (_, stored) = play(0, [set(0, "a"), ranked("b", 1, 9, false), ranked("c", 1, 9, false)]);
-    assert_eq!(values(&stored), ["a", "b", "c"]);
-}
-
-#[test]
-fn a_guess_is_not_acknowledged_on_a_copy_of_a_write_that_was_stored_before() {
-    let mut rig = Rig::new(OUTSIDER);
-    rig.add(0, ranked("old", 1, 9, true));
-    let stored = rig.serve_writes(0)[0].tag();
-    let writes = [set(0, "ahead"), ranked("old", 1, 9, true), ranked("new", 1, 3, true)];
-    (1..).zip(writes).for_each(|(ticket, write)| rig.add(ticket, write));
-    while !rig.asked.is_empty() {
-        rig.answer_each(|request| {
-            let mut answer = healthy(request, 0);
-            if let Answer::Newest(Newest { tag, .. }) = &mut answer {
-                *tag = stored;
-            }
-            answer
-        });
-    }
-    assert_eq!(rig.sorted_outcomes()[2..], [WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+fn a_plain_write_of_another_epoch_is_left_out_of_the_round_that_it_shares() {
+    let late = Write { last_epoch: Some(0.into()), ..Write::new(b"key", 0, Some(b"late")) };
+    let (outcomes, stored) = play(0, [set(0, "a"), set(0, "b"), late.into()]);
+    assert_eq!(outcomes, [WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+    assert_eq!(values(&stored), ["a", "b"]);
 }
 
 #[test]

@@ -270,48 +270,33 @@ fn stored_counter(rig: &Rig) -> Option<u64> {
 }
 
 #[test]
-fn a_client_cannot_give_a_rank_that_would_wedge_the_register_or_be_of_another_epoch() {
-    for (epoch, counter, is_stored) in
-        [(1, 1 << 63, true), (1, u64::MAX, false), (0, 5, false), (2, 5, false)]
-    {
-        let mut rig = Rig::new(OUTSIDER);
-        rig.submit(ranked("value", epoch, counter, false));
-        rig.answer(&rig.waiting(), &unwritten(false));
-        assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
-        assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Failed(Failure::NoQuorum)));
-    }
+fn no_counter_that_a_client_names_is_proposed_or_stored() {
+    let proposal = pawl_core::Proposal { counter: 1 << 63, writer: 1 };
+    let accepts = Some(Box::new(pawl_core::OfferId { proposal, slot: 0, place: 0 }));
+    let (mut rig, relayed) =
+        (Rig::new(OUTSIDER), Some(Relayed { accepts, attempts: vec![proposal] }));
+    rig.submit(Write { relayed, ..Write::new(b"key", 0, Some(b"value")) }.into());
+    rig.answer(&rig.waiting(), &unwritten(false));
+    assert_eq!(stored_counter(&rig), Some(START));
 }
 
 #[test]
-fn a_guess_is_stored_only_if_it_is_the_highest_and_of_the_right_epoch() {
-    let tag = Tag { epoch: 1, version: 0, counter: 7, writer: 1 };
-    let newest = Answer::Newest(Newest {
-        tag,
-        is_settled: true,
-        has_value: true,
-        no_room: false,
-        record: None,
-        promise: Promise::Given(Descent::Apart),
-        ..Newest::default()
-    });
-    for (epoch, counter, is_stored) in [(1, 8, true), (1, 7, false), (0, 8, false)] {
-        let mut rig = Rig::new(OUTSIDER);
-        rig.submit(ranked("value", epoch, counter, true));
-        rig.answer(&rig.waiting(), &newest);
-        assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
-        assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Floor(1.into(), tag)));
+fn a_full_cluster_answers_a_delete_of_a_key_that_it_lacks() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(Operation::write(b"key", 0, None));
+    for answer in [unwritten(true), STORED, Answer::Confirmed] {
+        rig.answer(&[0, 1, 2, 3], &answer);
     }
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
 }
 
 #[test]
-fn a_stamped_write_that_names_no_epoch_is_only_given_the_floor() {
-    for version in [0, 5] {
-        let mut rig = Rig::new(OUTSIDER);
-        let stamp = Some(Stamp { nonce: 1, counter: 9, is_guess: true });
-        rig.submit(Write { stamp, ..Write::new(b"key", version, None) }.into());
+fn a_relayed_versioned_write_that_does_not_name_the_epoch_is_only_told_it() {
+    for last_epoch in [None, Some(0.into()), Some(2.into())] {
+        let (mut rig, relayed) = (Rig::new(OUTSIDER), Some(Relayed::default()));
+        rig.submit(Write { relayed, last_epoch, ..Write::new(b"key", 5, None) }.into());
         rig.answer(&[0, 1], &unwritten(false));
-        let floor = Outcome::Floor(1.into(), Tag::NONE);
-        assert_eq!((stored_counter(&rig), rig.outcome()), (None, Some(floor)));
+        assert_eq!((stored_counter(&rig), rig.outcome()), (None, Some(Outcome::Epoch(1.into()))));
     }
 }
 

@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::{Advice, Condition, Epoch, Failure, Period, Write};
+use pawl_core::{Advice, Condition, Epoch, Failure, Offer, OfferId, Period, Proposal, Write};
 
 use super::*;
 
@@ -60,14 +60,27 @@ fn a_plain_write_is_sent_again_unchanged_if_its_node_fails_it() {
 }
 
 #[test]
-fn a_conditional_write_that_is_in_doubt_is_not_sent_again() {
-    let (mut rig, test) = (advised(), pawl_core::Test::Present);
-    let command = pawl_core::Command::PutIf { test, value: None, returns_old: false };
-    rig.submit(Write::of(b"key", 0, command).into());
-    rig.show_all(&settled(0));
-    rig.disconnect(0);
-    rig.pass(2 * SECOND);
-    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![UNCERTAIN], vec![]));
+fn a_write_whose_node_fails_after_the_acceptance_begins_again_only_if_an_inquiry_allows() {
+    let endings: [Ending; 3] =
+        [fall_silent, |rig, node| rig.disconnect(node), |rig, node| rig.end(node, UNCERTAIN)];
+    for ending in endings {
+        for (found, outcome) in [
+            (Outcome::Resolved(Some(proposal(40))), Some(WRITTEN)),
+            (UNCERTAIN, Some(UNCERTAIN)),
+            (Outcome::Failed(Failure::Overloaded), Some(UNCERTAIN)),
+            (Outcome::Resolved(None), None),
+        ] {
+            let mut rig = accepting(40);
+            ending(&mut rig, 0);
+            rig.pass(MILLISECOND);
+            assert_eq!(counters(&rig).pop(), Some((None, vec![40])));
+            assert_eq!(last_epochs(&rig).pop(), Some(Some(1)));
+            rig.disconnect(0);
+            rig.end(rig.coordinators()[0], found);
+            assert_eq!(counters(&rig), Vec::from_iter(outcome.is_none().then_some((None, vec![]))));
+            assert_eq!(rig.outcomes().pop(), outcome);
+        }
+    }
 }
 
 #[test]
@@ -82,31 +95,28 @@ fn a_plain_write_stays_with_a_slow_node_that_is_alive() {
 }
 
 #[test]
-fn a_guess_is_not_ranked_anew_while_a_copy_may_have_been_stored() {
-    let endings: [(Ending, _); 5] = [
-        (|rig, node| rig.end(node, WRITTEN), Some(WRITTEN)),
-        (|rig, node| rig.end(node, NO_QUORUM), Some(NO_QUORUM)),
-        (|rig, node| rig.disconnect(node), Some(UNCERTAIN)),
-        (|rig, node| rig.end(node, UNCERTAIN), Some(UNCERTAIN)),
-        (|rig, node| rig.end(node, floor(1, 40)), None),
-    ];
-    for (ending, outcome) in endings {
+fn a_plain_write_is_refused_cleanly_only_if_no_offer_that_it_accepted_was_stored() {
+    let overloaded = Outcome::Failed(Failure::Overloaded);
+    for (stored, outcome) in [(vec![], overloaded.clone()), (vec![40], UNCERTAIN)] {
+        let mut rig = accepting(40);
+        rig.end(0, offer(1, 50, &stored));
+        assert_eq!(counters(&rig), [(Some(50), stored)]);
+        rig.end(0, overloaded.clone());
+        assert_eq!(rig.outcomes(), [outcome]);
+    }
+}
+
+/// That copy knows nothing of the offer. It may find the write's own value, and take it for another's.
+#[test]
+fn a_copy_from_before_an_acceptance_gives_neither_the_outcome_nor_another_offer() {
+    for late in [Outcome::Written { existed: false }, offer(1, 50, &[])] {
         let mut rig = advised();
         rig.submit(write(0));
         fall_silent(&mut rig, 0);
-        rig.end(rig.coordinators()[1], floor(1, 40));
-        assert_eq!((counters(&rig), rig.outcomes()), (vec![(1, true)], vec![]));
-        ending(&mut rig, 0);
-        assert_eq!(counters(&rig), Vec::from_iter(outcome.is_none().then_some((41, false))));
-        assert_eq!(rig.outcomes().pop(), outcome);
+        rig.end(rig.coordinators()[1], offer(1, 40, &[]));
+        rig.end(0, late);
+        assert_eq!((counters(&rig), rig.outcomes()), (vec![(Some(40), vec![])], vec![]));
     }
-
-    let mut rig = advised();
-    rig.submit(write(0));
-    rig.disconnect(0);
-    rig.wake();
-    rig.end(rig.coordinators()[0], floor(1, 40));
-    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![UNCERTAIN], vec![]));
 }
 
 /// Its machine may have lost power and returned meanwhile, which closes no connection.
@@ -415,27 +425,6 @@ fn a_write_in_doubt_is_stale_only_if_its_own_version_has_another_winner() {
 }
 
 #[test]
-fn a_write_that_is_outbid_goes_on_as_a_change_with_one_copy_and_later_ones_pass_its_leeway() {
-    let floor = |counter| Outcome::Floor(1.into(), Tag { epoch: 1, counter, ..Tag::NONE });
-    let sent = |rig: &Rig| match rig.asked.last() {
-        Some((node, Call { ask: Ask::Run(Operation::Write(write)), .. })) => (*node, write.clone()),
-        _ => panic!("no write is out"),
-    };
-    let mut rig = Rig::new();
-    rig.submit(write(0));
-    rig.show_all(&settled(0));
-    let (node, ranked) = sent(&rig);
-    rig.end(node, floor(100));
-    assert_eq!((ranked.was_outbid, sent(&rig).1.was_outbid), (false, true));
-    rig.end(node, UNCERTAIN);
-    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![UNCERTAIN], vec![]));
-
-    rig.submit(write(0));
-    rig.show_all(&settled(0));
-    assert!(sent(&rig).1.stamp.unwrap().counter > 100 + SECOND);
-}
-
-#[test]
 fn every_copy_names_the_epoch_of_the_peek() {
     let (rig, ..) = hedged(4);
     assert_eq!(last_epochs(&rig), [Some(1); 2]);
@@ -451,12 +440,31 @@ fn unpeeked(mut rig: Rig, version: u64) -> (Rig, NodeId) {
     (rig, first)
 }
 
-fn floor(epoch: Epoch, counter: u64) -> Outcome {
-    Outcome::Floor(epoch.into(), Tag { epoch, counter, ..Tag::NONE })
+fn proposal(counter: u64) -> Proposal {
+    Proposal { counter, writer: 1 }
+}
+
+fn offer(epoch: impl Into<Period>, counter: u64, stored: &[u64]) -> Outcome {
+    let id = OfferId { proposal: proposal(counter), slot: 0, place: 0 };
+    let attempts = stored.iter().copied().map(proposal).collect();
+    Outcome::Offer(Box::new(Offer { id, period: epoch.into(), count: 1, old: None, attempts }))
+}
+
+/// How a node tells a write of this version its epoch.
+fn epoch_for(version: u64, epoch: Epoch) -> Outcome {
+    if version == 0 { offer(epoch, 40, &[]) } else { Outcome::Epoch(epoch.into()) }
+}
+
+/// A plain write that has just accepted node 0's offer of this counter.
+fn accepting(counter: u64) -> Rig {
+    let mut rig = advised();
+    rig.submit(write(0));
+    rig.end(0, offer(1, counter, &[]));
+    rig
 }
 
 #[test]
-fn a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_floor() {
+fn a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_epoch() {
     for version in [0, 5] {
         let (mut rig, first) = unpeeked(Rig::new(), version);
         rig.disconnect(first);
@@ -464,7 +472,7 @@ fn a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_floor() {
         assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
 
         let (mut rig, first) = unpeeked(Rig::new(), version);
-        rig.end(first, floor(2, 40));
+        rig.end(first, epoch_for(version, 2));
         assert_eq!((last_epochs(&rig), rig.coordinators()), (vec![Some(2)], vec![first]));
         rig.end(first, WRITTEN);
         assert_eq!(rig.outcomes(), [WRITTEN]);
@@ -472,11 +480,11 @@ fn a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_floor() {
 }
 
 #[test]
-fn a_late_refusal_to_find_the_floor_is_not_taken_for_a_refusal_of_the_write() {
+fn a_late_refusal_to_find_the_epoch_is_not_taken_for_a_refusal_of_the_write() {
     let (mut rig, first) = unpeeked(Rig::connected_to(&[0, 2]), 5);
     rig.wake();
     let [_, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
-    rig.end(second, floor(1, 0));
+    rig.end(second, Outcome::Epoch(1.into()));
     rig.end(second, NO_QUORUM);
     rig.pass(MILLISECOND);
     assert_eq!(rig.coordinators(), [first, second]);
@@ -495,7 +503,7 @@ fn a_write_that_meets_closing_connections_can_still_be_sent_twice() {
     REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
     rig.wake();
     let [first] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
-    rig.end(first, floor(1, 0));
+    rig.end(first, Outcome::Epoch(1.into()));
     rig.disconnect(first);
     rig.wake();
     let [second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
@@ -592,70 +600,28 @@ fn last_epochs(rig: &Rig) -> Vec<Option<Epoch>> {
     periods(rig).into_iter().map(|period| period.map(|it| it.epoch)).collect()
 }
 
-/// The copies that are out and could be stored.
+/// The copies that are out, but for those that only seek the epoch.
 fn copies(rig: &Rig) -> impl Iterator<Item = &Write> {
     rig.asked.iter().filter_map(|(_, call)| match &call.ask {
-        Ask::Run(Operation::Write(write)) if !write.only_seeks_floor() => Some(write),
+        Ask::Run(Operation::Write(write)) if !write.only_seeks_epoch() => Some(write),
         _ => None,
     })
 }
 
+/// Of the copies that could store anything.
 fn periods(rig: &Rig) -> Vec<Option<Period>> {
-    copies(rig).map(|write| write.last_epoch).collect()
+    copies(rig)
+        .filter(|it| it.version > 0 || it.relayed != Some(Default::default()))
+        .map(|write| write.last_epoch)
+        .collect()
 }
 
-/// Each with whether it is a guess.
-fn counters(rig: &Rig) -> Vec<(u64, bool)> {
-    copies(rig).filter_map(|write| write.stamp).map(|it| (it.counter, it.is_guess)).collect()
-}
-
-#[test]
-fn a_plain_write_is_ranked_above_its_floor_the_clock_and_the_clients_earlier_writes() {
-    let mut rig = Rig::new();
-    for (clock, version, counter, ranked) in [
-        (0, 0, 40, (41, false)),
-        (0, 0, 7, (42, false)),
-        (900, 0, 7, (901, false)),
-        (0, 0, 7, (902, false)),
-        (0, 3, 0, (903, true)),
-    ] {
-        let mut peeked = settled(0);
-        peeked.reading.exposed = Exposure::firm(Tag { epoch: 1, version, counter, writer: 1 });
-        rig.client.on_clock(clock);
-        rig.submit(write(0));
-        rig.show_all(&peeked);
-        assert_eq!((counters(&rig), last_epochs(&rig)), (vec![ranked], vec![Some(1)]));
-        while rig.outcomes().is_empty() {
-            rig.coordinators().into_iter().for_each(|node| rig.end(node, UNCERTAIN));
-            rig.wake();
-        }
-        rig.pass(2 * SECOND);
-    }
-}
-
-#[test]
-fn a_guess_that_is_turned_down_is_sent_once_more_with_its_floor() {
-    let mut rig = advised();
-    rig.submit(write(0));
-    assert_eq!((counters(&rig), last_epochs(&rig)), (vec![(1, true)], vec![Some(1)]));
-    rig.end(0, floor(3, 40));
-    assert_eq!((counters(&rig), last_epochs(&rig)), (vec![(41, false)], vec![Some(3)]));
-    rig.end(0, WRITTEN);
-    rig.submit(write(0));
-    assert_eq!((counters(&rig), last_epochs(&rig)), (vec![(42, true)], vec![Some(3)]));
-}
-
-#[test]
-fn a_register_that_is_ahead_of_the_clock_raises_the_rank_of_no_other() {
-    let mut rig = advised();
-    rig.client.on_clock(100);
-    rig.submit(write(0));
-    rig.end(0, floor(1, 9_000));
-    assert_eq!(counters(&rig), [(9_001, false)]);
-    rig.end(0, WRITTEN);
-    let key = Key::new(b"other");
-    rig.submit(Operation::write(&key, 0, None));
-    assert_eq!(counters(&rig), [(103, true)]);
+/// For each copy, that of the offer which it accepts, and those of its attempts.
+fn counters(rig: &Rig) -> Vec<(Option<u64>, Vec<u64>)> {
+    let attempts = |write: &Write| write.attempts().iter().map(|it| it.counter).collect();
+    copies(rig)
+        .map(|write| (write.accepts().map(|it| it.proposal.counter), attempts(write)))
+        .collect()
 }
 
 #[test]
@@ -665,8 +631,7 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
     };
     let mut rig = advised();
     rig.submit(bound(0));
-    assert_eq!(last_epochs(&rig), [Some(1)]);
-    rig.end(0, floor(2, 40));
+    rig.end(0, offer(2, 40, &[]));
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
     rig.submit(bound(0));
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
@@ -691,6 +656,7 @@ fn nor_is_it_ranked_in_an_earlier_one() {
     for version in [0, 5] {
         let mut rig = advised();
         rig.submit(bound(version, 9));
+        rig.coordinators().into_iter().for_each(|node| rig.end(node, offer(1, 40, &[])));
         rig.show_all(&settled(0));
         assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
         assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 1.into())]);
@@ -701,11 +667,12 @@ fn nor_is_it_ranked_in_an_earlier_one() {
     rig.show_all(&Peeked { epoch: 9.into(), ..settled(0) });
     assert_eq!(rig.outcomes(), [found(0)]);
     rig.submit(bound(0, 9));
-    rig.end(0, floor(4, 40));
+    rig.end(0, offer(4, 40, &[]));
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
     assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 4.into())]);
     assert_eq!(rig.client.take_new_epochs().count(), 0);
     rig.submit(bound(0, 4));
+    rig.end(0, offer(4, 40, &[]));
     assert_eq!(last_epochs(&rig), [Some(4)]);
 }
 
@@ -721,6 +688,7 @@ fn a_bound_write_is_ranked_in_any_epoch_of_its_era_and_in_none_of_another() {
         ] {
             let (mut rig, key, last_epoch) = (advised(), Key::new(b"key"), Some(period(4, 7)));
             rig.submit(Operation::Write(Write { last_epoch, ..Write::new(&key, version, None) }));
+            rig.coordinators().into_iter().for_each(|node| rig.end(node, offer(found, 40, &[])));
             rig.show_all(&Peeked { epoch: found, ..settled(0) });
             assert_eq!(periods(&rig), Vec::from_iter(ranked.map(Some)), "{found:?}");
             assert_eq!(rig.outcomes().is_empty(), ranked.is_some());
@@ -729,19 +697,16 @@ fn a_bound_write_is_ranked_in_any_epoch_of_its_era_and_in_none_of_another() {
 }
 
 #[test]
-fn a_guess_that_is_written_shows_its_epoch() {
-    let mut rig = advised();
-    rig.submit(write(0));
-    rig.end(0, WRITTEN);
-    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, Period::FIRST)]);
+fn an_offer_shows_its_epoch() {
+    assert_eq!(Vec::from_iter(accepting(40).client.take_new_epochs()), [(0, 1.into())]);
 }
 
 #[test]
-fn a_floor_that_is_read_after_the_deadline_sends_nothing() {
+fn an_offer_that_is_read_after_the_deadline_is_not_accepted() {
     let mut rig = advised();
     rig.submit(write(0));
     rig.now += 3 * SECOND;
-    rig.end(0, floor(1, 40));
+    rig.end(0, offer(1, 40, &[]));
     assert_eq!((rig.coordinators(), rig.outcomes()), (vec![], vec![NO_QUORUM]));
 }
 
@@ -786,7 +751,7 @@ fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
     for _ in 0..200 {
         rig.show_all(&Peeked { epoch: 2.into(), ..settled(4) });
         if rig.coordinators().len() > last_epochs(&rig).len() {
-            rig.end(0, floor(2, 0));
+            rig.end(0, Outcome::Epoch(2.into()));
         }
         for epoch in last_epochs(&rig) {
             rig.end(0, if epoch == Some(2) { WRITTEN } else { NO_QUORUM });

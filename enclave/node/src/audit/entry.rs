@@ -104,13 +104,15 @@ impl Attempt {
         }
     }
 
-    /// `None` if this copy of the write has only learnt how to rank the next one.
+    /// `None` if this copy of the write has stored nothing, and leads to another.
     pub fn end(self, outcome: &Outcome, source: Option<Source>) -> Option<Entry> {
         let outcome = match outcome {
             Outcome::Changed { count: 0, .. } if !self.overwrites => "unchanged",
-            Outcome::Written { .. } | Outcome::Changed { .. } => "ok",
+            Outcome::Written { .. } | Outcome::Changed { .. } | Outcome::Resolved(Some(_)) => "ok",
             Outcome::Stale { .. } => "stale",
             Outcome::Failed(Failure::Uncertain) => "uncertain",
+            // It was stored and outbid, and its client may never come back.
+            Outcome::Offer(offer) if !offer.attempts.is_empty() => "uncertain",
             Outcome::Failed(Failure::NoQuorum) => "no-quorum",
             Outcome::Failed(Failure::Overloaded) => "overloaded",
             Outcome::Failed(Failure::Halted) => "halted",

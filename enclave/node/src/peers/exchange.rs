@@ -78,10 +78,7 @@ impl Exchange {
             awaited: Position::MAX,
             others: Vec::new(),
             refused: Vec::new(),
-            forwarder: Forwarder::new(
-                node.folder.enclave.random_u128(),
-                node.layout().settings.deadline,
-            ),
+            forwarder: Forwarder::new(node.layout().settings.deadline),
             errands: Errands::default(),
             announced_version: node.access_version(),
             advice_serial: 0,
@@ -201,7 +198,7 @@ impl Exchange {
     /// A peer's write is treated as a client's would be, but is not forwarded again.
     fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Write, access_version: u64) {
         let is_sound =
-            usize::from(shard) < self.layout.settings.memberships.len() && write.stamp.is_some();
+            usize::from(shard) < self.layout.settings.memberships.len() && write.relayed.is_some();
         let refusal = if is_sound && !self.node.is_stopping.load(SeqCst) {
             self.refusal(shard, true, access_version)
         } else {

@@ -39,7 +39,9 @@ impl Meter {
             Outcome::Written { .. } | Outcome::Changed { .. } => self.writes.observe(took),
             Outcome::Listed(_)
             | Outcome::Followed(_)
-            | Outcome::Floor(..)
+            | Outcome::Epoch(_)
+            | Outcome::Offer(_)
+            | Outcome::Resolved(_)
             | Outcome::Failed(Failure::Withdrawn | Failure::Forbidden)
             | Outcome::Failed(Failure::WrongType | Failure::HashTooLarge) => {}
             Outcome::Stale { .. } => self.stale.add(1),

@@ -312,7 +312,17 @@ fn a_client_has_only_a_few_follows_of_a_shard_at_once() {
 #[test]
 fn a_call_that_no_client_should_make_closes_the_connection() {
     let astray = |call: Call| Call { shard: (call.shard + 1) % 4, ..call };
+    let inquiry = |version, count| {
+        let attempts = vec![Default::default(); count];
+        let relayed = Some(pawl_core::Relayed { accepts: None, attempts });
+        let ask = Ask::Run(
+            pawl_core::Write { relayed, ..pawl_core::Write::new(b"k", version, None) }.into(),
+        );
+        Call { ask, ..read("k") }
+    };
     let calls = [
+        inquiry(0, pawl_core::MAX_ATTEMPTS + 1),
+        inquiry(1, 1),
         astray(peek("k")),
         astray(read("k")),
         astray(write("k", 1, 1)),
@@ -322,7 +332,7 @@ fn a_call_that_no_client_should_make_closes_the_connection() {
         Call { ask: Ask::Epochs, ..list(4, 0) },
         list(0, BUCKETS),
     ];
-    let (oversized, garbled) = (18_000u32.to_le_bytes().to_vec(), vec![1, 0, 0, 0, 0]);
+    let (oversized, garbled) = (19_457u32.to_le_bytes().to_vec(), vec![1, 0, 0, 0, 0]);
     for bytes in calls.iter().map(|call| frames([call])).chain([oversized, garbled]) {
         let mut client = entered(Client::new());
         client.send([bytes, frames(&[write("k", 1, 1)])].concat());

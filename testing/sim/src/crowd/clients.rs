@@ -75,7 +75,6 @@ impl Crowd {
             operations: registers.len() as u32,
             failure: None,
         });
-        self.clients[client].0.on_clock(now);
         for register in registers {
             let ticket = self.history.len() as Ticket;
             let (key, value) = (Key::new(&register.to_le_bytes()), ticket + 1);
@@ -152,7 +151,9 @@ impl Crowd {
             | Outcome::Listed(_)
             | Outcome::Followed(_)
             | Outcome::Inspected { .. }
-            | Outcome::Floor(..) => pawl_check::Outcome::Ok,
+            | Outcome::Epoch(_)
+            | Outcome::Offer(_)
+            | Outcome::Resolved(_) => pawl_check::Outcome::Ok,
             Outcome::Stale { .. } => pawl_check::Outcome::Stale,
             Outcome::Failed(failure) => match *open.failure.insert(failure) {
                 Failure::Uncertain => pawl_check::Outcome::Uncertain,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Coordinator, Key, Message, NodeId, Operation, Outcome, Peeked, ProcessId, Record};
+use pawl_core::{
+    Coordinator, Key, Message, Micros, NodeId, Operation, Outcome, Peeked, ProcessId, Record,
+};
 
 use super::{Round, Script, entropy};
 use crate::node::Sent;
@@ -20,11 +22,18 @@ pub(super) struct Client {
     /// That of its home, when it began.
     pub process: Option<ProcessId>,
     coordinator: Coordinator,
+    /// What its clock reads, except at a timeout.
+    time: Micros,
     outcome: Option<Outcome>,
 }
 
 impl Script {
-    /// The coordinator's clock reads 0 at this point, so clocks play no part in the order of tags.
+    /// Sets the clock of the next request's coordinator. It is otherwise 0, and plays no part in the order of tags.
+    pub fn at_time(&mut self, time: Micros) -> &mut Script {
+        self.next_time = time;
+        self
+    }
+
     pub fn submit(&mut self, operation: Operation) -> Job {
         let job = Job((self.nodes.len() + self.clients.len()) as NodeId);
         let home = self.home.take().unwrap_or(job.0);
@@ -36,9 +45,18 @@ impl Script {
         let home_with_lease =
             self.nodes.get(usize::from(home)).filter(|_| self.electorate.is_some());
         let process = home_with_lease.map(|node| node.leasing.process);
-        self.clients.push(Arc::new(Client { home, process, coordinator, outcome: None }));
-        self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, 0, out));
+        let time = std::mem::take(&mut self.next_time);
+        self.clients.push(Arc::new(Client { home, process, coordinator, time, outcome: None }));
+        self.submit_to(job, operation);
         job
+    }
+
+    /// Gives a request's coordinator another, whose outcome takes the place of the first's.
+    pub fn submit_to(&mut self, job: Job, operation: Operation) {
+        let client = Arc::make_mut(&mut self.clients[usize::from(job.0) - self.nodes.len()]);
+        let time = client.time;
+        client.outcome = None;
+        self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, time, out));
     }
 
     /// Lets `nodes` answer a write's first round, and leaves its stores in flight.
@@ -161,7 +179,8 @@ impl Script {
 
     pub(super) fn reply_to_client(&mut self, from: NodeId, to: NodeId, message: Message) {
         let Message::Reply { round, reply } = message else { panic!("a client got {message:?}") };
-        self.drive(Job(to), |coordinator, out| coordinator.on_reply(from, round, reply, 0, out));
+        let time = self.client(Job(to)).time;
+        self.drive(Job(to), |coordinator, out| coordinator.on_reply(from, round, reply, time, out));
     }
 
     fn client(&self, job: Job) -> &Client {

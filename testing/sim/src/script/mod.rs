@@ -54,6 +54,7 @@ pub struct Script {
     pub behind: Option<MembershipNumber>,
     /// The next request has a copy of this one's coordinator, with all that it has heard.
     pub after: Option<Job>,
+    next_time: Micros,
     /// Whether the operator's procedures open epochs that are safe against clones.
     pub is_clone_safe: bool,
     /// In each pair, the first node cannot call the second.
@@ -119,6 +120,7 @@ impl Script {
             home: None,
             behind: None,
             after: None,
+            next_time: 0,
             is_clone_safe: false,
             cuts: Vec::new(),
             shared_issuer: None,

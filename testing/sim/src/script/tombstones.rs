@@ -8,8 +8,11 @@ impl Script {
     /// Lets `node` forget what it can, by copying `peers`. Every member hears of the limit.
     pub fn collect(&mut self, node: NodeId, peers: &[NodeId]) {
         let period = self.settings.collection_period;
-        self.wait(2 * period);
-        self.scan(node);
+        // The first scan finds the tombstones, and the second finds them a period old.
+        for _ in 0..2 {
+            self.wait(period);
+            self.scan(node);
+        }
         // It must go no further without the limit.
         self.poll(node, &[]);
         self.sweep(node);

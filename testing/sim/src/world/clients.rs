@@ -160,7 +160,9 @@ impl World {
             Outcome::Stale { .. } => Mark::Stale,
             Outcome::Listed(_) => Mark::Listed,
             Outcome::Followed(_) => unreachable!("only watches follow a shard"),
-            Outcome::Floor(..) => unreachable!("a floor goes no further than the library"),
+            Outcome::Epoch(_) | Outcome::Offer(_) | Outcome::Resolved(_) => {
+                unreachable!("this goes no further than the library")
+            }
             Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
             Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
             Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,

@@ -1,8 +1,6 @@
 //! Changes: each version has one winner, and a condition holds at the moment when its write takes effect.
 
-use pawl_core::{
-    Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Stamp, Step, Test, Write,
-};
+use pawl_core::{Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Step, Test, Write};
 use pawl_sim::script::Round::{Confirm, Query, Store};
 use pawl_sim::script::*;
 
@@ -10,7 +8,7 @@ use crate::moves::{COMMITTED, JOINT, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::{WRITTEN, value};
 
 pub const YES: Outcome = Outcome::Changed { count: 1, old: None };
-const NO: Outcome = Outcome::Changed { count: 0, old: None };
+pub const NO: Outcome = Outcome::Changed { count: 0, old: None };
 pub const UNCERTAIN: Outcome = Outcome::Failed(Failure::Uncertain);
 pub const LOST_THE_RACE: Outcome = Outcome::Stale { version: 7 };
 
@@ -28,7 +26,7 @@ fn a_version_has_one_winner_whichever_is_stored_first() {
 #[test]
 fn a_change_outranks_the_record_that_it_was_built_on() {
     let mut shard = with_a_limit();
-    assert_eq!(run(&mut shard, stamped(set(0, "ahead"), 1000), &ALL), WRITTEN);
+    assert_eq!(run(shard.at_time(1000), set(0, "ahead"), &ALL), WRITTEN);
 
     assert_eq!(run(&mut shard, swap("ahead", "new"), &ALL), YES);
     assert_eq!(shard.read(&ALL), value("new"));
@@ -39,7 +37,7 @@ fn a_blind_write_does_not_slip_between_a_changes_query_and_its_store() {
     for is_forgotten in [false, true] {
         let mut shard = Script::serving(5, 4);
         let blind = shard.begin_write(0, "blind", &ALL);
-        let change = shard.begin_change(stamped(swap("old", "swapped"), 1000), &ALL);
+        let change = shard.at_time(1000).begin_change(swap("old", "swapped"), &ALL);
         if is_forgotten {
             forget(&mut shard);
         }
@@ -154,7 +152,7 @@ fn an_attempt_that_others_have_built_on_is_not_applied_again() {
 #[test]
 fn a_change_does_not_claim_to_have_come_just_before_a_blind_write() {
     let mut shard = Script::serving(5, 4);
-    let blind = shard.begin_change(stamped(set(0, "blind"), MEMORY), &ALL);
+    let blind = shard.at_time(MEMORY).begin_change(set(0, "blind"), &ALL);
     let loser = shard.begin_change(swap("old", "loser"), &ALL);
     assert_eq!(run(&mut shard, swap("old", "winner"), &ALL), YES);
     assert_eq!(shard.finish(blind, &ALL), WRITTEN);
@@ -166,23 +164,8 @@ fn a_plain_write_of_a_register_that_has_changes_goes_as_one_too() {
     let mut shard = Script::serving(5, 4);
     let loser = shard.begin_change(swap("old", "loser"), &ALL);
     assert_eq!(run(&mut shard, swap("old", "winner"), &ALL), YES);
-    assert!(matches!(run(&mut shard, stamped(set(0, "plain"), MEMORY), &ALL), Outcome::Floor(..)));
     assert_eq!(run(&mut shard, set(0, "plain"), &ALL), WRITTEN);
     assert_eq!(shard.finish(loser, &ALL), NO);
-}
-
-/// The write is outbid by a promise for which nothing is ever stored. Its rank must not rise, so it is refused.
-#[test]
-fn an_attempt_is_buried_before_its_write_is_refused() {
-    let mut shard = with_a_limit();
-    let write = shard.begin_change(stamped(set(0, "refused"), 1000), &ALL);
-    shard.deliver_for(write, Store, &[E]);
-    shard.begin_change(stamped(swap("old", "never"), 2000), &[A, B, C, D]);
-
-    let outcome = shard.finish(write, &[A, B, C, D]);
-    assert!(matches!(outcome, Outcome::Floor(..)), "{outcome:?}");
-    shard.lose_messages();
-    assert_eq!(run(&mut shard, stamped(swap("refused", "seen"), 3000), &[E, B, C, D]), NO);
 }
 
 #[test]
@@ -214,7 +197,7 @@ fn a_promise_is_for_one_version() {
     assert_eq!(shard.write(5, "five", &ALL), WRITTEN);
     let [low, high] = race(&mut shard, &[B, C, D, E]);
     shard.deliver_for(low, Store, &[A]);
-    let blocked = shard.begin_change(stamped(set(6, "six"), 1000), &ALL);
+    let blocked = shard.at_time(1000).begin_change(set(6, "six"), &ALL);
 
     assert_eq!(shard.finish(high, &ALL), WRITTEN);
     assert_eq!(shard.finish(blocked, &ALL), LOST_THE_RACE);
@@ -228,7 +211,7 @@ fn a_write_that_is_overtaken_learns_who_won_its_version_unless_the_members_have_
             let mut shard = Script::serving(5, 4);
             let slow = shard.begin_change(set(7, "slow"), &ALL);
             shard.deliver_for(slow, Store, holders);
-            assert_ne!(run(&mut shard, stamped(set(7, "quick"), 1000), &ALL), outcome);
+            assert_ne!(run(shard.at_time(1000), set(7, "quick"), &ALL), outcome);
             assert_eq!(shard.write(8, "eight", &ALL), WRITTEN);
             if is_forgotten {
                 forget(&mut shard);
@@ -257,15 +240,6 @@ fn a_write_that_is_overtaken_in_a_move_learns_who_won_only_if_the_new_side_saw_t
         shard.update(slow);
         assert_eq!(shard.finish(slow, &[C, X, Y]), outcome);
     }
-}
-
-#[test]
-fn a_change_that_was_held_up_is_not_built_on_a_much_later_write() {
-    let mut shard = Script::serving(5, 4);
-    assert_eq!(run(&mut shard, stamped(swap("old", "later"), 5 + MEMORY), &ALL), YES);
-    let outcome = run(&mut shard, stamped(put_if(Test::Present, "held"), 5), &ALL);
-    assert!(matches!(outcome, Outcome::Floor(..)), "{outcome:?}");
-    assert_eq!(run(&mut shard, stamped(swap("later", "queued"), MEMORY), &ALL), YES);
 }
 
 /// The new epoch knows nothing of what its records were built on.
@@ -464,7 +438,7 @@ pub fn set(version: u64, value: &str) -> Write {
     Write::new(KEY, version, Some(value.as_bytes()))
 }
 
-fn put_if(test: Test, value: &str) -> Write {
+pub fn put_if(test: Test, value: &str) -> Write {
     Write::of(
         KEY,
         0,
@@ -479,10 +453,4 @@ pub fn swap(old: &str, new: &str) -> Write {
 fn set_field(name: &str) -> Write {
     let fields = Fields::new([(name.as_bytes(), &b"value"[..])]).unwrap();
     Write::of(KEY, 0, Command::SetFields { fields, overwrites: true })
-}
-
-/// As the library sends it.
-pub fn stamped(write: Write, counter: u64) -> Write {
-    let stamp = Some(Stamp { nonce: counter.into(), counter, is_guess: false });
-    Write { last_epoch: Some(1.into()), stamp, ..write }
 }

@@ -4,9 +4,7 @@ use pawl_core::{Mover, Write};
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
 
-use crate::changes::{
-    LOST_THE_RACE, UNCERTAIN, YES, forget, race, run, set, stamped, swap, with_a_limit,
-};
+use crate::changes::{LOST_THE_RACE, UNCERTAIN, YES, forget, race, run, set, swap, with_a_limit};
 use crate::moves::{COMMITTED, JOINT, MOVED, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::tombstones::{collect_among, leave_a_high_tombstone};
 use crate::{WRITTEN, value};
@@ -104,7 +102,7 @@ fn a_replica_that_has_copied_the_notaries_does_not_say_who_won_before() {
 fn a_write_from_joint_learns_who_won_though_an_earlier_counter_was_higher() {
     let mut shard = moving(&NEW, &[], COMMITTED);
     shard.behind = Some(JOINT);
-    assert!(run(&mut shard, stamped(of_another_key(), 1000), &NODES).is_success());
+    assert!(run(shard.at_time(1000), of_another_key(), &NODES).is_success());
     shard.announce(&NODES);
     let [slow, quick] = race(&mut shard, &NODES);
     assert_eq!(shard.finish(quick, &NODES), WRITTEN);
@@ -120,9 +118,9 @@ fn a_write_from_joint_learns_who_won_though_an_earlier_counter_was_higher() {
 fn a_write_learns_who_won_though_its_first_bid_tied_with_a_forgotten_record() {
     let mut shard = Script::serving(5, 4);
     assert!(run(&mut shard, Write::new(b"limit", 1, None), &ALL).is_success());
-    assert!(run(&mut shard, stamped(of_another_key(), 1000), &ALL).is_success());
+    assert!(run(shard.at_time(1000), of_another_key(), &ALL).is_success());
     forget(&mut shard);
-    let slow = shard.begin_change(stamped(set(7, "slow"), 1000), &ALL);
+    let slow = shard.at_time(1000).begin_change(set(7, "slow"), &ALL);
     assert_eq!(run(&mut shard, set(7, "quick"), &ALL), WRITTEN);
     assert_eq!(run(&mut shard, set(8, "eight"), &ALL), WRITTEN);
     assert_eq!(shard.finish(slow, &ALL), LOST_THE_RACE);

@@ -3,7 +3,7 @@
 use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{
     Era, FIRST_ERA, Failure, Goal, Ledger, NodeId, Obstacle, Operation, Outcome, Period, Procedure,
-    Record, Stamp, Step, Tag, Write, is_remembered,
+    Record, Relayed, Step, Tag, Write, is_remembered,
 };
 use pawl_sim::script::*;
 
@@ -77,15 +77,19 @@ fn a_write_from_before_a_restore_does_not_undo_a_reset_after_it() {
         let job = shard.submit(write);
         shard.finish(job, &ALL)
     };
-    let stamped = |write, period, is_guess| {
-        let stamp = Some(Stamp { nonce: 1, counter: 1, is_guess });
-        Operation::Write(Write { last_epoch: Some(period), stamp, ..write })
+    let relayed = |write, period| {
+        Operation::Write(Write {
+            last_epoch: Some(period),
+            relayed: Some(Relayed::default()),
+            ..write
+        })
     };
-    let versioned = |period| stamped(Write::new(KEY, 900, Some(b"mistake")), period, false);
-    let plain = |is_guess| stamped(Write::new(b"other", 0, None), lost, is_guess);
-    assert_eq!(run(versioned(lost)), Outcome::Failed(Failure::NoQuorum));
-    assert_eq!(run(plain(false)), Outcome::Failed(Failure::NoQuorum));
-    assert_eq!(run(plain(true)), Outcome::Floor(current, Tag::NONE));
+    let versioned = |period| relayed(Write::new(KEY, 900, Some(b"mistake")), period);
+    assert_eq!(run(versioned(lost)), Outcome::Epoch(current));
+    assert_eq!(
+        run(relayed(Write::new(b"other", 0, None), lost)),
+        Outcome::Failed(Failure::NoQuorum)
+    );
     assert_eq!(run(versioned(current)), WRITTEN);
 }
 

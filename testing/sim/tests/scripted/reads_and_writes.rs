@@ -1,6 +1,6 @@
 //! Rules of the register itself, which matter even if no replica ever restarts.
 
-use pawl_core::{Failure, Operation, Outcome, Period, Stamp, Tag, Write};
+use pawl_core::{Failure, Operation, Outcome};
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
@@ -108,25 +108,4 @@ fn only_a_serving_replica_answers_a_peek() {
     let mut shard = Script::with_notaries(crate::ONE_BIG_RACK);
     shard.restart(A, shard.disk(A));
     assert_eq!([A, B, N1].map(|node| shard.peek(node).is_some()), [false, true, false]);
-}
-
-#[test]
-fn a_late_plain_write_of_a_direct_client_is_outranked_by_one_that_followed_it() {
-    let mut shard = Script::serving(5, 4);
-    let stamped = |text: &str, last_epoch, counter, is_guess| {
-        let stamp = Some(Stamp { nonce: 1, counter, is_guess });
-        Operation::Write(Write { last_epoch, stamp, ..Write::new(KEY, 0, Some(text.as_bytes())) })
-    };
-    let ranked = |text, counter| stamped(text, Some(Period::FIRST), counter, false);
-    let find = shard.submit(stamped("first", None, 0, true));
-    let Outcome::Floor(Period::FIRST, Tag { counter, .. }) = shard.finish(find, &ALL) else {
-        panic!()
-    };
-
-    // The first has been waiting in a paused node.
-    for write in [ranked("second", counter + 2), ranked("first", counter + 1)] {
-        let job = shard.submit(write);
-        assert!(shard.finish(job, &ALL).is_success());
-    }
-    assert_eq!(shard.read(&ALL), value("second"));
 }

@@ -216,19 +216,34 @@ fn a_member_that_missed_a_delete_drops_the_value_though_the_others_are_back_at_a
 
 #[test]
 fn tombstones_go_though_a_wrong_clock_has_put_every_counter_ahead() {
-    let mut shard = Script::serving(5, 4);
-    let mut wild = Write::new(OTHER, 0, None);
-    wild.last_epoch = shard.reports(&[A])[0].1.serving_period();
-    wild.stamp = Some(pawl_core::Stamp { nonce: 1, counter: 1 << 50, is_guess: false });
-    let job = shard.submit(wild.into());
-    assert_eq!(shard.finish(job, &ALL), Outcome::Written { existed: false });
-    shard.collect(A, &[B]);
-    assert_eq!(registers(&shard, A), 2, "one wild counter is not spread to the shard");
+    for is_resumed in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        let job = shard.at_time(1 << 50).submit(Write::new(OTHER, 0, None).into());
+        assert_eq!(shard.finish(job, &ALL), Outcome::Written { existed: false });
+        shard.wait(1 << 50);
+        collect_among(&mut shard, &ALL);
+        shard.turn_clocks_back();
+        if is_resumed {
+            shard.operate(pawl_core::Goal::Stop, &ALL);
+            shard.operate(pawl_core::Goal::Resume, &ALL);
+        }
+        assert_eq!(shard.delete(0, &ALL), WRITTEN);
+        shard.collect(A, &[B]);
+        assert_eq!(registers(&shard, A), 0);
+    }
+}
 
-    shard.wait(1 << 50);
+#[test]
+fn a_counter_that_is_far_ahead_spreads_to_no_later_epoch() {
+    let mut shard = Script::serving(5, 4);
+    for write in [Write::new(OTHER, 0, None), Write::new(KEY, 0, Some(b"ahead"))] {
+        let job = shard.at_time(1 << 50).submit(write.into());
+        assert!(shard.finish(job, &ALL).is_success());
+    }
+    shard.operate(pawl_core::Goal::Stop, &ALL);
+    shard.operate(pawl_core::Goal::Resume, &ALL);
     collect_among(&mut shard, &ALL);
-    shard.turn_clocks_back();
-    assert_eq!(shard.delete(0, &ALL), WRITTEN);
-    shard.collect(A, &[B]);
-    assert_eq!(registers(&shard, A), 0);
+    assert_eq!((registers(&shard, A), shard.write(0, "new", &ALL)), (1, WRITTEN));
+    assert!(shard.peek(A).unwrap().reading.exposed.highest().counter < 1 << 40);
+    assert_eq!(shard.read(&ALL), value("new"));
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
-use pawl_core::{Failure, Outcome, ShardId, Stamp, Write};
+use pawl_core::{Failure, Outcome, Relayed, ShardId, Write};
 use pawl_trust::NodeFolder;
 use pawl_wire::{Channel, Frame, Hello, Lane};
 
@@ -54,7 +54,7 @@ fn a_client_that_stays_with_a_node_that_cannot_write_has_its_writes_made() {
 
 /// The test plays node 1, whose frame the host may have held up for any time.
 #[test]
-fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force() {
+fn a_peers_write_is_made_only_if_it_is_marked_as_relayed_and_its_list_of_users_is_in_force() {
     let cluster = Plan { shards: 1, insecure_clients: false, ..plan(&[]) };
     let cluster = Cluster::launch(&cluster).unwrap();
     succeeds(&cluster, "user remove writer");
@@ -73,15 +73,18 @@ fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force(
         }
     };
 
-    assert_eq!(delegate(0, serial - 1, ranked()), Outcome::Failed(Failure::Withdrawn));
-    for (shard, version, stamp) in [(0, 1, None), (0, 0, None), (1, 1, ranked().stamp)] {
-        let outcome = delegate(shard, serial, Write { version, stamp, ..ranked() });
+    assert_eq!(delegate(0, serial - 1, forwarded()), Outcome::Failed(Failure::Withdrawn));
+    for (shard, version, relayed) in [(0, 1, None), (0, 0, None), (1, 1, forwarded().relayed)] {
+        let outcome = delegate(shard, serial, Write { version, relayed, ..forwarded() });
         assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
     }
-    let outcome = delegate(0, serial, Write { last_epoch: None, ..ranked() });
-    assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
+    let outcome = delegate(0, serial, Write { last_epoch: None, ..forwarded() });
+    assert!(
+        matches!(outcome, Outcome::Epoch(_) | Outcome::Failed(Failure::NoQuorum)),
+        "{outcome:?}"
+    );
     heals(&mut log_in(&cluster, 2, "reader"), "GET key", "nil");
-    eventually("the write", || delegate(0, serial, ranked()).is_success());
+    eventually("the write", || delegate(0, serial, forwarded()).is_success());
 }
 
 /// The test plays node 1. Two members are paused, so that its write is still in hand when the signal comes.
@@ -94,7 +97,7 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     cluster.pause_all(&[3, 4]);
-    let write = Box::new(ranked());
+    let write = Box::new(forwarded());
     link.send(&Frame::Delegate { number: 7, shard: 0, access_version, write }).unwrap();
     link.send(&Frame::Mark).unwrap();
     let mut frames = std::iter::from_fn(|| link.receive().ok());
@@ -111,7 +114,7 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
     assert!(took >= Duration::from_secs(1), "it exited after {took:?}");
 }
 
-fn ranked() -> Write {
-    let stamp = Some(Stamp { nonce: 1, counter: 0, is_guess: false });
-    Write { last_epoch: Some(1.into()), stamp, ..Write::new(b"key", 1, Some(b"value")) }
+fn forwarded() -> Write {
+    let relayed = Some(Relayed::default());
+    Write { last_epoch: Some(1.into()), relayed, ..Write::new(b"key", 1, Some(b"value")) }
 }

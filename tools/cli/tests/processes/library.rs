@@ -74,7 +74,7 @@ fn nor_does_a_zone_that_is_frozen_and_then_killed() {
 
 /// A busy machine can only make a write slower, so one that is quick enough shows the count.
 #[test]
-fn a_write_takes_four_round_trips() {
+fn a_versioned_write_takes_four_round_trips_and_a_plain_one_five() {
     const ROUND_TRIP: Duration = Duration::from_millis(40);
     let proxied = ALL.map(End::Node).into_iter().chain([End::Clients]).collect();
     let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
@@ -82,18 +82,20 @@ fn a_write_takes_four_round_trips() {
     cluster.network().set(|_, _| true, Link::Slow(ROUND_TRIP / 2));
 
     let mut version = 0;
-    let mut is_quick = |what: &str, write: &mut dyn FnMut(u64) -> bool| {
-        eventually(&format!("{what} in fewer than five round trips"), || {
+    let mut is_quick = |what: &str, trips: u32, write: &mut dyn FnMut(u64) -> bool| {
+        eventually(&format!("{what} in {trips} round trips"), || {
             // A link holds one burst at a time, so the last write's settles must be out of the way.
             thread::sleep(2 * ROUND_TRIP);
             version += 1;
             let began = Instant::now();
-            write(version) && began.elapsed() < 5 * ROUND_TRIP
+            write(version) && began.elapsed() < (trips + 1) * ROUND_TRIP
         })
     };
-    is_quick("rotate", &mut |version| library.wait(library.rotate("key", version, "v")).is_ok());
-    is_quick("set", &mut |_| library.wait(library.set("plain", Some(b"v"))).is_ok());
-    is_quick("PAWL.SET", &mut |version| ask(local, &format!("PAWL.SET key {version} v")) == "OK");
+    is_quick("rotate", 4, &mut |version| library.wait(library.rotate("key", version, "v")).is_ok());
+    is_quick("set", 5, &mut |_| library.wait(library.set("plain", Some(b"v"))).is_ok());
+    is_quick("PAWL.SET", 4, &mut |version| {
+        ask(local, &format!("PAWL.SET key {version} v")) == "OK"
+    });
 }
 
 #[test]

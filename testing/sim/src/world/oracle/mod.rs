@@ -228,7 +228,9 @@ impl Oracle {
             Outcome::Failed(_) => pawl_check::Outcome::Refused,
             Outcome::Inspected { .. } => unreachable!("only a session names users"),
             Outcome::Followed(_) => unreachable!("only watches follow a shard"),
-            Outcome::Floor(..) => panic!("request {ticket} was answered with a floor"),
+            Outcome::Epoch(_) | Outcome::Offer(_) | Outcome::Resolved(_) => {
+                panic!("request {ticket} ended halfway, as {outcome:?}")
+            }
         };
         register.shard
     }

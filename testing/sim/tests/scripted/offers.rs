@@ -1,0 +1,175 @@
+//! Writes that their senders have given up on, or have sent to a second node.
+
+use pawl_core::{Command, Failure, NodeId, Offer, Outcome, Relayed, Test, Write};
+use pawl_sim::script::Round::Store;
+use pawl_sim::script::*;
+
+use crate::changes::{NO, UNCERTAIN, YES, forget, put_if, run, set, swap};
+use crate::{WRITTEN, value};
+
+const ALL_BUT_E: [NodeId; 4] = [A, B, C, D];
+
+#[test]
+fn a_write_whose_offer_is_never_accepted_stores_nothing() {
+    for write in [set(0, "held"), swap("old", "held"), Write::new(KEY, 0, None)] {
+        let mut shard = Script::serving(5, 4);
+        let disks = shard.disks();
+        offered(&mut shard, &write, &ALL);
+        assert_eq!((shard.read(&ALL), shard.disks()), (value("old"), disks));
+    }
+}
+
+/// The held write's node has the faster clock. E has promised nothing, and is asked first.
+#[test]
+fn an_acceptance_that_was_held_up_replaces_no_later_write() {
+    for write in [set(0, "held"), put_if(Test::Present, "held"), Write::new(KEY, 0, None)] {
+        for is_forgotten in [false, true] {
+            let mut shard = Script::serving(5, 4);
+            let (job, offer) = offered(shard.at_time(1 << 50), &write, &ALL_BUT_E);
+            if is_forgotten {
+                forget(&mut shard);
+            }
+            assert_eq!(run(&mut shard, set(0, "later"), &[E, D, C, B]), WRITTEN);
+
+            shard.submit_to(job, acceptance(&write, &offer).into());
+            shard.finish(job, &ALL);
+            assert_eq!(shard.read(&ALL), value("later"));
+        }
+    }
+}
+
+#[test]
+fn a_write_that_changes_nothing_shuts_out_one_that_was_given_up() {
+    let mut shard = Script::serving(5, 4);
+    shard.delete(0, &ALL);
+    let lock = put_if(Test::Absent, "mine");
+    let (job, offer) = offered(&mut shard, &lock, &ALL);
+    let test = Test::Equals(b"mine"[..].into());
+    let release = Write::of(KEY, 0, Command::PutIf { test, value: None, returns_old: false });
+    assert_eq!(run(&mut shard, release, &ALL_BUT_E), NO);
+
+    shard.submit_to(job, acceptance(&lock, &offer).into());
+    shard.deliver_for(job, Store, &[E]);
+    assert_eq!(run(&mut shard, put_if(Test::Absent, "another's"), &[E, A, B, C]), YES);
+}
+
+#[test]
+fn a_write_that_changes_nothing_shuts_out_one_that_was_stored_before_the_others_restarted() {
+    let (mut shard, write) = (Script::serving(5, 4), set(0, "held"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    shard.deliver_for(job, Store, &[E]);
+    shard.lose_messages();
+    for node in [A, B] {
+        shard.restart(node, shard.disk(node));
+        shard.recover(node, &ALL_BUT_E);
+    }
+    assert_eq!(run(&mut shard, swap("held", "taken back"), &ALL_BUT_E), NO);
+    assert_eq!(run(&mut shard, swap("old", "new"), &[E, A, B, C]), YES);
+}
+
+/// The second coordinator has heard from every member, and so presumes that a write quorum is up.
+#[test]
+fn no_offer_is_made_until_a_write_quorum_has_reserved_it() {
+    let (mut shard, write) = (Script::serving(5, 4), set(0, "held"));
+    shard.after = Some(offered(&mut shard, &Write::new(b"other", 0, Some(b"")), &ALL).0);
+    let job = shard.submit(Write { relayed: Some(Relayed::default()), ..write }.into());
+    assert_eq!(shard.finish(job, &[A, B, C]), Outcome::Failed(Failure::NoQuorum));
+}
+
+#[test]
+fn a_write_that_is_outbid_is_offered_again_with_its_attempt() {
+    let (mut shard, write) = (Script::serving(5, 4), put_if(Test::Present, "second"));
+    let (job, first) = offered(&mut shard, &write, &ALL);
+    assert_eq!(run(&mut shard, swap("old", "rival"), &ALL), YES);
+    shard.submit_to(job, acceptance(&write, &first).into());
+    let Outcome::Offer(second) = shard.finish(job, &ALL) else { panic!("it was not offered") };
+    assert_eq!(
+        (&second.attempts[..], shard.read(&ALL)),
+        (&[first.id.proposal][..], value("rival"))
+    );
+
+    shard.submit_to(job, acceptance(&write, &second).into());
+    assert_eq!((shard.finish(job, &ALL), shard.read(&ALL)), (YES, value("second")));
+}
+
+#[test]
+fn an_inquiry_finds_an_attempt_that_others_have_built_on_unless_the_members_have_forgotten() {
+    for is_forgotten in [false, true] {
+        let (mut shard, write) = (Script::serving(5, 4), swap("old", "first"));
+        let (job, offer) = offered(&mut shard, &write, &ALL);
+        shard.submit_to(job, acceptance(&write, &offer).into());
+        shard.deliver_for(job, Store, &[A]);
+        assert_eq!(run(&mut shard, swap("first", "old"), &ALL), YES);
+        if is_forgotten {
+            forget(&mut shard);
+        }
+        let found =
+            if is_forgotten { UNCERTAIN } else { Outcome::Resolved(Some(offer.id.proposal)) };
+        assert_eq!(run(&mut shard, inquiry(&write, &offer), &ALL), found);
+        assert_eq!(shard.read(&ALL), value("old"));
+    }
+}
+
+#[test]
+fn an_attempt_is_buried_before_an_inquiry_says_that_it_will_never_take_effect() {
+    let (mut shard, write) = (Script::serving(5, 4), set(0, "buried"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    shard.deliver_for(job, Store, &[E]);
+
+    assert_eq!(run(&mut shard, inquiry(&write, &offer), &ALL_BUT_E), Outcome::Resolved(None));
+    assert_eq!(run(&mut shard, swap("buried", "seen"), &[E, B, C, D]), NO);
+}
+
+/// The new epoch knows nothing of what its records were built on.
+#[test]
+fn an_inquiry_is_answered_in_no_other_epoch() {
+    let (mut shard, write) = (Script::serving(5, 4), set(0, "once"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    assert_eq!(shard.finish(job, &ALL), WRITTEN);
+    shard.operate(pawl_core::Goal::Stop, &ALL);
+    shard.operate(pawl_core::Goal::Resume, &ALL);
+    assert_eq!(run(&mut shard, inquiry(&write, &offer), &ALL), Outcome::Failed(Failure::NoQuorum));
+}
+
+#[test]
+fn a_delete_counts_what_it_removes_whichever_write_it_races() {
+    let delete = Write::new(KEY, 0, None);
+    for rival in [set(0, "new"), put_if(Test::Absent, "new")] {
+        let mut shard = Script::serving(5, 4);
+        shard.delete(0, &ALL);
+        forget(&mut shard);
+        let rival = shard.begin_change(rival, &ALL);
+        let delete = shard.at_time(1000).begin_change(delete.clone(), &ALL);
+        assert!(shard.finish(rival, &ALL).is_success());
+        let counted = shard.finish(delete, &ALL);
+        assert_eq!(counted, Outcome::Written { existed: shard.read(&ALL) == value("nil") });
+    }
+
+    let mut shard = Script::serving(5, 4);
+    let jobs = [(); 2].map(|()| shard.begin_change(delete.clone(), &ALL));
+    assert_eq!(
+        jobs.map(|job| shard.finish(job, &ALL)),
+        [WRITTEN, Outcome::Written { existed: false }]
+    );
+}
+
+fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Offer) {
+    let job = shard.submit(Write { relayed: Some(Relayed::default()), ..write.clone() }.into());
+    match shard.finish(job, nodes) {
+        Outcome::Offer(offer) => (job, *offer),
+        outcome => panic!("it ended as {outcome:?}"),
+    }
+}
+
+fn acceptance(write: &Write, offer: &Offer) -> Write {
+    let relayed = Relayed { accepts: Some(Box::new(offer.id)), attempts: offer.attempts.clone() };
+    Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
+}
+
+fn inquiry(write: &Write, offer: &Offer) -> Write {
+    let relayed = Relayed { accepts: None, attempts: vec![offer.id.proposal] };
+    Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
+}

@@ -19,7 +19,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Lasting revocations](lasting-revocations.md): how one outlasts a restore, a second operator and a salvage.
 - [Leases](leases.md): one life of a node at a time, what failed, and what it costs.
 - [One winner for each version](changes.md): promises, their limit, and what an outbid change does.
-- [Sending a plain write again](plain-write-copies.md): why its copies are one record.
+- [Sending a plain write again](plain-write-copies.md): why its copies were one record, before offers.
+- [Offers](offers.md): one rule against late writes, with no clock in it.
 - [Inert bare tags](inert-bare-tags.md): why the record stays and the search for its value went.
 - [The dates of restores](dates-of-restores.md): outranking a lost history when an operator's clock is wrong.
 - [Tombstones](tombstones.md): giving back the memory of deleted keys, and what a salvage must then know.
@@ -409,3 +410,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Dropped disk keys were not flushed](bug-dropped-keys-not-flushed.md)
 - [A node's folder outgrew a Kubernetes Secret](bug-folder-outgrows-secret.md)
 - [A running proxy refused restored nodes](bug-proxy-shuns-restored-nodes.md)
+- [A proxy's held HSET replaced a later, acknowledged one](bug-held-change.md).
+- [A held SET NX took a lock after its client had released it](bug-held-write-undoes-release.md).
+- [A forwarded HSET replaced its client's next one](bug-forwarded-write-lands-late.md).
+- [DEL said 0 and removed an acknowledged write](bug-del-miscounts.md).
+- [One client's clock or counter let held writes win in a whole shard](bug-client-counter-spreads.md).
+- [One past clock error made a shard keep all its later deletes](bug-fast-clock-keeps-tombstones.md).
+- [A write with no rival was UNCERTAIN when its node stopped](bug-lone-write-in-doubt.md).

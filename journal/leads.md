@@ -77,6 +77,6 @@ These are open, like [the known issues](../docs/known-issues.md), but need a rar
 - **Some messages do not name their cause.** From an operator's folder of before a rotation, commands say to start nodes that are running. An encrypted `keys.json` with a byte order mark is refused as bad JSON. With every disk wiped, `stop` advises `readmit`. With a voter away, `readmit` can do its work and still exit with 1.
 - **Through a proxy, a revoked password's watch may end with `TRYAGAIN` once before `NOPERM`.** The proxy has no metric of watches.
 - **The simulator's judge of watches restarts its 2 s at each command,** so only a scripted run covers lateness across commands.
-- **A tombstone whose counter is ahead of the nodes' clocks stays until they pass it.** A plain write that is held up for over 30 s, or races a node whose clock is that fast, may end `UNCERTAIN`.
+- **A plain write may end `UNCERTAIN`** if it is held up for over 30 s, or races a node whose clock is that fast.
 - **A transfer begins again when its peer's horizon moves,** about every 30 s under deletes. It keeps what it has copied, but a link too slow to compare a shard in that time might never finish.
 - **`stop`, `status` and `salvage` call an erasure that was cut short a reset.** `pawl history` keeps the prefixes that were given on the command line.

@@ -4,10 +4,8 @@ None of these patches has passed the whole of CI or had independent testing. App
 
 | Patch | What it mends | State |
 |---|---|---|
-| [late-writes](patches/late-writes.patch) | Held writes, the count of `DEL`, and fast clocks | Unfinished |
 
 Independent testing showed each of these on release 0.4.1. None has a script here yet.
 
 | Bug | Cause |
 |---|---|
-| A forwarded `HSET` waits in a paused node, and replaces its connection's next one | A broken link brings `UNCERTAIN` within the second in which a held change may still land |

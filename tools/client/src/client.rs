@@ -107,7 +107,7 @@ impl Client {
     }
 
     /// Writes a register that has no version, as `SET` does, or deletes it if `value` is `None`.
-    /// If its node fails, it goes to another. It may then be [`Error::Uncertain`] if others write the register too.
+    /// If its node fails, it goes to another. A delete may then be [`Error::Uncertain`] if others write the register too.
     pub async fn set(&self, key: impl AsRef<[u8]>, value: Option<&[u8]>) -> Result<(), Error> {
         self.put(key.as_ref(), 0, value.map(string).transpose()?.map(Value::String)).await
     }

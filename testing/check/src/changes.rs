@@ -69,6 +69,8 @@ pub enum Reply {
     Refused,
     /// It may take effect once, at any time after it began.
     Uncertain,
+    /// The same, but not after a write that began once this had ended, and was acknowledged.
+    GivenUp,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +104,7 @@ pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
     calls.retain(|call| call.reply != Reply::Refused);
     calls.sort_by_key(|call| call.invoked_ns);
     let (uncertain, answered): (Vec<Call>, Vec<Call>) =
-        calls.into_iter().partition(|call| call.reply == Reply::Uncertain);
+        calls.into_iter().partition(|call| matches!(call.reply, Reply::Uncertain | Reply::GivenUp));
 
     let start = Point { unopened: 0, open: Vec::new(), state: (0, Held::Nothing) };
     let mut queue = Queue::default();
@@ -118,27 +120,38 @@ pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
         }
         ways.push(spent.clone());
 
+        // The uncertain calls that could come next. Of those that are alike, the first to be shut out may as well.
+        let last_write = point.last_write_ns(&answered);
+        let begun = uncertain.iter().take_while(|it| it.invoked_ns <= deadline).enumerate();
+        let mut able = Vec::from_iter(
+            begun.filter(|(index, it)| it.given_up_ns() >= last_write && !spent.contains(index)),
+        );
+        able.sort_by_key(|(_, it)| it.given_up_ns());
+        let shut_out_by = |index: usize| {
+            able.partition_point(|(_, it)| Some(it.given_up_ns()) < answered[index].write_ns())
+        };
+
         let fitting = point.open.iter().filter_map(|&index| {
             let (reply, state) = answered[index].command.apply(point.state);
             (reply == answered[index].reply).then_some((index, state))
         });
-        // A call that writes nothing, and fits here, may as well go here.
-        if let Some((index, _)) = fitting.clone().find(|(_, state)| state.is_none()) {
+        // A call that writes nothing, shuts nothing out, and fits here, may as well go here.
+        if let Some((index, _)) =
+            fitting.clone().find(|&(index, state)| state.is_none() && shut_out_by(index) == 0)
+        {
             queue.push(point.after(index, None), spent);
             continue;
         }
         // The call that ends first is the likeliest. It may as well go before others that are just like it.
         let (mut fitting, mut kinds) = (Vec::from_iter(fitting), HashSet::new());
         fitting.sort_by_key(|&(index, _)| answered[index].completed_ns);
-        fitting.retain(|&(index, _)| kinds.insert(answered[index].command));
+        fitting.retain(|&(index, _)| kinds.insert((answered[index].command, shut_out_by(index))));
         for (index, state) in fitting.into_iter().rev() {
             queue.push(point.after(index, state), spent.clone());
         }
         let mut tried = HashSet::new();
-        for (index, call) in uncertain.iter().take_while(|it| it.invoked_ns <= deadline).enumerate()
-        {
+        for (index, call) in able {
             if let (_, Some(state)) = call.command.apply(point.state)
-                && !spent.contains(&index)
                 && tried.insert(call.command)
             {
                 queue.push(Point { state, ..point.clone() }, &spent | &[index].into());
@@ -175,6 +188,17 @@ fn with_unseen_values_alike(calls: &[Call]) -> Vec<Call> {
     calls
 }
 
+impl Call {
+    /// When it began, if it is a write that was acknowledged.
+    fn write_ns(&self) -> Option<u64> {
+        matches!(self.reply, Reply::Written | Reply::Counted { .. }).then_some(self.invoked_ns)
+    }
+
+    fn given_up_ns(&self) -> u64 {
+        if self.reply == Reply::GivenUp { self.completed_ns } else { u64::MAX }
+    }
+}
+
 impl Queue {
     fn push(&mut self, point: Point, spent: BTreeSet<usize>) {
         let merit =
@@ -200,6 +224,12 @@ impl Point {
             self.open.push(self.unopened);
             self.unopened += 1;
         }
+    }
+
+    /// The latest beginning of an acknowledged write that has been placed.
+    fn last_write_ns(&self, calls: &[Call]) -> u64 {
+        let placed = (0..self.unopened).filter(|index| !self.open.contains(index));
+        placed.rev().find_map(|index| calls[index].write_ns()).unwrap_or(0)
     }
 
     fn after(&self, placed: usize, state: Option<State>) -> Point {

@@ -42,6 +42,23 @@ fn an_uncertain_change_may_land_late_but_only_once_and_a_refused_one_never() {
     assert!(!is_linearizable(&[swap(Reply::Uncertain), read(Held::String(2), 2)]));
 }
 
+#[test]
+fn a_write_that_was_given_up_lands_before_every_later_one_or_never() {
+    let held = |ended| call(put_if(Test::Always, 1), Reply::GivenUp, 0, ended);
+    let seen = read(Held::String(1), 9);
+    assert!(is_linearizable(&[held(1), read(Held::Nothing, 2), seen]));
+    for (test, reply) in [(Test::Always, YES), (Test::Present, NO)] {
+        let later = call(put_if(test, 2), reply, 3, 4);
+        assert!(!is_linearizable(&[held(2), later, seen]));
+        assert!(is_linearizable(&[held(3), later, seen]));
+    }
+    assert!(is_linearizable(&[held(2), call(put_if(Test::Equals(7), 2), NO, 3, 4), seen]));
+
+    // Only the one that ended first can explain the first read, if the other is to explain the second.
+    let (first, later) = (read(Held::String(1), 2), call(put_if(Test::Always, 2), YES, 3, 4));
+    assert!(is_linearizable(&[held(5), held(1), first, later, seen]));
+}
+
 fn is_linearizable(calls: &[Call]) -> bool {
     changes::is_linearizable(calls).unwrap()
 }

@@ -14,6 +14,13 @@ fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
     assert!(coverage.count(pawl_sim::Mark::Undecided) < 10, "\n{coverage}");
 }
 
+#[test]
+fn writes_that_are_held_up_anywhere_replace_nothing_later() {
+    let coverage = pawl_sim::sweep(6850..7150, 2);
+    assert!(coverage.count(pawl_sim::Mark::Uncertain) > 300, "\n{coverage}");
+    assert_eq!(coverage.count(pawl_sim::Mark::Undecided), 0);
+}
+
 /// See journal/harness-findings.md.
 #[test]
 fn a_register_may_be_called_lost_if_it_was_when_the_request_began() {

@@ -7,6 +7,7 @@ mod covers;
 mod crowd;
 mod deaths;
 mod dials;
+mod forwarding;
 mod held;
 mod reads;
 mod room;

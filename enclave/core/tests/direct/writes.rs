@@ -444,7 +444,7 @@ fn proposal(counter: u64) -> Proposal {
     Proposal { counter, writer: 1 }
 }
 
-fn offer(epoch: impl Into<Period>, counter: u64, stored: &[u64]) -> Outcome {
+pub fn offer(epoch: impl Into<Period>, counter: u64, stored: &[u64]) -> Outcome {
     let id = OfferId { proposal: proposal(counter), slot: 0, place: 0 };
     let attempts = stored.iter().copied().map(proposal).collect();
     Outcome::Offer(Box::new(Offer { id, period: epoch.into(), count: 1, old: None, attempts }))

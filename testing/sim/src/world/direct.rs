@@ -294,6 +294,8 @@ impl World {
             );
             let caller = Caller { client, connection, id, shard, membership };
             if let Some(delay) = self.delay_on(caller, to) {
+                let is_a_write = matches!(ask, Ask::Run(Operation::Write(_)));
+                let delay = delay + if is_a_write { self.hold_write_at(to) } else { 0 };
                 self.agenda.add(delay, Event::At(to, Stimulus::Call(life, caller, ask)));
             }
         }
@@ -312,6 +314,8 @@ impl World {
 
     fn reply_to(&mut self, caller: Caller, from: NodeId, reply: CallReply) {
         if let Some(delay) = self.delay_on(caller, from) {
+            let is_an_offer = matches!(reply, CallReply::Ran(Outcome::Offer(_)));
+            let delay = delay + if is_an_offer { self.hold_write_at(from) } else { 0 };
             self.agenda.add(delay, Event::AtClient(ClientEvent::Reply(from, caller, reply)));
         }
     }

@@ -9,6 +9,7 @@ mod direct;
 mod events;
 mod faults;
 mod held_orders;
+mod held_writes;
 mod leases;
 mod machine;
 mod moves;
@@ -103,6 +104,10 @@ impl World {
         // Two in every eight thousand forget their tombstones almost at once.
         if seed / 2000 % 4 == 2 {
             plan.add_collection(&mut dice);
+        }
+        // Two in every eighteen thousand hold writes up.
+        if seed / 2000 % 9 == 3 {
+            plan.add_holds(&mut dice);
         }
         let settings = plan.settings(&mut dice);
         let mut world = World {

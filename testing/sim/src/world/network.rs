@@ -19,6 +19,8 @@ impl World {
     pub fn send_all(&mut self, from: NodeId, out: Sent) {
         let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
         let sender = (from, self.machine(from).node.leasing.process);
+        let has_a_write = out.iter().any(|(_, message)| is_of_a_write(message));
+        let hold = if has_a_write { self.hold_write_at(from) } else { 0 };
         for (to, message) in out {
             self.observe(from, to, &message);
             if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)]
@@ -37,7 +39,12 @@ impl World {
                     Event::At(to, Stimulus::Message(sender, manifest, message.clone())),
                 );
             }
-            self.transmit(to, Stimulus::Message(sender, manifest, message));
+            let held_for =
+                if is_of_a_write(&message) && hold > 0 && self.dice.chance(0.8) { hold } else { 0 };
+            if let Some(delay) = self.delay() {
+                let stimulus = Stimulus::Message(sender, manifest, message);
+                self.agenda.add(held_for + delay, Event::At(to, stimulus));
+            }
         }
     }
 
@@ -148,4 +155,11 @@ impl World {
             _ => {}
         }
     }
+}
+
+fn is_of_a_write(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Request { request: Request::Query { .. } | Request::Store { .. }, .. }
+    )
 }

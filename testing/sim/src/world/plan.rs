@@ -43,6 +43,8 @@ pub struct Plan {
     pub deletes: f64,
     /// In place of the real one. Half of the resets are then erasures.
     pub collection_period: Option<Micros>,
+    /// The chance that a write is held up at any one step.
+    pub holds: Option<f64>,
     pub faults: Vec<Fault>,
     pub fault_gap: Micros,
     pub downtime: Micros,
@@ -157,6 +159,7 @@ impl Plan {
             has_changes,
             deletes: 0.15,
             collection_period: None,
+            holds: None,
             faults,
             fault_gap: calm_at / dice.pick(if has_moves { &[2, 8, 16] } else { &[1, 2, 8] }),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
@@ -186,6 +189,15 @@ impl Plan {
         // A register that has a version keeps its tombstone.
         self.versioned *= dice.pick(&[0.0, 0.2, 1.0]);
         self.calm_at = self.calm_at.max(4 * SECOND);
+    }
+
+    /// A few registers are written often, by nodes whose clocks disagree, so that a held write has others to replace.
+    pub fn add_holds(&mut self, dice: &mut Dice) {
+        self.holds = Some(dice.pick(&[0.02, 0.05, 0.15]));
+        (self.keys, self.direct_clients, self.versioned) = (self.keys.min(2), 3, 0.0);
+        self.calm_at = self.calm_at.max(12 * SECOND);
+        (self.request_gap, self.fault_gap) = (SECOND, self.fault_gap.max(2 * SECOND));
+        self.faults.extend(vec![Fault::ClockJump; self.faults.len()]);
     }
 
     /// Pages are tiny, so that a few keys fill several.

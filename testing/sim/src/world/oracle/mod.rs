@@ -63,7 +63,7 @@ struct Request {
     intent: Intent,
     /// Uncertain until an outcome says otherwise.
     op: Op,
-    /// What it was told, if it was answered.
+    /// What it was told, if it was answered or given up.
     reply: Reply,
     /// Each register's `complete` when the request was made.
     floors: Vec<Tag>,
@@ -186,7 +186,8 @@ impl Oracle {
             return register.shard;
         }
         request.has_succeeded = !matches!(outcome, Outcome::Failed(_));
-        (op.completed_ns, request.reply) = (self.moment, crate::calls::reply_of(outcome));
+        (op.completed_ns, request.reply) =
+            (self.moment, changes::reply_of(request.intent, request.node.is_none(), outcome));
         op.outcome = match outcome {
             Outcome::Read(record) => {
                 let floor = request.floors[op.key as usize];
@@ -311,6 +312,8 @@ impl Oracle {
         for request in &mut self.requests {
             if self.registers[request.op.key as usize].shard == shard {
                 (request.is_open, request.is_past) = (false, false);
+                // The record that shut out a write that was given up may be among the lost.
+                request.reply = Reply::Uncertain;
                 // An old disk may have the attempt that lost, and no disk the record that beat it.
                 if request.op.outcome == pawl_check::Outcome::Ok || request.was_attempted {
                     request.op.outcome = pawl_check::Outcome::Uncertain;
@@ -326,22 +329,24 @@ impl Oracle {
     /// Refused writes are in the history, so the checker objects if one is ever read.
     /// Returns how many registers had too many uncertain changes for the checker to decide.
     pub fn check_histories(&self) -> usize {
-        if self.has_changes {
-            let is_undecided = |&key: &u32| {
-                let requests = self.requests.iter().filter(|it| it.op.key == key && !it.is_past);
-                let calls = Vec::from_iter(requests.map(Request::as_call));
-                let lines = || String::from_iter(calls.iter().map(|call| format!("\n{call:?}")));
-                let verdict = is_linearizable(&calls);
-                assert!(verdict != Some(false), "key {key} is not linearizable: {}", lines());
-                verdict.is_none()
-            };
-            return (0..self.registers.len() as u32).filter(is_undecided).count();
+        // This checker always decides, but knows nothing of counts or of writes that were given up.
+        if !self.has_changes {
+            let ops = self.requests.iter().filter(|it| !it.is_past).map(|request| request.op);
+            let ops =
+                ops.filter(|op| op.kind == Kind::Write || op.outcome == pawl_check::Outcome::Ok);
+            let verdict =
+                pawl_check::check(History { initial: Initial::Empty, ops: ops.collect() });
+            assert!(verdict.is_linearizable(), "{verdict}");
         }
-        let ops = self.requests.iter().filter(|it| !it.is_past).map(|request| request.op);
-        let ops = ops.filter(|op| op.kind == Kind::Write || op.outcome == pawl_check::Outcome::Ok);
-        let verdict = pawl_check::check(History { initial: Initial::Empty, ops: ops.collect() });
-        assert!(verdict.is_linearizable(), "{verdict}");
-        0
+        let is_undecided = |&key: &u32| {
+            let requests = self.requests.iter().filter(|it| it.op.key == key && !it.is_past);
+            let calls = Vec::from_iter(requests.map(Request::as_call));
+            let lines = || String::from_iter(calls.iter().map(|call| format!("\n{call:?}")));
+            let verdict = is_linearizable(&calls);
+            assert!(verdict != Some(false), "key {key} is not linearizable: {}", lines());
+            verdict.is_none()
+        };
+        (0..self.registers.len() as u32).filter(is_undecided).count()
     }
 }
 

@@ -1,0 +1,53 @@
+//! A node that forwards a Redis client's write, and so stands in for the library.
+
+use pawl_core::{DEADLINE, Failure, Forward, Forwarder, Write};
+
+use super::writes::offer;
+use super::*;
+
+const PEER: NodeId = 1;
+
+fn forwarding() -> (Forwarder, Forward) {
+    let mut forwarder = Forwarder::new(DEADLINE);
+    let sent = forwarder.submit(7, PEER, 0, Write::new(b"key", 0, None), 0, 0).unwrap();
+    (forwarder, sent)
+}
+
+fn failure(forwarder: &mut Forwarder) -> Failure {
+    let mut outcomes = Vec::new();
+    forwarder.take_outcomes(&mut outcomes);
+    let [(7, Outcome::Failed(failure))] = outcomes[..] else { panic!("{outcomes:?}") };
+    failure
+}
+
+#[test]
+fn no_offer_is_accepted_once_the_link_has_broken_or_the_time_has_gone() {
+    for (is_broken, now) in [(true, 1), (false, DEADLINE)] {
+        let (mut forwarder, sent) = forwarding();
+        if is_broken {
+            forwarder.on_link_failed(PEER);
+        }
+        assert_eq!(forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), now), None);
+        assert_eq!(failure(&mut forwarder), Failure::NoQuorum);
+    }
+}
+
+#[test]
+fn a_forwarded_write_is_uncertain_while_an_offer_that_it_accepted_may_take_effect() {
+    for (answer, expected) in [
+        (None, Failure::Uncertain),
+        (Some(offer(1, 50, &[40])), Failure::Uncertain),
+        (Some(offer(1, 50, &[])), Failure::NoQuorum),
+        (Some(Outcome::Failed(Failure::Overloaded)), Failure::Overloaded),
+    ] {
+        let (mut forwarder, sent) = forwarding();
+        let acceptance = forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 1).unwrap();
+        assert_eq!(acceptance.write.accepts().unwrap().proposal.counter, 40);
+        assert_eq!(
+            answer.and_then(|it| forwarder.on_answer(PEER, sent.number, it, DEADLINE)),
+            None
+        );
+        forwarder.tick(DEADLINE);
+        assert_eq!(failure(&mut forwarder), expected);
+    }
+}

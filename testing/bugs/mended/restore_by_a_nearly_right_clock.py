@@ -41,6 +41,7 @@ def scenario(rig):
 
     rig.pause(4, *added)
     rig.dir = backup
+    shutil.rmtree(rig.root / "operator-state", ignore_errors=True)  # The restore is made on another machine.
     restore([0, 1, 2, 3], second)
     for key in KEYS:
         rig.put(1, key, 2, "current")

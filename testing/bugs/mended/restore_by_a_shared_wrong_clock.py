@@ -30,6 +30,7 @@ def scenario(rig):
     rig.kill(*restored)
     rig.restore("backup", *restored)
     rig.dir = backup
+    shutil.rmtree(rig.root / "operator-state", ignore_errors=True)  # The restore is made on another machine.
     rig.start(0, under=[] if CONTROL else slow)
     rig.start(1, 2, 3)
     rig.await_listening(*restored)

@@ -52,7 +52,7 @@ impl Consent {
 }
 
 /// The question goes to standard error, where it is seen even if the output is piped.
-fn is_typed(purpose: &str) -> io::Result<bool> {
+pub(crate) fn is_typed(purpose: &str) -> io::Result<bool> {
     let mut answer = String::new();
     if io::stdin().is_terminal() {
         output::eprint(format_args!("Type yes to {purpose}: "));

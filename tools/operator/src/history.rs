@@ -3,15 +3,18 @@
 //! A copy that is behind learns from a cluster that serves. A copy that puts a whole cluster back into
 //! service from its disks may have been restored, so it begins a history that outranks every other.
 
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
+use anyhow::ensure;
 use pawl_plan::CloneGuard;
 
 use crate::fleet::Fleet;
+use crate::last_signature::LastSignature;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
 use crate::survey::Survey;
-use crate::words;
+use crate::{consent, words};
 
 const ADOPTION_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
@@ -31,7 +34,11 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
         );
     }
     ledgers.saved().refuse_if_old(survey)?;
-    if manifest.fits_in_a_frame() { Ok(()) } else { publish_epochs(fleet, ledgers) }
+    if manifest.fits_in_a_frame() || !fleet.credential().hands_out {
+        Ok(())
+    } else {
+        publish_epochs(fleet, ledgers)
+    }
 }
 
 /// For a command that is about to open shards from their disks. If none serves, it signs the list of users
@@ -45,6 +52,7 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     }
     fleet.outrank_lost_histories();
     if is_down {
+        confirm_if_restoring(fleet)?;
         ledgers.save_in(fleet.issuer().after(last), ledgers.shards().to_vec())?;
     }
     let history = ledgers.saved().history;
@@ -68,6 +76,22 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     })?;
     fleet.hand_out()?;
     await_manifest(fleet);
+    Ok(())
+}
+
+/// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
+fn confirm_if_restoring(fleet: &Fleet) -> anyhow::Result<()> {
+    let manifest = &fleet.folder().manifest;
+    if LastSignature::read(manifest.cluster).history > manifest.history {
+        eprintln!(
+            "This folder and these disks are from before a resume or salvage that this machine has made. \
+             To go on is a RESTORE, which loses every write since."
+        );
+        ensure!(
+            !io::stdin().is_terminal() || consent::is_typed("restore")?,
+            "no shard was opened. Use the newest copy of the operator's folder, and the nodes' latest disks"
+        );
+    }
     Ok(())
 }
 

@@ -22,6 +22,7 @@ mod history;
 pub mod init;
 mod inquiry;
 mod key_reports;
+mod last_signature;
 mod leases;
 mod ledgers;
 pub mod lost;

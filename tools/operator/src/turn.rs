@@ -12,7 +12,7 @@ use pawl_plan::OperatorFolder;
 
 const MINUTE: Micros = 60_000_000;
 /// Each serial that is signed under one date may be up to a millisecond above the last.
-const DATE_MARGIN: Micros = 10_000;
+pub(crate) const DATE_MARGIN: Micros = 10_000;
 
 pub(crate) const TAKEN: &str =
     "a command from another copy of the operator's folder is running: wait for it, or end it";

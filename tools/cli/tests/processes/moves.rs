@@ -221,7 +221,7 @@ fn a_move_is_shown_to_the_observer_and_can_be_called_off() {
     };
     let before = sides(manifest(&cluster));
     // The command was killed before it told the nodes, from which the observer learns.
-    succeeds(&cluster, "status");
+    succeeds(&cluster, "resume");
     let observer = cluster.dir().join(OBSERVER);
     let status = std::process::Command::new(PAWL).arg("status").arg("--dir").arg(observer).output();
     let status = String::from_utf8(status.unwrap().stdout).unwrap();

@@ -186,7 +186,15 @@ fn a_colleague_who_only_looks_does_not_spoil_a_restore() {
     copy_tree(backup.path(), &cluster.dir());
     start(&cluster, &ALL);
     await_halt(&cluster);
-    for command in ["status", "lost", "salvage", "readmit --dry-run", "erase a: --dry-run"] {
+    for command in [
+        "status",
+        "lost",
+        "salvage",
+        "readmit --dry-run",
+        "erase a: --dry-run",
+        "rebalance --dry-run",
+        "rotate-keys --dry-run",
+    ] {
         assert!(
             !String::from_utf8_lossy(&attempt(colleague.path(), command).stderr).contains("Usage")
         );
@@ -206,6 +214,14 @@ fn a_copy_that_catches_up_keeps_the_choice_to_trust_single_copies() {
     cluster.nodes().for_each(|node| cluster.start(node).unwrap());
     run(copy.path(), "resume");
     assert_eq!(OperatorFolder::open(copy.path()).unwrap().manifest.electorate, None);
+}
+
+#[test]
+fn racks_are_not_renamed_where_another_copy_could_miss_it() {
+    let cluster = launch();
+    cluster.kill(&[3, 4]);
+    assert_says(&fails(&cluster, "rebalance --racks a,b,c,d,e --yes"), "Nothing was changed");
+    assert_ne!(OperatorFolder::open(&cluster.dir()).unwrap().manifest.nodes[0].rack, "a");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use pawl_wire::Status;
 
 use super::{Fleet, PACE, QUIET};
 use crate::caller::{Credential, Errand};
+use crate::last_signature::LastSignature;
 use crate::ledgers::{Ledgers, Stored, is_initialised};
 use crate::output::eprintln;
 use crate::survey::Survey;
@@ -42,7 +43,16 @@ impl Fleet {
     /// For a command that is about to sign a list of users or a manifest. Whatever has been confirmed
     /// is known to a write quorum, so it takes a read quorum to show that the folder lacks none of it.
     pub fn connect_to_sign(dir: &Path, subject: Subject) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::connect_for(dir, Some(subject), true)?;
+        Fleet::connect_to_quorums(dir, subject, true)
+    }
+
+    /// The same for a command that asks first. If it can only report, the nodes are left as they are.
+    pub fn connect_to_ask_and_sign(dir: &Path, consent: &Consent) -> anyhow::Result<Fleet> {
+        Fleet::connect_to_quorums(dir, Subject::Cluster, !consent.only_reports())
+    }
+
+    fn connect_to_quorums(dir: &Path, subject: Subject, hands_out: bool) -> anyhow::Result<Fleet> {
+        let mut fleet = Fleet::connect_for(dir, Some(subject), hands_out)?;
         if is_initialised(fleet.folder())? {
             fleet.wait_until(QUIET, |survey| survey.shards_out_of_sight().is_empty());
             let unseen = fleet.survey.shards_out_of_sight();
@@ -119,6 +129,12 @@ impl Fleet {
         Ok(self.follow(changed)?)
     }
 
+    /// For a command that has its yes, or has found that it needs none.
+    pub fn go_ahead(&mut self) {
+        self.credential.hands_out = true;
+        self.poll_afresh();
+    }
+
     /// Sends the nodes what has just been signed.
     pub fn hand_out(&mut self) -> anyhow::Result<()> {
         self.follow(OperatorFolder::open(&self.folder().dir)?)?;
@@ -192,6 +208,8 @@ impl Fleet {
              Start or reconnect {}, and run this again.",
             words::list("node", heard.absent())
         );
+        let (history, date) = (folder.manifest.history, self.dates.signature);
+        LastSignature { history, date }.save(folder.manifest.cluster);
         Ok(self.current_folder()?.dated(self.dates.signature))
     }
 

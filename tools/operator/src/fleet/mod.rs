@@ -16,6 +16,7 @@ use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::caller::{Caller, Credential, Errand, News};
+use crate::last_signature::LastSignature;
 use crate::output::eprintln;
 use crate::survey::{Contact, Survey};
 use crate::turn::{self, Votes};
@@ -188,7 +189,8 @@ impl Fleet {
 
     /// From now on, this command's numbers outrank even those of which no node in sight has heard.
     pub fn outrank_lost_histories(&mut self) {
-        self.advance_date_to(self.votes.last_allowed_date());
+        let signed = LastSignature::read(self.folder().manifest.cluster).date + turn::DATE_MARGIN;
+        self.advance_date_to(self.votes.last_allowed_date().max(signed));
     }
 
     fn advance_date_to(&mut self, date: Micros) {

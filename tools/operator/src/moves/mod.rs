@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use pawl_core::{Ledger, Membership, NodeId, Side, Subject};
+use pawl_core::{Ledger, Membership, NodeId, Side};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use serde::{Deserialize, Serialize};
@@ -89,7 +89,7 @@ pub(crate) struct Operation<'a> {
 
 impl Operation<'_> {
     pub fn open(args: &MoveArgs) -> anyhow::Result<Operation<'_>> {
-        let fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
+        let fleet = Fleet::connect_to_ask_and_sign(&args.dir, &args.consent)?;
         let ledgers = Ledgers::lock(fleet.folder())?;
         ensure!(
             ledgers.shards().iter().all(Ledger::is_initialised),
@@ -141,13 +141,15 @@ impl Operation<'_> {
             return Ok(false);
         }
 
-        self.fleet.poll_afresh();
+        self.fleet.go_ahead();
         self.save_intent()?;
         if is_renaming {
-            self.fleet.change_manifest(|manifest| {
-                let pairs = manifest.nodes.iter_mut().zip(&self.manifest.nodes);
-                pairs.for_each(|(node, named)| node.rack = named.rack.clone());
-                Ok(())
+            self.fleet.sign(|folder| {
+                folder.change_manifest(|manifest| {
+                    let pairs = manifest.nodes.iter_mut().zip(&self.manifest.nodes);
+                    pairs.for_each(|(node, named)| node.rack = named.rack.clone());
+                    Ok(())
+                })
             })?;
         }
         self.make_moves(plan.routes)?;
@@ -177,7 +179,7 @@ impl Operation<'_> {
             return Ok(());
         }
 
-        self.fleet.poll_afresh();
+        self.fleet.go_ahead();
 
         self.intent.call_off(&self.manifest);
         self.save_intent()?;

@@ -1,0 +1,31 @@
+"""Operators on both sides of a partition each give a node a new host. Both succeed, and one address is lost.
+
+The control has no partition.
+"""
+
+import shutil
+
+from rig import CONTROL, ip, main, say
+
+
+def scenario(rig):
+    rig.form("abcdef", flags=["--notaries", 0])
+    replicas = [it["node"] for it in rig.status()["shards"][0]["replicas"]]
+    sides, lost = (replicas[:2], replicas[2:4]), [it for it in rig.nodes if it not in replicas[:4]]
+    folders, machines = [rig.dir, shutil.copytree(rig.dir, rig.root / "copy")], [rig.machine(20), rig.machine(21)]
+    rig.kill(*lost)
+    if not CONTROL:
+        rig.cut([*sides[0], 20], [*sides[1], 21])
+    for side in 0, 1:
+        rig.dir = folders[side]
+        if rig.begin("certificate", "--node", lost[side], "--host", ip(50 + side), on=machines[side]).wait(60):
+            return False
+    rig.mend()
+    for side in 0, 1, 0:
+        rig.tell("resume", dir=folders[side])
+    manifest = (folders[0] / "manifest.json").read_text()
+    say("the manifest has the new addresses:", found := [ip(50 + side) in manifest for side in (0, 1)])
+    return not all(found)
+
+
+main(scenario)

@@ -25,7 +25,7 @@ def scenario(rig):
     rig.start(*rig.nodes, under=UNPRIVILEGED)
     rig.await_listening(*rig.nodes)
     time.sleep(2)
-    assert rig.tell("salvage", "--yes", "--despite-unread-files") == 0
+    assert rig.tell("salvage", "--yes", "--accept-loss", "--despite-unread-files") == 0
     say("after the mistaken salvage:", rig.ask(0, "PAWL.GET", "key", seconds=20))
     assert rig.await_ready(*rig.nodes, seconds=20)
     for node in [] if CONTROL else rig.nodes:
@@ -40,7 +40,7 @@ def scenario(rig):
     rig.await_listening(*rig.nodes)
     time.sleep(3)
     say(f"{sum(it.exists() for it in files)} of the {len(files)} mended files are left, before any command")
-    assert rig.tell("salvage", "--yes", "--redo") == 0
+    assert rig.tell("salvage", "--yes", "--accept-loss", "--redo") == 0
     say("after --redo:", reply := rig.ask(0, "PAWL.GET", "key", seconds=20))
     return reply != [2, "current"]
 

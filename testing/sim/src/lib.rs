@@ -13,7 +13,7 @@ mod agenda;
 mod calls;
 mod coverage;
 pub mod crowd;
-mod dice;
+pub mod dice;
 mod disk;
 pub mod folders;
 mod leasing;

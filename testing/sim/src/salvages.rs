@@ -306,7 +306,8 @@ impl Chain<'_> {
     fn salvage(&mut self, choices: SalvageChoices) {
         self.story.push(format!("salvage, with redo: {:?}", choices.redo));
         assert_eq!(self.objections(choices), [], "{:#?}", self.story);
-        self.open(&every_shard(), |it| choices.procedure(it.membership(), 0));
+        let nodes = self.running();
+        self.open(&every_shard(), |it| choices.procedure(it.membership(), 0, &it.reports(&nodes)));
         self.events.push(Event::Salvaged);
     }
 

@@ -186,3 +186,65 @@ impl Ledgers {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::time::{Duration, Instant};
+
+    use pawl_core::{Cause, EpochLog, Issuer, MINUTE, Opening, ShardRuns};
+    use pawl_plan::{PlanArgs, plan};
+    use pawl_trust::manifest::MAX_SHARDS;
+
+    use super::*;
+
+    /// Resumes, salvages, resets of one shard, and erasures of many that are scattered.
+    fn command(number: u64) -> Opening {
+        let epoch =
+            |number| Issuer::new(1_700_000_000_000_000, 0).ahead_by(number * MINUTE).after(0);
+        let shard = |index: u64| ((number * 7919 + index * 104_729) % MAX_SHARDS as u64) as ShardId;
+        let some = |count| ShardRuns::new((0..count).map(|it| (shard(it), shard(it))));
+        let all = ShardRuns::new([(0, MAX_SHARDS as ShardId - 1)]);
+        let (cause, shards) = match number % 20 {
+            0..=3 => (Cause::Resume, all),
+            4 => (Cause::Salvage, all),
+            5 => (Cause::Redo { of: epoch(number - 1) }, all),
+            6 => (Cause::Reset, some(500)),
+            _ => (Cause::Reset, some(1)),
+        };
+        let absent = Some(BTreeSet::from_iter(0..(number % 3) as u16));
+        Opening { first: epoch(number), last: epoch(number), cause, shards, absent }
+    }
+
+    #[test]
+    fn a_copy_catches_up_with_ten_thousand_commands_on_the_most_shards() {
+        let dir = tempfile::tempdir().unwrap();
+        plan(&PlanArgs::loopback(dir.path(), 5, MAX_SHARDS as _, 7000)).unwrap();
+        let bytes = |name: &str| fs::metadata(dir.path().join(name)).unwrap().len();
+        let planned = bytes("manifest.json");
+        let log = (0..100).fold(EpochLog::default(), |log, hundreds| {
+            let added = (0..100).map(|it| command(100 * hundreds + it));
+            EpochLog::new(log.openings().iter().cloned().chain(added))
+        });
+        let folder = OperatorFolder::open(dir.path()).unwrap().change_manifest(|manifest| {
+            manifest.set_epochs(log);
+            Ok(())
+        });
+        let folder = Arc::new(folder.unwrap());
+        let mut frame = Vec::new();
+        pawl_wire::encode(
+            &pawl_wire::Frame::Manifest(folder.manifest.signed().clone().into()),
+            &mut frame,
+        );
+
+        let began = Instant::now();
+        let mut ledgers = Ledgers::lock(&folder).unwrap();
+        ledgers.catch_up(&folder.manifest, |_, ledger| ledger.follow(&[], false)).unwrap();
+        let (took, grown) = (began.elapsed(), bytes("manifest.json") - planned);
+        let ledger = bytes("operator/ledgers.json");
+        println!("frame {}, manifest +{grown}, ledger {ledger}, {took:?}", frame.len());
+        assert!(frame.len() < 2 << 20 && grown < 400 << 10 && ledger < 8 << 20);
+        assert!(took < Duration::from_secs(30));
+        assert!(ledgers.shards().iter().all(|it| it.last_ballot() >= command(9985).last));
+    }
+}

@@ -53,8 +53,8 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
              --other-history=drop to stay with the restore, or with --other-history=keep if that was a mistake."
         ),
         Objection::OlderDisksHaveMore(nodes) => format!(
-            "some copies are from before an earlier salvage, and have records that the others lack: {shards} on {}.\n  \
-             That salvage left those out, or they have been deleted since.\n  \
+            "some copies are from before an earlier salvage, and have writes or deletes that the others lack: {shards} on {}.\n  \
+             That salvage left those out, or their keys have been deleted since.\n  \
              If it was right, or was a restore, run this again with --no-redo, which drops them.\n  \
              If it was made from the wrong disks, use --redo, which brings them back.",
             words::list("node", nodes)

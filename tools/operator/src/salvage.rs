@@ -158,7 +158,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         ledgers.save(told)?;
         history::begin(&mut fleet, &mut ledgers)?;
         fleet.survey.retain_reports(|node, report| was_agreed_to(&shown, node, report));
-        let procedure = |shard| choices.procedure(fleet.survey.membership(shard), shard);
+        let procedure =
+            |shard| choices.procedure(fleet.survey.membership(shard), shard, &shown.copies(shard));
         let procedures = left.iter().map(|&shard| (shard, procedure(shard))).collect();
         let Err(failure) = drive_procedures(&mut fleet, &mut ledgers, Goal::Salvage, procedures)
         else {
@@ -168,7 +169,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         left.retain(|&shard| !fleet.survey.has_witnesses(shard));
         let is_cut = !fleet.survey.broken_links(&left).is_empty();
         if !is_cut || std::mem::replace(&mut has_tried_again, true) {
-            return Err(failure);
+            bail!("{failure:#}{}", name_the_departed(&shown, &fleet.survey));
         }
         println!(
             "A broken link has held up the salvage of {}.\n",
@@ -188,6 +189,20 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         words::list("shard", withheld)
     );
     kept_halted
+}
+
+fn name_the_departed(shown: &Survey, now: &Survey) -> String {
+    let has_stayed = |node, process| now.status(node).is_ok_and(|it| it.incarnation == process);
+    let gone = shown.present().filter(|(node, it)| !has_stayed(*node, it.incarnation));
+    let gone = Vec::from_iter(gone.map(|it| it.0));
+    if gone.is_empty() {
+        return String::new();
+    }
+    format!(
+        "\n  Since the report, {} restarted or went away. If one cannot stay up, stop it, which leaves out \
+         what it holds.",
+        words::list("node", gone)
+    )
 }
 
 /// Opened empty, such a shard would answer nil for every key and accept any retired version. The error names them.

@@ -23,7 +23,7 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         Disputes { ledger, salvage, reports, erasures, ask }
     }
 
-    /// The members that missed a salvage, and have a record that would be put in force if that were redone.
+    /// The members that missed a salvage, and have a record or a delete that would be put in force if that were redone.
     pub fn older_disks_with_more(&mut self) -> Result<Vec<NodeId>, NodeId> {
         let salvage = self.salvage;
         let is_older = |node| salvage.missed.get(&node).is_some_and(|&it| it <= salvage.latest);
@@ -31,33 +31,60 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         let current = Vec::from_iter(current.iter().map(|nodes| nodes[0]));
         let mut found = Vec::new();
         for nodes in self.distinct(is_older) {
-            let missed = salvage.missed[&nodes[0]];
-            let mut next = Some(self.listing(nodes[0], &current)?);
-            while let Some(mut records) = self.next_page(nodes[0], &mut next)? {
-                records.retain(|it| it.tag.epoch < salvage.latest);
-                for &node in &current {
-                    let theirs = self.look_up(node, &records)?;
-                    records.retain(|record| match theirs.get(&record.key) {
-                        Some(absent) if absent.tag.is_horizon() && absent.tag.epoch >= missed => {
-                            !is_plain_tombstone(record)
-                        }
-                        Some(other) if is_plain_tombstone(other) && is_plain_tombstone(record) => {
-                            false
-                        }
-                        Some(other) => {
-                            other.first_tag != record.first_tag && replaces(record, other)
-                        }
-                        None => !is_plain_tombstone(record),
-                    });
-                }
-                if !records.is_empty() {
-                    found.extend(&nodes);
-                    break;
-                }
+            if self.has_records(nodes[0], &current)? || self.has_deletes(nodes[0], &current)? {
+                found.extend(nodes);
             }
         }
         found.sort_unstable();
         Ok(found)
+    }
+
+    fn has_records(&mut self, older: NodeId, current: &[NodeId]) -> Result<bool, NodeId> {
+        let (missed, latest) = (self.salvage.missed[&older], self.salvage.latest);
+        let mut next = Some(self.listing(older, current)?);
+        while let Some(mut records) = self.next_page(older, &mut next)? {
+            records.retain(|it| it.tag.epoch < latest);
+            for &node in current {
+                let theirs = self.look_up(node, &records)?;
+                records.retain(|record| match theirs.get(&record.key) {
+                    Some(absent) if absent.tag.is_horizon() && absent.tag.epoch >= missed => {
+                        !is_plain_tombstone(record)
+                    }
+                    Some(other) if is_plain_tombstone(other) && is_plain_tombstone(record) => false,
+                    Some(other) => other.first_tag != record.first_tag && replaces(record, other),
+                    None => !is_plain_tombstone(record),
+                });
+            }
+            if !records.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether it has forgotten the delete of a key that the `current` disks hold.
+    fn has_deletes(&mut self, older: NodeId, current: &[NodeId]) -> Result<bool, NodeId> {
+        let horizon =
+            self.reports.iter().find(|it| it.0 == older).map_or(0, |it| it.1.horizon_epoch);
+        if horizon == 0 || !self.salvage.goes_by_horizon(older, horizon) {
+            return Ok(false);
+        }
+        for &holder in current {
+            let mut next = Some(self.listing(holder, &[older])?);
+            while let Some(mut records) = self.next_page(holder, &mut next)? {
+                records.retain(|it| !it.is_tombstone && it.tag.epoch <= horizon);
+                for &node in current.iter().chain([&older]).filter(|&&it| it != holder) {
+                    let theirs = self.look_up(node, &records)?;
+                    let is_replaced =
+                        |it: &RecordHeader| theirs.get(&it.key).is_some_and(|by| by.tag > it.tag);
+                    records.retain(|it| is_replaced(it) == (node == older));
+                }
+                if !records.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The keys that a redone salvage would bring back, though a horizon that it does not go by says that

@@ -104,7 +104,7 @@ pub struct Ledger {
     pub(super) erasure: Prefixes,
     /// The last reset of each key that has been put in force, oldest first. A salvage adds those that its disks missed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    past_resets: Vec<StoredRecord>,
+    pub(super) past_resets: Vec<StoredRecord>,
     #[serde(default, skip_serializing_if = "ShardPast::is_shared")]
     pub(super) past: ShardPast,
 }

@@ -116,8 +116,8 @@ impl Procedure {
     }
 
     /// Whether this member holds nothing, or just what a replica among the others holds. A digest does
-    /// not show values, so that replica must lack none.
-    fn adds_nothing(&self, node: NodeId, reports: Reports) -> bool {
+    /// not show values, so that replica must lack none. An empty disk may still be the only one to show a delete.
+    pub(super) fn adds_nothing(&self, node: NodeId, reports: Reports) -> bool {
         let is_matched = |own: &Report| {
             let mut others = reports.iter().filter(|it| it.0 != node);
             others.any(|&(other, it)| {
@@ -125,7 +125,12 @@ impl Procedure {
             })
         };
         let mut own = reports.iter().filter(|it| it.0 == node).map(|it| &it.1);
-        own.all(|own| shows_all(own) && (own.usage.registers == 0 || is_matched(own)))
+        own.all(|own| {
+            let is_as_late =
+                |it: &(NodeId, Report)| it.0 != node && it.1.disk_epoch >= own.disk_epoch;
+            let is_blank = own.usage.registers == 0 && own.horizon_epoch == 0;
+            shows_all(own) && reports.iter().any(is_as_late) && (is_blank || is_matched(own))
+        })
     }
 
     pub(super) fn sources_if_quorate(

@@ -26,8 +26,6 @@ mod salvage;
 mod unsteady;
 mod wait;
 
-use std::collections::BTreeSet;
-
 pub use self::issuer::{Issuer, date_of};
 use self::ledger::Vouch;
 pub use self::ledger::{Abandoned, Action, Ledger, Order};
@@ -119,10 +117,13 @@ pub struct Procedure {
     alone: Vec<NodeId>,
     /// The operator says that the last salvage was made from the wrong disks.
     is_redone: bool,
+    /// The copies that a salvage must take in: those that the operator has seen, or else those of its first attempt.
+    shown: Vec<(NodeId, Report)>,
     attempt: Option<Attempt>,
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
-    unsteady: BTreeSet<NodeId>,
+    /// In the order in which they were last noted.
+    unsteady: Vec<NodeId>,
     broken_links: Vec<(NodeId, NodeId)>,
     /// The members whose pages do not arrive, each with its source, in this attempt and at the end of earlier ones.
     lossy_links: Vec<(NodeId, NodeId)>,
@@ -178,9 +179,10 @@ impl Procedure {
             is_clone_safe: false,
             alone: Vec::new(),
             is_redone: false,
+            shown: Vec::new(),
             attempt: None,
             failing: Vec::new(),
-            unsteady: BTreeSet::new(),
+            unsteady: Vec::new(),
             broken_links: Vec::new(),
             lossy_links: Vec::new(),
             passed_over: None,
@@ -234,8 +236,7 @@ impl Procedure {
         self.failing = nodes.into_iter().filter(|&node| self.membership.is_replica(node)).collect();
     }
 
-    /// `reports` has one entry for each of the shard's members that can be reached. A salvage
-    /// keeps what the members of its first step hold, so show those to the operator.
+    /// `reports` has one entry for each of the shard's members that can be reached.
     ///
     /// Of the obstacles, `NoWriteQuorum` and `NoMatchingDisk` may pass
     /// as more nodes come up.
@@ -370,7 +371,13 @@ impl Procedure {
         let Some(connected) = self.connected(ledger, reports) else {
             return Ok(Step::Send(Vec::new()));
         };
+        if self.goal == Goal::Salvage && self.shown.is_empty() {
+            self.shown.clone_from(&connected);
+        }
         let connected = self.without_unsteady(ledger, connected);
+        if self.goal == Goal::Salvage && !self.can_do_with(ledger, &connected) {
+            return Err(Obstacle::Interrupted);
+        }
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
         self.attempt = Some(Attempt {
             ballot: ledger.next_ballot(self.issuer),
@@ -395,7 +402,8 @@ impl Procedure {
             !attempt.members.contains(&(*node, report.incarnation))
         };
         if present.iter().any(has_restarted) {
-            self.note_unsteady(present.iter().filter(|it| has_restarted(it)).map(|it| it.0));
+            present.retain(|it| !has_restarted(it));
+            self.give_up(attempt.members.iter().map(|it| it.0), &present);
             return Ok(Step::Send(Vec::new()));
         }
 
@@ -408,7 +416,7 @@ impl Procedure {
         let is_late = attempt.late.measure(has_quorum, self.now) > LATE_MEMBER_WAIT;
         let is_too_silent = attempt.silent.measure(!is_whole, self.now) > SILENT_MEMBER_WAIT;
         let is_time = gathering.iter().all(|(node, _)| self.failing.contains(node)) || is_late;
-        // A salvage makes no second attempt, and by now it has copied the member that it has lost.
+        // By now a salvage has copied the member that it has lost.
         let goes_on = self.goal == Goal::Salvage && is_too_silent && has_quorum;
         if (all_are_fenced && is_time) || goes_on {
             // Only those that have flushed count, both as the fence and as the new epoch's holders.
@@ -425,11 +433,11 @@ impl Procedure {
         self.note_lost_pages(&attempt, &present);
         let is_cut = !has_quorum && self.is_held_up(ledger, &attempt, &present);
         let fenced = Vec::from_iter(present.iter().copied().filter(is_fenced));
-        let is_deaf =
-            !all_are_fenced && self.goal != Goal::Salvage && self.can_do_with(ledger, &fenced);
+        // One that was left out may be able to take the place of one that takes no fence.
+        let others = reports.iter().filter(|it| !is_member(it)).chain(&fenced).copied();
+        let is_deaf = !all_are_fenced && self.can_do_with(ledger, &Vec::from_iter(others));
         if is_too_silent || attempt.deaf.measure(is_deaf, self.now) > LATE_MEMBER_WAIT {
-            let members = attempt.members.iter().map(|it| it.0);
-            self.note_unsteady(members.filter(|&node| fenced.iter().all(|it| it.0 != node)));
+            self.give_up(attempt.members.iter().map(|it| it.0), &fenced);
             return Ok(Step::Send(Vec::new()));
         }
         if attempt.cut.measure(is_cut, self.now) > LATE_MEMBER_WAIT {

@@ -95,9 +95,11 @@ impl SalvageChoices {
         }
     }
 
-    pub fn procedure(self, membership: &Membership, shard: ShardId) -> Procedure {
+    /// `shown` are the copies that the objections were about.
+    pub fn procedure(self, membership: &Membership, shard: ShardId, shown: Reports) -> Procedure {
         Procedure {
             is_redone: self.is_redone(),
+            shown: shown.to_vec(),
             ..Procedure::new(membership, shard, Goal::Salvage)
         }
     }

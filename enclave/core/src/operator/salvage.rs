@@ -42,9 +42,11 @@ impl Salvage {
         let latest = epochs.values().copied().max().unwrap_or(0);
 
         let missed = reports.clone().filter_map(|(node, it)| {
-            let served = Some(ledger.epoch_of(it)).filter(|&it| it > 0).unwrap_or(it.highest_epoch);
+            // It is 0 for a damaged disk, which may have files of any age, such as those that a salvage could not read.
+            let served = ledger.epoch_of(it);
+            let last = if served == 0 { it.highest_epoch } else { served };
             let written = served.max(it.highest_epoch);
-            (is_redone || !ledger.past.has_skipped(served)).then_some(())?;
+            (is_redone || !ledger.past.has_skipped(last)).then_some(())?;
             Some((*node, ledger.past.salvage_that_may_have_lost(written, served)?))
         });
         // What an epoch of this history opened with is never dropped, whatever the log says of earlier ones.

@@ -150,7 +150,7 @@ impl Script {
         Issuer::new(self.operators_clock, 0)
     }
 
-    fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
+    pub fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
         self.tick(procedure);
         procedure.set_issuer(self.shared_issuer.unwrap_or(Issuer::new(self.operators_clock, 0)));
         let reports = self.reports(nodes);

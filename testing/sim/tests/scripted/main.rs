@@ -23,6 +23,7 @@ mod kept_values;
 mod laggards;
 mod late_orders;
 mod leases;
+mod lifts;
 mod listings;
 mod long_watches;
 mod lost_pages;
@@ -99,8 +100,11 @@ fn redo_salvage(shard: &mut Script) {
 fn salvage_as_asked(shard: &Script) -> Procedure {
     let objections = shard.objections(SalvageChoices::default(), shard.membership().members());
     let is_asked = objections.iter().any(|it| matches!(it, Objection::OlderDisksHaveMore(_)));
-    SalvageChoices { redo: is_asked.then_some(true), ..SalvageChoices::default() }
-        .procedure(shard.membership(), 0)
+    SalvageChoices { redo: is_asked.then_some(true), ..SalvageChoices::default() }.procedure(
+        shard.membership(),
+        0,
+        &[],
+    )
 }
 
 fn mend(shard: &mut Script) {

@@ -1,8 +1,9 @@
 //! What a salvage refuses without the operator's word, and what it does with old disks once it has that.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
+use pawl_core::Goal::{Init, Resume, Salvage, Stop};
 use pawl_core::{
-    Key, Loss, MINUTE, Objection, Past, Prefixes, Procedure, SalvageChoices, Step, proof_of_loss,
+    Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure, SalvageChoices, Step,
+    proof_of_loss,
 };
 use pawl_sim::script::*;
 use std::slice;
@@ -106,6 +107,43 @@ fn a_key_that_is_deleted_after_a_mistake_stays_deleted_or_is_listed() {
             assert_eq!(shard.read(&ALL), value("nil"));
         }
     }
+}
+
+#[test]
+fn a_salvage_asks_about_a_forgotten_delete_that_a_mistake_has_undone() {
+    let mut shard = Script::serving(5, 4);
+    let wrong = shard.disks();
+    assert_eq!(shard.delete(0, &ALL), WRITTEN);
+    collect_among(&mut shard, &ALL);
+    let right = shard.disks();
+    shard.roll_back(&ALL, &wrong);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&ALL_BUT_E, &right);
+    mend(&mut shard);
+    assert_eq!(shard.read(&ALL), value("nil"));
+}
+
+#[test]
+fn files_that_a_mistake_could_not_read_count_as_having_missed_it() {
+    let mut shard = Script::new(Script::serving(5, 4).membership().clone());
+    assert_eq!(shard.operate(Init, &ALL), Step::Done);
+    let wrong = shard.disks();
+    assert!(shard.write(5, "unread", &ALL).is_success());
+    let unread = shard.disks();
+    shard.roll_back(&ALL, &wrong);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    let other = shard.submit(Operation::write(b"other", 1, Some(b"value")));
+    assert!(shard.finish(other, &ALL).is_success());
+    let mut erasure = Procedure::erase(shard.membership(), 0, Prefixes::from_iter(["gone:"]));
+    assert_eq!(shard.carry_on(&mut erasure, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    for node in ALL_BUT_E {
+        let mended = without_stamps(unread[usize::from(node)].clone());
+        shard.restart(node, [shard.disk(node), mended].concat());
+    }
+    mend(&mut shard);
+    assert_eq!(shard.read(&ALL), value("unread"));
 }
 
 fn erase(shard: &mut Script) {

@@ -233,7 +233,10 @@ fn fenced_members_do_not_give_up_their_memory_on_reports_from_before_the_fence()
 #[test]
 fn a_salvage_that_loses_a_member_does_not_go_on_with_other_disks() {
     let mut shard = Script::serving(5, 4);
+    let old = shard.disks();
+    assert!(shard.write(1, "only on E", &ALL).is_success());
     shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[A, B, C, D], &old);
     let mut salvage = shard.procedure(Salvage);
     let fences = shard.next_orders(&mut salvage, &ALL);
     shard.obey(&fences, &ALL);

@@ -1,6 +1,6 @@
 //! The operator's commands, when a member answers them but takes no fence, or keeps restarting.
 
-use pawl_core::{Procedure, Record, Step, Tag};
+use pawl_core::{Goal, Obstacle, Procedure, Record, SalvageChoices, Step, Tag};
 use pawl_sim::script::*;
 
 use crate::value;
@@ -40,4 +40,43 @@ fn assert_reset_ends(after_each_step: impl Fn(&mut Script)) {
 
 fn reset(shard: &Script) -> Procedure {
     Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, Some(b"reset")))
+}
+
+#[test]
+fn a_member_that_restarted_once_takes_the_place_of_one_that_takes_no_fence() {
+    for noted in [[D, E], [E, D]] {
+        let mut shard = Script::serving(5, 4);
+        let mut stop = shard.procedure(Goal::Stop);
+        stop.note_unsteady(noted);
+        let is_done = (0..200).any(|_| match shard.step(&mut stop, &ALL) {
+            Step::Send(mut orders) => {
+                orders.retain(|it| it.0 != E);
+                shard.obey(&orders, &[A, B, C, D]);
+                false
+            }
+            end => end == Step::Done,
+        });
+        assert!(is_done, "{noted:?}");
+    }
+}
+
+#[test]
+fn a_salvage_does_without_a_member_that_restarts_only_if_its_disk_adds_nothing() {
+    for (is_last_copy, has_begun) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut shard = Script::serving(5, 4);
+        let old = shard.disks();
+        assert!(shard.write(1, "new", &ALL).is_success());
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(if is_last_copy { &[A, B, C, D] } else { &[A, B, C] }, &old);
+        let mut salvage =
+            SalvageChoices::default().procedure(shard.membership(), 0, &shard.reports(&ALL));
+        if has_begun {
+            let fences = shard.next_orders(&mut salvage, &ALL);
+            shard.obey(&fences, &ALL);
+        }
+        shard.restart(E, EMPTY);
+        let end = (shard.carry_on(&mut salvage, &ALL), shard.read(&[A, B]));
+        let refused = (Step::Blocked(Obstacle::Interrupted), None);
+        assert_eq!(end, if is_last_copy { refused } else { (Step::Done, value("new")) });
+    }
 }

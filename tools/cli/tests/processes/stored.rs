@@ -7,9 +7,11 @@ use std::process::Command;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
-use pawl_trust::Addresses;
+use pawl_plan::OperatorFolder;
+use pawl_trust::{Addresses, Manifest};
 use redis::Connection;
 use serde::Deserialize;
+use serde_json::json;
 
 use crate::logins::{log_in, tls_client};
 use crate::support::*;
@@ -80,6 +82,70 @@ fn a_clone_safe_cluster_of_an_earlier_release_keeps_everything_under_new_keys() 
     NODES.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
     start(&cluster, &NODES);
     resume(&cluster);
+    expected.check(&cluster);
+}
+
+#[test]
+fn a_manifest_that_has_outgrown_a_frame_is_replaced() {
+    let (cluster, expected) = install("0.4.1-crashed");
+    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
+    let mut body = serde_json::to_value(Manifest::clone(&folder.manifest)).unwrap();
+    let ranges = body["skipped_epochs"].as_array_mut().unwrap();
+    // As if each of these resumes had followed the init.
+    let added = (1..530_000).map(|it| json!({"start": 2 * it, "end": 2 * it + 1}));
+    ranges[0]["start"] = json!(2 * 530_000);
+    ranges.splice(..0, added);
+    let swollen: Manifest = serde_json::from_value(body).unwrap();
+    assert!(!swollen.fits_in_a_frame());
+    let text = Manifest::to_json(&folder.sign(swollen));
+    for dir in NODES.iter().map(|&node| cluster.node_dir(node)).chain([cluster.dir()]) {
+        fs::write(dir.join("manifest.json"), &text).unwrap();
+    }
+    start(&cluster, &NODES);
+    salvage(&cluster);
+    expected.check(&cluster);
+    assert!(fs::metadata(cluster.dir().join("manifest.json")).unwrap().len() < 100_000);
+}
+
+/// That ledger has a hashed era among its epochs, which outranked every later one.
+#[test]
+fn a_ledger_that_an_upgrade_has_spoilt_can_redo_a_salvage() {
+    let (cluster, mut expected) = install("0.4.1-after-3fe51b93-stopped");
+    let snapshots = || {
+        cluster.wait_until_whole().unwrap();
+        NODES.map(|node| Disk::Old(cluster.snapshot(node).unwrap()))
+    };
+    let halt_on = |disks: &[Disk; 8], nodes: &[usize]| {
+        cluster.kill(&NODES);
+        for (node, disk) in NODES.into_iter().zip(disks) {
+            cluster
+                .restart(node, if nodes.contains(&node) { disk } else { &Disk::Honest })
+                .unwrap();
+        }
+        await_halt(&cluster);
+    };
+    let ask = |command| ask(&mut log_in(&cluster, 1, "writer"), command);
+    start(&cluster, &NODES);
+    resume(&cluster);
+    assert_eq!(ask("PAWL.SET gone:key 6 retired"), "OK");
+    let before_the_erasure = snapshots();
+    succeeds(&cluster, "erase gone: --yes");
+    let wrong = snapshots();
+    expected.rewrite_some(&mut log_in(&cluster, 1, "writer"));
+    assert_eq!(ask("SET fence on"), "OK");
+    let right = snapshots();
+
+    halt_on(&wrong, &NODES);
+    succeeds(&cluster, "salvage --yes");
+    assert_eq!(ask("SET {fence}:other value"), "OK");
+    succeeds(&cluster, "erase {fence}: --yes");
+    let mistaken = cluster.status().unwrap().shards[0].replicas[0].node;
+    halt_on(&right, &Vec::from_iter(NODES.into_iter().filter(|&it| it != mistaken)));
+    assert_says(&fails(&cluster, "salvage --yes --accept-loss"), "--redo");
+    succeeds(&cluster, "salvage --yes --accept-loss --redo --revive-deleted");
+    halt_on(&before_the_erasure, &[mistaken]);
+    succeeds(&cluster, "salvage --yes --no-redo");
+    assert_eq!([ask("EXISTS gone:key {fence}:other"), ask("DEL fence")], ["0", "1"]);
     expected.check(&cluster);
 }
 
@@ -174,9 +240,13 @@ fn resume(cluster: &Cluster) {
 }
 
 fn salvage(cluster: &Cluster) {
+    await_halt(cluster);
+    succeeds(cluster, "salvage --yes");
+}
+
+fn await_halt(cluster: &Cluster) {
     NODES.iter().for_each(|&node| drop(http_get(cluster, node, "/healthz")));
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 2);
-    succeeds(cluster, "salvage --yes");
 }
 
 /// Only the addresses differ from the archive's, so that the nodes have free ports.

@@ -1,0 +1,26 @@
+"""A key was deleted after a mistaken salvage, and `--redo` brought it back once the nodes had forgotten the delete.
+
+The control leaves them no time for that.
+"""
+
+from rig import CONTROL, main, say, until
+
+
+def scenario(rig):
+    rig.form()
+    assert rig.ask(0, "SET", "deleted", "value", seconds=10) == "OK"
+    rig.snapshot("wrong", *rig.nodes)
+    assert rig.ask(0, "SET", "lost", "value", seconds=10) == "OK"
+    rig.snapshot("right", 3, 4)
+    rig.power_cut("wrong", *rig.nodes)
+    rig.must("salvage", "--yes")
+    assert rig.ask(0, "DEL", "deleted", seconds=10) == 1
+    until(lambda: CONTROL or all(rig.metrics(node).get("pawl_registers") == 0 for node in rig.nodes), 75, 1)
+    assert rig.ask(0, "SET", "flushed", "value", seconds=10) == "OK"
+    rig.power_cut("right", 3, 4)
+    rig.must("salvage", "--yes", "--redo")
+    say("MGET lost deleted ->", found := rig.ask(0, "MGET", "lost", "deleted", seconds=10))
+    return found != ["value", None]
+
+
+main(scenario)

@@ -253,6 +253,18 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node hung up in the reply to a large watch](bug-large-watch-reply.md).
 - [A connection from just before a reset undid it](bug-young-connection-outlives-reset.md).
 - [One cut-off node made erase, reset and stop halt healthy shards](bug-node-without-lease-freezes-shards.md).
+- [After two restores, a second folder's salvage erased live registers](bug-second-restore-erases-registers.md).
+- [An upgraded ledger took a hash for an epoch](bug-hashed-era-taken-for-an-epoch.md).
+- [A salvage went ahead on disks that its ledger proved old](bug-salvage-of-provably-old-disks.md).
+- [One disk that was not restored undid a restore](bug-unrestored-disk-undoes-restore.md).
+- [A redone salvage, or the one after it, revived deleted keys](bug-redo-revives-deleted-keys.md).
+- [A second folder took an erasure for a salvage](bug-erasure-taken-for-a-salvage.md).
+- [A salvage of old disks undid an erasure](bug-old-disks-undo-an-erasure.md).
+- [The manifest grew at each resume, until no node would take it](bug-manifest-outgrows-a-frame.md).
+- [A colleague's `pawl status` spoilt a restore](bug-status-spoils-a-restore.md).
+- [A second folder's resume undid `--trust-single-copies`](bug-second-folder-changes-the-defence.md).
+- [A node that kept restarting failed every salvage, and could freeze an erasure](bug-restarting-node-holds-up-commands.md).
+- [A redone salvage erased the records of files that the mistake could not read](bug-redo-ignores-mended-files.md).
 - [Commands aborted after a restore from before an added node](bug-status-aborts-after-restore.md).
 - [A command that had lost its network signed an old placement](bug-late-yes-undoes-a-move.md).
 - [Two operators both succeeded, and one change was lost](bug-two-operators-lose-a-user.md).

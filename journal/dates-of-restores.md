@@ -22,6 +22,14 @@ Ballots and the generation of leases had used the bare clock, and now take the c
 **Why nil, and no refusal.** The paused nodes had never stopped serving, and were a quorum of some shards in the lost manifest. Once that won, reads went to them, and they had not seen the key.
 We found no rule that closes this by itself. To a node, it looks like a sound restore with the two histories exchanged: a higher manifest, whose members serve. A rule that halted here would halt every restore to which a node returns.
 
+## A restore while the nodes' clocks are behind
+
+Such a restore lost to a recent resume or salvage, whose date came from the same clocks. The operator's machine now keeps the date of its last signature outside the folder, and a restore is dated above that too.
+So on the machine that signed the lost history, no clock matters. [`restore_with_clocks_set_back`](../testing/bugs/mended/restore_with_clocks_set_back.py) shows it.
+
+On another machine the bug remains, and [`restore_elsewhere_with_clocks_set_back`](../testing/bugs/restore_elsewhere_with_clocks_set_back.py) is expected to show it.
+Nodes could refuse a manifest whose log lacks the epoch in which they serve. A paused node of the lost history would then refuse the restored manifest too, and go on serving, where it now gives way. Lists of users and clients' maps would need the same rule. That was not built.
+
 ## A step that was never sent
 
 While a shard is halted, a command may not sign by the clock, since it may be an old copy. So an abandonment lost to a dead colleague's dated step.

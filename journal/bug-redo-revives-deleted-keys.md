@@ -1,0 +1,11 @@
+# A redone salvage, or the one after it, revived deleted keys
+
+**Found by** independent testing.
+
+**How it showed.** A key was deleted after a mistaken salvage, and `--redo` brought it back a minute later. After a `--redo`, a sound salvage with one old disk brought back erased registers.
+
+**The cause.** Once a tombstone is forgotten, a key that the mistake lost looks like one that was deleted since. And the mistake had marked the right disks' horizons as void, so nothing stood for their deletes.
+
+**The fix.** Members [keep their tombstones](epoch-log.md#tombstones-after-a-salvage) for a day after a salvage. If they have forgotten any, `--redo` lists the keys in doubt and refuses without `--revive-deleted`. A salvage that is not redone takes no old record from an old disk, so it needs no horizon against one.
+
+**The test.** [`redo_revives_a_deleted_key`](../testing/bugs/mended/redo_revives_a_deleted_key.py), and the seeded chains.

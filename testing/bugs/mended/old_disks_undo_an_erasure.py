@@ -6,7 +6,9 @@ from rig import CONTROL, main, say
 
 
 def scenario(rig):
-    read = lambda: rig.ask(0, "GET", "m:key", seconds=10)
+    def read():
+        return rig.ask(0, "GET", "m:key", seconds=10)
+
     rig.form()
     rig.put(0, "m:key", 9, "erased")
     rig.snapshot("wrong", *rig.nodes)

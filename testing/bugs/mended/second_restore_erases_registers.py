@@ -9,9 +9,9 @@ from rig import CONTROL, main, say
 
 def scenario(rig):
     def resume_from(name):
-        rig.power_cut(name, *rig.nodes)
         shutil.rmtree(rig.dir)
         shutil.copytree(rig.root / name, rig.dir)
+        rig.power_cut(name, *rig.nodes)
         rig.must("resume")
 
     rig.form()

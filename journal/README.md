@@ -18,6 +18,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [One history](one-history.md): numbers that no copy of the operator's folder repeats, and commands that take turns.
 - [Lasting revocations](lasting-revocations.md): how one outlasts a restore, a second operator and a salvage.
 - [Leases](leases.md): one life of a node at a time, what failed, and what it costs.
+- [Leases without clocks](leases-without-clocks.md): why every answer waits for the voters, and what that costs.
 - [One winner for each version](changes.md): promises, their limit, and what an outbid change does.
 - [Sending a plain write again](plain-write-copies.md): why its copies were one record, before offers.
 - [Offers](offers.md): one rule against late writes, with no clock in it.
@@ -271,6 +272,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A move that was abandoned after an unseen Handover gave stale reads](bug-abandon-after-unseen-handover.md).
 - [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
 - [A restart or a fast clock let an old connection undo a reset](bug-era-dated-too-early.md).
+- [Replaced nodes whose clocks had stood still gave a stale read](bug-thawed-clones-read-stale.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).
 - [A node dropped prompt clients to make room for others' waiting values](bug-prompt-client-dropped.md).

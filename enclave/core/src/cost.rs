@@ -40,11 +40,11 @@ fn requests_on_five_replicas() {
     let mut cluster = Cluster::filled(Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap());
     assert_eq!(
         cluster.measure(read),
-        Cost { messages: 4, bytes: 568, allocations: 2, lookups: 2, digests: 0 }
+        Cost { messages: 4, bytes: 536, allocations: 2, lookups: 2, digests: 0 }
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 29, bytes: 3309, allocations: 30, lookups: 19, digests: 10 }
+        Cost { messages: 29, bytes: 3277, allocations: 30, lookups: 19, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
@@ -58,11 +58,11 @@ fn requests_on_three_racks_with_notaries() {
     let mut cluster = Cluster::filled(racks.unwrap());
     assert_eq!(
         cluster.measure(read),
-        Cost { messages: 4, bytes: 568, allocations: 2, lookups: 2, digests: 0 }
+        Cost { messages: 4, bytes: 536, allocations: 2, lookups: 2, digests: 0 }
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 42, bytes: 4776, allocations: 40, lookups: 27, digests: 16 }
+        Cost { messages: 42, bytes: 4744, allocations: 40, lookups: 27, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),

@@ -84,8 +84,8 @@ pub use fields::{FIELD_OVERHEAD_BYTES, Fields};
 pub use forwarder::{Forward, Forwarder};
 pub use held::Held;
 pub use lease::{
-    Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
-    LeaseState, ProcessId, Processes, Screened, Term, Voter,
+    Check, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
+    LeaseState, ProcessId, Released, Term, Unchecked, Voter,
 };
 pub use listing::{Listing, NO_BUCKET, Presence, Size};
 pub use log::{DiskStamp, Entry, Log, Position};

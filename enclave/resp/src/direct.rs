@@ -82,6 +82,9 @@ pub trait Replicas {
         reply: &mut dyn FnMut(&mut Peeked<Held>),
     );
 
+    /// `out` ends with what a replica has just said, from `start` on. The node may take that out, to send it later.
+    fn hold_back(&mut self, _id: CallId, _out: &mut Vec<u8>, _start: usize) {}
+
     fn advice(&self) -> &Arc<Advice>;
 
     /// See [`crate::Epochs::latest`].
@@ -394,7 +397,22 @@ impl Direct {
     }
 
     /// `login` must be fresh here too.
-    pub fn complete(
+    pub fn follow_up(
+        &mut self,
+        ticket: u32,
+        peeked: Option<Peeked>,
+        login: &Login,
+        server: &mut impl Server,
+        out: &mut Vec<u8>,
+    ) {
+        let (id, unsent) = (self.calls[ticket as usize].0, out.len());
+        self.complete(ticket, peeked.map(CallReply::FollowUp), login, out);
+        if out.len() > unsent {
+            replicas(server).hold_back(id, out, unsent);
+        }
+    }
+
+    fn complete(
         &mut self,
         ticket: u32,
         reply: Option<CallReply>,
@@ -453,11 +471,13 @@ impl Direct {
             settling = peeked.is_settling.then(|| peeked.reading.exposed.highest());
             encode_frame(out, &(id, PEEKED, Some(&*peeked)));
         });
+        if out.len() == unsent {
+            return encode_frame(out, &(id, CallReply::Peeked(None)));
+        }
+        replicas(server).hold_back(id, out, unsent);
         if let Some(tag) = settling {
             let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
             replicas(server).watch(ticket, shard, key, tag);
-        } else if out.len() == unsent {
-            encode_frame(out, &(id, CallReply::Peeked(None)));
         }
     }
 }

@@ -238,12 +238,12 @@ impl Session {
         &mut self,
         ticket: u32,
         peeked: Option<Peeked>,
-        server: &impl Server,
+        server: &mut impl Server,
         out: &mut Vec<u8>,
     ) {
         self.connection.login.refresh(server.access());
         let direct = self.direct.as_mut().expect("only a direct client asks for a watch");
-        direct.complete(ticket, peeked.map(CallReply::FollowUp), &self.connection.login, out);
+        direct.follow_up(ticket, peeked, &self.connection.login, server, out);
     }
 
     /// Takes the answer to the watch that this session began.

@@ -58,7 +58,7 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
                 session.follow_up(
                     ticket,
                     (ticket % 2 == 0).then(|| peeked(false)),
-                    &node,
+                    &mut node,
                     &mut out,
                 );
             } else {
@@ -76,7 +76,6 @@ pub fn peeked(is_settling: bool) -> Peeked {
         reading: Default::default(),
         is_settling,
         is_read_only: false,
-        processes: Default::default(),
         roll: None,
     }
 }

@@ -1,7 +1,8 @@
 //! One process's lease, and the clock that it goes by.
 
 use pawl_core::{
-    Electorate, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId, ProcessId, Term,
+    Check, Electorate, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId, ProcessId,
+    Term,
 };
 
 #[derive(Clone, Hash)]
@@ -11,13 +12,15 @@ pub struct Leasing {
     lease: Option<Box<Lease>>,
     /// Of its clock, in percent.
     pub rate: Micros,
+    /// The voters that its probes do not reach.
+    pub unheard_by: Vec<NodeId>,
     /// In hundredths of a microsecond, and the true time at which it read so.
     clock: (u64, Micros),
 }
 
 impl Leasing {
     pub fn new(process: ProcessId) -> Leasing {
-        Leasing { process, lease: None, rate: 100, clock: (0, 0) }
+        Leasing { process, lease: None, rate: 100, unheard_by: Vec::new(), clock: (0, 0) }
     }
 
     pub fn adopt(&mut self, node: NodeId, electorate: &Electorate, unix_time: Micros) {
@@ -32,7 +35,27 @@ impl Leasing {
     }
 
     pub fn gate(&self) -> Gate {
-        self.lease.as_deref().map_or(Term::ENDLESS, Lease::term).gate(self.now())
+        self.term().gate(self.now())
+    }
+
+    pub fn term(&self) -> Term {
+        self.lease.as_deref().map_or(Term::ENDLESS, Lease::term)
+    }
+
+    /// For an answer that has just been made. `None` without leases.
+    pub fn want_next_check(&mut self) -> Option<Check> {
+        let check = self.term().next_check()?;
+        self.lease.as_mut()?.want(check);
+        Some(check)
+    }
+
+    /// A sleep ends after the true time, whatever the clock's rate.
+    pub fn until_next_check(&self) -> Option<Micros> {
+        Some(self.lease.as_ref()?.wake_at(self.now())?.saturating_sub(self.now()).max(100))
+    }
+
+    pub fn await_next_check(&mut self) {
+        self.clock.0 += self.until_next_check().unwrap_or(0) * self.rate;
     }
 
     pub fn latest(&self, node: NodeId) -> ProcessId {

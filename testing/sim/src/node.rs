@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Outbox, PasswordId, Peeked, ProcessId, Processes, Replica, Report, Request, Response, Roll,
-    RoundId, Screened, Settings, ShardId, Source, Tag,
+    Outbox, PasswordId, Peeked, ProcessId, Replica, Report, Request, Response, Roll, RoundId,
+    Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -141,11 +141,10 @@ impl Node {
         out: &mut Sent,
     ) -> Option<Message> {
         let is_latest = process.is_none_or(|it| self.leasing.is_latest(from, it));
-        match self.leasing.gate().screen(message, is_latest) {
-            Screened::Handle(message) => return Some(message),
-            Screened::Refuse(refusal) => out.push((from, refusal)),
-            Screened::Drop => {}
-        }
+        let Some(refusal) = self.leasing.gate().refusal(&message, is_latest) else {
+            return Some(message);
+        };
+        out.push((from, refusal));
         None
     }
 
@@ -155,9 +154,7 @@ impl Node {
         shard: ShardId,
         peek: impl Fn(&Replica) -> Option<Peeked>,
     ) -> Option<Peeked> {
-        let replica = self.replicas[usize::from(shard)].as_ref()?;
-        let processes = Processes::of(replica.membership(), |node| self.leasing.latest(node));
-        Some(Peeked { processes, ..peek(replica)? })
+        peek(self.replicas[usize::from(shard)].as_ref()?)
     }
 
     pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {

@@ -169,7 +169,6 @@ async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u
                     let (reading, mut out) = (Reading::default(), Vec::new());
                     let (is_settling, is_read_only) = (false, false);
                     let peeked = Peeked {
-                        processes: Default::default(),
                         epoch: 1.into(),
                         membership: 0,
                         reading,

@@ -4,7 +4,7 @@ use super::nodes::Fault;
 use super::{Ask, Context, Hedged, Peeked};
 use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL, SLOW_ROUND};
 use crate::voters::Voters;
-use crate::{Agreement, Key, Micros, NodeId, Period, Readings, Roll, Verdict};
+use crate::{Key, Micros, NodeId, Period, Readings, Roll, Verdict};
 
 #[derive(Clone)]
 pub(super) struct Peek {
@@ -14,8 +14,6 @@ pub(super) struct Peek {
     pub readings: Readings,
     /// What the replies have shown of their senders' lives, if the shard is safe against clones.
     roll: Option<Roll>,
-    /// The same, in a cluster with leases.
-    agreement: Agreement,
     latest: Period,
     asked: Voters,
     /// Those that owe a reply, and have not been hedged.
@@ -59,7 +57,6 @@ impl Peek {
             needs_value: false,
             readings: Readings::default(),
             roll: None,
-            agreement: Agreement::default(),
             latest: Period::default(),
             asked: Voters::default(),
             awaited: Voters::default(),
@@ -103,7 +100,6 @@ impl Peek {
         if peeked.take_if(|_| hearing.is_outlived).is_some() {
             context.nodes.blame(from, Fault::Refused, context.now);
         }
-        peeked.take_if(|it| !self.agreement.admits(context.membership, from, it.processes));
         if let Some(Peeked { epoch, mut reading, is_settling, .. }) = peeked {
             reading.settled.take_if(|record| record.is_bare());
             if is_settling {
@@ -126,7 +122,6 @@ impl Peek {
     /// replies in hand. Those still to come are judged by that news.
     pub fn begin_again(&mut self, context: &mut Context) {
         (self.readings, self.latest, self.settling) = Default::default();
-        self.agreement = Agreement::default();
         for node in self.asked.clone().iter() {
             if !(self.awaited.contains(node) || self.late.contains(node)) {
                 self.asked.remove(node);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::ProcessId;
+use super::{Check, ProcessId};
 use crate::{Life, Micros, NodeId, Roll};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -16,6 +16,8 @@ pub struct LeaseProbe {
     /// If not, it only asks which numbers are taken, and whether another life of its node is heard.
     pub(super) is_announced: bool,
     pub(super) sent_at: Micros,
+    /// The latest that its sender had begun.
+    pub(super) check: Check,
     /// The process that last answered for this voter. To any other, `have` and `news` mean nothing.
     pub(super) voter: Option<ProcessId>,
     /// The version of that one's roll which the sender has merged.
@@ -33,10 +35,11 @@ pub struct LeaseEcho {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) struct Vote {
-    /// These three repeat the probe.
+    /// These four repeat the probe.
     pub asker: Life,
     pub is_announced: bool,
     pub sent_at: Micros,
+    pub check: Check,
     pub voter: Life,
     pub is_admitted: bool,
     /// The number of the voter's electorate.
@@ -65,6 +68,10 @@ pub(super) struct VersionedRoll {
 impl VersionedRoll {
     pub fn version(&self) -> Version {
         self.version
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len()
     }
 
     pub fn of(&self, node: NodeId) -> Option<Life> {

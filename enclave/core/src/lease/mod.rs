@@ -1,36 +1,41 @@
 //! One life of a node at a time.
 //!
 //! The shards' protocol assumes that a restart ends the life before it. A lease makes that true when the
-//! host leaves the earlier life running. A process acts only while a majority of the cluster's voters have
-//! lately said that they know no later life of its node. A new life has a majority put it on their rolls, and
-//! then waits for longer than a lease lasts. Majorities meet, so by then every earlier life has stopped.
+//! host leaves the earlier life running. A new life has a majority of the cluster's voters put it on their rolls.
+//! An answer leaves only when a majority has said, since it was made, that they know no later life of its
+//! node. Majorities meet, so no answer leaves that an earlier life has made since.
 //!
-//! The gate only refuses input. So unless a node runs twice, no answer depends on a clock.
+//! Clocks only decide when a process that hears no majority gives up, and refuses at once.
 //! `docs/protocol.md` has the argument.
 
+mod checks;
 mod election;
 mod electorate;
 mod gate;
 mod gossip;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::checks::{Check, Released, Unchecked};
 pub use self::electorate::{Electorate, Voter};
-pub use self::gate::{Agreement, Gate, Processes, Screened, Term};
+pub use self::gate::{Gate, Term};
 pub use self::gossip::{LeaseEcho, LeaseProbe};
 use self::gossip::{Version, VersionedRoll, Vote};
 use crate::{Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, Roll};
 
 /// How long a vote counts, from when it was asked for.
 pub const LEASE: Micros = 2_000_000;
-/// From a life's admission until it opens. It outlasts a lease if each clock's rate is within 5%.
+/// From a life's admission until it opens. By then every process with a lease has heard of it, and so will not
+/// turn it away, if each clock's rate is within 5%.
 pub const LEASE_WAIT: Micros = LEASE + LEASE / 8;
 /// The age at which a lease is renewed.
 const RENEWAL: Micros = LEASE / 4;
 /// A life that has asked for no vote in this time is taken to be gone, and may be replaced.
 const SILENCE: Micros = 2 * RENEWAL;
+/// Between two checks, for each node of the cluster. So a voter's work does not grow with the cluster.
+const CHECK_GAP: Micros = 100;
 
 /// The low half of a process's incarnation, which is also the tie-break of its life.
 pub type ProcessId = u64;
@@ -54,6 +59,10 @@ pub struct Lease {
     reached: BTreeMap<NodeId, (ProcessId, Micros)>,
     /// When it began the renewal that is under way.
     renewing_since: Option<Micros>,
+    /// The latest check that an answer waits for.
+    wanted: Check,
+    /// When it last began a check for an answer, and how long it then waits before it tries other voters.
+    checked_at: (Micros, Micros),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -127,6 +136,12 @@ impl LeaseReport {
         self.life.process()
     }
 
+    /// For one whose check has not passed.
+    pub fn lapsed(self) -> LeaseReport {
+        let state = if self.state.is_granted() { LeaseState::Lapsed } else { self.state };
+        LeaseReport { state, ..self }
+    }
+
     pub fn without_roll(self) -> LeaseReport {
         LeaseReport { roll: None, ..self }
     }
@@ -151,6 +166,8 @@ impl Lease {
             askers: BTreeMap::new(),
             reached: BTreeMap::new(),
             renewing_since: None,
+            wanted: 0,
+            checked_at: (0, 0),
         };
         lease.adopt(electorate);
         lease
@@ -229,27 +246,79 @@ impl Lease {
         }
     }
 
-    /// Gives the probes that are due. Call it after each echo or manifest, and once in each [`INTERVAL`].
+    /// An answer waits for this check.
+    pub fn want(&mut self, check: Check) {
+        self.wanted = self.wanted.max(check);
+    }
+
+    /// When the next check for an answer is due.
+    pub fn wake_at(&self, now: Micros) -> Option<Micros> {
+        let (began_at, patience) = self.checked_at;
+        let wait = if self.wanted > self.term.begun { self.gap() } else { patience };
+        (!self.term.gate(now).ends_wait_for(self.wanted)).then_some(began_at + wait)
+    }
+
+    /// Gives the probes that are due. Call it after each echo, manifest or [`Lease::want`], at [`Lease::wake_at`],
+    /// and once in each [`INTERVAL`]. The new term must be published before they leave.
     pub fn poll(&mut self, now: Micros) -> Vec<(NodeId, LeaseProbe)> {
-        if self.has_ended() || now + LEASE < self.term.ends_at + RENEWAL {
+        if self.has_ended() {
             return Vec::new();
         }
-        if self.stage == Stage::Admitted && self.voters.is_empty() {
+        let Some(chosen) = self.voters_for_check(now).or_else(|| self.voters_for_renewal(now))
+        else {
+            return Vec::new();
+        };
+        if self.stage == Stage::Admitted && self.has_majority(|_| false) {
             self.renew(now);
         }
+        chosen.into_iter().map(|node| (node, self.probe(node, now))).collect()
+    }
+
+    /// Begins a check if one is due.
+    fn voters_for_check(&mut self, now: Micros) -> Option<Vec<NodeId>> {
+        let ((began_at, patience), is_new) = (self.checked_at, self.wanted > self.term.begun);
+        // The gap would never end by a clock that stands still.
+        self.wake_at(now).filter(|&at| now >= at || (is_new && now == began_at))?;
+        self.checked_at = (now, 2 * if is_new { self.gap() } else { patience.min(INTERVAL) });
+        self.term.begun += 1;
+        let mut chosen = self.next_majority(|node| self.lag(node));
+        // One that was slow or away may be back.
+        let is_forgotten = |node: &NodeId| !chosen.contains(node) && self.is_due(*node, now);
+        chosen.extend(Vec::from_iter(self.voters.keys().copied().filter(is_forgotten)));
+        Some(chosen)
+    }
+
+    fn gap(&self) -> Micros {
+        CHECK_GAP * self.roll.count().max(1) as Micros
+    }
+
+    /// How many checks have begun since the last on which it voted, if it owes a vote.
+    fn lag(&self, node: NodeId) -> Check {
+        let Contact { asked_at, vote, .. } = self.voters[&node];
+        match vote.filter(|&it| self.is_for_me(it) && self.counts(node, it)) {
+            Some(vote) if Some(vote.sent_at) == asked_at => 0,
+            Some(vote) => self.term.begun - vote.check,
+            None => Check::MAX,
+        }
+    }
+
+    fn voters_for_renewal(&mut self, now: Micros) -> Option<Vec<NodeId>> {
+        if now + LEASE < self.term.ends_at + RENEWAL {
+            return None;
+        }
         let mut chosen = match self.renewing_since {
-            None if self.term.gate(now + RENEWAL).is_leased => self.next_majority(),
+            None if self.term.gate(now + RENEWAL).is_leased => self.next_majority(|_| 0),
             Some(since) if now < since + INTERVAL => Vec::new(),
             _ => self.voters.keys().copied().collect(),
         };
         chosen.retain(|&node| self.is_due(node, now));
         self.renewing_since.get_or_insert(now);
-        chosen.into_iter().map(|node| (node, self.probe(node, now))).collect()
+        Some(chosen)
     }
 
     /// Gives what to send back.
     pub fn on_probe(&mut self, from: NodeId, probe: LeaseProbe, now: Micros) -> Option<LeaseEcho> {
-        let LeaseProbe { life: asker, is_announced, sent_at, voter, have, news } = probe;
+        let LeaseProbe { life: asker, is_announced, sent_at, check, voter, have, news } = probe;
         self.merge(news.lives.into_iter().chain(is_announced.then_some((from, asker))));
         if self.has_ended() {
             return None;
@@ -264,6 +333,7 @@ impl Lease {
             asker,
             is_announced,
             sent_at,
+            check,
             voter: self.own,
             is_admitted: self.stage == Stage::Admitted,
             electorate: self.electorate.number,
@@ -279,7 +349,9 @@ impl Lease {
         self.merge(news.lives);
         let is_wanted = |it: &&mut Contact| {
             vote.asker.process() == self.own.process()
-                && it.vote.is_none_or(|last| last.sent_at <= vote.sent_at)
+                && it
+                    .vote
+                    .is_none_or(|last| (last.check, last.sent_at) <= (vote.check, vote.sent_at))
         };
         let Some(contact) = self.voters.get_mut(&from).filter(is_wanted) else { return };
         (contact.vote, contact.merged, contact.delivered) = (Some(vote), news.version, have);
@@ -315,15 +387,21 @@ impl Lease {
 
     /// The lease runs from when the probes left, since the host may have held the echoes back.
     fn renew(&mut self, now: Micros) {
-        let times = self.voters.values().filter_map(|contact| Some(contact.vote?.sent_at));
-        let is_granted = |&since: &Micros| {
-            since + LEASE > self.term.ends_at
-                && self.has_majority(|vote| self.is_for_me(vote) && vote.sent_at >= since)
+        let probe = |vote: Vote| (vote.check, vote.sent_at);
+        let probes = self.voters.values().filter_map(|contact| contact.vote.map(probe));
+        let is_granted = |&(check, since): &(Check, Micros)| {
+            (check > self.term.passed || since + LEASE > self.term.ends_at)
+                && self.has_majority(|vote| probe(vote) >= (check, since) && self.is_for_me(vote))
         };
-        let Some(since) = times.chain([now]).filter(is_granted).max() else { return };
+        let latest = probes.chain([(self.term.begun, now)]);
+        let Some((passed, since)) = BTreeSet::from_iter(latest).into_iter().rfind(is_granted)
+        else {
+            return;
+        };
         // The first life of a generation has none before it.
         let wait = if self.own.is_vouched() { 0 } else { LEASE_WAIT };
-        self.term = Term { opens_at: self.term.opens_at.min(now + wait), ends_at: since + LEASE };
+        let opens_at = self.term.opens_at.min(now + wait);
+        self.term = Term { opens_at, ends_at: since + LEASE, passed, ..self.term };
         self.renewing_since = None;
     }
 
@@ -385,9 +463,11 @@ impl Lease {
     }
 
     /// The voters take turns, which halves their work. The rest are asked only if these are late.
-    fn next_majority(&self) -> Vec<NodeId> {
+    fn next_majority(&self, lag: impl Fn(NodeId) -> Check) -> Vec<NodeId> {
         let mut nodes = Vec::from_iter(self.voters.keys().copied());
-        nodes.sort_by_key(|node| (self.voters[node].asked_at, node.wrapping_sub(self.me)));
+        nodes.sort_by_cached_key(|node| {
+            (lag(*node), self.voters[node].asked_at, node.wrapping_sub(self.me))
+        });
         let is_enough = |&count: &usize| {
             self.electorate.is_majority(|node| node == self.me || nodes[..count].contains(&node))
         };
@@ -411,6 +491,7 @@ impl Lease {
             life: self.own,
             is_announced: self.stage != Stage::Asking,
             sent_at: now,
+            check: self.term.begun,
             voter: contact.vote.map(|vote| vote.voter.process()),
             have: contact.merged,
             news: contact.vote.map(|_| self.roll.since(contact.delivered)).unwrap_or_default(),

@@ -317,7 +317,6 @@ impl Serving {
             reading,
             is_settling,
             is_read_only: false,
-            processes: Default::default(),
             roll: None,
         }
     }

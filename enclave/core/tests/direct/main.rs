@@ -140,7 +140,6 @@ fn settled(version: u64) -> Peeked {
         reading,
         is_settling: false,
         is_read_only: false,
-        processes: Default::default(),
         roll: None,
     }
 }

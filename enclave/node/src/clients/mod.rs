@@ -3,6 +3,7 @@
 mod address_round;
 mod buffers;
 mod follow_ups;
+mod held_peeks;
 mod listener;
 mod reply_wait;
 mod requests;
@@ -143,7 +144,8 @@ impl Clients {
 
     pub fn are_answered(&self) -> bool {
         let mut clients = self.all.iter().map(|(_, client)| client);
-        clients.clone().all(|client| client.session.is_idle() && client.output.is_empty())
+        self.requests.held_peeks.replies.awaited().is_none()
+            && clients.clone().all(|client| client.session.is_idle() && client.output.is_empty())
             && !clients.any(|client| client.stream.as_ref().is_some_and(|it| it.is_delivering()))
     }
 
@@ -268,12 +270,27 @@ impl Clients {
         for (callers, peeked) in due {
             for (slot, ticket) in callers {
                 let client = &mut self.all[slot];
-                let server = &self.requests.serve(slot, &mut client.backlog, exchange);
+                let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
                 let unsent = client.output.len();
                 client.session.follow_up(ticket, peeked.clone(), server, &mut client.output);
                 self.on_replies(slot, unsent, exchange.links.now);
             }
         }
+    }
+
+    /// Gives clients the replies to peeks whose check has ended. It follows all else that makes such replies.
+    pub fn release_peeks(&mut self, exchange: &mut Exchange) {
+        if self.requests.held_peeks.replies.awaited().is_some() {
+            let (gate, mut frame) = (self.node.leasing.gate(), Vec::new());
+            while let Some(slot) = self.requests.held_peeks.release(gate, &mut frame) {
+                let output = &mut self.all[slot].output;
+                self.buffers.lend(output);
+                let unsent = output.len();
+                output.extend(&frame);
+                self.on_replies(slot, unsent, exchange.links.now);
+            }
+        }
+        exchange.owner_awaits = self.requests.held_peeks.replies.awaited();
     }
 
     /// Most clients are told along with a reply. One that has just come from another worker has been touched too.
@@ -337,7 +354,8 @@ impl Clients {
             if is_over || client.has_hung_up {
                 self.requests.watching.hurry(slot, now);
             }
-            let can_leave = is_sent && client.session.is_idle();
+            let can_leave =
+                is_sent && client.session.is_idle() && !self.requests.held_peeks.has_any_for(slot);
             let is_gone = is_over && can_leave;
             let destination = client.moving_to.filter(|_| can_leave);
             let is_staying = !is_gone && destination.is_none();

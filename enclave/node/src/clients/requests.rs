@@ -13,6 +13,7 @@ use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
 use super::follow_ups::{Caller, FollowUps};
+use super::held_peeks::HeldPeeks;
 use super::watching::Watching;
 use crate::audit::Trail;
 use crate::connection::{Backlog, Shedder};
@@ -31,6 +32,7 @@ pub(super) struct Requests {
     pub coordinated: u64,
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
+    pub held_peeks: HeldPeeks,
     pub watching: Watching,
     pub audit: Option<Trail>,
     /// This worker's copy, so that checking a request takes no lock.
@@ -78,6 +80,7 @@ impl Requests {
             coordinated: 0,
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
+            held_peeks: HeldPeeks::default(),
             watching: Watching::new(
                 node.folder.enclave.random_u128() as u64,
                 pawl_core::deadline_for(node.folder.manifest.round_trip_ms),
@@ -264,7 +267,9 @@ impl pawl_resp::Replicas for Serving<'_> {
         // Its copy is falling behind, and so may be its list of users. After any other loss of its
         // peers, a client that still reaches a read quorum may have no other way to read.
         let reach = &self.requests.node.reach;
-        if reach.is_cut_off_from(shard) && reach.is_silenced() {
+        if (reach.is_cut_off_from(shard) && reach.is_silenced())
+            || self.requests.held_peeks.is_full()
+        {
             return;
         }
         self.requests.meter().peeks.add(1);
@@ -282,6 +287,13 @@ impl pawl_resp::Replicas for Serving<'_> {
                 reply(peeked);
             }
         });
+    }
+
+    fn hold_back(&mut self, id: pawl_core::CallId, out: &mut Vec<u8>, start: usize) {
+        if let Some(check) = self.requests.node.leasing.next_check() {
+            self.requests.held_peeks.hold(check, self.slot, id, &out[start..]);
+            out.truncate(start);
+        }
     }
 
     fn advice(&self) -> &Arc<Advice> {

@@ -9,9 +9,9 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    Clearable, Coordinator, Failure, Forward, Forwarder, Gate, Hints, Key, Log, LoopClearing,
-    Message, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS, Position, Prospect, Response,
-    Screened, ShardId, Ticket, Write, WriteName,
+    Check, Clearable, Coordinator, Failure, Forward, Forwarder, Hints, Key, LeaseReport, Log,
+    LoopClearing, Message, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS, Position, Prospect,
+    Released, Response, ShardId, Ticket, Unchecked, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -43,6 +43,10 @@ pub(crate) struct Exchange {
     held: Vec<(Route, Response)>,
     /// The earliest position that one of them waits for.
     awaited: Position,
+    /// Answers that wait for a check of this process.
+    unchecked: Unchecked<(Route, Frame)>,
+    /// The checks that the owner's own answers wait for. See [`Unchecked::awaited`].
+    pub owner_awaits: Option<(Check, Check)>,
     /// Frames that are the owner's to handle.
     others: Vec<(Route, Frame)>,
     /// Operations that were refused without being begun.
@@ -76,6 +80,8 @@ impl Exchange {
             handled: 0,
             held: Vec::new(),
             awaited: Position::MAX,
+            unchecked: Unchecked::default(),
+            owner_awaits: None,
             others: Vec::new(),
             refused: Vec::new(),
             forwarder: Forwarder::new(node.layout().settings.deadline),
@@ -123,6 +129,10 @@ impl Exchange {
     pub fn flush(&mut self) {
         self.follow_clearing();
         self.node.shards.log.begin_flush();
+        let newest = self.awaited_checks().map(|(_, newest)| newest).max();
+        if newest.is_some_and(|check| self.node.leasing.want(check)) {
+            self.node.lease_loop.wake();
+        }
         self.links.flush();
     }
 
@@ -229,6 +239,7 @@ impl Exchange {
         self.follow_access();
         self.follow_manifest();
         self.release_durable();
+        self.release_checked();
         self.links.read();
         let lost = std::mem::take(&mut self.links.lost);
         for &peer in &lost {
@@ -254,13 +265,10 @@ impl Exchange {
                 prefetched = self.prefetch();
             }
             prefetched -= 1;
-            let Some((route, mut frame)) = self.links.inbox.pop_front() else { break };
+            let Some((route, frame)) = self.links.inbox.pop_front() else { break };
             self.follow_access();
             self.follow_manifest();
             self.handled += 1;
-            if !self.screen(&mut gate, route, &mut frame) {
-                continue;
-            }
             match (route.from, frame) {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
@@ -274,6 +282,14 @@ impl Exchange {
                     if !matches!(message, Message::Page { .. }) =>
                 {
                     let Some(shard) = message.shard() else { continue };
+                    let leasing = &self.node.leasing;
+                    let gate = gate.get_or_insert_with(|| leasing.gate());
+                    if let Some(refusal) =
+                        gate.refusal(&message, leasing.is_latest(from, route.process))
+                    {
+                        self.links.reply(route, Frame::Message(refusal));
+                        continue;
+                    }
                     if self.hints.on_message(route, &message).is_some() {
                         self.send_hints(shard);
                     }
@@ -330,31 +346,6 @@ impl Exchange {
         frames.len()
     }
 
-    /// Whether the lease allows the frame to be handled. A frame is large, so it stays where it is.
-    fn screen(&mut self, gate: &mut Option<Gate>, route: Route, frame: &mut Frame) -> bool {
-        let Identity::Node(from) = route.from else { return true };
-        let Frame::Message(message) = frame else {
-            // It may be a manifest that closes the gate.
-            *gate = None;
-            return true;
-        };
-        let leasing = &self.node.leasing;
-        let gate = gate.get_or_insert_with(|| leasing.gate());
-        let is_from_latest = leasing.is_latest(from, route.process);
-        if gate.admits_all(is_from_latest) {
-            return true;
-        }
-        match gate.screen(message.clone(), is_from_latest) {
-            Screened::Handle(screened) => {
-                *message = screened;
-                return true;
-            }
-            Screened::Refuse(refusal) => self.links.reply(route, Frame::Message(refusal)),
-            Screened::Drop => {}
-        }
-        false
-    }
-
     /// Comes before each frame, so that no reply overtakes a newer access list, and none lets a
     /// write go on that was admitted under an older one.
     fn follow_access(&mut self) {
@@ -387,7 +378,10 @@ impl Exchange {
 
     fn longest_wait(&self) -> Option<Micros> {
         self.node.mailbox(self.links.lane()).await_flush(self.awaited);
-        if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
+        let oldest = self.awaited_checks().map(|(oldest, _)| oldest).min();
+        self.node.mailbox(self.links.lane()).await_check(oldest);
+        let is_checked = oldest.is_some_and(|it| self.node.leasing.gate().ends_wait_for(it));
+        if is_checked || self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
             return Some(0);
         }
         let due = [self.coordinator.wake_at(), self.forwarder.wake_at(), self.links.flush_at()];
@@ -438,9 +432,51 @@ impl Exchange {
         }
     }
 
+    /// Sends a frame once the voters have said that this process had not been replaced when it was made.
+    pub fn answer(&mut self, route: Route, frame: Frame) {
+        match self.node.leasing.next_check() {
+            None => self.links.reply(route, frame),
+            Some(check) if self.unchecked.count() < MAX_HELD => {
+                self.unchecked.hold(check, (route, frame))
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn awaited_checks(&self) -> impl Iterator<Item = (Check, Check)> {
+        self.unchecked.awaited().into_iter().chain(self.owner_awaits)
+    }
+
+    fn release_checked(&mut self) {
+        if self.unchecked.awaited().is_none() {
+            return;
+        }
+        let gate = self.node.leasing.gate();
+        while let Some(Released { answer: (route, frame), has_passed }) =
+            self.unchecked.release(gate)
+        {
+            let frame = match (route.from, frame) {
+                (Identity::Node(asker), Frame::Message(answer)) => {
+                    let is_latest = self.node.leasing.is_latest(asker, route.process);
+                    answer.after_check(has_passed, is_latest).map(Frame::Message)
+                }
+                (_, Frame::Status(mut status)) if !has_passed => {
+                    status.lease = status.lease.map(LeaseReport::lapsed);
+                    Some(Frame::Status(status))
+                }
+                (_, frame) => has_passed.then_some(frame),
+            };
+            frame.into_iter().for_each(|it| self.links.reply(route, it));
+        }
+    }
+
     fn respond(&mut self, route: Route, response: Response) {
         if response.after == 0 || response.after <= self.node.shards.log.durable() {
-            self.links.reply(route, Frame::Message(response.message));
+            if response.message.needs_a_check(route.from == Identity::Node(self.node.id)) {
+                self.answer(route, Frame::Message(response.message));
+            } else {
+                self.links.reply(route, Frame::Message(response.message));
+            }
         } else if self.held.len() < MAX_HELD {
             self.awaited = self.awaited.min(response.after);
             self.held.push((route, response));
@@ -448,15 +484,11 @@ impl Exchange {
     }
 
     fn release_durable(&mut self) {
-        let durable = self.node.shards.log.durable();
-        if durable < self.awaited {
-            return;
+        if self.node.shards.log.durable() >= self.awaited {
+            self.awaited = Position::MAX;
+            for (route, response) in std::mem::take(&mut self.held) {
+                self.respond(route, response);
+            }
         }
-        for (route, response) in self.held.extract_if(.., |(_, response)| response.after <= durable)
-        {
-            self.links.reply(route, Frame::Message(response.message));
-        }
-        self.awaited =
-            self.held.iter().map(|(_, response)| response.after).min().unwrap_or(Position::MAX);
     }
 }

@@ -52,6 +52,8 @@ impl LeaseLoop {
             links.lost.clear();
             links.hung_up.clear();
             links.flush();
+            let gate = self.node.leasing.gate();
+            self.node.mailboxes().for_each(|mailbox| mailbox.on_gate(gate));
             self.note_state();
 
             let wait = Duration::from_micros(self.longest_wait());
@@ -75,12 +77,14 @@ impl LeaseLoop {
     }
 
     fn longest_wait(&self) -> Micros {
-        let until_open =
-            self.node.leasing.with(|lease, now| lease.term().opens_at.checked_sub(now));
+        let until_due = self.node.leasing.with(|lease, now| {
+            let until_check = lease.wake_at(now).map(|at| at.saturating_sub(now));
+            until_check.into_iter().chain(lease.term().opens_at.checked_sub(now)).min()
+        });
         if self.links.has_work() {
             0
         } else {
-            until_open.flatten().unwrap_or(INTERVAL).min(INTERVAL)
+            until_due.flatten().unwrap_or(INTERVAL).min(INTERVAL)
         }
     }
 

@@ -1,19 +1,25 @@
 //! This process's lease, and what every request needs to know of it without taking a lock.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Electorate, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId, ProcessId, Term,
+    Check, Electorate, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId,
+    ProcessId, Term,
 };
-use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) struct Leasing {
     me: NodeId,
     process: Incarnation,
+    started: Instant,
     held: Mutex<Held>,
     opens_at: AtomicU64,
     ends_at: AtomicU64,
+    begun: AtomicU64,
+    passed: AtomicU64,
+    /// See [`Lease::want`].
+    wanted: AtomicU64,
     /// For each node, see [`Lease::latest`].
     latest: Vec<AtomicU64>,
     /// It has been without a lease for longer than its clients should wait.
@@ -35,9 +41,13 @@ impl Leasing {
         Leasing {
             me,
             process,
+            started: Instant::now(),
             held: Mutex::default(),
             opens_at: AtomicU64::new(0),
             ends_at: AtomicU64::new(0),
+            begun: AtomicU64::new(0),
+            passed: AtomicU64::new(0),
+            wanted: AtomicU64::new(0),
             latest: (0..=NodeId::MAX).map(|_| AtomicU64::new(0)).collect(),
             turns_clients_away: AtomicBool::new(false),
             lapses: AtomicU64::new(0),
@@ -46,9 +56,31 @@ impl Leasing {
 
     /// Call it after the input has been read.
     pub fn gate(&self) -> Gate {
-        let term =
-            Term { opens_at: self.opens_at.load(SeqCst), ends_at: self.ends_at.load(SeqCst) };
-        term.gate(if term == Term::ENDLESS { 0 } else { now() })
+        let term = self.term();
+        term.gate(if term == Term::ENDLESS { 0 } else { self.now() })
+    }
+
+    /// Call it after the answer has been made.
+    pub fn next_check(&self) -> Option<Check> {
+        self.term().next_check()
+    }
+
+    /// Says whether the lease loop must be woken.
+    pub fn want(&self, check: Check) -> bool {
+        self.wanted.load(SeqCst) < check && self.wanted.fetch_max(check, SeqCst) < check
+    }
+
+    fn now(&self) -> Micros {
+        self.started.elapsed().as_micros() as Micros
+    }
+
+    fn term(&self) -> Term {
+        let [opens_at, ends_at, begun, passed] = self.published().map(|it| it.load(SeqCst));
+        Term { opens_at, ends_at, begun, passed }
+    }
+
+    fn published(&self) -> [&AtomicU64; 4] {
+        [&self.opens_at, &self.ends_at, &self.begun, &self.passed]
     }
 
     pub fn latest(&self, node: NodeId) -> ProcessId {
@@ -61,7 +93,7 @@ impl Leasing {
     }
 
     pub fn report(&self) -> Option<LeaseReport> {
-        Some(self.held.lock().lease.as_ref()?.report(now()))
+        Some(self.held.lock().lease.as_ref()?.report(self.now()))
     }
 
     pub fn state(&self) -> Option<LeaseState> {
@@ -88,7 +120,9 @@ impl Leasing {
     /// Gives the lease and the time to `step`. `None` in a cluster without leases.
     pub fn with<T>(&self, step: impl FnOnce(&mut Lease, Micros) -> T) -> Option<T> {
         let held = &mut *self.held.lock();
-        let outcome = step(held.lease.as_mut()?, now());
+        let lease = held.lease.as_mut()?;
+        lease.want(self.wanted.load(SeqCst));
+        let outcome = step(lease, self.now());
         self.publish(held);
         Some(outcome)
     }
@@ -99,17 +133,14 @@ impl Leasing {
             self.latest[usize::from(node)].store(process, SeqCst);
         }
         let term = lease.as_ref().map_or(Term::ENDLESS, Lease::term);
-        for (published, time) in [(&self.opens_at, term.opens_at), (&self.ends_at, term.ends_at)] {
+        let Term { opens_at, ends_at, begun, passed } = term;
+        for (published, value) in
+            self.published().into_iter().zip([opens_at, ends_at, begun, passed])
+        {
             // Every request reads these, so a store that changed nothing would cost each worker a cache miss.
-            if published.load(SeqCst) != time {
-                published.store(time, SeqCst);
+            if published.load(SeqCst) != value {
+                published.store(value, SeqCst);
             }
         }
     }
-}
-
-/// Unlike the node's other clock, this one goes on while the machine is suspended.
-fn now() -> Micros {
-    let time = clock_gettime(ClockId::Boottime);
-    time.tv_sec as Micros * 1_000_000 + time.tv_nsec as Micros / 1_000
 }

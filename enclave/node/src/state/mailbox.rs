@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{Micros, NodeId, Operation, Outcome, Position, ShardId, WriteName};
+use pawl_core::{Check, Gate, Micros, NodeId, Operation, Outcome, Position, ShardId, WriteName};
 
 use crate::connection::{Client, Link};
 
@@ -18,6 +18,8 @@ pub(crate) struct Mailbox {
     waker: Waker,
     /// The log position that the loop is waiting for, if any.
     awaited: AtomicU64,
+    /// The same for a check, or 0.
+    awaited_check: AtomicU64,
     /// The last clearing in which the loop has done its part.
     pub cleared: AtomicU64,
 }
@@ -99,6 +101,7 @@ impl Mailbox {
             mail: Mutex::default(),
             waker,
             awaited: AtomicU64::new(Position::MAX),
+            awaited_check: AtomicU64::new(0),
             cleared: AtomicU64::new(0),
         })
     }
@@ -121,6 +124,18 @@ impl Mailbox {
     pub fn await_flush(&self, position: Position) {
         self.awaited.store(position, SeqCst);
         fence(SeqCst);
+    }
+
+    /// As [`Mailbox::await_flush`].
+    pub fn await_check(&self, check: Option<Check>) {
+        self.awaited_check.store(check.unwrap_or(0), SeqCst);
+    }
+
+    pub fn on_gate(&self, gate: Gate) {
+        let ends = |check| (check > 0 && gate.ends_wait_for(check)).then_some(0);
+        if self.awaited_check.fetch_update(SeqCst, SeqCst, ends).is_ok() {
+            self.wake();
+        }
     }
 
     pub fn on_flush(&self, durable: Position) {

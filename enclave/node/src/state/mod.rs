@@ -59,7 +59,7 @@ pub(crate) struct Node {
     pub lease_loop: Mailbox,
     /// Runs the handshakes of all the loops' links.
     pub handshakes: tokio::runtime::Runtime,
-    pub leasing: Arc<Leasing>,
+    pub leasing: Leasing,
     pub view: RwLock<View>,
     pub reach: Reach,
     pub recovery_plan: RwLock<RecoveryPlan>,
@@ -131,9 +131,8 @@ impl Node {
         let layout = Layout::new(Arc::clone(&folder.roster), folder.enclave.digest_key());
         let (adopted, adoptions) = mpsc::channel();
         let incarnation = folder.enclave.random_u128();
-        let leasing = Arc::new(Leasing::new(folder.node, incarnation));
-        let shards =
-            Shards::new(&layout.settings, Arc::clone(&folder.enclave), Arc::clone(&leasing));
+        let leasing = Leasing::new(folder.node, incarnation);
+        let shards = Shards::new(&layout.settings, Arc::clone(&folder.enclave));
         let node = Node {
             id: folder.node,
             incarnation,

@@ -7,15 +7,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_core::{
     Cache, Digest, DiskStamp, Entry, Gate, Held, Log, Membership, Message, NodeId, PREFETCH_KEYS,
-    Parts, PasswordId, Peeked, Position, Processes, Record, Refusal, Replica, Report, Request,
-    Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
+    Parts, PasswordId, Peeked, Position, Record, Refusal, Replica, Report, Request, Response,
+    ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
 use pawl_wire::Alarm;
 
+use super::give_way;
 use super::shard_set::ShardSet;
-use super::{Leasing, give_way};
 use crate::layout::Layout;
 
 pub(crate) struct Shards {
@@ -27,7 +27,6 @@ pub(crate) struct Shards {
     read: ShardSet,
     node: NodeId,
     enclave: Arc<dyn Enclave>,
-    leasing: Arc<Leasing>,
     pub log: LateLog,
     pub load_watch: OnceLock<Arc<LoadWatch>>,
 }
@@ -74,11 +73,7 @@ impl Slot {
 }
 
 impl Shards {
-    pub fn new(
-        settings: &Arc<Settings>,
-        enclave: Arc<dyn Enclave>,
-        leasing: Arc<Leasing>,
-    ) -> Shards {
+    pub fn new(settings: &Arc<Settings>, enclave: Arc<dyn Enclave>) -> Shards {
         let (node, count) = (enclave.node(), settings.memberships.len());
         let active = ShardSet::new(count);
         let slot = |(shard, membership): (ShardId, &Membership)| {
@@ -96,7 +91,6 @@ impl Shards {
             read: ShardSet::new(count),
             node,
             enclave,
-            leasing,
             log: LateLog::default(),
             load_watch: OnceLock::new(),
         }
@@ -356,20 +350,12 @@ impl Shards {
         let Some(slot) = self.serving(shard).filter(|_| gate.is_open()) else { return };
         self.count_read(shard, slot);
         let Some(replica) = &*slot.replica.lock() else { return };
-        let processes = self.processes(replica);
-        replica.peek_in_place(key, wants_value, |peeked| {
-            peeked.processes = processes;
-            reply(peeked)
-        });
+        replica.peek_in_place(key, wants_value, reply);
     }
 
     fn count_read(&self, shard: ShardId, slot: &Slot) {
         slot.reads.fetch_add(1, Relaxed);
         self.read.set(shard, true);
-    }
-
-    fn processes(&self, replica: &Replica) -> Processes {
-        Processes::of(replica.membership(), |node| self.leasing.latest(node))
     }
 
     /// By the reads since the last call.
@@ -384,8 +370,7 @@ impl Shards {
     pub fn follow_up(&self, shard: ShardId, key: &[u8], tag: Tag, worker: usize) -> Option<Peeked> {
         let slot = self.serving(shard)?;
         let replica = slot.replica.lock();
-        let processes = self.processes(replica.as_ref()?);
-        let peeked = replica.as_ref()?.follow_up(key, tag).map(|it| Peeked { processes, ..it });
+        let peeked = replica.as_ref()?.follow_up(key, tag);
         if peeked.is_none() {
             slot.watchers.fetch_or(1 << (worker % 64), Relaxed);
         }

@@ -182,7 +182,7 @@ impl StatusLoop {
                 if from == Identity::Operator {
                     status.lease = self.node.leasing.report();
                 }
-                self.exchange.links.reply(route, Frame::Status(Box::new(status)));
+                self.exchange.answer(route, Frame::Status(Box::new(status)));
             }
             (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
             // Another process may be acting for this node. The operator repeats an order until it is obeyed.

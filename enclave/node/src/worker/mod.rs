@@ -78,6 +78,7 @@ impl Worker {
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) || self.clients.watch(&mut self.exchange) {}
         self.clients.follow_up(&mut self.exchange);
+        self.clients.release_peeks(&mut self.exchange);
         self.clients.give_new_addresses(&mut self.exchange);
         let clients_heard = self.node.now();
         // Other nodes' readers first, since they have a hop still to go. Then this node's clients.

@@ -124,7 +124,7 @@ impl Script {
 
     /// What `node` would tell a direct client.
     pub fn peek(&self, node: NodeId) -> Option<Peeked> {
-        self.clone().node(node).peek(0, KEY, true)
+        self.clone().node(node).peek(0, KEY, true).filter(|_| self.clone().passes_a_check(node))
     }
 
     /// Runs a request to its end, retries and all. What it sends to other nodes is lost.

@@ -322,16 +322,11 @@ impl Script {
         if let Some(message) = node.screen(home, process, message, &mut replies) {
             node.receive(sender, message, now, &mut replies);
         }
-        let replier = Some(node.leasing.process);
         replies.iter_mut().for_each(|(asker, _)| *asker = from);
 
         flush(node, &mut replies);
         for (asker, reply) in replies {
-            let screened = match process.filter(|_| self.electorate.is_some()) {
-                Some(_) => self.node(home).screen(to, replier, reply, &mut Sent::new()),
-                None => Some(reply),
-            };
-            let Some(reply) = screened else { continue };
+            let Some(reply) = self.after_check(to, (home, process), reply) else { continue };
             if let Message::Page { page: Some(page), .. } = &reply {
                 self.pages.push(page.clone());
             }

@@ -33,7 +33,7 @@ impl World {
         let mut ghost = self.machine(id).clone();
         ghost.paused_until = 0;
         let cuts = self.dice.below(self.plan.nodes + 1);
-        ghost.unheard_by = self.dice.nodes(cuts, self.plan.nodes);
+        ghost.node.leasing.unheard_by = self.dice.nodes(cuts, self.plan.nodes);
         if self.dice.chance(0.5) {
             self.hang_up(id);
         }
@@ -139,7 +139,11 @@ impl World {
             {
                 node.leasing.set_time(self.agenda.now());
                 let replica = node.replicas[usize::from(shard)].as_ref();
+                // A replaced life passes no further check, as `check_lease` demands.
+                let is_replaced =
+                    node.leasing.report().is_some_and(|it| self.leases.has_replaced(id, it.life));
                 if node.leasing.gate().is_open()
+                    && !is_replaced
                     && replica.is_some_and(|replica| replica.can_carry_on_under(membership))
                 {
                     views.extend(node.view(shard, key).map(|view| (id, view)));

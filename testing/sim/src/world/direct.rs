@@ -174,7 +174,7 @@ impl World {
                 if let Some(peeked) = peeked.as_ref().filter(|peeked| peeked.is_settling) {
                     machine.watches.push(Watch(caller, key, peeked.reading.exposed.highest()));
                 }
-                self.reply_to(caller, id, CallReply::Peeked(peeked));
+                self.answer_caller(caller, id, CallReply::Peeked(peeked));
             }
             Ask::Run(operation) => {
                 let (ticket, clock) =
@@ -222,7 +222,7 @@ impl World {
                 unfinished.push((tag, key.clone()));
                 return true;
             };
-            self.reply_to(caller, id, CallReply::FollowUp(peeked));
+            self.answer_caller(caller, id, CallReply::FollowUp(peeked));
             false
         });
         self.machine(id).watches = watches;
@@ -312,7 +312,7 @@ impl World {
         }
     }
 
-    fn reply_to(&mut self, caller: Caller, from: NodeId, reply: CallReply) {
+    pub fn reply_to(&mut self, caller: Caller, from: NodeId, reply: CallReply) {
         if let Some(delay) = self.delay_on(caller, from) {
             let is_an_offer = matches!(reply, CallReply::Ran(Outcome::Offer(_)));
             let delay = delay + if is_an_offer { self.hold_write_at(from) } else { 0 };

@@ -37,6 +37,7 @@ pub enum Stimulus {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Timer {
+    Check,
     Loaded,
     Poll,
     Tick,

@@ -16,7 +16,7 @@ use crate::dice::Dice;
 pub struct Leases {
     /// One for each manifest, in a cluster that has leases.
     pub electorates: Vec<Electorate>,
-    /// For each node, the highest life that has been admitted, and those that have acted, in order.
+    /// For each node, the highest life that has been admitted, and those that have had a lease.
     highest: Vec<Option<Life>>,
     acted: Vec<Vec<Life>>,
     /// The operator gives its last admission until then to work.
@@ -35,6 +35,13 @@ impl Leases {
             ..Leases::default()
         }
     }
+
+    /// An earlier generation is not held to this, since it has no epoch left to serve.
+    pub fn has_replaced(&self, id: NodeId, life: Life) -> bool {
+        self.acted[usize::from(id)]
+            .iter()
+            .any(|&it| it > life && it.generation() == life.generation())
+    }
 }
 
 fn any_voters(nodes: usize, dice: &mut Dice) -> Vec<Voter> {
@@ -52,9 +59,9 @@ impl World {
         }
     }
 
-    /// Every clock is as wrong as it may be. Without clones nothing rests on it, so it may be far worse.
+    /// No answer rests on a clock, so it may even stand still.
     pub fn skew_lease_clock(&mut self, id: NodeId) {
-        let is_wild = !self.plan.has_clones && self.misfortune(0.3);
+        let is_wild = self.misfortune(0.3);
         let rate = self.dice.pick(if is_wild { &[0, 30, 400] } else { &[95, 100, 105] });
         let (now, leasing) = (self.agenda.now(), &mut self.machine(id).node.leasing);
         leasing.set_time(now);
@@ -64,7 +71,7 @@ impl World {
     pub fn send_probes(&mut self, id: NodeId) {
         let life = self.machine(id).life;
         for (voter, probe) in self.machine(id).node.leasing.poll() {
-            if !self.machine(id).unheard_by.contains(&voter) {
+            if !self.machine(id).node.leasing.unheard_by.contains(&voter) {
                 self.transmit(voter, Stimulus::Probe(id, life, probe));
             }
         }
@@ -102,18 +109,20 @@ impl World {
             self.oracle.abandon_requests(id);
             self.agenda.add(1, Event::Start(id));
         }
+        if self.leases.has_replaced(id, life) {
+            let machine = self.machine(id);
+            let passed = machine.node.leasing.term().passed;
+            assert!(
+                passed <= machine.last_check,
+                "{life:x?} of node {id} answers after its successor"
+            );
+        } else {
+            self.machine(id).last_check = self.machine(id).node.leasing.term().begun;
+        }
         let Leases { highest, acted, .. } = &mut self.leases;
         highest[index] = highest[index].max(state.is_admitted().then_some(life));
         match state {
-            LeaseState::Held if acted[index].last() != Some(&life) => {
-                // An earlier generation has no epoch left to serve.
-                if acted[index].last().is_some_and(|it| life.generation() < it.generation()) {
-                    return;
-                }
-                assert!(
-                    !acted[index].contains(&life),
-                    "{life:x?} of node {id} acts after its successor"
-                );
+            LeaseState::Waiting | LeaseState::Held if !acted[index].contains(&life) => {
                 acted[index].push(life);
                 self.coverage.add(Mark::TookOverFromGhost, (!self.ghosts[index].is_empty()).into());
             }

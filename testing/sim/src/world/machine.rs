@@ -2,8 +2,12 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Action, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Report, Settings};
+use pawl_core::{
+    Action, Check, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Report, Settings,
+    Unchecked,
+};
 
+use super::checks::Held;
 use super::direct::Watch;
 use super::events::{Event, Stimulus, Timer};
 use super::network::LONGEST_DELAY;
@@ -38,8 +42,10 @@ pub struct Machine {
     pub full_until: Micros,
     /// For each sender, until when nothing from it arrives.
     pub deaf_until: Vec<Micros>,
-    /// The voters that a ghost's probes do not reach.
-    pub unheard_by: Vec<NodeId>,
+    pub unchecked: Unchecked<Held>,
+    pub check_at: Micros,
+    /// The latest check that it had begun when a successor was admitted.
+    pub last_check: Check,
     /// For each shard, the reports of the others as this node has them.
     peers: Vec<Vec<(NodeId, Report)>>,
     /// Its place among those that the operator has signed.
@@ -71,7 +77,9 @@ impl Machine {
             full_until: 0,
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
-            unheard_by: Vec::new(),
+            unchecked: Unchecked::default(),
+            check_at: 0,
+            last_check: 0,
             manifest: 0,
             lags_until: 0,
             watches: Vec::new(),
@@ -116,6 +124,7 @@ impl World {
         machine.life = self.starts;
         machine.node.disk.defers = self.starts.is_multiple_of(3);
         machine.watches.clear();
+        (machine.unchecked, machine.check_at, machine.last_check) = Default::default();
         (machine.hints, machine.listeners) = Default::default();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
@@ -218,9 +227,10 @@ impl World {
     /// Carries off what a node has produced, and sets the timers that it needs.
     pub fn follow_up(&mut self, id: NodeId, mut out: Sent) {
         self.take_hints(id, &mut out);
+        self.send_follow_ups(id);
+        let out = self.pass_through_checks(id, out);
         self.send_all(id, out);
         self.take_outcomes(id);
-        self.send_follow_ups(id);
         let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));
         if let Some(wake_at) = machine.node.coordinator.wake_at() {
             let delay = wake_at.saturating_sub(clock).clamp(1, SECOND);
@@ -270,6 +280,7 @@ impl World {
                 self.send_probes(id);
                 self.set_timer(id, POLL_INTERVAL, Timer::Poll);
             }
+            Timer::Check => {}
             Timer::Tick => {
                 machine.tick_at.take_if(|tick_at| *tick_at <= now);
                 machine.node.coordinator.tick(clock, out);
@@ -326,7 +337,7 @@ impl World {
         }
     }
 
-    fn set_timer(&mut self, id: NodeId, delay: Micros, timer: Timer) {
+    pub fn set_timer(&mut self, id: NodeId, delay: Micros, timer: Timer) {
         let life = self.machine(id).life;
         self.agenda.add(delay, Event::At(id, Stimulus::Timer(life, timer)));
     }

@@ -3,6 +3,7 @@
 mod backups;
 mod buried_versions;
 mod calm;
+mod checks;
 mod clients;
 mod clones;
 mod direct;

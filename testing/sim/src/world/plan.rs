@@ -74,7 +74,6 @@ pub struct Plan {
     pub operator_crash: f64,
     pub is_clone_safe: bool,
     pub has_leases: bool,
-    pub has_clones: bool,
     /// The chance that something for a node goes to one of its ghosts, if it has any.
     pub haunting: f64,
     /// The chance that a ghost goes on talking to its peers.
@@ -177,7 +176,6 @@ impl Plan {
             advice: dice.pick(&[0.0, 0.0, 0.2]),
             is_clone_safe,
             has_leases,
-            has_clones: weight > 0,
             haunting: dice.pick(&[0.02, 0.2, 0.5]),
             waking_ghosts: dice.pick(&[0.0, 0.1, 0.5]),
         }

@@ -57,6 +57,7 @@ fn a_replaced_life_does_not_help_to_complete_a_write() {
 #[test]
 fn a_member_without_a_lease_is_no_witness() {
     let mut shard = leased();
+    shard.isolate_lease(A, &[]);
     shard.restart(E, EMPTY);
     shard.renew_leases(&[B, C, D, E], ADMISSION + LEASE_WAIT);
     shard.recover(E, &[A, B]);
@@ -71,11 +72,13 @@ fn a_recovery_counts_no_witness_that_it_asked_while_the_last_life_could_act() {
     shard.recover(A, &[B, C]);
     assert!(!shard.is_serving(A));
     shard.swap(&mut other);
-    assert_eq!(shard.write(0, "new", &OTHERS), WRITTEN);
+    assert_ne!(shard.write(0, "lost", &OTHERS), WRITTEN);
+    assert_eq!(shard.write(0, "new", &[B, C, D, E]), WRITTEN);
     shard.swap(&mut other);
     shard.renew_leases(&ALL, LEASE_WAIT);
     shard.recover(A, &[B, C]);
     assert_eq!(shard.read(&[A, B]), value("new"));
+    assert_eq!(shard.peek(A).unwrap().reading, shard.peek(B).unwrap().reading);
 }
 
 fn with_a_thawed() -> Script {
@@ -95,7 +98,7 @@ fn a_coordinator_does_not_count_a_replaced_life_whose_clock_stood_still() {
 #[test]
 fn a_client_does_not_count_a_replaced_life_whose_clock_stood_still() {
     let shard = with_a_thawed();
-    assert!(shard.peek(A).is_some());
+    assert!(shard.peek(A).is_none() && shard.peek(B).is_some());
     assert!(!is_read_directly(&shard, [A, B]) && !is_read_directly(&shard, [B, A]));
 }
 
@@ -119,4 +122,47 @@ fn a_store_that_a_replaced_life_sent_never_lands() {
     let before = shard.disks();
     assert_ne!(shard.finish(write, &[B, C, D, E]), WRITTEN);
     assert_eq!(shard.disks(), before);
+}
+
+/// A and B are frozen and replaced, and "new" is written. They are then thawed out of reach of the rest.
+fn with_a_read_quorum_thawed() -> Script {
+    let mut shard = leased();
+    let mut old = [A, B].map(|node| {
+        shard.stop_lease_clock(node);
+        shard.isolate_lease(node, &[A, B]);
+        shard.clone_node(node)
+    });
+    shard.renew_leases(&ALL, ADMISSION + LEASE_WAIT);
+    [A, B].into_iter().for_each(|node| shard.recover(node, &[C, D, E]));
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+    old.iter_mut().for_each(|it| shard.swap(it));
+    shard
+}
+
+#[test]
+fn a_whole_read_quorum_whose_clocks_stood_still_answers_nothing() {
+    let mut shard = with_a_read_quorum_thawed();
+    assert!(!is_read_directly(&shard, [A, B]));
+    assert_eq!(shard.read(&[A, B]), None);
+    shard.home = Some(A);
+    assert_eq!(shard.read(&[A, B]), None);
+}
+
+/// The coordinator's own replica has no check, and B hears of the successor only by its own.
+#[test]
+fn a_replica_gives_no_answer_to_an_asker_that_its_check_shows_to_be_replaced() {
+    let mut shard = leased();
+    [A, B].into_iter().for_each(|node| shard.stop_lease_clock(node));
+    write_behind_the_back_of_a(&mut shard, &OTHERS);
+    shard.home = Some(A);
+    assert_eq!(shard.read(&[A, B]), None);
+}
+
+#[test]
+fn a_check_turns_to_other_voters_when_some_are_silent() {
+    for heard_by in [[B, C], [D, E], [B, E]] {
+        let mut shard = leased();
+        shard.isolate_lease(A, &heard_by);
+        assert_eq!(shard.read(&[A, B]), value("old"));
+    }
 }

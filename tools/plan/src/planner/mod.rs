@@ -83,12 +83,12 @@ pub struct PlanArgs {
     /// Let clients in with no TLS or password. Peers and disks stay protected
     #[arg(long)]
     pub insecure_clients: bool,
-    /// Let no second copy of a node cause a wrong answer, even if its host also cheats with its clock. A
+    /// Guard against second copies of a node without leases, so that no answer waits for the voters. A
     /// shard then heals by itself only while a write quorum of it stays up, and otherwise needs
     /// `pawl readmit` [default: on for fewer than 7 nodes on separate hosts; larger clusters have leases]
-    // Over leases, it gains safety against a host that both runs a node twice and slows its clock, for about
-    // 3% more CPU. It is off where leases are possible, because a shard then needs a person after restarts
-    // that it would have healed from. Turn it on if hosts may do both. See journal/clones.md.
+    // Over leases, it saves each answer a round trip. It is off where leases are possible, because a shard then
+    // needs a person after restarts that it would have healed from. Turn it on if latency matters more. See
+    // journal/leases-without-clocks.md.
     #[arg(long)]
     pub clone_safe: bool,
     /// Give your word that no node ever runs twice. The cluster then has no leases and never needs

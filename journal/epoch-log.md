@@ -40,4 +40,4 @@ A `DEL` of a key that the mistake had lost writes nothing and answers 0, so `--r
 A lift keeps a version from losing to a lower one that was written in an epoch which lacked it. A salvage skips the lift only if the last epoch opened with every older version in the union. It then adds no such version, and leaves what a stop and a resume would have left.
 
 `scripted/lifts.rs` repeats the experiment. Each chain has 14 steps of writes, abandoned versions, resumes and salvages, some cut short or redone, from any mix of old, blank and damaged disks. It runs with the lift skipped and with it forced.
-Of 3,000 chains, 1,631 went back to a lower version even with the lift. In none did skipping lose a version that had been read and that lifting kept. So the lift is still skipped.
+Of 40,000 chains, 21,797 went back to a lower version even with the lift. In none did skipping lose a version that had been read and that lifting kept. In eight it was the other way round. So the lift is still skipped.

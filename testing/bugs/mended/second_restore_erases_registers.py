@@ -25,6 +25,7 @@ def scenario(rig):
     resume_from("newer" if CONTROL else "older")
     copy = shutil.copytree(rig.dir, rig.root / "copy")
     resume_from("newer")
+    rig.put(0, "later", 1, "value")
     rig.must("resume", dir=copy)
     rig.power_cut()
     rig.must("salvage", "--yes", dir=copy)

@@ -1,6 +1,6 @@
 """One operator's command saves a move's next step and dies. A colleague calls the move off while another shard is halted.
 
-That manifest was not dated, so the first folder's next `pawl status` put its step in force, and the moving shard halted too.
+That manifest was not dated, so the first folder's next command put its step in force, and the moving shard halted too.
 In the control the colleague salvages the halted shard first.
 """
 
@@ -31,7 +31,7 @@ def scenario(rig):
         rig.must("salvage", "--yes")
     rig.must("rebalance", "--abandon", "--yes")
     rig.put(0, "key", 2, "current")
-    rig.tell("status", dir=first)
+    rig.tell("resume", "--wait=1", dir=first)
     say("the shard that was moving reads", seen := rig.ask(0, "GET", "key", seconds=5))
     return seen != "current" or bool(rig.status()["shards"][1].get("move"))
 

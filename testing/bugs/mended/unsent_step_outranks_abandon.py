@@ -1,6 +1,6 @@
 """One operator's command saved a move's next step and died. A colleague called the move off, and clients wrote on.
 
-The first clock was a minute fast, so that folder's next `pawl status` put its step in force. In the control it is right.
+The first clock was a minute fast, so that folder's next command put its step in force. In the control it is right.
 """
 
 import glob
@@ -37,9 +37,9 @@ def scenario(rig):
     rig.pause(*away)
     rig.must("rebalance", "--abandon", "--yes")
     rig.put(0, "key", 2, "current")
-    rig.tell("status", dir=first)
+    rig.tell("resume", "--wait=1", dir=first)
     rig.wake(*away)
-    rig.tell("status", dir=first)
+    rig.tell("resume", "--wait=1", dir=first)
     say("version 2 was acknowledged, and nodes read", seen := [rig.ask(it, "PAWL.GET", "key", seconds=5) for it in (0, 5)])
     return seen != [[2, "current"]] * 2 or bool(rig.status()["shards"][0].get("move"))
 

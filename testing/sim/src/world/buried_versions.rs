@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Epoch, Key, NodeId, Order, Record, ShardId, Tag};
+use pawl_core::{Epoch, Key, NodeId, Objection, Order, Record, SalvageChoices, ShardId, Tag};
 
 use super::World;
 
@@ -27,7 +27,8 @@ impl Lifts {
 impl World {
     /// Takes a salvage's first orders to gather. A disk counts only if it shows what its member offers.
     pub fn note_salvaged_disks(&mut self, orders: &[(NodeId, Order)]) {
-        for (id, order) in orders {
+        let dropped = self.disks_asked_about(orders);
+        for (id, order) in orders.iter().filter(|it| !dropped.contains(&it.0)) {
             let (machine, shard) = (&self.machines[usize::from(*id)], order.shard);
             let (disk, report) = (&machine.node.disk, machine.node.report(shard));
             if report.is_some_and(|it| it.incarnation == order.incarnation)
@@ -39,6 +40,25 @@ impl World {
                 self.lifts.offered.entry((shard, order.ballot)).or_default().extend(records);
             }
         }
+    }
+
+    /// The real command would refuse to drop what these add, without `--no-redo`. This operator always says that.
+    fn disks_asked_about(&mut self, orders: &[(NodeId, Order)]) -> Vec<NodeId> {
+        let shard = orders[0].1.shard;
+        let ledger = self.desk(shard).ledger.clone();
+        let node = |id: NodeId| &self.machines[usize::from(id)].node;
+        let reports =
+            Vec::from_iter(orders.iter().filter_map(|it| Some((it.0, node(it.0).report(shard)?))));
+        let ask = |id, inquiry| {
+            Some(node(id).replicas[usize::from(shard)].as_ref()?.inquire(inquiry, |_| false).1)
+        };
+        let found =
+            SalvageChoices::default().objections(&ledger, self.membership(shard), &reports, ask);
+        let named = found.into_iter().flatten().find_map(|it| match it {
+            Objection::OlderDisksHaveMore(nodes) => Some(nodes),
+            _ => None,
+        });
+        named.unwrap_or_default()
     }
 
     /// The member serves in this epoch.

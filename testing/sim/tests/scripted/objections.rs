@@ -146,6 +146,18 @@ fn files_that_a_mistake_could_not_read_count_as_having_missed_it() {
     assert_eq!(shard.read(&ALL), value("unread"));
 }
 
+#[test]
+fn a_salvage_asks_before_it_prefers_a_notarys_memory_of_a_mistake_to_every_disk() {
+    let mut shard = Script::with_notaries([0, 0, 0, 1, 2]);
+    let (right, members) = (shard.disks(), shard.membership().members().to_vec());
+    members.iter().for_each(|&node| shard.restart(node, EMPTY));
+    assert_eq!(shard.operate(Salvage, &members), Step::Done);
+    NOTARIES[1..].iter().for_each(|&node| shard.restart(node, EMPTY));
+    shard.roll_back(&ALL, &right);
+    assert_eq!(shard.carry_on(&mut crate::salvage_as_asked(&shard), &members), Step::Done);
+    assert_eq!(shard.read(&members), value("old"));
+}
+
 fn erase(shard: &mut Script) {
     let mut erasure = Procedure::erase(shard.membership(), 0, Prefixes::from_iter([KEY]));
     assert_eq!(shard.carry_on(&mut erasure, &ALL), Step::Done);

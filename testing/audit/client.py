@@ -26,6 +26,7 @@ from pawl_tls import trusting_only
 FAILURES = (redis.RedisError, RedisClusterException, OSError)
 NO_REPLY = (redis.ConnectionError, redis.TimeoutError, RedisClusterException, ClusterError, OSError)
 PREFIXES = {TryAgainError: "TRYAGAIN", ClusterDownError: "CLUSTERDOWN", OutOfMemoryError: "OOM"}
+UNCOUNTED = "deleted"  # `pawl del` gives no count.
 SIZES = [64] * 5 + [128, 512, 4096]
 FIELD_SIZE = 2048  # At most, so that all of a hash's fields fit in it.
 
@@ -139,7 +140,7 @@ class CommandLine(Client):
         if command == "PAWL.GET":
             line = json.loads(result.stdout)
             return [[line.get("version", 0), line["value"].encode() if "value" in line else None]]
-        return [{"SET": True, "DEL": 0, "DELIFEQ": 1}.get(command, b"OK")]
+        return [{"SET": True, "DEL": UNCOUNTED, "UNLINK": UNCOUNTED, "DELIFEQ": 1}.get(command, b"OK")]
 
 
 def connect(target, node, **overrides):
@@ -210,7 +211,11 @@ def interpret(request, reply):
             return [("ok", 0, key.encode() in reply or None) for key in request.keys]
         case "EXISTS", 0 | 1:
             return [("ok", 0, True if reply else None)]
-        case ("DEL", 0 | 1) | ("SET", True) | ("PAWL.SET" | "PAWL.HSET" | "PAWL.DEL", b"OK"):
+        case "DEL" | "UNLINK", 0 | 1:
+            return [("ok", 0, bool(reply))]
+        case "DEL" | "UNLINK", _ if reply is UNCOUNTED:
+            return [("ok",)]
+        case ("SET", True) | ("PAWL.SET" | "PAWL.HSET" | "PAWL.DEL", b"OK"):
             return [("ok",)]
         case ("SET NX" | "SET XX" | "SET IFEQ", True) | ("DELIFEQ" | "HSETNX", 1):
             return [("ok",)]

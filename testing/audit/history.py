@@ -12,7 +12,8 @@ from redis.crc import key_slot
 
 SECOND = 10**9
 CONDITIONAL = {"SET NX", "SET XX", "SET IFEQ", "SET GET", "DELIFEQ", "HSET", "HSETNX", "HDEL"}
-WRITES = {"SET", "DEL", "PAWL.SET", "PAWL.HSET", "PAWL.DEL", "RESET"} | CONDITIONAL
+DELETES = {"DEL", "UNLINK"}
+WRITES = {"SET", "PAWL.SET", "PAWL.HSET", "PAWL.DEL", "RESET"} | DELETES | CONDITIONAL
 # A pair is always written together, with one value, and counts as one field. If its halves differ, a write was torn.
 FIELDS = [("a1", "a2"), ("b1", "b2"), ("lock",)]
 REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "OOM", "LOST"}
@@ -31,7 +32,7 @@ class Op(NamedTuple):
     end: int
     outcome: str  # "ok", "unmet" for a condition that failed, an error's prefix, "no reply", or "unexpected: ..."
     seen_version: int = 0  # read, or named by STALE
-    seen: str | bool | list[str | None] | None = None  # the name of the value read, or of each field's; True if only known to exist
+    seen: str | bool | list[str | None] | None = None  # the name of the value read, or of each field's; True if only known to exist; False if a delete counted 0
     pipelined: bool = False
     field: int = 0  # which of FIELDS is written
     expected: str | None = None  # the name of the value that IFEQ asks for
@@ -47,6 +48,11 @@ class Op(NamedTuple):
     @property
     def uncertain(self):
         return self.writes and self.outcome in ("UNCERTAIN", "no reply")
+
+    @property
+    def given_up(self) -> bool:
+        """By the library or a proxy. A stock client that stops waiting has no such promise."""
+        return self.outcome == "UNCERTAIN" and isinstance(self.node, str)
 
     @property
     def may_take_effect(self):

@@ -210,6 +210,10 @@ class Host:
         self.commands.append(self._spawn(party, [self.options.pawl, *words, f"--dir={self.dir}"], "operator"))
         return self.commands[-1]
 
+    def ledgers(self) -> list[dict]:
+        """One for each shard. The operator saves them before it sends an order."""
+        return json.loads((self.dir / "operator/ledgers.json").read_text())["shards"]
+
     def operate(self, *words):
         return self.exit_code(*words) == 0
 

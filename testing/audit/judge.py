@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from conditions import first_misfit
-from history import CONDITIONAL, REFUSALS, SECOND, entrances, shard_of
+from history import CONDITIONAL, DELETES, REFUSALS, SECOND, entrances, shard_of
 from linearizability import minimise, rank_by_resets, violation
 
 MARKS = {
@@ -180,11 +180,13 @@ class Verdict:
         )
 
     def _raced_a_plain_write(self, op):
-        """That can hide from a conditional write whether it took effect, as docs/protocol.md says."""
-        return (op.command in CONDITIONAL and op.outcome == "UNCERTAIN") and any(
-            other.command in ("SET", "DEL") and other.may_take_effect and other.start <= op.end and op.start <= other.end
-            for other in self.registers[op.key]
-        )
+        """A plain SET can hide whether a change took effect, if that also races a third write or loses its node."""
+        if op.command not in CONDITIONAL | DELETES or op.outcome != "UNCERTAIN":
+            return False
+        others = (it for it in self.registers[op.key] if it is not op and it.start <= op.end and op.start <= it.end)
+        rivals = [it for it in others if it.writes]
+        may_have_lost_its_node = way_in(op) in ("proxy", "command")
+        return any(it.command == "SET" and it.may_take_effect for it in rivals) and (len(rivals) > 1 or may_have_lost_its_node)
 
     def _names(self, mark, op):
         return (mark.nodes is None or op.node in mark.nodes) and (

@@ -7,8 +7,7 @@ A refused write is left out of both, so any read of its value is a violation.
 
 from collections import defaultdict
 
-CALL, RETURN = 0, 1
-SOME_VALUE = True
+from conditions import CALL, RETURN, SOME_VALUE, first_misfit
 
 
 def violation(ops):
@@ -25,7 +24,7 @@ def violation(ops):
         for op in ops
         if (op.outcome == "ok" or op.uncertain) and version_in_force(op) == 0 and op.start <= limit
     ]
-    return None if PlainSearch(plain).succeeds() else "no order of the writes explains the reads"
+    return "no order of the writes explains the answers" if first_misfit(plain) else None
 
 
 def rank_by_resets(ops):
@@ -62,7 +61,7 @@ def minimise(ops):
 def explanation_needed(op):
     if op.seen_version:
         return "version", op.seen_version
-    return None if op.writes else ("value", op.seen)
+    return None if op.writes and op.seen is None else ("value", op.seen or None)
 
 
 def explanations_given(op):
@@ -116,89 +115,3 @@ def version_violation(ops):
         elif version < floor:
             return "the version went back"
     return None
-
-
-class PlainSearch:
-    """Sweeps through time with every possibility: (value, operations already placed, spare writes used).
-
-    An operation is placed only when one returns, and a read as soon as the value fits. Values are unique,
-    so an uncertain write that was read must come before that read. One that was never read is a *spare*:
-    it may stand in, once and at any time after it was sent, for a nil or for an EXISTS that said yes.
-    """
-
-    def __init__(self, ops):
-        self.ops, self.pending = ops, {}
-        self.spares = {None: 0, SOME_VALUE: 0}
-        self.first_end, self.last_start = {}, {}
-        for op in ops:
-            if not op.writes and op.seen is not None:
-                self.first_end[op.seen] = min(op.end, self.first_end.get(op.seen, op.end))
-                self.last_start[op.seen] = max(op.start, self.last_start.get(op.seen, op.start))
-        self.uses_exists = self.last_start.pop(SOME_VALUE, None) is not None
-
-    def succeeds(self):
-        possible = {(None, frozenset(), (0, 0))}
-        for time, event, index in sorted(self._events()):
-            op = self.ops[index]
-            if event == RETURN:
-                possible = self._place(index, possible, time)
-                del self.pending[index]
-                if not possible:
-                    return False
-            elif self._is_spare(op):
-                self.spares[op.value and SOME_VALUE] += 1
-            else:
-                self.pending[index] = op
-                possible = {
-                    (value, placed | {index} if fits(op, value) else placed, used) for value, placed, used in possible
-                }
-        return True
-
-    def _events(self):
-        for index, op in enumerate(self.ops):
-            yield op.start, CALL, index
-            if not self._is_spare(op):
-                yield max(op.start, self.first_end[op.value]) if op.uncertain else op.end, RETURN, index
-
-    def _is_spare(self, op):
-        return op.uncertain and op.value not in self.first_end
-
-    def _place(self, index, possible, time):
-        found, visited, stack = defaultdict(set), set(possible), list(possible)
-        while stack:
-            value, placed, used = state = stack.pop()
-            if index in placed:
-                found[value, placed - {index}].add(used)
-            elif self.last_start.get(value, time) <= time:  # Or else a read of this value is still to come.
-                fresh = set(self._successors(state)) - visited
-                visited |= fresh
-                stack += fresh
-        return {
-            (*state, used)
-            for state, uses in found.items()
-            for used in uses
-            if not any(other != used and other[0] <= used[0] and other[1] <= used[1] for other in uses)
-        }
-
-    def _successors(self, state):
-        _, placed, (nils, values) = state
-        waiting = {index: op for index, op in self.pending.items() if index not in placed}
-        # A write that nobody read is best placed just before another, where it can do no harm.
-        unread = {
-            i for i, op in waiting.items() if op.value and op.value not in self.first_end and not self.uses_exists
-        }
-
-        def readers(value):
-            return {index for index, op in waiting.items() if fits(op, value)}
-
-        for index, op in waiting.items():
-            if op.writes:
-                yield op.value, placed | {index} | unread | readers(op.value), (nils, values)
-        if nils < self.spares[None] and readers(None):
-            yield None, placed | unread | readers(None), (nils + 1, values)
-        if values < self.spares[SOME_VALUE] and readers(SOME_VALUE):
-            yield SOME_VALUE, placed | readers(SOME_VALUE), (nils, values + 1)
-
-
-def fits(op, value):
-    return not op.writes and (op.seen == value or (op.seen is SOME_VALUE and value is not None))

@@ -143,7 +143,7 @@ class Workload:
     def write(self, key):
         family = family_of(key)
         if family == "plain" and random.random() < 0.25:
-            return Request("DEL", [key])
+            return Request(random.choice(["DEL", "UNLINK"]), [key])
         if family in ("plain", "kept") or (family == "versioned" and random.random() < 0.2):
             return Request("SET", [key], 0, next(self.names))
         lag = random.choice([0, 0, 0, 20_000])

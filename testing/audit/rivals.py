@@ -14,8 +14,8 @@ from history import FIELDS, SECOND
 
 TICK = SECOND // 40
 COLD_GROUPS = 100
-# Each family, and the command that reads it. Only "overwritten" has plain writes among its conditional ones.
-READS = {"contested": "PAWL.GET", "contested-hash": "PAWL.HGETALL", "swapped": "GET", "overwritten": "GET", "hash": "HGETALL"}
+# Each family, and the command that reads it. Only "overwritten" has plain writes among its conditional ones, and "deleted" has no others.
+READS = {"contested": "PAWL.GET", "contested-hash": "PAWL.HGETALL", "swapped": "GET", "overwritten": "GET", "deleted": "GET", "hash": "HGETALL"}
 
 
 class Rival:
@@ -39,6 +39,9 @@ class Rival:
         name = next(self.names)
         if family.startswith("contested"):
             return Request("PAWL.HSET" if "hash" in family else "PAWL.SET", [key], version, f"v{version}-{name}")
+        if family == "deleted":
+            command = random.choice(["SET", "DEL", "UNLINK"])
+            return Request(command, [key], 0, name if command == "SET" else None)
         if family == "hash":
             field = random.randrange(len(FIELDS))
             command = random.choice(["HSET" if len(FIELDS[field]) > 1 else "HSETNX"] * 3 + ["HDEL"])

@@ -16,6 +16,14 @@ def write(start, end, value, outcome="ok", version=0, blocker=0):
     return Op(next(NAMES), 0, command, "k", version, value, start, end, outcome, blocker)
 
 
+def delete(start, end, count):
+    return write(start, end, None)._replace(seen=bool(count))
+
+
+def given_up(start, end, value, version=0):
+    return write(start, end, value, "UNCERTAIN", version)._replace(node="proxy0")
+
+
 def read(start, end, seen, version=0, outcome="ok"):
     return Op(next(NAMES), 0, "GET", "k", 0, None, start, end, outcome, version, seen)
 
@@ -53,6 +61,11 @@ DOCTORED = {
     "CLUSTERDOWN took effect": [A, write(2, 3, None, "CLUSTERDOWN"), read(4, 5, None)],
     "uncertain write twice": [write(0, 1, "a", "no reply"), read(2, 3, "a"), write(4, 5, "b"), read(6, 7, "a")],
     "uncertain delete twice": [A, write(2, 3, None, "no reply"), read(4, 5, None), write(6, 7, "b"), read(8, 9, None)],
+    "DEL says 0 and removes a write": [write(0, 3, "a"), delete(1, 2, 0), read(4, 5, None)],
+    "DEL says 1 and removes nothing": [write(0, 3, "a"), delete(1, 2, 1), read(4, 5, "a")],
+    "two DELs remove one value": [A, delete(2, 3, 1), delete(2, 3, 1)],
+    "write lands after it was given up": [given_up(0, 1, "a"), write(2, 3, "b"), read(4, 5, "a")],
+    "delete lands after it was given up": [given_up(0, 1, None), write(2, 3, "b"), read(4, 5, None)],
     "retired version read": [V1, V2, read(4, 5, "v1", 1)],
     "retired version accepted": [V2, write(4, 5, "v1", version=1)],
     "plain write over a version": [V1, write(2, 3, "a")],
@@ -84,6 +97,13 @@ class Checker(unittest.TestCase):
     def test_only_a_reset_lets_a_version_go_back(self):
         self.assertFalse(violations([V2, reset(4, 5, 1), read(6, 7, "v1", 1)]))
         self.assertTrue(violations([V2, write(4, 5, "v1", version=1), read(6, 7, "v1", 1)]))
+
+    def test_only_the_library_and_the_proxy_give_a_write_up(self):
+        rest = [write(2, 3, "b"), read(4, 5, "a")]
+        self.assertTrue(violations([given_up(0, 1, "a")._replace(node="command"), *rest]))
+        self.assertFalse(violations([given_up(0, 1, "a")._replace(node=0), *rest]))
+        self.assertFalse(violations([given_up(0, 1, "a")._replace(outcome="no reply"), *rest]))
+        self.assertFalse(violations([given_up(0, 1, "v1", 1), write(2, 3, "b"), read(4, 5, "v1", 1)]))
 
     def test_nothing_excuses_lost(self):
         self.assertTrue(violations([A, lost(9, 9)]))
@@ -144,6 +164,10 @@ def random_history(draw):
         outcome = draw.choice(["ok", "ok", "ok", "no reply", "no reply", "TRYAGAIN"] + ["STALE"] * (len(versions) > 1))
         value = f"v{version}" + draw.choice(["", "", "-rival"]) if version else draw.choice([None, f"p{count}", f"p{count}"])
         ops.append(write(*span(), value, outcome, version, draw.choice([1, 2]) if outcome == "STALE" else 0))
+        if outcome == "no reply" and draw.random() < 0.6:
+            ops[-1] = given_up(*span(), value, version)
+        elif outcome == "ok" and not value:
+            ops[-1] = ops[-1]._replace(seen=draw.choice([None, False, True]))
     for source in draw.choices(ops, k=draw.randint(1, 3)):
         seen = source.value if source.version else draw.choice([source.value, source.value, None, True])
         ops.append(read(*span(), seen, source.version))
@@ -154,10 +178,15 @@ def some_order_fits(ops, state):
     """The definition, with no short cuts."""
     due = [op.end for op in ops if op.answered]
     return not due or any(
-        some_order_fits([other for other in ops if other is not op], after)
+        some_order_fits(left_after(op, ops), after)
         for op in ops
         if op.start <= min(due) and (op.answered or op.uncertain) and (after := apply(op, state))
     )
+
+
+def left_after(op, ops):
+    is_acknowledged = op.writes and op.outcome in ("ok", "unmet")
+    return [it for it in ops if it is not op and not (is_acknowledged and it.given_up and not it.version and it.end < op.start)]
 
 
 def apply(op, state):
@@ -165,6 +194,8 @@ def apply(op, state):
     if not op.writes:
         same = op.seen == value or (op.seen is True and value is not None)
         return state if same and op.seen_version == version else None
+    if op.seen == (value is None):
+        return None
     allowed = version == 0 or op.version > version or (op.version, op.value) == state
     if op.outcome == "STALE":
         return state if not allowed and op.seen_version == version else None

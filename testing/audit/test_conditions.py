@@ -6,7 +6,7 @@ import unittest
 from client import FIELD_SIZE, Request, interpret, value_bytes
 from conditions import first_misfit
 from history import Op
-from test_checker import violations
+from test_checker import left_after, violations
 
 STRINGS = ["GET", "GET", "SET", "DEL", "SET NX", "SET XX", "SET GET", "SET IFEQ", "DELIFEQ"]
 HASHES = ["HGETALL", "HSET", "HSETNX", "HDEL"]
@@ -24,6 +24,11 @@ DOCTORED = {
     "uncertain loser read": [A, op(0, 1, "SET NX", "b", "UNCERTAIN"), op(2, 3, "GET", seen="b")],
     "exists, then absent": [op(0, 1, "SET NX", "a", "UNCERTAIN"), op(2, 3, "SET NX", "b", "unmet"), op(4, 5, "GET")],
     "one old value for two": [A, op(2, 3, "SET GET", "b", seen="a"), op(2, 3, "SET GET", "c", seen="a")],
+    "lock taken after it was given back": [
+        op(0, 1, "SET NX", "a", "UNCERTAIN")._replace(node="proxy0"),
+        op(2, 3, "DELIFEQ", None, "unmet", expected="a"),
+        op(4, 5, "GET", seen="a"),
+    ],
     "lost field": [op(0, 1, "HSET", "a"), op(0, 1, "HSET", "b", field=1), op(2, 3, "HGETALL", seen=[None, "b", None])],
     "field added twice": [op(0, 1, "HSET", "a"), op(0, 1, "HSET", "b")],
     "fields in two orders": [
@@ -72,7 +77,7 @@ def random_history(draw):
         if new.writes and draw.random() < 0.35:
             outcome, seen = "UNCERTAIN", None
         read += [seen] * isinstance(seen, str)
-        ops.append(new._replace(outcome=outcome, seen=seen))
+        ops.append(new._replace(outcome=outcome, seen=seen, node=draw.choice([0, "proxy0", "proxy0"])))
     return ops
 
 
@@ -80,7 +85,7 @@ def some_order_fits(ops, state):
     """The definition, with no short cuts."""
     due = [op.end for op in ops if op.answered]
     return not due or any(
-        some_order_fits([other for other in ops if other is not op], after)
+        some_order_fits(left_after(op, ops), after)
         for op in ops
         for outcome, seen, after in [run(op, state)]
         if op.start <= min(due) and (op.uncertain or (outcome, seen) == (op.outcome, op.seen))
@@ -95,4 +100,4 @@ def run(op, state):
     if (old and "NX" in op.command) or (not old and op.command in ("SET XX", "HDEL")) or op.expected not in (None, old):
         return "unmet", None, state
     after = [op.value if field == op.field else value for field, value in enumerate(state)]
-    return "ok", {"SET GET": old, "HSET": old and True}.get(op.command), after
+    return "ok", {"SET GET": old, "HSET": old and True, "DEL": bool(old)}.get(op.command), after

@@ -13,7 +13,7 @@ SERVED_ENDINGS = (0, 1)
 # As a `History` in testing/check/src/history.rs is saved.
 HISTORY_HEAD_BYTES = 16
 OP = struct.Struct("<IBBQ8xQQ")
-WRITE, UNCERTAIN = 2, 3
+WRITE, OK, UNCERTAIN, GIVEN_UP = 2, 0, 3, 4
 
 
 def served_p99_ms(path, report, seconds):
@@ -33,13 +33,13 @@ def served_p99_ms(path, report, seconds):
 
 
 def overtaken_in_doubt(history):
-    """How many versioned writes ended uncertain after a higher version had been sent."""
+    """How many versioned writes ended uncertain, and were under way when a higher version was first acknowledged."""
     ops = OP.iter_unpack(history.read_bytes()[HISTORY_HEAD_BYTES:])
     writes = [(key, *rest) for key, kind, *rest in ops if kind == WRITE and rest[1] > 0]
     return sum(
-        any(it == key and higher > version and sent < ended for it, _, higher, sent, _ in writes)
-        for key, outcome, version, _, ended in writes
-        if outcome == UNCERTAIN
+        sent <= min((at for it, how, higher, _, at in writes if (it, how) == (key, OK) and higher > version), default=0) <= ended
+        for key, outcome, version, sent, ended in writes
+        if outcome in (UNCERTAIN, GIVEN_UP)
     )
 
 

@@ -5,7 +5,8 @@ import time
 from disks import bytes_written
 from history import Mark, now
 from host import wait_until
-from layouts import REPLICAS, Shard
+from layouts import REPLICAS, SHARDS, Shard
+from network import HELD
 from trial import scenario
 
 FOREVER = 2**63
@@ -147,14 +148,21 @@ def mistaken_salvage(trial, host):
             host.start(host.nodes)
             trial.stays_halted()
             before = [bytes_written(host.state(node)) for node in REPLICAS]
+            vouches = [it["vouch"] for it in host.ledgers()]
             host.slow(host.nodes, ["operator"], 0.5)
             salvage = host.begin_operating("salvage", "--yes", "--accept-loss")
+            # It hears nothing once it has ordered a gather, so it cannot vouch however long the disks take.
+            trial.require(wait_until(lambda: any(it["unvouched"] for it in host.ledgers()), 30), "the first salvage gathers")
+            host.network.set(host.nodes, ["operator"], HELD)
+            gathering = sum(bool(it["unvouched"]) for it in host.ledgers())
+            trial.folder.note(f"{gathering} shards gather")
             # The disks are nearly alike, so there is little to copy, and this much writing is the lift.
-            lifted = wait_until(lambda: all(bytes_written(host.state(n)) > 1.2 * before[n] for n in REPLICAS), 30)
+            growth = 1 + 0.2 * gathering / SHARDS
+            lifted = wait_until(lambda: all(bytes_written(host.state(n)) > growth * before[n] for n in REPLICAS), 30)
             salvage.kill()
             trial.require(lifted, "the first salvage rewrites every disk")
             time.sleep(1)
-            trial.require(not any(map(host.ready, host.nodes)), "the first salvage is killed before it vouches")
+            trial.require([it["vouch"] for it in host.ledgers()] == vouches, "the first salvage is killed before it vouches")
             host.kill(host.nodes)
         host.mend_links()
         host.restore(host.others(bad), true)

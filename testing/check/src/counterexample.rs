@@ -48,8 +48,7 @@ impl Counterexample {
 
     /// Whether it shows an answer that ignores a write acknowledged before the request began.
     pub fn loses_a_write(&self) -> bool {
-        let mut saved =
-            self.ops.iter().filter(|op| op.kind == Kind::Write && op.outcome == Outcome::Ok);
+        let mut saved = self.ops.iter().filter(|op| op.kind == Kind::Write && op.outcome.is_ok());
         let Some(last) = self.ops.last() else { return false };
         self.anomaly == Anomaly::NoOrder
             && saved.any(|w| w.completed_ns < last.invoked_ns && w.value != last.value)
@@ -57,6 +56,7 @@ impl Counterexample {
 }
 
 /// The kept operations and those writes that are `wanted`, in their original order.
+/// Only a kept delete has its count, since a count needs other writes to explain it.
 fn with_writes(
     ops: &[Op],
     writes: &[usize],
@@ -64,10 +64,16 @@ fn with_writes(
     wanted: impl Fn(&Op) -> bool,
 ) -> Vec<Op> {
     let mut all = kept.to_vec();
-    all.extend(writes.iter().filter(|&&i| wanted(&ops[i])));
+    all.extend(writes.iter().filter(|&&i| wanted(&ops[i]) && ops[i].outcome != Outcome::Absent));
     all.sort();
     all.dedup();
-    all.into_iter().map(|i| ops[i]).collect()
+    let op = |i: usize| match ops[i].outcome {
+        Outcome::Deleted if kept.binary_search(&i).is_err() => {
+            Op { outcome: Outcome::Ok, ..ops[i] }
+        }
+        _ => ops[i],
+    };
+    all.into_iter().map(op).collect()
 }
 
 /// Picks the writes that the kept values came from.
@@ -77,15 +83,17 @@ fn sources(ops: &[Op], kept: &[usize]) -> impl Fn(&Op) -> bool {
 }
 
 /// Picks the writes whose absence could make an answer look wrong: its source, a delete for a
-/// read of nil, a rival for its version, or a higher version for a `STALE`.
+/// read of nil, a value for a count of 1, a rival for its version, or a higher version for a `STALE`.
 fn excuses(shown: &[Op]) -> impl Fn(&Op) -> bool {
-    let not_deletes = shown.iter().filter(|op| op.value != NIL || op.kind != Kind::Write);
+    let not_deletes = shown.iter().filter(|op| op.value != NIL || op.found_nil());
+    let has_count = shown.iter().any(|op| op.outcome == Outcome::Deleted);
     let values: HashSet<u64> = not_deletes.map(|op| op.value).collect();
     let versions: HashSet<u64> = shown.iter().map(|op| op.version).collect();
     let stale = shown.iter().filter(|op| op.outcome == Outcome::Stale).map(|op| op.version).min();
     move |write| {
         let outranks = stale.is_some_and(|version| write.version >= version);
         values.contains(&write.value)
+            || has_count && write.version == 0 && write.value != NIL
             || write.version > 0 && (outranks || versions.contains(&write.version))
     }
 }

@@ -68,9 +68,17 @@ pub enum Outcome {
     Stale,
     /// `UNCERTAIN`, a lost connection or a timeout. Such a write may take effect at any later time.
     Uncertain,
+    /// `UNCERTAIN` from the library or the proxy. Unless it has a higher version, such a write cannot take effect
+    /// after one that began once it had ended, and was acknowledged.
+    GivenUp,
+    /// A plain delete that counted 1. It is `Ok` if its count is not known.
+    Deleted,
+    /// A plain delete that counted 0.
+    Absent,
 }
 
 /// A file is this line, the [`Initial`], and then operations until it ends, all in Borsh.
+/// Old files stay readable as long as new variants go last.
 const MAGIC: &[u8; 15] = b"pawl history 1\n";
 
 impl History {
@@ -123,9 +131,25 @@ impl History {
     }
 }
 
+impl Outcome {
+    pub fn is_ok(self) -> bool {
+        matches!(self, Self::Ok | Self::Deleted | Self::Absent)
+    }
+
+    pub fn is_uncertain(self) -> bool {
+        matches!(self, Self::Uncertain | Self::GivenUp)
+    }
+}
+
 impl Op {
+    pub(crate) fn found_nil(&self) -> bool {
+        self.outcome == Outcome::Absent
+            || self.kind != Kind::Write && (self.outcome, self.value) == (Outcome::Ok, NIL)
+    }
+
     pub(crate) fn may_have_written(&self) -> bool {
-        self.kind == Kind::Write && matches!(self.outcome, Outcome::Ok | Outcome::Uncertain)
+        self.kind == Kind::Write
+            && !matches!(self.outcome, Outcome::Refused | Outcome::Stale | Outcome::Absent)
     }
 }
 

@@ -3,6 +3,8 @@
 //! It shares no code with the store. Registers are independent, so each is decided alone, and
 //! without search: a register with a million operations costs a few sorts. Only conditional writes and
 //! hashes need a search, which is in [`changes`].
+//!
+//! Every verdict of "not linearizable" is exact. A wrong count of 1, or a late write that was given up, can hide among requests that overlap it.
 
 pub mod changes;
 mod command;

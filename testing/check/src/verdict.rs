@@ -1,5 +1,6 @@
 //! The judgement on a whole history.
 
+use std::borrow::BorrowMut;
 use std::fmt;
 
 use rayon::prelude::*;
@@ -22,19 +23,20 @@ pub struct Verdict {
 }
 
 /// Decides whether each register of the history is linearizable, on all cores.
-pub fn check(history: History) -> Verdict {
-    let History { initial, mut ops } = history;
+/// A history that is only lent comes back sorted.
+pub fn check(mut history: impl BorrowMut<History>) -> Verdict {
+    let &mut History { initial, ref mut ops } = history.borrow_mut();
     ops.par_sort_unstable_by_key(|op| (op.key, op.invoked_ns));
     let registers = || ops.par_chunk_by(|a, b| a.key == b.key);
-    let count = |outcome| ops.par_iter().filter(|op| op.outcome == outcome).count();
+    let count = |is: fn(Outcome) -> bool| ops.par_iter().filter(|op| is(op.outcome)).count();
 
     let mut broken: Vec<&[Op]> =
         registers().filter(|ops| register::decide(ops, initial).is_err()).collect();
     broken.sort_by_key(|ops| ops.len());
     Verdict {
         operations: ops.len(),
-        refused: count(Outcome::Refused),
-        uncertain: count(Outcome::Uncertain),
+        refused: count(|it| it == Outcome::Refused),
+        uncertain: count(Outcome::is_uncertain),
         registers: registers().count(),
         violations: broken.len(),
         counterexamples: broken

@@ -34,6 +34,31 @@ fn the_checker_of_changes_agrees_too() {
     });
 }
 
+/// With these two rules the checker may miss a wrong answer, but must never invent one.
+#[test]
+fn is_sound_and_misses_little_with_counts_and_writes_that_were_given_up() {
+    for initial in [Initial::Empty, Initial::Unknown] {
+        let judge = |seed| {
+            let ops = generate_with(&mut StdRng::seed_from_u64(seed), initial, true);
+            let passes = check(History { initial, ops: ops.clone() }).is_linearizable();
+            let is_right = search(&ops, initial);
+            assert!(passes || !is_right, "seed {seed}: {ops:#?}");
+            let lax = ops.iter().map(|&op| match op.outcome {
+                Outcome::Deleted | Outcome::Absent => Op { outcome: Outcome::Ok, ..op },
+                Outcome::GivenUp => Op { outcome: Outcome::Uncertain, ..op },
+                _ => op,
+            });
+            let is_otherwise_right = search(&Vec::from_iter(lax), initial);
+            assert!(is_otherwise_right || !passes, "seed {seed}: {ops:#?}");
+            (is_otherwise_right && !is_right).then_some(passes)
+        };
+        let wrong: Vec<bool> = (0..HISTORIES).into_par_iter().filter_map(judge).collect();
+        let missed = wrong.iter().filter(|&&passes| passes).count();
+        println!("{initial:?}: missed {missed} of {}", wrong.len());
+        assert!(wrong.len() > 1000 && missed * 20 < wrong.len());
+    }
+}
+
 fn agree(initial: Initial) {
     let accepted = (0..HISTORIES).into_par_iter().filter(|&seed| {
         let ops = generate(&mut StdRng::seed_from_u64(seed), initial);
@@ -45,8 +70,13 @@ fn agree(initial: Initial) {
     assert!((HISTORIES / 5..HISTORIES * 4 / 5).contains(&accepted), "one-sided: {accepted}");
 }
 
-/// Runs a true register, with overlapping operations, and then falsifies some of the answers.
 fn generate(rng: &mut StdRng, initial: Initial) -> Vec<Op> {
+    generate_with(rng, initial, false)
+}
+
+/// Runs a true register, with overlapping operations, and then falsifies some of the answers.
+/// If it `is_strict`, most deletes have counts and most uncertain writes were given up.
+fn generate_with(rng: &mut StdRng, initial: Initial, is_strict: bool) -> Vec<Op> {
     let top_version = *[0, 1, TOP_VERSION].choose(rng).unwrap();
     let mut state = match initial {
         Initial::Empty => (0, NIL),
@@ -68,6 +98,7 @@ fn generate(rng: &mut StdRng, initial: Initial) -> Vec<Op> {
                 _ => 10 * version + rng.random_range(0..2),
             };
             states.push((version, value));
+            let existed = state.1 != NIL;
             if version > state.0 || state.0 == 0 || state == (version, value) {
                 state = (version, value);
             } else {
@@ -77,6 +108,14 @@ fn generate(rng: &mut StdRng, initial: Initial) -> Vec<Op> {
                 outcome = *[Outcome::Ok, Outcome::Stale, Outcome::Refused].choose(rng).unwrap();
             } else if rng.random_bool(0.25) {
                 outcome = Outcome::Uncertain;
+            }
+            if is_strict && rng.random_bool(0.8) {
+                outcome = match (outcome, version, value) {
+                    (Outcome::Ok, 0, NIL) if existed != rng.random_bool(0.2) => Outcome::Deleted,
+                    (Outcome::Ok, 0, NIL) => Outcome::Absent,
+                    (Outcome::Uncertain | Outcome::Refused, ..) => Outcome::GivenUp,
+                    _ => outcome,
+                };
             }
             (version, value)
         } else {
@@ -91,10 +130,10 @@ fn generate(rng: &mut StdRng, initial: Initial) -> Vec<Op> {
 }
 
 fn search(ops: &[Op], initial: Initial) -> bool {
-    let shifted = ops.iter().filter(|op| op.outcome != Outcome::Refused).map(|op| {
-        let never = op.outcome == Outcome::Uncertain;
-        let completed_ns = if never { u64::MAX } else { op.completed_ns + 1 };
-        Op { invoked_ns: op.invoked_ns + 1, completed_ns, ..*op }
+    let shifted = ops.iter().filter(|op| op.outcome != Outcome::Refused).map(|op| Op {
+        invoked_ns: op.invoked_ns + 1,
+        completed_ns: op.completed_ns + 1,
+        ..*op
     });
     let ops: Vec<Op> = shifted.collect();
     let from = |ops: &[Op]| extend(ops, 0, (0, NIL));
@@ -116,10 +155,14 @@ fn search(ops: &[Op], initial: Initial) -> bool {
 /// Tries each operation that could come next, on a register that has this version and value.
 fn extend(ops: &[Op], placed: u32, state @ (version, value): (u64, u64)) -> bool {
     let left = || ops.iter().enumerate().filter(|(index, _)| placed & 1 << index == 0);
-    let deadline = left().map(|(_, op)| op.completed_ns).min().unwrap_or(u64::MAX);
-    if deadline == u64::MAX {
-        return true;
-    }
+    let due = left().filter(|(_, op)| !op.outcome.is_uncertain());
+    let Some(deadline) = due.map(|(_, op)| op.completed_ns).min() else { return true };
+    let is_shut_out = |held: &Op| {
+        let mut before = ops.iter().enumerate().filter(|(index, _)| placed & 1 << index != 0);
+        before.any(|(_, op)| {
+            op.kind == Kind::Write && op.outcome.is_ok() && op.invoked_ns > held.completed_ns
+        })
+    };
     left().filter(|(_, op)| op.invoked_ns <= deadline).any(|(index, op)| {
         let (then, own) = (|state| extend(ops, placed | 1 << index, state), (op.version, op.value));
         let is_taken = op.version > version || version == 0 || own == state;
@@ -127,6 +170,9 @@ fn extend(ops: &[Op], placed: u32, state @ (version, value): (u64, u64)) -> bool
             (Kind::Read, _) => op.value == value && then(state),
             (Kind::VersionedRead, _) => own == state && then(state),
             (Kind::Write, Outcome::Stale) => !is_taken && then(state),
+            (Kind::Write, Outcome::GivenUp) if op.version == 0 && is_shut_out(op) => false,
+            (Kind::Write, Outcome::Deleted) if value == NIL => false,
+            (Kind::Write, Outcome::Absent) if value != NIL => false,
             (Kind::Write, _) => is_taken && then(own),
         }
     })
@@ -141,10 +187,11 @@ fn as_call(&Op { kind, outcome, version, value, invoked_ns, completed_ns, .. }: 
         Outcome::Stale => (put, Reply::Stale),
         Outcome::Refused => (put, Reply::Refused),
         Outcome::Uncertain => (put, Reply::Uncertain),
+        _ => unreachable!("only a strict history has {outcome:?}"),
     };
     Call { command, reply, invoked_ns, completed_ns }
 }
 
 fn may_write(op: &Op) -> bool {
-    op.kind == Kind::Write && matches!(op.outcome, Outcome::Ok | Outcome::Uncertain)
+    op.kind == Kind::Write && (op.outcome.is_ok() || op.outcome.is_uncertain())
 }

@@ -1,6 +1,6 @@
 //! Histories that a reader can judge by eye, and one that only a fast checker can.
 
-use pawl_check::Outcome::{Ok, Refused, Stale, Uncertain};
+use pawl_check::Outcome::{Absent, Deleted, GivenUp, Ok, Refused, Stale, Uncertain};
 use pawl_check::{Anomaly, History, Initial, Kind, NIL, Op, Outcome, check};
 
 fn write(version: u64, value: u64, outcome: Outcome, invoked_ns: u64, completed_ns: u64) -> Op {
@@ -24,6 +24,41 @@ fn an_uncertain_write_may_land_late_but_only_once() {
     let late = [write(0, 1, Uncertain, 0, 1), write(0, 2, Ok, 2, 3), read(2, 4, 5), read(1, 6, 7)];
     assert!(passes(&late));
     assert!(!passes(&[&late[..], &[read(2, 8, 9)]].concat()));
+}
+
+#[test]
+fn a_write_that_was_given_up_replaces_no_later_one() {
+    let (first, later) = (write(0, 9, Ok, 0, 1), write(0, 2, Ok, 6, 7));
+    for value in [1, NIL] {
+        let (held, seen) = (|outcome, end| write(0, value, outcome, 2, end), read(value, 8, 9));
+        assert!(!passes(&[first, held(GivenUp, 3), later, seen]));
+        assert!(passes(&[first, held(Uncertain, 3), later, seen]));
+        assert!(passes(&[first, held(GivenUp, 6), later, seen]));
+        assert!(passes(&[first, held(GivenUp, 3), read(9, 4, 5), seen]));
+        assert!(passes(&[first, write(1, value, GivenUp, 2, 3), later, seen]));
+    }
+    assert!(!passes(&[write(0, 1, GivenUp, 0, 1), write(0, NIL, Absent, 2, 3), read(1, 4, 5)]));
+}
+
+#[test]
+fn a_delete_counts_what_it_removed() {
+    let (set, delete) = (write(0, 1, Ok, 0, 5), |outcome| write(0, NIL, outcome, 1, 4));
+    assert!(passes(&[set, delete(Deleted), read(NIL, 6, 7)]));
+    assert!(passes(&[set, delete(Absent), read(1, 6, 7)]));
+    assert!(!passes(&[set, delete(Absent), read(NIL, 6, 7)]));
+    assert!(!passes(&[set, delete(Deleted), read(1, 6, 7)]));
+    assert!(passes(&[set, delete(Deleted), delete(Absent)]));
+    assert!(!passes(&[set, delete(Deleted), delete(Deleted)]));
+}
+
+#[test]
+fn a_file_of_release_0_4_1_is_read() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let numbers = [0u64, 1, 2, 3].map(u64::to_le_bytes).concat();
+    let ops = [0, 1, 2, 3].map(|outcome| [&[7, 0, 0, 0, 2, outcome], &numbers[..]].concat());
+    std::fs::write(&file, [&b"pawl history 1\n\0"[..], &ops.concat()].concat()).unwrap();
+    let ops = [Ok, Refused, Stale, Uncertain].map(|outcome| write(0, 1, outcome, 2, 3));
+    assert_eq!(History::load(file.path()).unwrap(), history(&ops));
 }
 
 #[test]

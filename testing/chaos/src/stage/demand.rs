@@ -174,20 +174,20 @@ pub(super) fn was_under_way(request: &Sample, death_ns: &Range<u64>) -> bool {
 }
 
 fn was_overtaken_in_a_fault(sample: &Sample, ops: &[Op], faults_ns: &[Range<u64>]) -> bool {
-    let writes = |outcome| {
+    let writes = |is: fn(Outcome) -> bool| {
         ops.iter()
-            .filter(move |op| (op.key, op.kind, op.outcome) == (sample.key, Kind::Write, outcome))
+            .filter(move |op| (op.key, op.kind) == (sample.key, Kind::Write) && is(op.outcome))
     };
     let was_overtaken = |own: &Op| {
         // A write that begins beneath a higher version stores nothing, and must be told that it is stale.
-        let higher = writes(Outcome::Ok).filter(|it| it.version > own.version);
+        let higher = writes(Outcome::is_ok).filter(|it| it.version > own.version);
         let overtaken_ns = higher.map(|it| it.completed_ns).min();
         faults_ns.iter().any(|fault| own.invoked_ns < fault.end && own.completed_ns > fault.start)
             && overtaken_ns.is_some_and(|at| (own.invoked_ns..=own.completed_ns).contains(&at))
     };
     let distance = |op: &&Op| op.completed_ns.abs_diff(sample.ended_ns());
     (sample.class, sample.ending) == (Class::VersionedWrite, Ending::Uncertain)
-        && writes(Outcome::Uncertain).min_by_key(distance).is_some_and(was_overtaken)
+        && writes(Outcome::is_uncertain).min_by_key(distance).is_some_and(was_overtaken)
 }
 
 pub(super) fn is_clean(stats: &Stats) -> bool {

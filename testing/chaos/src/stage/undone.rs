@@ -55,7 +55,7 @@ pub fn judge_and_remove(period_ns: &Range<u64>, history: &mut History) -> Vec<Fi
     let before = history.ops.len();
     history.ops.retain(|op| {
         !(period_ns.contains(&op.completed_ns)
-            && matches!(op.outcome, Outcome::Ok | Outcome::Stale))
+            && (op.outcome.is_ok() || op.outcome == Outcome::Stale))
     });
     let removed = before - history.ops.len();
     let date = |finding: Finding| Finding {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use crate::{Kind, NIL, Op, Outcome};
+use crate::{Kind, NIL, Op};
 
 /// Stands for a value that the history never mentions.
 const UNSEEN: u64 = u64::MAX;
@@ -10,7 +10,7 @@ const UNSEEN: u64 = u64::MAX;
 /// A few (version, value) pairs, of which one explains the history if any pair at all does.
 pub fn candidates(ops: &[Op]) -> BTreeSet<(u64, u64)> {
     let writes = || ops.iter().filter(|op| op.may_have_written());
-    let answered = || ops.iter().filter(|op| op.outcome == Outcome::Ok);
+    let answered = || ops.iter().filter(|op| op.outcome.is_ok());
     let written: HashSet<u64> = writes().map(|op| op.value).collect();
     let inherited = answered().find(|op| op.value != NIL && !written.contains(&op.value));
     let ceiling = answered().filter(|op| op.kind != Kind::Read).map(|op| op.version).min();

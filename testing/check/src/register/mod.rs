@@ -9,6 +9,7 @@
 //! placed at the first version that suits them: a `GET` that found nothing, and a `STALE` write.
 
 mod initial;
+mod lifetimes;
 mod plain;
 mod span;
 mod versioned;
@@ -39,7 +40,8 @@ pub(crate) fn decide(ops: &[Op], initial: Initial) -> Result<(), Anomaly> {
     }
     let mut anomaly = Anomaly::Phantom;
     for (version, value) in initial::candidates(ops) {
-        let seed = Event { version, value, role: Role::Write, span: Span::BEFORE_ALL };
+        let seed =
+            Event { version, value, role: Role::Write, span: Span::BEFORE_ALL, given_up: NEVER };
         match decide_from(ops, Some(seed)) {
             Ok(()) => return Ok(()),
             Err(Anomaly::Phantom) => {}
@@ -56,6 +58,7 @@ struct Event {
     value: u64,
     role: Role,
     span: Span,
+    given_up: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,12 +84,22 @@ fn decide_from(ops: &[Op], seed: Option<Event>) -> Result<(), Anomaly> {
     }
     require(
         orders.iter().any(|it| it.unexplained.min(nil_reads.deadline_after(it.nil_reads)) == NEVER),
-    )
+    )?;
+    if ops.iter().any(|op| matches!(op.outcome, Outcome::Deleted | Outcome::GivenUp)) {
+        lifetimes::judge(ops, &events)?;
+    }
+    Ok(())
 }
 
 /// Splits the operations into events and `GET`s of nil, and drops those that say nothing.
 fn resolve(ops: &[Op], seed: Option<Event>) -> Result<(Vec<Event>, Waiting), Anomaly> {
-    let event = |op: &Op, role, version| Event { version, value: op.value, role, span: op.into() };
+    let event = |op: &Op, role, version| Event {
+        version,
+        value: op.value,
+        role,
+        span: op.into(),
+        given_up: span::given_up(op),
+    };
     let writes = ops.iter().filter(|op| op.may_have_written());
     let mut events: Vec<Event> =
         writes.map(|op| event(op, Role::Write, op.version)).chain(seed).collect();
@@ -104,7 +117,7 @@ fn resolve(ops: &[Op], seed: Option<Event>) -> Result<(Vec<Event>, Waiting), Ano
         match (op.kind, op.outcome, op.value) {
             (Kind::Write, Outcome::Stale, _) => events.push(event(op, Role::Stale, op.version)),
             (Kind::Read, Outcome::Ok, NIL) => nil_reads.push(op.into()),
-            (Kind::VersionedRead, Outcome::Ok, NIL) => {
+            (Kind::VersionedRead, Outcome::Ok, NIL) | (Kind::Write, Outcome::Absent, _) => {
                 events.push(event(op, Role::Read, op.version));
             }
             (Kind::Read | Kind::VersionedRead, Outcome::Ok, value) => match versions.get(&value) {

@@ -36,6 +36,22 @@ pub fn place(events: &[Event], later: u64, nil_reads: &mut Waiting) -> Result<()
     }
 }
 
+/// A plain write of a value.
+pub struct Value {
+    pub write: Event,
+    /// The last start and the first end among the write and its reads.
+    pub block: Span,
+}
+
+impl Value {
+    pub fn new(same_value: &[Event]) -> Option<Self> {
+        let write = *same_value.iter().find(|it| it.role == Role::Write)?;
+        let members = || same_value.iter().filter(|it| it.role != Role::Stale);
+        let start = members().map(|it| it.span.start).max()?;
+        Some(Self { write, block: Span { start, end: deadline(members()) } })
+    }
+}
+
 /// Each block is known by its last start and its first end.
 struct Blocks {
     by_start: BTreeSet<(u64, u64, usize)>,
@@ -45,13 +61,8 @@ struct Blocks {
 impl Blocks {
     fn new(events: &[Event]) -> Result<Self, Anomaly> {
         let mut blocks = Vec::new();
-        for same_value in events.chunk_by(|a, b| a.value == b.value) {
-            let Some(write) = same_value.iter().find(|event| event.role == Role::Write) else {
-                continue;
-            };
-            let members = || same_value.iter().filter(|event| event.role != Role::Stale);
-            let start = members().fold(0, |start, event| event.span.start.max(start));
-            let end = deadline(members());
+        for value in events.chunk_by(|a, b| a.value == b.value).filter_map(Value::new) {
+            let Value { write, block: Span { start, end } } = value;
             require(write.span.start <= end)?;
             if end != NEVER {
                 blocks.push((start, end, blocks.len()));

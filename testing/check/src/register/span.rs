@@ -16,12 +16,20 @@ impl Span {
 }
 
 impl From<&Op> for Span {
-    /// Keeps recorded times clear of both [`Span::BEFORE_ALL`] and [`NEVER`].
     fn from(op: &Op) -> Span {
-        let shift = |time_ns: u64| time_ns.min(NEVER - 2) + 1;
-        let end = if op.outcome == Outcome::Uncertain { NEVER } else { shift(op.completed_ns) };
+        let end = if op.outcome.is_uncertain() { NEVER } else { shift(op.completed_ns) };
         Span { start: shift(op.invoked_ns), end }
     }
+}
+
+/// When the library or the proxy gave `op` up, or [`NEVER`].
+pub fn given_up(op: &Op) -> u64 {
+    if op.outcome == Outcome::GivenUp { shift(op.completed_ns) } else { NEVER }
+}
+
+/// Keeps recorded times clear of both [`Span::BEFORE_ALL`] and [`NEVER`].
+fn shift(time_ns: u64) -> u64 {
+    time_ns.min(NEVER - 2) + 1
 }
 
 /// Reads that all want the same state, and so are placed in the order in which they began.
@@ -45,6 +53,11 @@ impl Waiting {
     /// What the deadline would be with so many placed.
     pub fn deadline_after(&self, placed: usize) -> u64 {
         self.deadlines[placed]
+    }
+
+    /// The first end among those that began after `time`.
+    pub fn deadline_beyond(&self, time: u64) -> u64 {
+        self.deadlines[self.begun_by(time)]
     }
 
     /// Places all that began by `time`.

@@ -116,7 +116,7 @@ pub struct Args {
     /// Also print the reads' latency and all failures for each second
     #[arg(long, help_heading = "Results")]
     pub each_second: bool,
-    /// Save the history, for `pawl check`
+    /// Save the history, for `pawl check` [default: in the temporary folder, if an answer was wrong]
     #[arg(long, value_name = "FILE", help_heading = "Results")]
     pub history: Option<PathBuf>,
     /// Do not check the history. Needed if anyone else writes these keys meanwhile

@@ -50,13 +50,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(path) = &args.history {
         recording.history.save(path)?;
     }
-    let history = std::mem::take(&mut recording.history);
-    let verdict = (!args.no_check && args.save.is_none()).then(|| pawl_check::check(history));
+    let mut history = std::mem::take(&mut recording.history);
+    let verdict = (!args.no_check && args.save.is_none()).then(|| pawl_check::check(&mut history));
     let report = Report::new(&args, &recording, observed, verdict);
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
         print!("{report}");
+    }
+    if report.found_wrong_answer() && args.history.is_none() && args.save.is_none() {
+        let file = tempfile::Builder::new().prefix("pawl-bench-").suffix(".history").tempfile()?;
+        let path = file.into_temp_path().keep()?;
+        history.save(&path)?;
+        eprintln!("The history is in {}, for `pawl check`.", path.display());
     }
     Ok(if report.found_wrong_answer() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

@@ -76,7 +76,7 @@ pub fn run(job: &Job, lane: usize, all: usize, control: &Control) -> anyhow::Res
             alarm,
             source: Source::new(options, &job.task, lane)?,
             encoder: Encoder::new(options, lane),
-            recorder: Recorder::new(&options.workload),
+            recorder: Recorder::new(options),
             idle: (0..slots).map(|slot| slot % clients.len()).collect(),
             counts_passed_on: LibraryCounts::default(),
             next_chores_ns: 0,

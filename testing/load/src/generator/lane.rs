@@ -62,7 +62,7 @@ impl<'a> Lane<'a> {
             source: Source::new(options, &job.task, lane)?,
             encoder: Encoder::new(options, lane),
             pool: Pool::new(options, lane, dialer),
-            recorder: Recorder::new(&options.workload),
+            recorder: Recorder::new(options),
             waiting: vec![VecDeque::new(); options.target.nodes.len() + 1],
             issued: 0,
             turn: 0,

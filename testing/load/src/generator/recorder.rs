@@ -7,10 +7,12 @@ use pawl_resp::client::Reply;
 use super::Counts;
 use super::instances::{Answer, Found};
 use super::request::{Action, Request, Sent};
-use crate::{Class, Costs, Ending, Recording, Sample, Workload, clock, value};
+use crate::{Class, Costs, Ending, Options, Recording, Sample, Way, Workload, clock, value};
 
 pub struct Recorder<'a> {
     workload: &'a Workload,
+    /// Whether an `UNCERTAIN` comes from the library or a proxy, and not from a node.
+    is_relayed: bool,
     samples: Chunks<Sample>,
     ops: Chunks<Op>,
     error_example: Option<String>,
@@ -23,9 +25,10 @@ pub struct Recorder<'a> {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(workload: &'a Workload) -> Self {
+    pub fn new(options: &'a Options) -> Self {
         Self {
-            workload,
+            workload: &options.workload,
+            is_relayed: !matches!(options.way, Way::Stock),
             samples: Chunks(Vec::new()),
             ops: Chunks(Vec::new()),
             error_example: None,
@@ -58,8 +61,13 @@ impl<'a> Recorder<'a> {
                     items.zip(key..).map(|(item, key)| self.read(sent, key, item, now_ns));
                 endings.fold(Ending::Ok, Ending::max)
             }
+            (Action::Delete, Reply::Integer(count @ (0 | 1)))
+                if !self.workload.register(key).versioned =>
+            {
+                let outcome = if count == 1 { Outcome::Deleted } else { Outcome::Absent };
+                return self.end_as(sent, Ending::Ok, outcome, now_ns);
+            }
             (Action::Set { .. } | Action::Delete, Reply::Simple(b"OK"))
-            | (Action::Delete, Reply::Integer(0 | 1))
             | (Action::Ping, Reply::Simple(b"PONG")) => Ending::Ok,
             _ => Ending::Corrupt,
         };
@@ -100,12 +108,16 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn end(&mut self, sent: &Sent, ending: Ending, now_ns: u64) {
+        self.end_as(sent, ending, write_outcome(ending, self.is_relayed), now_ns);
+    }
+
+    fn end_as(&mut self, sent: &Sent, ending: Ending, outcome: Outcome, now_ns: u64) {
         let Request { action, key, .. } = sent.request;
         if action.is_write() {
             self.ops.push(Op {
                 key,
                 kind: Kind::Write,
-                outcome: write_outcome(ending),
+                outcome,
                 version: if self.workload.register(key).versioned { sent.id } else { 0 },
                 value: if action == Action::Delete { NIL } else { sent.id },
                 invoked_ns: sent.sent_ns,
@@ -202,8 +214,9 @@ impl<'a> Recorder<'a> {
     }
 }
 
-fn write_outcome(ending: Ending) -> Outcome {
+fn write_outcome(ending: Ending, is_relayed: bool) -> Outcome {
     match ending {
+        Ending::Uncertain if is_relayed => Outcome::GivenUp,
         Ending::Ok => Outcome::Ok,
         Ending::Stale => Outcome::Stale,
         Ending::TryAgain

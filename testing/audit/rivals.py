@@ -15,7 +15,8 @@ from history import FIELDS, SECOND
 TICK = SECOND // 40
 COLD_GROUPS = 100
 # Each family, and the command that reads it. Only "overwritten" has plain writes among its conditional ones, and "deleted" has no others.
-READS = {"contested": "PAWL.GET", "contested-hash": "PAWL.HGETALL", "swapped": "GET", "overwritten": "GET", "deleted": "GET", "hash": "HGETALL"}
+READS = {"contested": "PAWL.GET", "contested-hash": "PAWL.HGETALL", "hash": "HGETALL"}
+READS |= {"swapped": "GET", "overwritten": "GET", "deleted": "GET"}
 
 
 class Rival:

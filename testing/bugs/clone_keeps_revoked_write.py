@@ -19,7 +19,8 @@ def strand_write(rig):
 
 
 def scenario(rig):
-    rig.form()
+    # The default defence against clones prevents this.
+    rig.form(flags=["--trust-single-copies"])
     rig.must("user", "add", "leaver", "--role", "writer")
     rig.put(0, "key", 1, "as it should be")
     assert until(lambda: strand_write(rig), 40)

@@ -1,6 +1,7 @@
-"""Nodes that are restarted in turn, many times a second, can now and then fail a write at one that stays up.
+"""Nodes that are restarted in turn, with no pause, fail a write at one that stays up.
 
-Each goes as soon as `pawl status --can-stop` allows. The control waits half a second after each.
+Each goes as soon as `pawl status --can-stop` allows. The writer's node is 90 ms from its peers, since that makes a rare race a likely one.
+The control waits 3 s after each.
 """
 
 import signal
@@ -13,11 +14,15 @@ from rig import CONTROL, main, say, sh, until
 WRITERS = 8
 
 
-def failed_writes(rig):
+def failed_writes(rig, round_trip=0.0, allowed=0):
+    """Ends as soon as more have failed than are allowed."""
     # The disks are in memory, so that a restart is as quick as it can be.
     sh("mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", rig.root)
     rig.mounts.append(rig.root)
+    relays = round_trip and rig.relay([0], [1, 2, 3, 4])
     rig.form()
+    if relays:
+        relays.round_trip = round_trip
     done, replies = threading.Event(), []
 
     def write(key):
@@ -29,11 +34,13 @@ def failed_writes(rig):
     writers = [threading.Thread(target=write, args=(f"key{index}",)) for index in range(WRITERS)]
     for writer in writers:
         writer.start()
-    for node in [1, 2, 3, 4] * (5 if CONTROL else 75):
+    for node in [1, 2, 3, 4] * (2 if CONTROL else 75):
+        if sum(it != "OK" for it in replies) > allowed:
+            break
         assert until(lambda: rig.pawl("status", f"--can-stop={node}")[0] == 0, 30, 0.005)
         rig.kill(node, how=signal.SIGTERM)
         rig.start(node)
-        time.sleep(0.5 * CONTROL)
+        time.sleep(3 * CONTROL)
     done.set()
     for writer in writers:
         writer.join()
@@ -42,4 +49,4 @@ def failed_writes(rig):
 
 
 if __name__ == "__main__":
-    main(lambda rig: failed_writes(rig) > 0)
+    main(lambda rig: failed_writes(rig, round_trip=0.09) > 0)

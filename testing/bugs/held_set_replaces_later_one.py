@@ -30,7 +30,7 @@ def replaces_later_one(rig, key):
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     rig.remote_proxy(PROXY, PORT)
     # A proxy that has just stalled refuses every write, so there are three tries.
     return any(replaces_later_one(rig, f"key{number}") for number in range(3))

@@ -7,7 +7,7 @@ from rig import CONTROL, ip, main, say, until
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     client = rig.client(0, timeout=30)
     rig.pause(0)
     rig.cut([0], [1, 2, 3, 4])

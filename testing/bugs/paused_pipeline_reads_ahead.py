@@ -43,6 +43,8 @@ def scenario(rig):
     shown = [reads_ahead(rig, library) for library in (None, "redis-py")]
     assert all(shown) or not any(shown), "only one of the libraries shows it"
     rig.start(3, 4)
+    rig.await_listening(3, 4)
+    assert until(lambda: rig.pawl("readmit", "--yes")[0] == 0 and rig.await_ready(3, 4), 60)
     rig.put(0, *WRITE[1:])
     return all(shown)
 

@@ -28,7 +28,7 @@ def write_steadily(client: Client, replies: list[str]) -> None:
 
 def scenario(rig: Rig) -> bool:
     sys.setswitchinterval(0.1)
-    rig.form(shards=50, by_default=True)
+    rig.form(shards=50)
     clients = [rig.client(number % 5, timeout=30) for number in range(WRITERS + 20)]
     for node in rig.nodes:
         rig.narrow(node, MEGABITS, outward=True)

@@ -9,7 +9,7 @@ OLD = [0, 1]
 
 
 def scenario(rig):
-    rig.form(flags=["--clone-safe"] if CONTROL else [], by_default=True)
+    rig.form(flags=["--clone-safe"] if CONTROL else [])
     rig.put(2, "key", 1, "retired")
     rig.cut(OLD, [2, 3, 4, 100])
     rig.clone(0, callers=[2, 3, 4])

@@ -55,7 +55,7 @@ def is_missed(rig, name, cut):
 
 def scenario(rig):
     # With the default of four, two nodes would read as well as the other three, and neither side would write.
-    rig.form(flags=["--write-quorum", 3], by_default=True)
+    rig.form(flags=["--write-quorum", 3])
     cuts = {"silently and alone": alone} if CONTROL else CUTS
     return any([is_missed(rig, name, cut) for name, cut in cuts.items()])
 

@@ -25,7 +25,7 @@ def race(rival, deleter, key, verb, *rest):
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     tally, deleter = Counter(), rig.client(2)
     for way, rival in enumerate([rig.client(0), rig.proxy("proxy")[1]]):
         assert until(lambda client=rival: client("SET", "warm", "up") == "OK", 30)

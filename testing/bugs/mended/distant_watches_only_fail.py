@@ -13,7 +13,7 @@ PROXY, PORT = 50, 6000
 
 def scenario(rig: Rig) -> bool:
     relays = rig.relay([*range(5), PROXY], range(5))
-    rig.form("abcde", shards=8, flags=["--round-trip-ms", 600], by_default=True)
+    rig.form("abcde", shards=8, flags=["--round-trip-ms", 600])
     rig.remote_proxy(PROXY, PORT)
     watcher, writer = (Client(socket.create_connection((ip(PROXY), PORT), 30)) for _ in range(2))
     relays.round_trip = 0 if CONTROL else 0.6

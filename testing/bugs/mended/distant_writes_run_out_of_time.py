@@ -27,7 +27,7 @@ def scenario(rig) -> bool:
     round_trip = 0 if CONTROL else int(option("round-trip", 400))
     relays = rig.relay([*range(8), PROXY], range(8))
     relays.round_trip = round_trip / 1000
-    rig.form("abcabcab", shards=8, flags=[] if flag("unstated") else ["--round-trip-ms", round_trip], by_default=True)
+    rig.form("abcabcab", shards=8, flags=[] if flag("unstated") else ["--round-trip-ms", round_trip])
     rig.remote_proxy(PROXY, PORT)
     probe = Client(socket.create_connection((ip(PROXY), PORT), 10))
     assert until(lambda: probe("GET", "nothing") is None, 20), "the proxy reads nothing"

@@ -24,7 +24,8 @@ def start_failing(rig, *only):
 
 
 def scenario(rig):
-    rig.form()
+    # By default, a node that starts while another is down would need `pawl readmit`.
+    rig.form(flags=["--trust-single-copies"])
     rig.put(0, "k", 1, "one")
     rig.must("stop")
     rig.kill(*rig.nodes)

@@ -35,7 +35,7 @@ def is_replaced(rig, peer):
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     rig.cut([0], [3, 4])
     return any(is_replaced(rig, peer) for peer in (1, 2))
 

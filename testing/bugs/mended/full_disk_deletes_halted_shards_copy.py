@@ -24,7 +24,8 @@ def is_reported(rig):
 def scenario(rig):
     placement = [{"replicas": replicas, "notaries": []} for replicas in ([0, 1, 2, 3, 4], [3, 4, 5, 6, 7])]
     (rig.root / "placement").write_text(json.dumps(placement))
-    rig.form(racks="abcdefgh", shards=2, flags=["--placement", rig.root / "placement"])
+    # By default, five of eight voters that restart together would need `pawl readmit`.
+    rig.form(racks="abcdefgh", shards=2, flags=["--trust-single-copies", "--placement", rig.root / "placement"])
     rig.load(12_000, 4096)
     rig.kill(0, 4, 5, 6, 7)
     sh("mount", "-t", "tmpfs", "-o", f"size={200 if CONTROL else 42}m,mode=700", "tmpfs", rig.state(0))

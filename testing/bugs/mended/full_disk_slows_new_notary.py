@@ -42,7 +42,7 @@ def scenario(rig):
     rig.nodes = list(range(9))
     (rig.root / "hosts").write_text("".join(f"{ip(node)}\n" for node in rig.nodes))
     (rig.root / "placement").write_text(json.dumps(SHARDS))
-    rig.must("plan", "--trust-single-copies", "--hosts", rig.root / "hosts", "--placement", rig.root / "placement")
+    rig.must("plan", "--hosts", rig.root / "hosts", "--placement", rig.root / "placement")
     for node in rig.nodes:
         rig.install(node)
     rig.start(*rig.nodes)

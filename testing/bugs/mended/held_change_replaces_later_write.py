@@ -24,7 +24,7 @@ def answer(client, words):
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     an_hour_fast = ["env", f"LD_PRELOAD={library}", "FAKETIME=+3600", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     fast, earlier, later = rig.proxy("fast", on=an_hour_fast)[1], rig.proxy("earlier")[1], rig.proxy("later")[1]

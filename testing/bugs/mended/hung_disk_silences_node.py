@@ -9,7 +9,8 @@ from rig import CONTROL, main, say
 
 
 def scenario(rig):
-    rig.form()
+    # By default, three nodes that restart together would need `pawl readmit`.
+    rig.form(flags=["--trust-single-copies"])
     rig.put(0, "key", 1, "one")
     rig.spoil_flushes(4, "delay_enter=600s")
     rig.put(0, "key", 2, "two")

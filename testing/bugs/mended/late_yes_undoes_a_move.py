@@ -13,7 +13,7 @@ LAPTOP = 6
 
 
 def scenario(rig):
-    rig.form(shards=8, by_default=True)
+    rig.form(shards=8)
     rig.must("add", ip(5), "--rack", "a")
     rig.install(5)
     rig.start(5)

@@ -23,7 +23,7 @@ def has_all(client: Client, cursors: dict[str, str]) -> bool:
 
 
 def scenario(rig: Rig) -> bool:
-    rig.form(shards=20, by_default=True)
+    rig.form(shards=20)
     writer = rig.client(0)
     for first in range(0, len(KEYS), 16):
         writes = [("PAWL.HSET", key, 1, *FIELDS) for key in KEYS[first : first + 16]]

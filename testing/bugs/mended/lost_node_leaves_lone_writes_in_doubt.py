@@ -45,7 +45,7 @@ def lose_nodes(rig):
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     rig.remote_proxy(PROXY, PORT)
     is_done = threading.Event()
     with ThreadPoolExecutor(WRITERS) as pool:

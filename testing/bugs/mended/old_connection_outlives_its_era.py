@@ -12,7 +12,7 @@ from rig import CONTROL, Client, main, say, until
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     _, old = rig.proxy("proxy")
 
     def connect():

@@ -40,9 +40,14 @@ def held(rig):
     """One proxy gives its writes up, and another then writes. Earlier, a third has written whose clock is fast."""
     workload = f"{HASH}\nreads_per_s = 10\nwrites_per_s = 0\nrotations_per_s = 100\nmerchants = 20\nconnections = 20"
 
-    def write(name, proxy):
+    def write(name, proxy, delay=0):
+        start = time.time() + 8
         flags = [f"--proxies={ip(PROXY + proxy)}:6379", f"--machine={proxy}", "--duration=0.3"]
-        assert record(rig, name, workload, *flags).wait() == 0, rig.log(name)
+        load = record(rig, name, workload, *flags, *[f"--start-at={start}"] * bool(delay))
+        if delay:
+            time.sleep(max(0, start + 0.1 - time.time()))
+        relays.round_trip = 2 * delay
+        assert load.wait() == 0, rig.log(name)
 
     relays = rig.relay([PROXY], rig.nodes)
     for proxy in range(2):
@@ -52,8 +57,7 @@ def held(rig):
     assert until(lambda: ":6379 " in sh(*rig.machine(PROXY + 2), "ss", "-ltn"), 30), rig.log("proxy")
     write("fast", 2)
     write("first", 0)
-    relays.round_trip = 0 if CONTROL else 2 * DELAY
-    write("held", 0)
+    write("held", 0, 0 if CONTROL else DELAY)
     write("later", 1)
     time.sleep(DELAY)
     reads = f"{HASH}\nreads_per_s = 500\nwrites_per_s = 0\nzipf = 0.0\nmerchants = 20\nconnections = 20"

@@ -13,7 +13,7 @@ UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     rig.put(4, "key", 1, "retired")
     time.sleep(0.5)
     rig.kill(4)

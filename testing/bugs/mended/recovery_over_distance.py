@@ -11,7 +11,8 @@ from rig import CONTROL, main, say, until
 
 def scenario(rig):
     relays = rig.relay(range(5), range(5))
-    rig.form()
+    # By default, three nodes that restart together would need `pawl readmit`.
+    rig.form(flags=["--trust-single-copies"])
     rig.load(15000, 20 if CONTROL else 4000)
     relays.round_trip = 0.1
     time.sleep(25)  # Until the nodes no longer take the distance for a queue.

@@ -19,7 +19,7 @@ def strand_write(rig):
 
 
 def scenario(rig):
-    rig.form(racks="abcdefgh", notaries=True, by_default=True)
+    rig.form(racks="abcdefgh", notaries=True)
     rig.must("user", "add", "leaver", "--role", "writer")
     rig.put(0, "key", 1, "as it should be")
     assert until(lambda: strand_write(rig), 40)

@@ -9,7 +9,7 @@ OLD, REST = [0, 2], [1, 3, 4, 5, 6, 7]
 
 
 def scenario(rig):
-    rig.form(racks="aabbcabc", notaries=True, by_default=True)
+    rig.form(racks="aabbcabc", notaries=True)
     rig.put(3, "key", 1, "retired")
     rig.cut(OLD, [*REST, 100])
     if CONTROL:

@@ -9,7 +9,7 @@ TWICE = [0, 1]
 
 
 def scenario(rig):
-    rig.form(racks="abcdefgh", notaries=True, by_default=True)
+    rig.form(racks="abcdefgh", notaries=True)
     rig.put(2, "key", 1, "one")
     rig.kill(*TWICE * CONTROL)
     rig.clone(*TWICE, callers=[*rig.nodes, 100, 101])

@@ -6,4 +6,4 @@ In 300 restarts each writer may fail three times, since a few writes still can. 
 from fast_restarts_fail_a_write import WRITERS, failed_writes
 from rig import main
 
-main(lambda rig: failed_writes(rig) > 3 * WRITERS)
+main(lambda rig: failed_writes(rig, allowed=3 * WRITERS) > 3 * WRITERS)

@@ -9,7 +9,7 @@ from rig import CONTROL, main, say, until
 
 
 def scenario(rig):
-    rig.form("aabbcdef", shards=2, notaries=True, by_default=True)
+    rig.form("aabbcdef", shards=2, notaries=True)
     rig.put(0, "key", 1, "value")
     rig.must("stop")
     rig.kill(*rig.nodes)

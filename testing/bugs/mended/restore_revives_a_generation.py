@@ -9,7 +9,7 @@ from rig import CONTROL, main, say, until
 
 
 def scenario(rig):
-    rig.form(racks="abcdefg", shards=4, by_default=True)
+    rig.form(racks="abcdefg", shards=4)
     rig.snapshot("backup", *rig.nodes)
     backup = shutil.copytree(rig.dir, rig.root / "backup")
     if not CONTROL:

@@ -8,7 +8,7 @@ from rig import CONTROL, ip, main, say, until
 
 
 def scenario(rig):
-    rig.form(racks="abcdef", shards=6, by_default=True)
+    rig.form(racks="abcdef", shards=6)
     client, seen = rig.client(5), set()
     rig.spoil_flushes(5, "delay_enter=300ms")
     if not CONTROL:

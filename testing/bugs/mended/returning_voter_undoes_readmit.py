@@ -13,7 +13,7 @@ SURVIVORS, RESTARTED, AWAY = [0, 1], [2, 3, 4, 5], 6
 def scenario(rig):
     (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     ahead = ["env", f"LD_PRELOAD={library}", "FAKETIME=+1h", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
-    rig.form(racks="abcdefg", by_default=True)
+    rig.form(racks="abcdefg")
     rig.cut(SURVIVORS, [*RESTARTED, AWAY])
     for node in RESTARTED:
         rig.kill(node)

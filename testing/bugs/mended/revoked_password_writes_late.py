@@ -22,7 +22,7 @@ def strand_write(rig, password):
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     rig.must("user", "add", "leaver", "--role", "writer")
     password = (rig.dir / "clients/leaver.password").read_text().strip()
     rig.put(0, "key", 1, "as it should be")

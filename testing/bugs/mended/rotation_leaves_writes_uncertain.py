@@ -14,7 +14,7 @@ PROXY, PORT, WRITERS = 50, 6000, 16
 
 
 def scenario(rig: Rig) -> bool:
-    rig.form(shards=8, by_default=True)
+    rig.form(shards=8)
     rig.machine(PROXY)
     rig.relay([PROXY], rig.nodes).round_trip = 0.02
     rig.remote_proxy(PROXY, PORT)

@@ -7,7 +7,7 @@ from rig import CONTROL, main, say, until
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     rig.put(0, "key", 1, "value")
     listed, file = rig.dir / "access.json", rig.dir / "clients/writer.password"
     before, old = listed.read_text(), file.read_text()

@@ -44,7 +44,7 @@ def scenario(rig):
     (rig.root / "names").write_text("".join(f"{ip(node)} {name(node)}\n" for node in rig.nodes))
     sh("mount", "--bind", rig.root / "names", "/etc/hosts")
     (rig.root / "hosts").write_text("".join(f"{name(node)} rack{node}\n" for node in rig.nodes))
-    rig.must("plan", "--trust-single-copies", "--hosts", rig.root / "hosts", "--shards", 1)
+    rig.must("plan", "--hosts", rig.root / "hosts", "--shards", 1)
     for node in rig.nodes:
         rig.install(node)
     rig.start(*rig.nodes)

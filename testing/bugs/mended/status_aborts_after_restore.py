@@ -6,7 +6,7 @@ from rig import CONTROL, ip, main
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     homes = [rig.dir, *(rig.root / f"node-{it}" for it in rig.nodes)]
     rig.must("stop")
     rig.kill(*rig.nodes)

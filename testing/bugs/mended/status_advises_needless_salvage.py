@@ -11,7 +11,8 @@ from rig import CONTROL, ip, main, say, until
 
 
 def scenario(rig):
-    rig.form("aabbcxyz", notaries=True)
+    # By default, six of eight voters that restart together would need `pawl readmit`.
+    rig.form("aabbcxyz", notaries=True, flags=["--trust-single-copies"])
     rig.put(0, "key", 1, "kept")
     if not CONTROL:
         rig.rule(f"ip saddr {ip(5)} drop", f"ip daddr {ip(5)} drop")

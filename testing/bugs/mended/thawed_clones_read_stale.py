@@ -33,7 +33,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 
 def scenario(rig):
-    rig.form(racks="abcdefgh", notaries=True, by_default=True)
+    rig.form(racks="abcdefgh", notaries=True)
     rate = 0 if flag("stopped") else 1 if flag("slow") else 100
     cheat, library = rig.root / "cheat", rig.root / "clock.so"
     sh("cc", "-shared", "-fPIC", f'-DCHEAT="{cheat}"', f"-DRATE={rate}", "-o", library, "-xc", "-", input=CLOCK)

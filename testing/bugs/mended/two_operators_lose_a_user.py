@@ -9,7 +9,7 @@ from rig import CONTROL, main, say
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     operators = {"left": (rig.dir, rig.machine(20)), "right": (shutil.copytree(rig.dir, rig.root / "copy"), rig.machine(21))}
     if not CONTROL:
         rig.cut([0, 1, 20], [2, 3, 4, 21])

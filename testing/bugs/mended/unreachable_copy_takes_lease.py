@@ -12,7 +12,7 @@ TWICE, NOBODY = [0, 1], [250]
 
 
 def scenario(rig):
-    rig.form(racks="abcdefgh", notaries=True, by_default=True)
+    rig.form(racks="abcdefgh", notaries=True)
     if not CONTROL:
         rig.clone(*TWICE, callers=NOBODY)
         assert until(lambda: all("another process" in rig.log(f"node-{100 + node}") for node in TWICE), 30)

@@ -9,7 +9,7 @@ from rig import CONTROL, Rig, main, say, until
 
 
 def scenario(rig: Rig) -> bool:
-    rig.form(by_default=True)
+    rig.form()
     add = ["user", "add", "tenant", "--role=reader", "--prefix=kept:"]
     rig.must(*add, "--prefix=lost:")
     process, proxy = rig.proxy("proxy", "--user=tenant")

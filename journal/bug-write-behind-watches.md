@@ -8,7 +8,7 @@
 
 **The fix.** A session [adds up](../enclave/resp/src/hold_up.rs) the time that its input waits behind watches and behind commands that fail, until its socket is empty. Past a second it refuses the writes that wait. A node dates a moving connection's input from when the socket became readable.
 
-We first kept one time from watch to watch, which missed the second form. To count every wait would refuse `redis-cli --pipe`, whose commands wait for seconds in the two sockets with no fault. So a write behind commands that succeed still runs, however long they take. Its client is getting their replies, and can stop it by closing the connection.
+We first kept one time from watch to watch, which missed the second form. To count every wait would refuse `redis-cli --pipe`, whose commands wait for seconds in the two sockets with no fault. A write behind commands that succeed has [a rule of its own](bug-write-behind-successes.md).
 
 **The cost.** When one shard cannot write, a shared connection's writes to other shards can be refused too.
 

@@ -12,9 +12,10 @@ use std::collections::HashMap;
 
 use pawl_core::{DEAD_CONNECTION, Micros, TARGET};
 
+use crate::key_filter::KeyFilter;
 use crate::refusal::Refusal;
 
-/// Past this many, every key is barred.
+/// Past this many, the keys share one bar.
 const MAX_KEYS: usize = 1024;
 /// A client that sends a pipeline a command at a time leaves shorter gaps than this.
 const PAUSE: Micros = 2 * TARGET;
@@ -27,9 +28,9 @@ const LONGEST_OPEN: Micros = DEAD_CONNECTION;
 pub struct Bars {
     /// By the key's hash.
     of_keys: HashMap<u64, Bar>,
-    of_all: Option<Bar>,
+    of_the_rest: Option<(KeyFilter, Bar)>,
     /// See [`crate::Session::on_held_up`].
-    of_writes: Option<End>,
+    of_writes: Option<(Hold, End)>,
     /// No bar ends before this place.
     first_end: u64,
     /// The last that was seen, and when it changed.
@@ -66,6 +67,17 @@ pub enum End {
     AfterAnswers(u64),
 }
 
+/// Which writes are refused for having waited too long. The greater of two covers the other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hold {
+    /// Those that begin before this place in the input.
+    Before(u64),
+    /// Those that the client has sent by now. Unless the server can say which, this is the same as the next.
+    Sent,
+    /// All, to the end of the pipeline.
+    Pipeline,
+}
+
 /// What the commands behind a failed one must be told about it.
 #[derive(Clone, Copy, Default)]
 pub struct Cause {
@@ -83,7 +95,9 @@ impl Bars {
             bar.cause.is_halted |= cause.is_halted;
             bar
         } else {
-            self.of_all.get_or_insert(new)
+            let (keys, bar) = self.of_the_rest.get_or_insert_with(|| (KeyFilter::new(), new));
+            keys.insert(key_hash);
+            bar
         };
         bar.end = bar.end.max(end);
         bar.cause.is_in_doubt |= cause.is_in_doubt;
@@ -91,12 +105,25 @@ impl Bars {
 
     /// The end of the last bar on these keys.
     pub fn end_of(&self, key_hashes: impl Iterator<Item = u64>) -> Option<End> {
-        let bars = key_hashes.filter_map(|hash| self.of_keys.get(&hash)).chain(&self.of_all);
+        let bars = key_hashes.flat_map(|hash| self.on_key(hash));
         bars.map(|bar| bar.end).max()
     }
 
-    pub fn hold_writes(&mut self) {
-        self.of_writes = Some(End::AfterAnswers(0));
+    fn on_key(&self, hash: u64) -> impl Iterator<Item = &Bar> {
+        let shared = self.of_the_rest.as_ref().filter(|(keys, _)| keys.may_contain(hash));
+        self.of_keys.get(&hash).into_iter().chain(shared.map(|(_, bar)| bar))
+    }
+
+    pub fn hold_writes(&mut self, hold: Hold) {
+        let hold = self.of_writes.map_or(hold, |(earlier, _)| earlier.max(hold));
+        self.of_writes = Some((hold, End::AfterAnswers(0)));
+    }
+
+    /// Says whether there was a [`Hold::Sent`] to end.
+    pub fn end_hold_at(&mut self, sent: u64) -> bool {
+        let Some((hold @ Hold::Sent, _)) = &mut self.of_writes else { return false };
+        *hold = Hold::Before(sent);
+        true
     }
 
     pub fn holds_writes(&self) -> bool {
@@ -118,8 +145,8 @@ impl Bars {
         }
         let paused_at = heard_at.max(self.midstream_at) + PAUSE;
         let mut next_due = None;
-        let bars = self.of_keys.values_mut().chain(&mut self.of_all);
-        for end in bars.map(|bar| &mut bar.end).chain(&mut self.of_writes) {
+        let bars = self.of_keys.values_mut().chain(self.of_the_rest.as_mut().map(|(_, bar)| bar));
+        for end in bars.map(|bar| &mut bar.end).chain(self.of_writes.as_mut().map(|(_, end)| end)) {
             let since = match *end {
                 End::AfterAnswers(count) if count > answered => continue,
                 End::AfterAnswers(_) => now,
@@ -145,7 +172,7 @@ impl Bars {
     /// A client sends refused commands again in their order. That does not help a read or a condition behind a
     /// write that is in doubt, so it is refused in words that no client takes as a reason to try again.
     pub fn refusal(&self, key_hashes: impl Iterator<Item = u64>, is_read: bool) -> Option<Refusal> {
-        let bars = key_hashes.filter_map(|hash| self.of_keys.get(&hash)).chain(&self.of_all);
+        let bars = key_hashes.flat_map(|hash| self.on_key(hash));
         Some(
             match bars.map(|bar| (is_read && bar.cause.is_in_doubt, bar.cause.is_halted)).max()? {
                 (true, _) => Refusal::OutOfOrder,
@@ -168,9 +195,10 @@ impl Bars {
                 End::AfterAnswers(_) | End::Open(_) => false,
             };
             self.of_keys.retain(|_, bar| !is_over(bar.end));
-            self.of_all.take_if(|bar| is_over(bar.end));
-            self.of_writes.take_if(|end| is_over(*end));
+            self.of_the_rest.take_if(|(_, bar)| is_over(bar.end));
+            self.of_writes.take_if(|(_, end)| is_over(*end));
         }
-        !self.of_keys.is_empty() || self.of_all.is_some() || self.holds_writes()
+        self.of_writes.take_if(|(hold, _)| *hold <= Hold::Before(place));
+        !self.of_keys.is_empty() || self.of_the_rest.is_some() || self.holds_writes()
     }
 }

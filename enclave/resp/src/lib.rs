@@ -16,6 +16,7 @@ mod hang_up;
 mod hold_up;
 mod info;
 mod inline;
+mod key_filter;
 mod keyed;
 mod library;
 mod login;

@@ -74,6 +74,11 @@ impl Library {
         }
     }
 
+    /// Whether it may keep a command unsent until its caller has given up.
+    pub fn may_queue_commands(self) -> bool {
+        self != Library::Absent && !self.has_one_caller()
+    }
+
     /// Whether it lends a connection to one caller at a time.
     pub fn has_one_caller(self) -> bool {
         matches!(self, Library::RedisPy | Library::GoRedis | Library::Jedis)

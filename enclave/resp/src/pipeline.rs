@@ -7,7 +7,7 @@ use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, ShardI
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::bars::{Arrival, Bars, Cause, End};
+use crate::bars::{Arrival, Bars, Cause, End, Hold};
 use crate::refusal::Refusal;
 use crate::{Binding, Server};
 
@@ -163,8 +163,12 @@ impl<T> Pipeline<T> {
         hashes.for_each(|hash| bars.set(hash, end, Cause::default()));
     }
 
-    pub fn hold_writes(&mut self) {
-        self.bars.get_or_insert_default().hold_writes();
+    pub fn hold_writes(&mut self, hold: Hold) {
+        self.bars.get_or_insert_default().hold_writes(hold);
+    }
+
+    pub fn end_hold_at(&mut self, sent: u64) -> bool {
+        self.bars.as_mut().is_some_and(|bars| bars.end_hold_at(sent))
     }
 
     pub fn holds_writes(&self) -> bool {

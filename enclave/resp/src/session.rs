@@ -16,7 +16,7 @@ use pawl_core::{
 };
 
 use crate::answer::answer;
-use crate::bars::Arrival;
+use crate::bars::{Arrival, Hold};
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
 use crate::direct::{Direct, check_of_logins};
@@ -215,7 +215,7 @@ impl Session {
             is_keyed && is_open
         });
         if is_held_up {
-            self.on_held_up();
+            self.pipeline.hold_writes(Hold::Sent);
         }
         if let Some(scan) = unfinished {
             self.start_batch(scan, server);
@@ -325,7 +325,15 @@ impl Session {
     /// The input that has come or is waiting may be so old that its client has given up on it, and has
     /// written something else since. So its writes are refused, to the end of what is on its way.
     pub fn on_held_up(&mut self) {
-        self.pipeline.hold_writes();
+        self.pipeline.hold_writes(Hold::Pipeline);
+    }
+
+    /// All that the client has sent and this session has not been given is these bytes. TCP never shows that.
+    pub fn on_nothing_in_transit(&mut self, in_socket: usize) {
+        let sent = self.place + (self.leftover.len() - self.leftover_start + in_socket) as u64;
+        if !self.connection.library.may_queue_commands() && self.pipeline.end_hold_at(sent) {
+            self.hold_up.end_if(|| true);
+        }
     }
 
     pub fn is_held_up(&self) -> bool {

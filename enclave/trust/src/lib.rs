@@ -39,5 +39,5 @@ pub use revocations::{MAX_REVOCATION_BYTES, Revocations};
 pub use roster::Roster;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use signed_access::{SignedAccess, UserList, VerifiedAccess};
-pub use tcp::{Delivery, connection_age, is_delivering, prepare_connection};
+pub use tcp::{Delivery, connection_age, has_gone_silent, is_delivering, prepare_connection};
 pub use tls::{Identity, PeerTls};

@@ -44,6 +44,14 @@ pub fn is_delivering(socket: &impl AsFd) -> bool {
             || (info.tcpi_unacked > 0 && info.tcpi_ca_state != UNTROUBLED))
 }
 
+/// Whether the other end has stopped acknowledging what is sent to it. A healthy one that does not read
+/// answers each probe before the next.
+pub fn has_gone_silent(socket: &impl AsFd) -> bool {
+    let info = tcp_info(socket);
+    (info.tcpi_retransmits > 0 || info.tcpi_probes > 1)
+        && 1_000 * Micros::from(info.tcpi_last_ack_recv) >= BRIEF_WAIT
+}
+
 /// How far the bytes that were written to a socket have got.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivery {

@@ -15,7 +15,7 @@ use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
 use pawl_resp::{
     Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
 };
-use pawl_trust::{Address, is_delivering};
+use pawl_trust::{Address, has_gone_silent, is_delivering};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
@@ -154,6 +154,9 @@ impl Connection {
         if self.activity.has_long_been_busy(self.looked_at) {
             self.look_for_hang_up(stream);
         }
+        if self.activity.take_silence_check(self.looked_at) && has_gone_silent(&stream.as_fd()) {
+            self.session.on_held_up();
+        }
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
         }
@@ -165,13 +168,16 @@ impl Connection {
             if self.end_watch(context) {
                 continue;
             }
+            // Only a Unix socket has no address.
+            if self.session.is_held_up() && self.session.address().is_none() {
+                self.session.on_nothing_in_transit(in_socket(stream));
+            }
             if !self.receive(stream, context)? {
                 break;
             }
         }
-        let in_socket = || rustix::io::ioctl_fionread(stream.as_fd()).unwrap_or(0) as usize;
-        self.unread_since.take_if(|_| in_socket() == 0);
-        let unread = || Unread { in_socket: in_socket(), undecrypted: 0 };
+        self.unread_since.take_if(|_| in_socket(stream) == 0);
+        let unread = || Unread { in_socket: in_socket(stream), undecrypted: 0 };
         self.withheld_until = self.session.withholds_until(unread, now());
         self.send_and_review(stream, context)?;
         if self.can_resume() {
@@ -409,6 +415,10 @@ impl Server for Operations {
         facts.extend(self.proxy.facts());
         facts
     }
+}
+
+fn in_socket(stream: &Stream) -> usize {
+    rustix::io::ioctl_fionread(stream.as_fd()).unwrap_or(0) as usize
 }
 
 fn dropped() -> io::Error {

@@ -252,6 +252,7 @@ impl Clients {
             };
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
+            client.look_for_silence(exchange.links.now);
             self.requests.shedder.on_outcome(&client.backlog, &outcome, exchange.links.now);
             let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
             let unsent = client.output.len();

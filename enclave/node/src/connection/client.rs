@@ -93,6 +93,16 @@ impl Client {
         }
     }
 
+    /// A direct client's calls do not wait for one another.
+    pub fn look_for_silence(&mut self, now: Micros) {
+        if !self.session.is_direct()
+            && self.activity.take_silence_check(now)
+            && self.stream.as_ref().is_some_and(Stream::has_gone_silent)
+        {
+            self.session.on_held_up();
+        }
+    }
+
     /// Its input has been waiting for a turn since `queued_at`, and a new connection's may be as old as that is.
     pub fn on_turn(&mut self, queued_at: Micros, now: Micros) {
         if now > self.unread_since.take().unwrap_or(queued_at) + LONGEST_UNREAD {

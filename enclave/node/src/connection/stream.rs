@@ -108,6 +108,10 @@ impl Stream {
         self.unsent_bytes() > 0 || pawl_trust::is_delivering(&self.socket)
     }
 
+    pub fn has_gone_silent(&self) -> bool {
+        pawl_trust::has_gone_silent(&self.socket)
+    }
+
     pub fn delivery(&self) -> pawl_trust::Delivery {
         pawl_trust::Delivery::of(&self.socket)
     }

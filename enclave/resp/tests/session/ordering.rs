@@ -391,6 +391,39 @@ fn there_is_no_limit_to_the_keys_that_are_barred() {
 }
 
 #[test]
+fn however_many_keys_are_barred_others_are_not() {
+    let mut client = Client::new();
+    client.node.is_shedding = true;
+    for key in 0..2000 {
+        client.send(encode(&format!("SET {key} 1")));
+        client.out.clear();
+    }
+    client.node.is_shedding = false;
+    client.send(encode("SET other 1;GET 0;GET 1999"));
+    assert_eq!(words(&mut client), "+OK -TRYAGAIN -TRYAGAIN");
+}
+
+#[test]
+fn failures_cost_a_load_on_a_unix_socket_only_what_it_had_sent() {
+    let (sent, later) = (encode("SET b 1"), encode("SET c 1"));
+    for (mut client, has_stalled, last) in [
+        (Client::new(), false, "+OK"),
+        (Client::new(), true, "-TRYAGAIN"),
+        (client_of("ioredis"), false, "-TRYAGAIN"),
+    ] {
+        client.send(encode("SET a 1;PING"));
+        client.node.clock += 2 * LONGEST_UNREAD;
+        if has_stalled {
+            client.session.on_held_up();
+        }
+        client.end(0, Outcome::Failed(Failure::NoQuorum));
+        client.session.on_nothing_in_transit(sent.len());
+        client.send([&sent[..], &later].concat());
+        assert_eq!(words(&mut client), format!("-TRYAGAIN +PONG -TRYAGAIN {last}"));
+    }
+}
+
+#[test]
 fn writes_that_may_have_waited_long_are_refused() {
     let mut client = Client::new();
     client.send(encode("SET a 1;SET a 2"));

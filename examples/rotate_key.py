@@ -86,7 +86,7 @@ def is_passing(error):
         # NOAUTH or WRONGPASS, which the library counts among its connection errors.
         case redis.AuthenticationError():
             return False
-        # TRYAGAIN: nothing was written.
+        # TRYAGAIN: nothing was written. It lacks this class if a tab follows the word.
         case redis.exceptions.TryAgainError():
             return True
         # No answer, so a write may or may not take effect. PAWL.HSET is safe to repeat.
@@ -95,7 +95,7 @@ def is_passing(error):
         # UNCERTAIN is the same doubt. STALE, NOPERM and ERR would only be given again, and
         # CLUSTERDOWN, LOST and OOM need the operator. Fail the payment: never use a remembered key.
         case _:
-            return str(error).startswith("UNCERTAIN")
+            return str(error).startswith(("TRYAGAIN", "UNCERTAIN"))
 
 
 if __name__ == "__main__":

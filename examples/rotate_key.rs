@@ -103,7 +103,8 @@ impl Pawl {
 }
 
 fn is_passing(error: &RedisError) -> bool {
-    match error.code() {
+    // A tab may follow the error's first word, and the library's code then runs on.
+    match error.code().and_then(|code| code.split('\t').next()) {
         // Nothing was written.
         Some("TRYAGAIN") => true,
         // The write may yet take effect; sending the same version again settles it.

@@ -14,7 +14,7 @@ from redis.retry import Retry
 
 FENCES = ["m:{acme}:fence", "m:{globex}:fence"]
 TIMEOUT_SECONDS = 1
-# The errors that end when the cluster is well again. So does LOST, which has no class.
+# The errors that end when the cluster is well again. LOST has no class, nor has a word that a tab follows.
 PASSING = (redis.ConnectionError, redis.TimeoutError, TryAgainError, ClusterDownError)
 
 
@@ -29,7 +29,7 @@ def main(address: str = "127.0.0.1:6379") -> None:
         try:
             changes = pawl.execute_command("PAWL.WATCH", TIMEOUT_SECONDS * 1000, *pairs)
         except redis.RedisError as error:
-            if not (isinstance(error, PASSING) or str(error).startswith("LOST")):
+            if not (isinstance(error, PASSING) or str(error).startswith(("TRYAGAIN", "CLUSTERDOWN", "LOST"))):
                 raise
             # The cursors are still good, so the next reply has whatever changes meanwhile.
             print("the fences are unknown for now:", error, file=sys.stderr)

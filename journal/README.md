@@ -389,6 +389,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [redis-py forgot the addresses that it was given](bug-redis-py-forgets-its-nodes.md).
 - [A node-redis cluster client that started as a node died never connected](bug-node-redis-never-connects.md).
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
+- [A write that had waited behind successful commands replaced a later one](bug-write-behind-successes.md).
+- [A brief fault made the proxy refuse a bulk load long afterwards](bug-brief-fault-refuses-a-load.md).
+- [A cluster client got a multiple of `DBSIZE`](bug-cluster-client-sums-dbsize.md).
+- [Two cluster clients still sent refused commands again, out of order](bug-lone-refusal-sent-again.md).
 - [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
 - [An entry taken out of `addresses.toml` looked like an outage](bug-shifted-addresses.md).
 - [A full cluster or a lost rack raised no alert for its shards](bug-missing-shard-alerts.md).

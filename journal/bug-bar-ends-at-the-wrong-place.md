@@ -32,7 +32,7 @@ The other way is exact, and [we took it where we could](bug-resent-refusal-is-ov
 too, since a cluster client's connection looks like any other. So the bars stay, and these cases are left:
 
 - A library that we do not know sends refused commands again, and its pipeline pauses. [`paused_pipeline_reads_ahead`](../testing/bugs/paused_pipeline_reads_ahead.py) is expected to show it. In its control the pipeline is sent in one piece.
-- redis-py pauses when only its first command has arrived, which is then the same as a lone command. It cuts a pipeline so early only next to a command of over 6 KB, though TCP without TLS may happen to. So may both for a later command, if there is a pause on each side of it. The same script shows it.
+- redis-py paused when only its first command had arrived. That [has been mended since](bug-lone-refusal-sent-again.md).
 - An unknown library's pipeline runs for over 2.8 s. `a_bar_reaches_the_end_of_any_pipeline_of_an_unknown_library` in [ordering.rs](../enclave/resp/tests/session/ordering.rs) is expected to fail.
 - A slot map that changes [sends two commands of one pipeline to two nodes](bug-new-map-splits-a-pipeline.md#what-no-server-can-mend).
 - ioredis sends `PAWL.SET` to a random node, and a read to the key's own. The read may arrive first, and is then the same as one that was sent first. `test_ioredis_keeps_a_read_behind_a_versioned_write` in [test_pipelines.py](../testing/clients/test_pipelines.py) is expected to fail.

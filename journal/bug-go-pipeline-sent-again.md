@@ -13,10 +13,10 @@ A `PAWL.SET` in it was reported as `STALE`, though it had been in force.
 
 **The test.** `go_redis_is_given_no_refusal_for_which_it_would_run_a_pipeline_again` in [ordering.rs](../enclave/resp/tests/session/ordering.rs), with a mutation. go-redis itself was run by hand, and the later write stayed.
 
-## What is still open
+## Other libraries
 
 We read the pipelines of two more libraries. Jedis's send nothing again. The redis crate's blocking cluster client sends only the refused commands again, but its asynchronous one sends the whole pipeline if any command is refused.
 `retries(0)`, which [the settings](../docs/clients.md#libraries) have, turns that off. We have not run that client.
 
 A tab would cost that crate too much. It takes all the text up to the first space as the error's code, so no program could match `TRYAGAIN`. Its asynchronous callers also share a connection, so single commands look like a pipeline.
-`the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again`, in the same file, is expected to fail.
+We [later found](bug-lone-refusal-sent-again.md) how to give it only to its cluster clients.

@@ -26,7 +26,7 @@ The plain client needs the whole count from that node, and the cluster client a 
 | Own slots, for a connection that has sent `CLUSTER` or `READONLY` | Marks one connection of many, so the sum is still wrong |
 | Own slots, for an address that has lately fetched the map | One host can run both kinds, and the plain one would silently miss keys |
 | The map names a second port, which answers for own slots | The only way to tell them apart. Not built: every firewall, service and advertised address would need a fourth port, or cluster clients would stop working at the upgrade |
-| Refuse `DBSIZE` at nodes | Takes a right answer from plain clients |
+| Refuse `DBSIZE` at nodes | Takes a right answer from plain clients. [Later chosen](bug-cluster-client-sums-dbsize.md) for addresses that have fetched the map |
 
 Own slots would be wrong for `SCAN` on any port. Each node deals the slots by its own view of who is well, so they move whenever a node goes or returns. A slot that moves from a node not yet scanned to one already scanned is missed.
 Redis's contract forbids that, and allows a key to come twice. So the whole cluster is the only answer to `SCAN` that keeps it.

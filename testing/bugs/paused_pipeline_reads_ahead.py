@@ -1,7 +1,7 @@
 """A pipeline that pauses between two commands has its read run ahead of a refused write of the same key.
 
 The client then repeats the write, as a cluster client does, and has OK followed by the retired version.
-The pause follows the first command, so it shows for a library that says it is redis-py, as for a client that shows no sign of being one.
+The pause follows the first command, and it shows for a client that gives no sign of being a library. It must not for redis-py.
 In the control the pipeline is sent in one piece.
 """
 
@@ -40,13 +40,13 @@ def scenario(rig):
     rig.put(0, "key", 7, "seven")
     rig.kill(3, 4)
     assert until(lambda: rig.ask(0, *READ) == [7, "seven"], 30)
-    shown = [reads_ahead(rig, library) for library in (None, "redis-py")]
-    assert all(shown) or not any(shown), "only one of the libraries shows it"
+    assert not reads_ahead(rig, "redis-py")
+    shown = reads_ahead(rig, None)
     rig.start(3, 4)
     rig.await_listening(3, 4)
     assert until(lambda: rig.pawl("readmit", "--yes")[0] == 0 and rig.await_ready(3, 4), 60)
     rig.put(0, *WRITE[1:])
-    return all(shown)
+    return shown
 
 
 main(scenario)

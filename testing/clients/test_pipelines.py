@@ -11,7 +11,7 @@ import redis
 from redis.cluster import ClusterNode
 
 from cluster import Cluster
-from driver import DRIVERS
+from driver import DRIVERS, Driver, Refused
 
 
 class Overtaken(Exception):
@@ -48,6 +48,36 @@ def test_nor_does_it_when_the_pipeline_pauses(tmp_path, key):
         restart.join()
         assert Pausing.pauses
         assert isinstance(written, Exception) or read == [8, b"key-8"]
+
+
+def test_nor_does_it_when_the_first_command_arrives_alone(tmp_path, key):
+    """redis-py ends a piece before a command of over 6 KB."""
+    with Cluster(tmp_path, secure=False) as cluster:
+        client = redis.RedisCluster("127.0.0.1", cluster.ports[0], connection_class=Pausing)
+        client.execute_command("PAWL.SET", key, 7, "key-7")
+        restart = stop_writes(cluster, client, key, seconds=4)
+        time.sleep(1)
+
+        pipeline = client.pipeline(transaction=False)
+        pipeline.execute_command("PAWL.SET", key, 8, "key-8")
+        pipeline.hset(f"{key}large", mapping={"a": "v" * 4000, "b": "v" * 4000})
+        pipeline.execute_command("PAWL.GET", key)
+        written, _, read = pipeline.execute(raise_on_error=False)
+        restart.join()
+        assert isinstance(written, Exception) or read == [8, b"key-8"]
+
+
+@pytest.mark.parametrize(("mode", "gap"), [("plain", " "), ("cluster", "\t")])
+def test_only_the_redis_crates_cluster_client_gets_the_refusal_that_is_not_sent_again(tmp_path, key, mode, gap):
+    with Cluster(tmp_path, secure=False) as cluster:
+        cluster.kill(*cluster.nodes)
+        cluster.start(*cluster.nodes)
+        deadline, refusal = time.monotonic() + 30, ""
+        with Driver("redis-rs", cluster, mode) as send:
+            while not refusal.startswith("CLUSTERDOWN"):
+                assert time.monotonic() < deadline, refusal
+                refusal = str(pytest.raises(Refused, send, "SET", key, "value").value)
+        assert refusal.startswith(f"CLUSTERDOWN{gap}")
 
 
 class Pausing(redis.Connection):

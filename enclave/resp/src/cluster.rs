@@ -8,10 +8,15 @@ use std::fmt::Write;
 
 use pawl_core::{NodeId, ShardId};
 
+use crate::command::is;
 use crate::refusal::Refusal;
 use crate::reply::Replies;
 use crate::slot::slots_of;
 use crate::{Identity, Isolation, SLOTS, Server, Topology, shard_of, slot};
+
+pub fn asks_for_map(arguments: &[&[u8]]) -> bool {
+    matches!(arguments, [name] if ["SLOTS", "SHARDS", "NODES"].iter().any(|it| is(name, it)))
+}
 
 pub fn answer(
     arguments: &[&[u8]],
@@ -28,7 +33,7 @@ pub fn answer(
         }
     };
     match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
-        (b"SLOTS" | b"SHARDS" | b"NODES", []) if server.isolation() != Isolation::None => {
+        _ if asks_for_map(arguments) && server.isolation() != Isolation::None => {
             return Err(Refusal::CutOff);
         }
         (b"SLOTS", []) => put_slots(&map(), replies),

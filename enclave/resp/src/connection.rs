@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use pawl_core::Micros;
+
 use crate::command::{self, Local, is};
 use crate::library::Library;
 use crate::login::Login;
@@ -12,6 +14,8 @@ use crate::{Server, cluster, info};
 #[derive(Default)]
 pub struct Connection {
     id: u64,
+    /// The earliest that it can have been made.
+    pub connected_at: Micros,
     pub labels: Box<Labels>,
     protocol: Protocol,
     pub login: Login,
@@ -47,6 +51,11 @@ impl Connection {
         Replies { out, protocol: self.protocol, forbids_resending, rounds_integers }
     }
 
+    pub fn may_have_the_map(&self, server: &impl Server) -> bool {
+        let known = server.map_readers().zip(self.labels.address);
+        known.is_some_and(|(readers, client)| readers.may_own(client, self.connected_at))
+    }
+
     pub fn answer(
         &mut self,
         command: Local,
@@ -76,19 +85,27 @@ impl Connection {
             (Local::Reset, _) => {
                 let labels =
                     Box::new(Labels { name: Box::default(), ..std::mem::take(&mut self.labels) });
-                *self = Connection { library: self.library, labels, ..Connection::new(self.id) };
+                let Connection { connected_at, library, .. } = *self;
+                *self = Connection { connected_at, library, labels, ..Connection::new(self.id) };
                 replies.status("RESET");
             }
             (Local::Select, [b"0"]) | (Local::ReplicaReads, _) => replies.ok(),
             (Local::Select, _) => return Err(Refusal::Database),
-            (Local::Client, _) => self.client(arguments, replies)?,
+            (Local::Client, _) => self.client(arguments, server, replies)?,
             (Local::Info, _) => info::info(arguments, server, replies),
             (Local::Config, _) => info::config(arguments, server, replies)?,
             (Local::Time, _) => info::time(server, replies)?,
             (Local::Role, _) => _ = replies.array(3).bulk("master").integer(0).array(0),
             (Local::Acl, [word]) if is(word, "WHOAMI") => _ = replies.bulk(self.login.user()),
             (Local::Acl, _) => return Err(Refusal::unknown_subcommand(arguments[0])),
-            (Local::Cluster, _) => cluster::answer(arguments, server, replies)?,
+            (Local::Cluster, _) => {
+                cluster::answer(arguments, server, replies)?;
+                if let Some((readers, client)) = server.map_readers().zip(self.labels.address)
+                    && cluster::asks_for_map(arguments)
+                {
+                    readers.note(client, server.now());
+                }
+            }
             (Local::Command, _) => command::describe(arguments, replies)?,
         }
         Ok(())
@@ -132,7 +149,12 @@ impl Connection {
         Ok(())
     }
 
-    fn client(&mut self, arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusal> {
+    fn client(
+        &mut self,
+        arguments: &[&[u8]],
+        server: &impl Server,
+        replies: &mut Replies,
+    ) -> Result<(), Refusal> {
         match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
             (b"ID", []) => _ = replies.integer(self.id),
             (b"GETNAME", []) => {
@@ -143,7 +165,8 @@ impl Connection {
                 replies.ok();
             }
             (b"SETINFO", [field, value]) if is(field, "LIB-NAME") => {
-                self.library.on_name(value);
+                // A cluster client of the nodes may have its map from another node.
+                self.library.on_name(value, !server.is_proxy() || self.may_have_the_map(server));
                 self.labels.library = checked_name(value)?;
                 replies.ok();
             }

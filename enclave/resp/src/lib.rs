@@ -20,6 +20,7 @@ mod key_filter;
 mod keyed;
 mod library;
 mod login;
+mod map_readers;
 mod pipeline;
 mod refusal;
 mod reply;
@@ -38,6 +39,7 @@ pub use direct::{
     ClientMap, DIRECT_FORMAT, Replicas, Welcome, check_of_logins, decode_frame, encode_frame,
 };
 pub use hang_up::Activity;
+pub use map_readers::MapReaders;
 pub use pawl_core::{Binding, Epochs};
 pub use refusal::{Refusal, TOO_MANY_CLIENTS};
 pub use server::{Identity, Isolation, Server, Topology};

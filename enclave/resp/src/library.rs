@@ -15,8 +15,9 @@ pub enum Library {
     Absent,
     /// Any library but those below, whether or not it gives a name.
     Other,
-    /// Its caller waits until a command has been sent again, so only the rest of a pipeline can overtake.
-    RedisPy,
+    /// Its cluster client sends a refused command again after the rest of its pipeline. The first of a
+    /// pipeline may arrive by itself.
+    RedisPy { may_be_cluster: bool },
     /// If a pipeline's first command is refused, it sends all of them again, even those that have run. That
     /// command may arrive by itself, and then looks like no pipeline.
     GoRedis,
@@ -24,15 +25,23 @@ pub enum Library {
     Jedis,
     /// It sends no refused command again.
     NodeRedis,
-    /// Its programs could match no refusal without the space.
-    RedisRs,
+    /// Its error codes end at a space, so only its cluster client goes without one.
+    RedisRs(Mode),
+}
+
+/// The redis crate's cluster client checks each new connection before it uses a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Undecided,
+    Plain,
+    Cluster,
 }
 
 impl Library {
     /// A library asks about the server or describes itself before it uses a key. Those that can be told not
     /// to, such as ioredis and go-redis, still write their commands in lower case.
     pub fn on_command(&mut self, name: &[u8], verb: Verb) {
-        use Local::{Client, Cluster, Command, Info, ReplicaReads};
+        use Local::{Client, Cluster, Command, Info, Ping, ReplicaReads};
         *self = match (*self, verb) {
             (Library::Undecided | Library::Absent, _) if name[0].is_ascii_lowercase() => {
                 Library::Other
@@ -41,28 +50,36 @@ impl Library {
                 Library::Other
             }
             (Library::Undecided, Verb::Keyed(_)) => Library::Absent,
+            (Library::RedisRs(Mode::Undecided), Verb::Local(Ping | ReplicaReads)) => {
+                Library::RedisRs(Mode::Cluster)
+            }
+            (Library::RedisRs(Mode::Undecided), Verb::Keyed(_)) => Library::RedisRs(Mode::Plain),
             (decided, _) => decided,
         };
     }
 
     /// Takes the name from `CLIENT SETINFO`. A wrapper may give its own afterwards.
-    pub fn on_name(&mut self, name: &[u8]) {
-        const KNOWN: [(&str, Library); 5] = [
-            ("redis-py", Library::RedisPy),
+    pub fn on_name(&mut self, name: &[u8], may_be_cluster: bool) {
+        let mode = if may_be_cluster { Mode::Undecided } else { Mode::Plain };
+        let known = [
+            ("redis-py", Library::RedisPy { may_be_cluster }),
             ("go-redis", Library::GoRedis),
             ("jedis", Library::Jedis),
             ("node-redis", Library::NodeRedis),
-            ("redis-rs", Library::RedisRs),
+            ("redis-rs", Library::RedisRs(mode)),
         ];
         if matches!(self, Library::Undecided | Library::Absent | Library::Other) {
-            let found = KNOWN.into_iter().find(|(start, _)| name.starts_with(start.as_bytes()));
+            let found = known.into_iter().find(|(start, _)| name.starts_with(start.as_bytes()));
             *self = found.map_or(Library::Other, |(_, library)| library);
         }
     }
 
     pub fn resends_out_of_order(self, is_in_a_pipeline: bool) -> bool {
-        matches!(self, Library::Other | Library::GoRedis)
-            || (self == Library::RedisPy && is_in_a_pipeline)
+        match self {
+            Library::RedisPy { may_be_cluster } => may_be_cluster || is_in_a_pipeline,
+            Library::RedisRs(mode) => mode == Mode::Cluster,
+            _ => matches!(self, Library::Other | Library::GoRedis),
+        }
     }
 
     /// Under RESP3 the exact form is a number too, so nobody need be taken on trust.
@@ -70,7 +87,9 @@ impl Library {
         match self {
             Library::Undecided | Library::Absent => protocol == Protocol::Resp3,
             Library::Other | Library::NodeRedis => true,
-            Library::RedisPy | Library::GoRedis | Library::Jedis | Library::RedisRs => false,
+            Library::RedisPy { .. } | Library::GoRedis | Library::Jedis | Library::RedisRs(_) => {
+                false
+            }
         }
     }
 
@@ -81,6 +100,6 @@ impl Library {
 
     /// Whether it lends a connection to one caller at a time.
     pub fn has_one_caller(self) -> bool {
-        matches!(self, Library::RedisPy | Library::GoRedis | Library::Jedis)
+        matches!(self, Library::RedisPy { .. } | Library::GoRedis | Library::Jedis)
     }
 }

@@ -17,7 +17,7 @@ use pawl_core::{
 
 use crate::answer::answer;
 use crate::bars::{Arrival, Hold};
-use crate::command::{Command, Keyed, Local, Verb, is};
+use crate::command::{Command, Keyed, Listed, Local, Verb, is};
 use crate::connection::Connection;
 use crate::direct::{Direct, check_of_logins};
 use crate::hold_up::HoldUp;
@@ -39,7 +39,6 @@ pub struct Session {
     awaiting: Awaiting,
     /// The connection closes as soon as the input that has come is answered.
     turned_away: Option<TurnedAway>,
-    connected_at: Micros,
     stride: scan::Stride,
     /// How many bytes of input have been dealt with.
     place: u64,
@@ -110,7 +109,6 @@ impl Session {
             discarding: Remainder::default(),
             awaiting: Awaiting::Input,
             turned_away: None,
-            connected_at: 0,
             stride: scan::Stride::default(),
             place: 0,
             rights: None,
@@ -131,7 +129,7 @@ impl Session {
 
     /// The earliest that the connection can have been made, on the clock of [`Server::binding`].
     pub fn on_connected(&mut self, at: Micros) {
-        self.connected_at = at;
+        self.connection.connected_at = at;
     }
 
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
@@ -161,7 +159,8 @@ impl Session {
         if let Some(direct) = &mut self.direct {
             return direct.on_outcome(ticket, outcome, &self.connection.login, server, out);
         }
-        let outcome = self.pipeline.check_for_halt(ticket, outcome, self.connected_at, server);
+        let outcome =
+            self.pipeline.check_for_halt(ticket, outcome, self.connection.connected_at, server);
         let Some(outcome) = outcome else { return };
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
         let (mut answered, mut is_held_up, mut unfinished) = (false, false, None);
@@ -172,7 +171,8 @@ impl Session {
                 Running::Keyed(asked) if asked.verb.writes() => {
                     answer(&asked, steps, None, replies).map_err(|refusal| match refusal {
                         Refusal::NoQuorum(shard)
-                            if server.binding(shard, self.connected_at) == Binding::Outdated =>
+                            if server.binding(shard, self.connection.connected_at)
+                                == Binding::Outdated =>
                         {
                             self.turned_away = Some(TurnedAway::Outdated);
                             Refusal::Outdated
@@ -564,6 +564,11 @@ impl Session {
                 return Err(NotRun::Yet);
             }
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
+            Verb::Scan(Listed::Dbsize)
+                if !server.is_proxy() && self.connection.may_have_the_map(server) =>
+            {
+                return Err(Refusal::CountMayBeSummed.into());
+            }
             Verb::Scan(verb) => {
                 self.await_empty_pipeline()?;
                 let replies = &mut self.connection.replies(out);
@@ -657,7 +662,7 @@ impl Session {
         for (index, (shard, operation)) in operations.iter_mut().enumerate() {
             login.stamp(operation);
             let Operation::Write(Write { last_epoch, .. }) = operation else { break };
-            match server.binding(*shard, self.connected_at) {
+            match server.binding(*shard, self.connection.connected_at) {
                 Binding::To(epoch) => *last_epoch = Some(epoch),
                 Binding::Outdated => {
                     // A command gets the refusal of its first step.

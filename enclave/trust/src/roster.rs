@@ -39,12 +39,12 @@ impl Roster {
         provider: Arc<CryptoProvider>,
     ) -> Result<Roster, Error> {
         // Taking an entry out shifts the later ones. The manifest would then supply the last node a second time.
-        for (added, entry) in manifest.nodes.iter().enumerate().skip(listed.len()) {
-            let Some(addresses) = &entry.addresses else { continue };
-            let has_them = |&node: &u16| {
-                usize::from(node) + 1 == listed.len() && listed.last() == Some(addresses)
-            };
-            if let Some(node) = manifest.active_node_ids().find(has_them) {
+        // A new node may also take over the host of an earlier one, so only the last active entry is compared.
+        let last =
+            manifest.active_node_ids().map(usize::from).filter(|&it| it < listed.len()).last();
+        if let Some(node) = last.filter(|_| listed.len() < manifest.nodes.len()) {
+            let has_them = |&it: &usize| manifest.nodes[it].addresses.as_ref() == listed.get(node);
+            if let Some(added) = (node + 1..manifest.nodes.len()).find(has_them) {
                 let reason = format!(
                     "its entry for node {node} has the addresses of node {added}. Entries count from node 0, \
                      so put back any that was taken out, even a retired node's"

@@ -75,7 +75,13 @@ fn refusals_leave_room_for_writes_and_strangers_leave_room_for_users() {
     let strangers =
         |time| (0..MOST_OF_STRANGERS + 7).map(move |_| denial(DenialReason::NotLoggedIn, time));
     assert_eq!([lost(&mut strangers(0)), lost(&mut strangers(REFUSALS_PERIOD))], [7, 7]);
-    let users = |count| (0..count).map(|_| denial(DenialReason::ReadOnly, REFUSALS_PERIOD));
+    // Each is of another user, so that no user's own limit is reached.
+    let of_user = |number: usize| {
+        let (reason, user) = (DenialReason::ReadOnly, number.to_string());
+        let denial = Denial { reason, user: Some(&user), command: None, key: None };
+        Entry::of_denial(denial, REFUSALS_PERIOD)
+    };
+    let users = |count| (0..count).map(of_user);
     assert_eq!(lost(&mut users(100)), 0);
     assert!(lost(&mut users(MOST_QUEUED)) > 0);
     assert_eq!(lost(&mut (0..MOST_QUEUED / 2).map(|_| write(b"key"))), 0);

@@ -407,6 +407,10 @@ impl pawl_resp::Server for Serving<'_> {
         members.iter().all(|&member| view.has_asked(member)) && !self.is_readable(shard, &view)
     }
 
+    fn map_readers(&self) -> Option<&pawl_resp::MapReaders> {
+        Some(&self.requests.node.map_readers)
+    }
+
     fn isolation(&self) -> Isolation {
         self.requests.node.isolation()
     }

@@ -226,7 +226,7 @@ fn advice_comes_ahead_of_a_reply_when_it_has_changed() {
 
 #[test]
 fn an_older_library_is_told_which_format_is_spoken() {
-    for greeting in ["PAWL.DIRECT 2", "PAWL.DIRECT 3", "PAWL.DIRECT 3 0"] {
+    for greeting in ["PAWL.DIRECT 2", "PAWL.DIRECT 3", "PAWL.DIRECT 3 0", "PAWL.DIRECT 4"] {
         Client::new().expect(&[(greeting, "-ERR this node speaks only format 5")]);
     }
 }

@@ -26,6 +26,7 @@ pub struct Node {
     pub is_shedding: bool,
     pub is_out_of_time: bool,
     pub is_proxy: bool,
+    pub map_readers: pawl_resp::MapReaders,
     pub epochs: Epochs,
     pub clock: Micros,
     pub advice: Arc<Advice>,
@@ -59,6 +60,7 @@ impl Client {
             is_shedding: false,
             is_out_of_time: false,
             is_proxy: false,
+            map_readers: Default::default(),
             epochs: Epochs::default(),
             clock: 0,
             advice: Arc::default(),
@@ -69,6 +71,11 @@ impl Client {
             watches: Vec::new(),
         };
         Client { node, session: Session::new(7), out: Vec::new(), now: 0 }
+    }
+
+    pub fn reconnect_from(&mut self, host: u8) {
+        self.session = Session::new(7).at(Some(([192, 0, 2, host], 1).into()));
+        self.session.on_connected(self.node.clock);
     }
 
     pub fn send(&mut self, bytes: impl AsRef<[u8]>) {
@@ -246,6 +253,10 @@ impl Server for Node {
 
     fn isolation(&self) -> Isolation {
         self.isolation
+    }
+
+    fn map_readers(&self) -> Option<&pawl_resp::MapReaders> {
+        Some(&self.map_readers)
     }
 
     fn shard_count(&self) -> usize {

@@ -183,14 +183,36 @@ fn go_redis_is_given_no_refusal_for_which_it_would_run_a_pipeline_again() {
     }
 }
 
-/// An open bug: see `journal/bug-go-pipeline-sent-again.md`.
 #[test]
-#[should_panic = "the pipeline may run again"]
 fn the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again() {
-    let mut client = client_of("redis-rs");
-    client.send(encode("SET {tag}a 1;SET {tag}b 1"));
+    for (first, expected) in [("PING", "-TRYAGAIN"), ("READONLY", "-TRYAGAIN"), ("GET a;PING", "")]
+    {
+        let mut client = client_of("redis-rs");
+        client.ask(first);
+        assert_eq!(refuse_a_lone_write(&mut client), expected);
+    }
+}
+
+#[test]
+fn redis_py_may_be_a_cluster_client_at_any_node_and_at_a_proxy_that_gave_its_address_the_map() {
+    for (is_proxy, host, expected) in
+        [(false, 2, "-TRYAGAIN"), (true, 1, "-TRYAGAIN"), (true, 2, "")]
+    {
+        let mut client = Client::new();
+        client.node.is_proxy = is_proxy;
+        client.reconnect_from(1);
+        client.ask("CLUSTER SLOTS");
+        client.reconnect_from(host);
+        client.ask("CLIENT SETINFO LIB-NAME redis-py");
+        assert_eq!(refuse_a_lone_write(&mut client), expected);
+    }
+}
+
+/// Gives what comes before the refusal's tab, if it has one.
+fn refuse_a_lone_write(client: &mut Client) -> String {
+    client.send(encode("SET a 1"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
-    assert_eq!(final_refusals(&mut client), "-TRYAGAIN", "the pipeline may run again");
+    client.settle().split_once('\t').unwrap_or_default().0.to_owned()
 }
 
 #[test]
@@ -212,7 +234,9 @@ fn a_client_that_sends_nothing_again_is_refused_with_a_space_after_the_first_wor
 #[test]
 fn nor_is_redis_py_unless_the_command_came_alone() {
     let (write, read) = (encode("SET a 1"), encode("GET b"));
-    let mut client = client_of("redis-py(lib_v8)");
+    let mut client = Client::new();
+    client.node.is_proxy = true;
+    client.ask("CLIENT SETINFO LIB-NAME redis-py(lib_v8)");
     for (pieces, expected) in [
         (vec![[&write[..], &read].concat()], "-TRYAGAIN"),
         (vec![write.clone()], ""),

@@ -184,3 +184,18 @@ fn an_entry_that_was_taken_out_of_the_addresses_is_named_after_a_growth_too() {
     assert_says(&said, "addresses.toml");
     assert_says(&said, "node 4 has the addresses of node 5");
 }
+
+#[test]
+fn so_are_the_entries_of_two_retired_nodes() {
+    let cluster = Cluster::launch(&pawl_chaos::cluster::Plan { shards: 1, ..plan(&[]) }).unwrap();
+    for old in [1, 4] {
+        start(&cluster, &[cluster.add(&[]).unwrap()]);
+        let retire = || cluster.operate(&["retire", &format!("--node={old}"), "--yes"]).unwrap();
+        eventually("the node to be retired", || retire().status.success());
+    }
+    let mut addresses = pawl_trust::Addresses::load(&cluster.dir()).unwrap();
+    addresses.nodes.remove(4);
+    addresses.nodes.remove(1);
+    addresses.save(&cluster.dir()).unwrap();
+    assert_says(&fails(&cluster, "status"), "node 3 has the addresses of node 5");
+}

@@ -84,7 +84,9 @@ pub fn ask(connection: &mut Connection, command: &str) -> String {
     match redis::cmd(words[0]).arg(&words[1..]).query(connection) {
         Ok(Value::Nil) => "nil".to_owned(),
         Ok(value) => redis::from_redis_value(value).unwrap(),
-        Err(error) => error.code().unwrap_or("disconnected").to_owned(),
+        Err(error) => {
+            error.code().and_then(|it| it.split('\t').next()).unwrap_or("disconnected").to_owned()
+        }
     }
 }
 

@@ -12,6 +12,6 @@ To demand the new members for an abandonment would fail just when it is needed, 
 
 **The cost.** Each move takes one more manifest, confirmation and comparison. `status --json` has the stage `committed`.
 
-**What is left.** By reading, and not shown: an operator who is paused past the turn at Committed does not sign again on waking. A colleague's abandonment that was signed meanwhile, and is first sent during a split at Handover, would have the old effect.
+**An abandonment that was never sent.** A colleague may sign one while the first command is dead, or paused past its turn. It outranks Committed, so it could reach the old members after Handover has reached the new. The command therefore signs again, and confirms that, unless it was the last to sign. [`paused_move_misses_abandon.py`](../testing/bugs/mended/paused_move_misses_abandon.py) shows it. The nodes keep the date of the last signature only in memory, so a paused command misses it if all that heard it have restarted. That was not tried.
 
 **The test.** `a_step_that_another_operator_did_not_see_gives_no_stale_read` in [move_steps.rs](../testing/sim/tests/scripted/move_steps.rs). The scripted runs that needed the step before Handover now use Committed. The two `unsent_step` scripts leave Committed unsent in place of Handover, and also demand that the move stays off.

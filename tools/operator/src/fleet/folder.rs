@@ -189,6 +189,12 @@ impl Fleet {
         Ok(self.follow(folder)?)
     }
 
+    /// Whether this command has signed, and no node has heard of a later signature.
+    pub fn was_last_to_sign(&self) -> bool {
+        let own = self.dates.signature;
+        own > 0 && self.votes.signature_date(own) == own
+    }
+
     /// What the folder signs outranks what earlier holders of the turn have saved and not sent. It ranks
     /// below what any later holder signs, however long this one is held up in between.
     /// Only if it is signed `by_clock` does it also outrank what no node in sight has heard of.

@@ -46,11 +46,6 @@ pub fn run(
     leaving: &Leaving,
     pace: &Pace,
 ) -> anyhow::Result<()> {
-    // Another copy may have called such a move off, and not yet told the nodes. This outranks that.
-    let is_committed = |it: &Membership| matches!(it.moving(), Some((MoveStage::Committed, _)));
-    if fleet.folder().manifest.memberships().iter().any(is_committed) {
-        fleet.change_manifest(|_| Ok(()))?;
-    }
     // The nodes must hear of what the caller has changed, even if nothing is left to move.
     fleet.poll();
     let mut moves = Moves::new(fleet, routes, leaving);
@@ -62,6 +57,7 @@ pub fn run(
             fleet.look_for_new_addresses()?;
         }
         ledgers.saved().refuse_if_old(&fleet.survey)?;
+        moves.outrank_abandonments(fleet)?;
         let orders = moves.step(fleet, ledgers)?;
         let mut next = moves.take_ready(fleet);
         let room = pace.at_once.saturating_sub(moves.still_moving(fleet, &next));
@@ -118,6 +114,20 @@ impl<'a> Moves<'a> {
         let moving = routes.keys().copied().filter(|&shard| is_moving(shard));
         let running = moving.map(|shard| (shard, mover(shard, leaving))).collect();
         Moves { leaving, running, routes, ready: BTreeMap::new() }
+    }
+
+    /// Another copy may have called a move off, and not yet told the nodes. So Committed counts as complete only
+    /// under a manifest that outranks all that other copies have signed.
+    fn outrank_abandonments(&mut self, fleet: &mut Fleet) -> anyhow::Result<()> {
+        let is_committed = |it: &Membership| matches!(it.moving(), Some((MoveStage::Committed, _)));
+        if fleet.was_last_to_sign()
+            || !fleet.folder().manifest.memberships().iter().any(is_committed)
+        {
+            return Ok(());
+        }
+        self.ready.clear();
+        self.running.iter_mut().for_each(|(&shard, it)| *it = mover(shard, self.leaving));
+        fleet.change_manifest(|_| Ok(()))
     }
 
     /// Returns the orders to send, with their ballots on disk.

@@ -183,7 +183,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a salvage that lost writes, while a paused member remembered them](bug-frozen-shard-fakes-halt.md).
 - [A node or a proxy that was stopping lost the replies that it had not sent](bug-sigterm-loses-replies.md).
 - [Just after a rack had died, a write that no node could make was told to try again](bug-full-notaries-say-tryagain.md).
-- [A write can get `OOM` just as a cut link comes back](bug-returning-link-says-oom.md): still open.
+- [A write could get `OOM` just as a cut link came back](bug-returning-link-says-oom.md).
 - [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
 - [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
 - [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.
@@ -353,7 +353,13 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [The library still trusted some retired nodes](bug-retirement-missed-by-clients.md).
 - [With one node at its quota and another off, the library's writes were uncertain](bug-quota-leaves-writes-in-doubt.md).
 - [A scan failed if one bucket took over 1.8 s](bug-bucket-outlasts-the-deadline.md).
-- [Healing takes over 10 s on slow disks](bug-slow-disks-heal-late.md): still open.
+- [Healing took over 10 s on disks that are slow to flush](bug-slow-disks-heal-late.md).
+- [A salvage gave way to the clients that were waiting for it](bug-salvage-throttles-itself.md).
+- [A node lost its reserve to another program, and stayed full](bug-reserve-is-taken.md).
+- [Writes were uncertain long after too many disks had failed](bug-known-failing-disks-uncertain.md).
+- [Peers copied a failed disk's outdated values again and again](bug-laggard-is-copied.md).
+- [A node passed its quota by 256 KiB for each shard](bug-quota-margin-grows.md).
+- [A node past its quota never learnt of deletes](bug-full-node-stays-full.md).
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
 - [A write that had waited in a queue was taken for a new one](bug-queued-write-looks-new.md).

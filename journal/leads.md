@@ -69,7 +69,6 @@ These are open, like [the known issues](../docs/known-issues.md), but need a rar
 - **Restarts that follow one another within a tenth of a second can [leave a write `UNCERTAIN`](bug-restarted-peer-not-dialled.md#what-is-still-open),** though `--can-stop` allowed each.
 - **A server that is stopping [loses the replies](bug-sigterm-loses-replies.md#what-is-still-open) of a client whose socket is full,** if that reads nothing for 0.4 s.
 - **Clients that read promptly can be [dropped](bug-prompt-client-dropped.md#what-is-still-open)** if over 32 MB of replies wait at one worker behind full sockets.
-- **With one node at its quota, a write can get [a false `OOM`](bug-returning-link-says-oom.md)** just as a cut link comes back.
 - **The redis crate's asynchronous cluster client [sends a whole pipeline again](bug-go-pipeline-sent-again.md#what-is-still-open)** if one command is refused, unless it has `retries(0)`.
 - **A salvage of nodes that are at their quota [took two minutes](bug-salvage-doubles-memory.md)** with one of them on a narrow link.
 - **While the files of `rotate-keys --finish` are being copied,** a node with the new `enclave.json` and the old `manifest.json` cannot start. It starts once the copy is complete.

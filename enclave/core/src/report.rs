@@ -170,6 +170,10 @@ impl Standing {
         }
     }
 
+    pub(crate) fn is_read_only(self) -> bool {
+        matches!(self, Standing::Serving { writable: false, .. })
+    }
+
     pub fn is_stranded(self) -> bool {
         matches!(self, Standing::Recovering { lacks_witnesses: true, .. } | Standing::Fenced { .. })
     }

@@ -18,7 +18,7 @@ use crate::health::means_full;
 use crate::log::Shared;
 use crate::pace::{LONGEST_LAG, Pace};
 use crate::round::{Part, Round};
-use crate::sizes::Sizes;
+use crate::sizes::{LARGEST_PART_BYTES, Sizes};
 use crate::{DiskLog, Error};
 
 const CHECK_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
@@ -234,7 +234,11 @@ impl Task {
         {
             shared.shrink(&census, None, &*self.live);
         }
-        self.write_part(&census, &sizes, sizes.part_bytes()).map(|()| Duration::ZERO)
+        // What a recovery has deferred takes no more flushes than it must.
+        let is_deferred = self.makes_good && self.to_rebuild.is_empty();
+        let most_bytes = if is_deferred { LARGEST_PART_BYTES } else { sizes.part_bytes() };
+        self.write_part(&census, &sizes, shared.roomy_segment_bytes(sizes.part_bytes(), most_bytes))
+            .map(|()| Duration::ZERO)
     }
 
     fn begin_round(&mut self, census: &Census, sizes: &Sizes, is_full: bool) {

@@ -67,3 +67,4 @@ pub use log::DiskLog;
 pub use reader::decode_segment;
 pub use section::{Entries, decode_frame};
 pub use summary::Summary;
+pub use writer::LARGEST_BATCH_BYTES;

@@ -10,8 +10,7 @@ use pawl_core::Position;
 
 use crate::section::{Item, size_bytes};
 
-/// One flush takes about this much at most, so that `durable` keeps moving under a backlog.
-const LARGEST_BATCH_BYTES: u64 = 4 << 20;
+/// The writer joins as many of these as its disk has room for.
 const SMALLEST_BATCH_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
@@ -23,7 +22,6 @@ pub(crate) struct Queue {
     flushed: Condvar,
     durable: AtomicU64,
     backlog_bytes: AtomicU64,
-    batch_bytes: AtomicU64,
 }
 
 /// Consecutive entries that are flushed together.
@@ -80,9 +78,7 @@ impl Queue {
 
         waiting.appended += 1;
         let position = waiting.appended;
-        let full_bytes =
-            self.batch_bytes.load(Relaxed).clamp(SMALLEST_BATCH_BYTES, LARGEST_BATCH_BYTES);
-        if waiting.batches.back().is_none_or(|batch| batch.bytes >= full_bytes) {
+        if waiting.batches.back().is_none_or(|batch| batch.bytes >= SMALLEST_BATCH_BYTES) {
             waiting.batches.push_back(Batch::default());
         }
         let batch = waiting.batches.back_mut().expect("there is a batch with room");
@@ -93,9 +89,18 @@ impl Queue {
         position
     }
 
-    /// A batch goes into one segment, and a small disk has no room to shrink a large segment.
-    pub fn limit_batches(&self, bytes: u64) {
-        self.batch_bytes.store(bytes, Relaxed);
+    /// Adds the batches that follow this one, as far as they fit.
+    pub fn top_up(&self, batch: &mut Batch, most_bytes: u64) {
+        let take =
+            |room_bytes| self.waiting.lock().batches.pop_front_if(|it| it.bytes <= room_bytes);
+        while let Some(Batch { items, frames, bytes, last }) =
+            take(most_bytes.saturating_sub(batch.bytes))
+        {
+            let before = batch.items.len();
+            batch.frames.extend(frames.into_iter().map(|(after, frame)| (before + after, frame)));
+            batch.items.extend(items);
+            (batch.bytes, batch.last) = (batch.bytes + bytes, last);
+        }
     }
 
     pub fn wake_writer(&self) {

@@ -15,11 +15,27 @@ const NAME: &str = "reserve";
 /// No segment is larger, unless the host has made it so.
 const LARGEST_SEGMENT_BYTES: u64 = 24 << 20;
 
+/// A segment is larger than usual only if the disk has free room for so many like it.
+const ROOMY_SEGMENTS: u64 = 32;
+
 impl Shared {
-    /// Sets aside enough to write a little of a checkpoint, and then to shrink any segment.
+    /// The size for a segment that is written in a hurry. The reserve must grow with it.
+    pub fn roomy_segment_bytes(&self, usual_bytes: u64, most_bytes: u64) -> u64 {
+        let free_bytes = self.folder.free_bytes().unwrap_or(u64::MAX);
+        (free_bytes / ROOMY_SEGMENTS).clamp(usual_bytes, most_bytes)
+    }
+
+    /// Sets aside enough to write a little of a checkpoint, and then to shrink any segment. Another program may
+    /// take that room while it is lent, so a disk with plenty sets aside as much again.
     pub fn keep_reserve(&self) {
-        let wanted = self.catalog.lock().largest_bytes().min(LARGEST_SEGMENT_BYTES) / 8 * 9;
-        self.reserve_lacks_bytes.store(wanted.saturating_sub(self.grow_reserve(wanted)), SeqCst);
+        let wanted = self.loan_bytes();
+        let has_plenty = self.folder.free_bytes() > Some(4 * wanted);
+        let kept = self.grow_reserve(if has_plenty { 2 * wanted } else { wanted });
+        self.reserve_lacks_bytes.store(wanted.saturating_sub(kept), SeqCst);
+    }
+
+    fn loan_bytes(&self) -> u64 {
+        self.catalog.lock().largest_bytes().min(LARGEST_SEGMENT_BYTES) / 8 * 9
     }
 
     /// Whether so many more bytes would take room that the reserve lacks. The disk then counts as full,
@@ -35,10 +51,7 @@ impl Shared {
         if bytes <= before {
             return before;
         }
-        let flags =
-            OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;
-        let file = rustix::fs::open(self.reserve_path(), flags, Mode::RUSR | Mode::WUSR);
-        let Ok(file) = file.map(File::from) else { return before };
+        let Some(file) = self.open_reserve() else { return before };
         if fallocate(&file, FallocateFlags::empty(), 0, bytes).is_ok() {
             return bytes;
         }
@@ -50,14 +63,26 @@ impl Shared {
     /// Lends the room to `work`, while the writer of a full disk waits, and takes back what is left of it.
     pub fn with_reserve<T>(&self, work: impl FnOnce() -> T) -> T {
         let (_turn, bytes) = (self.reserve_in_use.lock(), self.reserve_bytes());
-        self.reserve_lacks_bytes.fetch_add(bytes, SeqCst);
+        let held_back = (bytes / 2).min(bytes.saturating_sub(self.loan_bytes()));
+        self.reserve_lacks_bytes.fetch_add(bytes - held_back, SeqCst);
         // A write that began before the reserve lacked anything would take its room.
         drop(self.writing.lock());
-        remove(&self.reserve_path()).ok();
+        if held_back == 0 || self.open_reserve().is_none_or(|it| it.set_len(held_back).is_err()) {
+            remove(&self.reserve_path()).ok();
+        }
         let outcome = work();
-        self.grow_reserve(bytes.min(self.folder.free_bytes().unwrap_or(bytes)));
+        self.grow_reserve(
+            bytes
+                .min(self.folder.free_bytes().map_or(bytes, |free| free.saturating_add(held_back))),
+        );
         self.keep_reserve();
         outcome
+    }
+
+    fn open_reserve(&self) -> Option<File> {
+        let flags =
+            OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;
+        rustix::fs::open(self.reserve_path(), flags, Mode::RUSR | Mode::WUSR).ok().map(File::from)
     }
 
     /// A copy of the file may take no room.

@@ -5,9 +5,9 @@
 //! page cache where the file system allows it. `journal/storage.md` has the measurements.
 
 use std::fs::File;
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::{io, thread};
 
 use crate::calls::Call;
 use crate::catalog::{Closed, Contents};
@@ -74,10 +74,7 @@ impl OpenSegment {
     pub fn write(&mut self, folder: &Folder, batch: &Batch, buffer: &mut Buffer) -> io::Result<()> {
         self.has_failed = true;
         let frames = self.append(buffer, |segment, out| segment.seal(batch, out))?;
-        Call::Flush.on(&self.path, || self.file.sync_data())?;
-        if self.flushed_bytes == 0 {
-            folder.sync()?;
-        }
+        self.flush(folder)?;
         // An empty frame shows that the flush has ended. Without it, one bad byte would pass for a torn
         // write and cost all these frames. It needs no flush of its own.
         if frames > 1 {
@@ -92,6 +89,19 @@ impl OpenSegment {
         (self.flushed_bytes, self.flushed_frames) = (self.used_bytes(), self.contents.frames);
         self.has_failed = false;
         Ok(())
+    }
+
+    /// A new file's name is flushed at the same time, so that a slow disk is waited for only once.
+    fn flush(&self, folder: &Folder) -> io::Result<()> {
+        let flush = || Call::Flush.on(&self.path, || self.file.sync_data());
+        if self.flushed_bytes > 0 {
+            return flush();
+        }
+        thread::scope(|scope| {
+            let naming = thread::Builder::new().spawn_scoped(scope, || folder.sync());
+            flush()?;
+            naming.map_or_else(|_| folder.sync(), |it| it.join().expect("a panic aborts"))
+        })
     }
 
     /// Says how many frames it has made.

@@ -31,7 +31,7 @@ const ROUND_PART: u64 = 16;
 /// The same for a segment of it, which is in memory twice while it is written.
 const SEGMENT_PART: u64 = 64;
 const SMALLEST_PART_BYTES: u64 = 256 << 10;
-const LARGEST_PART_BYTES: u64 = 8 << 20;
+pub(crate) const LARGEST_PART_BYTES: u64 = 8 << 20;
 
 pub(crate) struct Sizes {
     pub needed_bytes: u64,

@@ -22,6 +22,9 @@ use crate::segment::{Buffer, OpenSegment, ZEROS_AHEAD_BYTES};
 const FLUSH_SPACING: Duration = Duration::from_micros(pawl_core::GRANULE);
 const WORTH_A_FLUSH_BYTES: u64 = 256 << 10;
 
+/// Under a backlog one flush takes this much, since a disk may be slow to flush and yet quick to write.
+pub const LARGEST_BATCH_BYTES: u64 = 22 << 20;
+
 /// An idle disk is tried this often, so that a fault is known before a write depends on it.
 const PROBE_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 
@@ -70,6 +73,13 @@ impl Writer {
             };
             if batch.bytes > 0 && !self.await_renewals() {
                 return;
+            }
+            if self.shared.queue.backlog_bytes() > batch.bytes + WORTH_A_FLUSH_BYTES {
+                let usual_bytes = self.shared.catalog.lock().full_segment_bytes();
+                self.shared.queue.top_up(
+                    &mut batch,
+                    self.shared.roomy_segment_bytes(usual_bytes, LARGEST_BATCH_BYTES),
+                );
             }
             let started = Instant::now();
             if !self.write_until_durable(&mut batch, &mut on_flush) {
@@ -163,7 +173,10 @@ impl Writer {
     }
 
     fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
-        if self.shared.must_begin_segment.swap(false, SeqCst) {
+        let overflows = |it: &OpenSegment| it.used_bytes() + batch.bytes > LARGEST_BATCH_BYTES;
+        if self.shared.must_begin_segment.swap(false, SeqCst)
+            || self.segment.as_ref().is_some_and(overflows)
+        {
             self.close_segment();
         }
         let segment = match &mut self.segment {
@@ -196,7 +209,6 @@ impl Writer {
             catalog.open_bytes = segment.file_bytes();
             catalog.full_segment_bytes()
         });
-        self.shared.queue.limit_batches(full_bytes);
         if segment.used_bytes() >= full_bytes {
             self.close_segment();
         }

@@ -172,6 +172,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     );
     let asked_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
     node.quota_bytes = asked_bytes.or_else(|| default_quota_bytes(&node.folder));
+    node.quota_bytes.inspect(|&bytes| node.shards.memory.set_quota(bytes));
     node.client_limit.set(max_clients);
     let open = |path: &PathBuf| AuditLog::open(path, node.id).map(Arc::new);
     node.audit_log = args.audit_log.as_ref().map(open).transpose()?;

@@ -79,7 +79,13 @@ pub(crate) fn drive_procedures(
         running.retain(|&shard, procedure| {
             procedure.note_unsteady(without_lease.iter().copied());
             procedure.set_time(now);
-            procedure.set_broken_links(fleet.survey.broken_links_of(shard));
+            // Busy nodes answer heartbeats late, and a salvage has no second attempt. So it goes on while it gains.
+            let is_gaining = goal == Goal::Salvage
+                && most_done[usize::from(shard)] > 0
+                && progressed_at.elapsed() < Duration::from_micros(pawl_core::LATE_MEMBER_WAIT);
+            procedure.set_broken_links(
+                fleet.survey.broken_links_of(shard).into_iter().filter(|_| !is_gaining),
+            );
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
             if done > *most_done {

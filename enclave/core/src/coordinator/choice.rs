@@ -42,8 +42,8 @@ struct Link {
     failures: u32,
     /// When the first reply came after its last failure. An earlier request may have been lost.
     mended_at: Micros,
-    /// By the node's last store reply, for any shard.
-    is_at_quota: bool,
+    /// When it last stored a record of any shard, unless it has since lacked memory or been backlogged.
+    stored_at: Option<Micros>,
 }
 
 impl Choice {
@@ -86,9 +86,9 @@ impl Choice {
     }
 
     /// The slowest member's store replies all come after their writes have ended, and must count too.
-    pub fn on_quota(&mut self, node: NodeId, is_at_quota: bool) {
+    pub fn on_room(&mut self, node: NodeId, has_room: bool, now: Micros) {
         if let Some(link) = self.links.get_mut(usize::from(node)) {
-            link.is_at_quota = is_at_quota;
+            link.stored_at = has_room.then_some(now);
         }
     }
 
@@ -183,11 +183,11 @@ impl Choice {
     /// Whether there is good reason to think that this member would store a record. A restart
     /// breaks the link, so what it last said of the shard stands for as long as the link does. When too
     /// many fall silent, writes end as uncertain and not as refused until the heartbeat has found them.
+    /// A node whose disk has failed still answers reads, so only a recent store shows that it has not.
     pub fn is_ready(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
         let link = &self.links[usize::from(node)];
         matches!(self.seat(shard, node), Some(Seat::Ready(then)) if then == link.failures)
-            && !link.is_at_quota
-            && self.peers.quiet_for(node, now) < MEMORY
+            && link.stored_at.is_some_and(|at| now.abs_diff(at) < MEMORY)
             && !self.is_absent(shard, node, now)
     }
 

@@ -231,8 +231,12 @@ impl Coordinator {
             reply => (None, reply),
         };
         self.shared.choice.on_reply(from, round, now);
-        if let Ok((_, Answer::Stored { at_quota, .. })) = reply {
-            self.shared.choice.on_quota(from, at_quota);
+        match reply {
+            Ok((_, Answer::Stored { at_quota, .. })) => {
+                self.shared.choice.on_room(from, !at_quota, now)
+            }
+            Err(Refusal::Backlogged) => self.shared.choice.on_room(from, false, now),
+            _ => {}
         }
 
         let slot = self.shared.unique.label(round) as usize;

@@ -181,8 +181,13 @@ impl Serving {
     ) -> Stage {
         // A notary keeps no promise.
         let is_replica = |(node, _): &&(NodeId, Report)| context.membership.is_replica(*node);
-        let replicas = Vec::from_iter(peers.iter().filter(is_replica).copied());
-        if self.quota.is_spent_on_values(&self.table) || witnesses.failures() >= MOST_FAILURES {
+        let fits =
+            |it: &(NodeId, Report)| self.quota.may_copy(&it.1, &self.table, context.me.is_notary);
+        let (replicas, too_large): (Vec<_>, Vec<_>) =
+            peers.iter().filter(is_replica).copied().partition(fits);
+        if too_large.iter().any(|it| witnesses.is_copying(it.0))
+            || witnesses.failures() >= MOST_FAILURES
+        {
             Stage::Idle
         } else if witnesses.poll(self.epoch(), &replicas, &self.table, context) {
             self.raise_horizon(Tag::horizon(self.epoch(), counter), context.me.shard, context.log);

@@ -45,6 +45,7 @@ use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
 use self::logged::Logged;
+pub use self::quota::Quota;
 use self::rebuild::Rebuild;
 use self::recovering::Recovering;
 use self::serving::Serving;
@@ -628,10 +629,15 @@ impl Replica {
 
     /// While set, writes that would take more memory are told that there is no room, and this
     /// member soon stops taking those that the others complete without it.
-    pub fn set_at_quota(&mut self, at_quota: bool) {
+    pub fn set_quota(&mut self, quota: Quota) {
         if let State::Serving(serving) = &mut self.state {
-            serving.quota = serving.quota.reviewed(at_quota, serving.table());
+            serving.quota = quota;
         }
+    }
+
+    /// What counts toward the quota.
+    pub fn memory_bytes(&self) -> u64 {
+        self.tables().0.usage().memory_bytes()
     }
 
     /// Records that have stayed unsettled since the last call, for a coordinator to finish.

@@ -4,47 +4,39 @@
 
 use crate::register::Register;
 use crate::table::Table;
-use crate::{Record, Size, Usage};
+use crate::{Record, Report};
 
-/// Writes that were promised room may still be on their way, and should not be left in doubt. So a
-/// member may grow by one part in so many, and by some 15 of the largest hashes.
-const MARGIN_PART: u64 = 16;
-const MARGIN_BYTES: u64 = 256 << 10;
-
-#[derive(Clone, Copy, Default, Hash)]
-pub(super) struct Quota {
-    /// While the node is at its quota: the memory beyond which this member does not grow.
-    ceiling_bytes: Option<u64>,
+/// How a node's memory stands to its quota.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Quota {
+    #[default]
+    Free,
+    /// Members promise no more room. They still store the writes that are on their way, or those would be in doubt.
+    Reached,
+    /// The margin for those is used up too.
+    Spent,
 }
 
 impl Quota {
-    pub fn reviewed(self, is_reached: bool, table: &Table) -> Quota {
-        let bytes = table.usage().memory_bytes();
-        let ceiling_bytes =
-            self.ceiling_bytes.unwrap_or(bytes + bytes / MARGIN_PART + MARGIN_BYTES);
-        Quota { ceiling_bytes: is_reached.then_some(ceiling_bytes) }
+    pub(super) fn is_reached(self) -> bool {
+        self != Quota::Free
     }
 
-    pub fn is_reached(self) -> bool {
-        self.ceiling_bytes.is_some()
-    }
-
-    pub fn is_spent(self, table: &Table) -> bool {
-        self.ceiling_bytes.is_some_and(|ceiling| table.usage().memory_bytes() >= ceiling)
-    }
-
-    /// A member that is full of tombstones must copy a little more before it can forget them.
-    pub fn is_spent_on_values(self, table: &Table) -> bool {
-        let Size { registers, live } = table.size();
-        let tombstones =
-            Usage::of_one(Record::size_for(&[], None)).memory_bytes() * (registers - live);
-        self.ceiling_bytes
-            .is_some_and(|ceiling| table.usage().memory_bytes() >= ceiling + tombstones)
-    }
-
-    pub fn refuses(self, record: &Record, table: &Table) -> bool {
+    pub(super) fn refuses(self, record: &Record, table: &Table) -> bool {
         let grows =
             |held: Register| record.rank() > held.rank() && record.size_bytes() > held.size_bytes();
-        self.is_spent(table) && table.get(record.key()).is_none_or(grows)
+        self == Quota::Spent && table.get(record.key()).is_none_or(grows)
+    }
+
+    /// Only a whole transfer lets a member forget deleted keys, so a full one that copied nobody would stay full.
+    /// If its node holds more than it would when up to date, then in some shard a peer holds less.
+    pub(super) fn may_copy(self, peer: &Report, table: &Table, is_notary: bool) -> bool {
+        let (theirs, ours) = (peer.usage, table.usage());
+        self != Quota::Spent
+            || if is_notary {
+                theirs.registers <= ours.registers
+            } else {
+                theirs.bytes <= ours.bytes
+            }
     }
 }

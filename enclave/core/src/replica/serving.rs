@@ -1,6 +1,6 @@
 //! A member that is known to hold everything it has ever helped to complete.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::collector::Collector;
 use super::lives::Lives;
@@ -18,9 +18,9 @@ use crate::timing::is_due;
 use crate::unique::Unique;
 use crate::watch::feed::Feed;
 use crate::{
-    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Held, Lack, Limits, Log,
+    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Held, Lack, Limits, Log,
     MembershipNumber, Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Promised, Reading,
-    Record, Refusal, Report, Request, RoundId, ShardId, Tag,
+    Record, Refusal, Report, Request, RoundId, ShardId, Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -52,6 +52,9 @@ pub(super) struct Serving {
     recent_digests: VecDeque<Digest>,
     /// When a catch-up was last due.
     digest_at_catch_up: Option<Digest>,
+    /// Each peer's [contents] when a catch-up last turned to it, and whether that was done. A peer that has merely
+    /// fallen behind differs for as long as it does, and would send its outdated records each time.
+    copied: BTreeMap<NodeId, ((Fingerprint, u64), bool)>,
     /// How often this catch-up has left a slow peer.
     catch_up_departures: u32,
     /// The ballot of the last order of a move that has been carried out.
@@ -90,6 +93,7 @@ impl Serving {
             catch_ups: 0,
             recent_digests: VecDeque::new(),
             digest_at_catch_up: None,
+            copied: BTreeMap::new(),
             catch_up_departures: 0,
             obeyed: 0,
             copy: None,
@@ -396,7 +400,7 @@ impl Serving {
             self.recent_digests.push_front(self.table.digest());
         }
         if let Some(peer) = self.catch_up_with.take_if(|_| self.catch_up.is_none()) {
-            self.catch_up = Some(self.transfer_from(peer, context));
+            self.catch_up = Some(self.transfer_from(peer, peers, context));
         }
         // Shards start at different points of the interval, so that they do not all go at once.
         let stagger = Micros::from(context.me.shard) * 37_000 % CATCH_UP_INTERVAL;
@@ -410,35 +414,61 @@ impl Serving {
             let differing = self.differing(peers, context);
             (self.catch_ups, self.catch_up_departures) = (self.catch_ups + 1, 0);
             let turn = self.catch_ups.checked_rem(differing.len());
-            self.catch_up = turn.map(|turn| self.transfer_from(differing[turn], context));
+            self.catch_up = turn.map(|turn| self.transfer_from(differing[turn], peers, context));
         }
         if let Some(slow) = self.catch_up.as_ref().map(Transfer::puller) {
             let others = in_turn(self.differing(peers, context), Some(slow.peer));
             if let Some(peer) = slow.quicker(others, self.catch_up_departures, context) {
-                self.catch_up = Some(self.transfer_from(peer, context));
+                self.catch_up = Some(self.transfer_from(peer, peers, context));
                 self.catch_up_departures += 1;
             }
         }
-        let is_full = self.quota.is_spent(&self.table);
-        self.catch_up.take_if(|transfer| {
-            is_full || transfer.poll(&self.table, context) != Progress::Running
-        });
+        let Some(transfer) = &mut self.catch_up else { return };
+        let report = peers.iter().find(|it| it.0 == transfer.peer());
+        let fits =
+            report.is_none_or(|it| self.quota.may_copy(&it.1, &self.table, context.me.is_notary));
+        let progress = fits.then(|| transfer.poll(&self.table, context));
+        self.copied.entry(transfer.peer()).and_modify(|it| it.1 = progress == Some(Progress::Done));
+        self.catch_up.take_if(|_| progress != Some(Progress::Running));
     }
 
     /// The replicas that have other tags, or more values: one may have come back with the value of a bare tag.
     fn differing(&self, peers: &[(NodeId, Report)], context: &Context) -> Vec<NodeId> {
+        let takes_writes = |node| {
+            let standing = Standing::Serving { epoch: self.epoch, writable: true };
+            context.membership.is_replica(node)
+                && (node == context.me.node
+                    || peers.iter().any(|it| (it.0, it.1.standing) == (node, standing)))
+        };
+        // Such a quorum has every complete record.
+        let spares_read_only = context.membership.is_read_quorum(takes_writes);
         let differs = |(peer, report): &&(NodeId, Report)| {
             report.standing.serving_epoch() == Some(self.epoch)
                 && (!self.recent_digests.contains(&report.digest)
                     || report.lost < self.table.totals().bare.into())
                 && context.membership.is_replica(*peer)
+                && !(spares_read_only && report.standing.is_read_only())
+                && self.copied.get(peer) != Some(&(contents(report), true))
+                && self.quota.may_copy(report, &self.table, context.me.is_notary)
         };
         peers.iter().filter(differs).map(|&(peer, _)| peer).collect()
     }
 
-    fn transfer_from(&self, peer: NodeId, context: &Context) -> Transfer {
+    fn transfer_from(
+        &mut self,
+        peer: NodeId,
+        peers: &[(NodeId, Report)],
+        context: &Context,
+    ) -> Transfer {
+        self.copied.extend(
+            peers.iter().find(|it| it.0 == peer).map(|it| (peer, (contents(&it.1), false))),
+        );
         Transfer::new(Puller::new(peer, context.serving_in(self.epoch), 2))
     }
+}
+
+fn contents(report: &Report) -> (Fingerprint, u64) {
+    (report.fingerprint, report.lost)
 }
 
 /// Members take turns, so that one that is slow, or keeps timing out, holds up no other.

@@ -51,6 +51,10 @@ impl Witnesses {
         self.transfer.is_none()
     }
 
+    pub fn is_copying(&self, peer: NodeId) -> bool {
+        self.transfer.as_ref().is_some_and(|it| it.peer() == peer)
+    }
+
     /// Of the first pass, which is nearly all the work.
     pub fn percent(&self) -> u128 {
         let all = HashRange::ALL.width();
@@ -107,6 +111,12 @@ impl Witnesses {
         context: &Context,
     ) -> Option<NodeId> {
         let slow = self.transfer.as_ref()?.puller();
+        // It may have been chosen before the others had reported.
+        if self.avoids(slow.peer, peers)
+            && self.next(epoch, peers, None, context).is_some_and(|it| !self.avoids(it, peers))
+        {
+            return Some(slow.peer);
+        }
         slow.is_slow(self.departures, context).then_some(())?;
         // With too few in sight it must find that it lacks witnesses, and say so.
         let Some(next) = self.next(epoch, peers, Some(slow.peer), context) else {
@@ -155,7 +165,15 @@ impl Witnesses {
             let is_busy = |peer| context.out.owes_a_page(peer);
             serving.sort_by_key(|&it| (it == left, is_busy(it), self.found_slow.contains(it)));
         }
+        serving.sort_by_key(|&it| self.avoids(it, peers));
         let needed = membership.complete_read_quorum(|node| self.heard.contains(node), &serving);
         needed?.first().copied()
+    }
+
+    /// A member whose disk takes no writes falls ever further behind, and would send each outdated record whole.
+    /// It has its turn once others have failed a few times.
+    fn avoids(&self, peer: NodeId, peers: &[(NodeId, Report)]) -> bool {
+        self.failures < FAILURES_WITH_ONE_KIND
+            && peers.iter().any(|it| it.0 == peer && it.1.standing.is_read_only())
     }
 }

@@ -152,10 +152,8 @@ impl View {
         let members = || membership.members().iter().copied();
         let is_heard =
             |node| members().any(|peer| !is_lost(peer) && self.says_it_hears(peer, node));
-        members().any(|node| is_lost(node) && is_heard(node))
-            && membership.is_write_quorum(|node| {
-                !self.is_at_quota(node) && (!is_lost(node) || is_heard(node))
-            })
+        membership
+            .is_write_quorum(|node| !self.is_at_quota(node) && (!is_lost(node) || is_heard(node)))
     }
 
     pub fn takes_clients(&self, node: NodeId) -> bool {

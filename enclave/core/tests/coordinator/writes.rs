@@ -206,6 +206,26 @@ fn a_write_queries_replicas_that_have_been_quiet_or_have_refused_a_store() {
     assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
 }
 
+#[test]
+fn a_write_queries_replicas_that_have_lately_answered_only_reads() {
+    let mut rig = second_write();
+    let &(_, round, _) = &rig.asked[0];
+    rig.now += 1_000 * MILLISECOND;
+    (0..5).for_each(|node| {
+        rig.coordinator.on_reply(node, round, Ok((1, settled())), rig.now, &mut Vec::new())
+    });
+    rig.submit(write_of(1));
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_write_queries_a_replica_whose_disk_has_refused_any_other_write() {
+    let mut rig = second_write();
+    rig.coordinator.on_reply(4, 0, Err(Refusal::Backlogged), rig.now, &mut Vec::new());
+    rig.submit(write_of(1));
+    assert_eq!(rig.waiting(), [2, 3, 4]);
+}
+
 /// Replicas 0 and 4 are full. 4 has the slowest disk, so its store reply comes after the write ends.
 #[test]
 fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {

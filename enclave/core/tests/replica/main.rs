@@ -4,8 +4,10 @@
 mod copying;
 mod differences;
 mod distance;
+mod laggards;
 mod lost;
 mod narrow_links;
+mod quota;
 mod requests;
 mod turns;
 
@@ -135,6 +137,19 @@ impl Rig {
             self.receive(to, page);
         }
         self.poll(peers);
+    }
+
+    /// Lets a catch-up fall due and run to its end. Gives the peers that it asked.
+    fn catch_up(&mut self, peers: &mut [(NodeId, Rig)]) -> Vec<NodeId> {
+        self.now += 5_000_000;
+        self.poll(peers);
+        let mut asked = Vec::new();
+        while !self.asked.is_empty() || self.replica.wants_another_turn(&self.disk) {
+            asked.extend(self.asked.iter().map(|it| it.0));
+            self.exchange(peers);
+        }
+        asked.dedup();
+        asked
     }
 
     /// Polls, and returns the peer that was asked.

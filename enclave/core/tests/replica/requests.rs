@@ -56,7 +56,7 @@ fn the_secret_digest_goes_only_to_its_own_node_and_a_match_exposes_the_same_tag(
 #[test]
 fn at_the_quota_there_is_room_for_a_rewrite_that_is_no_larger() {
     let mut rig = Rig::serving(ME, &[record(1)]);
-    rig.replica.set_at_quota(true);
+    rig.replica.set_quota(pawl_core::Quota::Reached);
     for (growth, has_room) in [(0, true), (1, false)] {
         let size_bytes = record(1).size_bytes() as u32 + growth;
         let answer = rig
@@ -65,39 +65,6 @@ fn at_the_quota_there_is_room_for_a_rewrite_that_is_no_larger() {
             matches!(answer, Ok(Answer::Newest(Newest { no_room, .. })) if no_room != has_room)
         );
     }
-}
-
-#[test]
-fn at_the_quota_a_member_takes_the_writes_under_way_and_then_stops_growing() {
-    let large = |key: u16, counter| Record::new(&key.to_le_bytes(), tag(counter), Some(&[0; 4000]));
-    let mut rig = Rig::serving(ME, &[]);
-    let store = |rig: &mut Rig, record| {
-        rig.replica.set_at_quota(true);
-        rig.ask(
-            1,
-            Request::Store {
-                epoch: EPOCH,
-                record,
-                parent: Parent::None,
-                limits: Limits::default(),
-            },
-        )
-        .is_ok()
-    };
-    let taken = (0..1000).filter(|&key| store(&mut rig, large(key, 1))).count();
-    assert!((32..100).contains(&taken), "it took {taken}");
-    assert!(store(&mut rig, large(0, 2)), "a rewrite needs no room");
-
-    // Nor does it fetch what it has refused, until there is room.
-    let mut peers = [(1, Rig::serving(1, &Vec::from_iter((0..1000).map(|key| large(key, 1)))))];
-    let mut catch_up = |rig: &mut Rig| {
-        rig.now += 10_000_000;
-        (0..500).for_each(|_| rig.exchange(&mut peers));
-        rig.report().usage.registers
-    };
-    assert_eq!(catch_up(&mut rig), taken as u64);
-    rig.replica.set_at_quota(false);
-    assert_eq!(catch_up(&mut rig), 1000);
 }
 
 #[test]

@@ -42,6 +42,7 @@ pub struct Drive {
     /// The process is killed as it begins its next flush, and no later call has any effect.
     pub dies_at_flush: bool,
     pub is_dead: bool,
+    pub fails_next_flush: bool,
     pub calls: usize,
     pub has_failed_to_read: bool,
     pub flaw: Option<String>,
@@ -89,6 +90,7 @@ impl Drive {
             refuses_direct_writes: false,
             dies_at_flush: false,
             is_dead: false,
+            fails_next_flush: false,
             calls: 0,
             has_failed_to_read: false,
             flaw: None,
@@ -190,6 +192,8 @@ impl Drive {
             Some(fault.kind)
         } else if let (Call::Read, Some(left)) = (call, self.reads_left.get_mut(path)) {
             (std::mem::replace(left, left.saturating_sub(1)) == 0).then_some(ErrorKind::Other)
+        } else if call == Call::Flush && std::mem::take(&mut self.fails_next_flush) {
+            Some(ErrorKind::Other)
         } else if writes_log && self.refuses_direct_writes && self.cached.insert(path.to_owned()) {
             Some(ErrorKind::InvalidInput)
         } else {

@@ -82,6 +82,15 @@ fn so_do_starts_that_each_fail_to_read_other_files() {
 }
 
 #[test]
+fn a_full_disk_does_not_miss_the_frames_of_a_flush_that_failed() {
+    let mut node = Node::new(0, None);
+    node.fill();
+    node.fail_a_flush();
+    node.write_to_a_full_disk();
+    node.finish().unwrap();
+}
+
+#[test]
 fn a_file_system_that_refuses_direct_writes_is_written_through_the_cache() {
     let mut node = Node::new(0, None);
     node.drive.lock().refuses_direct_writes = true;

@@ -97,6 +97,16 @@ impl Node {
         self.settle();
     }
 
+    /// In a segment that has had another.
+    pub fn fail_a_flush(&mut self) {
+        for fails in [false, true] {
+            self.drive.lock().fails_next_flush = fails;
+            self.set(0, 0);
+            self.set(1, 0);
+            self.acknowledge();
+        }
+    }
+
     pub fn rotate_key(&mut self) {
         self.log.shared.folder.keys.set(KEYS[1], KEYS.into());
         self.settle();

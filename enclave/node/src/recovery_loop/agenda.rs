@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use pawl_core::{MEMORY, Micros, ShardId};
+use pawl_core::{INTERVAL, MEMORY, Micros, ShardId};
 
 /// After a pass, the loop leaves this many times as long to its other work. That has a limit, since the whole
 /// process may have been paused in the pass.
@@ -32,9 +32,11 @@ impl Agenda {
         !self.is_pass_owed
     }
 
-    /// The pass has gone as far as there was room for.
+    /// The pass has gone as far as there was room for. One that was cut short has cost little, but to
+    /// begin again at each page would poll every shard that awaits one.
     pub fn on_passed(&mut self, began: Micros, now: Micros) {
-        self.may_pass_at = now + (PAUSE_PER_PASS * (now - began)).min(MEMORY);
+        let least = if self.due.is_empty() { 0 } else { INTERVAL };
+        self.may_pass_at = now + (PAUSE_PER_PASS * (now - began)).clamp(least, MEMORY);
     }
 
     pub fn owed_pass_at(&self) -> Option<Micros> {

@@ -161,7 +161,7 @@ impl RecoveryLoop {
             self.exchange.await_next_flush();
         }
         while let Some(shard) = self.agenda.take_next() {
-            if node.shards.is_serving(shard) {
+            if node.shards.is_serving(shard) || !self.pacer.is_worth_a_poll(shard, began) {
                 continue;
             }
             self.pacer.poll(node, shard, &mut self.exchange.links);

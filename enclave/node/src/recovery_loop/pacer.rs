@@ -3,20 +3,26 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{Message, Micros, NodeId, Outbox, Pull, RoundId, ShardId, serving_peers};
+use pawl_core::{Message, Micros, NodeId, Outbox, Pull, Quota, RoundId, ShardId, serving_peers};
 
 use super::awaited::Awaited;
 use crate::peers::Links;
 use crate::state::{Node, OVERDUE, PAGE_TIME, PageWindow, Path};
 
-/// So many shards may await pages at once.
-pub(super) const MOST_TRANSFERS: usize = 8;
+/// So many shards may await full pages at once.
+const MOST_TRANSFERS: f32 = 8.0;
+/// A fingerprint, or all of a tiny shard, counts as so much of a page. Otherwise each would cost a round trip.
+const LEAST_WEIGHT: f32 = 1.0 / 16.0;
+/// How long a member waits before it leaves a slow peer.
+const LOOK_INTERVAL: Micros = pawl_core::TICK / 2;
 /// With these on their way, the witness makes one page while this node takes in another.
 const NEAR_PAGES_ON_A_LINK: usize = 4;
 /// The witness would drop what did not fit its link's queue.
 const MOST_PAGES_ON_A_LINK: usize = 48;
 /// Live writes queue behind whatever recovery has put in the log.
 const MAX_BACKLOG_BYTES: u64 = 16 << 20;
+/// If writes wait for the recovery itself, one of the log's largest batches fills while another is flushed.
+const AWAITED_BACKLOG_BYTES: u64 = 2 * pawl_disk::LARGEST_BATCH_BYTES;
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -28,8 +34,10 @@ pub(super) struct Pacer {
     is_turned_away: bool,
     /// The witnesses whose windows may have gained room in this turn.
     eased: Vec<NodeId>,
-    /// Each with its witness.
-    asked_at: HashMap<ShardId, (Micros, NodeId)>,
+    /// The last pull of each shard that awaits a page.
+    asked: HashMap<ShardId, Asked>,
+    /// When each shard that awaits a page, however late, is next worth a poll.
+    look_at: HashMap<ShardId, Micros>,
     /// Serving members that were polled while too many pages were in flight. One may be catching up,
     /// which should not wait for the next round. Ahead of them is any member that waits for a window.
     deferred: VecDeque<ShardId>,
@@ -40,10 +48,19 @@ pub(super) struct Pacer {
     pub unfinished: usize,
 }
 
+struct Asked {
+    at: Micros,
+    witness: NodeId,
+    /// How much of a full page its answer can be.
+    weight: f32,
+}
+
 struct CountingOutbox<'a> {
     node: &'a Node,
     links: &'a mut Links,
     pacer: &'a mut Pacer,
+    /// Of a page of this shard's records.
+    weight: f32,
 }
 
 impl Pacer {
@@ -60,7 +77,8 @@ impl Pacer {
         shard: ShardId,
         round: RoundId,
     ) {
-        self.asked_at.remove(&shard);
+        self.asked.remove(&shard);
+        self.look_at.remove(&shard);
         with_window(node, links, from, |window, path| window.on_page(round, path, links.now));
         let rounds = self.awaited.on_page(from, round);
         self.forget(node, rounds);
@@ -68,6 +86,9 @@ impl Pacer {
 
     pub fn note_lost_pages(&mut self, node: &Node, links: &mut Links) {
         let rounds = self.awaited.give_up(|witness| links.await_reply_from(witness));
+        if !rounds.is_empty() {
+            self.look_at.clear();
+        }
         self.forget(node, rounds);
     }
 
@@ -88,15 +109,28 @@ impl Pacer {
         self.queued_for.is_some()
     }
 
+    /// A member that awaits a page can do nothing but leave a slow peer. To poll hundreds at each pass would take
+    /// the cores that those pages need.
+    pub fn is_worth_a_poll(&mut self, shard: ShardId, now: Micros) -> bool {
+        let Some(at) = self.look_at.get_mut(&shard) else { return true };
+        let is_due = now >= *at;
+        if is_due {
+            *at = now + LOOK_INTERVAL;
+        }
+        is_due
+    }
+
     pub fn has_just_asked(&self, shard: ShardId, now: Micros) -> bool {
-        self.asked_at.get(&shard).is_some_and(|&(asked_at, _)| asked_at == now)
+        self.asked.get(&shard).is_some_and(|it| it.at == now)
     }
 
     pub fn is_full(&mut self, node: &Node, links: &Links) -> bool {
-        self.asked_at.retain(|_, (asked_at, _)| links.now < *asked_at + OVERDUE);
-        let is_busy = |&(_, witness): &(_, NodeId)| path_to(node, links, witness).is_too_busy();
-        self.asked_at.len() >= MOST_TRANSFERS
-            || self.asked_at.values().any(is_busy)
+        self.asked.retain(|_, it| links.now < it.at + OVERDUE);
+        let is_awaited = node.recovery_plan.read().is_awaited;
+        let is_busy = |it: &Asked| path_to(node, links, it.witness).is_too_busy();
+        self.asked.values().map(|it| it.weight).sum::<f32>() >= MOST_TRANSFERS
+            || (!is_awaited && self.asked.values().any(is_busy))
+            || (is_short_of_memory(node) && (self.is_scanning() || !self.asked.is_empty()))
             || self.awaits_room(node, links)
     }
 
@@ -109,6 +143,9 @@ impl Pacer {
         let (shards, now) = (&node.shards, links.now);
         let is_disk_behind = match shards.log.0.get() {
             _ if !shards.is_on_disk(shard) => false,
+            Some(log) if node.recovery_plan.read().is_awaited => {
+                log.backlog_bytes() > AWAITED_BACKLOG_BYTES
+            }
             Some(log) => log.backlog_bytes() > MAX_BACKLOG_BYTES,
             // It has nothing to do yet.
             None => return,
@@ -121,9 +158,12 @@ impl Pacer {
         if !shards.is_serving(shard) {
             serving_peers(&peers).1.into_iter().for_each(|peer| links.dial(peer));
         }
+        let most_bytes = peers.iter().map(|it| it.1.usage.bytes).max().unwrap_or(u64::MAX);
+        let weight =
+            (most_bytes as f32 / layout.settings.page_bytes as f32).clamp(LEAST_WEIGHT, 1.0);
         let (must_wait, out) = (
             is_held || is_full || is_disk_behind || !node.leasing.gate().is_leased,
-            &mut CountingOutbox { node, links, pacer: self },
+            &mut CountingOutbox { node, links, pacer: self, weight },
         );
         let wants_more = shards.with(shard, |replica| {
             // Under the lock, so that no other loop's older look at the clock can come after this one.
@@ -139,7 +179,7 @@ impl Pacer {
         {
             self.deferred.push_back(shard);
         }
-        if wants_more != Some(true) || must_wait {
+        if wants_more != Some(true) || (must_wait && !is_short_of_memory(node)) {
             return;
         }
         if !shards.is_serving(shard) {
@@ -155,7 +195,11 @@ impl Pacer {
 
     pub fn scan_on(&mut self, node: &Node, links: &mut Links) {
         if let Some(shard) = self.scanning.pop_front() {
+            // It need not wait for the other scans.
+            let mut others = std::mem::take(&mut self.scanning);
             self.poll(node, shard, links);
+            others.append(&mut self.scanning);
+            self.scanning = others;
         }
     }
 
@@ -197,18 +241,19 @@ impl Outbox for CountingOutbox<'_> {
             return self.links.send(to, message);
         };
         let is_for_records = matches!(pull, Pull::Ranges(_));
-        self.pacer.asked_at.insert(shard, (self.links.now, to));
+        let weight = if is_for_records { self.weight } else { LEAST_WEIGHT };
+        self.pacer.look_at.entry(shard).or_insert(self.links.now + LOOK_INTERVAL);
+        self.pacer.asked.insert(shard, Asked { at: self.links.now, witness: to, weight });
         self.links.send(to, message);
         if let Some(link) = self.links.await_reply_from(to) {
             self.pacer.awaited.on_pull(to, round, link);
             self.node.pages_coming.lock().insert(round, to);
             if is_for_records {
-                self.node
-                    .page_windows
-                    .lock()
-                    .entry(to)
-                    .or_default()
-                    .on_pull(round, self.node.now());
+                self.node.page_windows.lock().entry(to).or_default().on_pull(
+                    round,
+                    weight,
+                    self.node.now(),
+                );
             }
         }
     }
@@ -222,7 +267,7 @@ impl Outbox for CountingOutbox<'_> {
     }
 
     fn take_turn_for_page(&mut self, peer: NodeId) -> bool {
-        let CountingOutbox { node, links, pacer } = self;
+        let CountingOutbox { node, links, pacer, .. } = self;
         if pacer.queued_for != Some(peer) {
             pacer.leave_queue(node);
         }
@@ -235,7 +280,7 @@ impl Outbox for CountingOutbox<'_> {
     }
 
     fn has_room_for_page(&self, peer: NodeId) -> bool {
-        let CountingOutbox { node, links, pacer } = self;
+        let CountingOutbox { node, links, pacer, .. } = self;
         let most = (self.distance_to(peer) / PAGE_TIME) as usize + NEAR_PAGES_ON_A_LINK;
         links.is_connected(peer)
             && pacer.awaited.count(peer) < most.min(MOST_PAGES_ON_A_LINK)
@@ -246,6 +291,11 @@ impl Outbox for CountingOutbox<'_> {
     fn distance_to(&self, peer: NodeId) -> Micros {
         self.node.reach.distance_to(peer)
     }
+}
+
+/// A catch-up takes memory, and only the scan that follows frees any. So a full node's shards go one after another.
+fn is_short_of_memory(node: &Node) -> bool {
+    node.shards.memory.quota() == Quota::Spent && node.recovery_plan.read().recoveries.is_empty()
 }
 
 fn path_to(node: &Node, links: &Links, peer: NodeId) -> Path {

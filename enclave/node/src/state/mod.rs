@@ -2,6 +2,7 @@
 
 mod leasing;
 mod mailbox;
+mod memory;
 mod meter;
 mod page_window;
 mod peer_restarts;

@@ -29,8 +29,8 @@ pub(crate) struct PageWindow {
     asked_at: Micros,
     /// The end of the pause.
     opens_at: Micros,
-    /// Each with when it was asked for.
-    awaited: Vec<(RoundId, Micros)>,
+    /// Each with when it was asked for, and how much of a full page it can be.
+    awaited: Vec<(RoundId, Micros, f32)>,
     /// The loops that have found no room, in the order in which they will get it.
     waiting: VecDeque<usize>,
 }
@@ -46,8 +46,9 @@ pub(crate) struct Path {
 }
 
 impl Path {
+    /// The load that an urgent recovery would give way to may be the retries of the clients that wait for it.
     pub fn is_too_busy(self) -> bool {
-        (if self.is_urgent { self.condition.shed_percent() } else { self.condition.pressure }) > 0
+        !self.is_urgent && self.condition.pressure > 0
     }
 
     /// The longest standing queue at which the window still grows.
@@ -57,17 +58,17 @@ impl Path {
 }
 
 impl PageWindow {
-    pub fn on_pull(&mut self, round: RoundId, now: Micros) {
+    pub fn on_pull(&mut self, round: RoundId, weight: f32, now: Micros) {
         if now > std::mem::replace(&mut self.asked_at, now) + HEALING {
             (self.extra, self.began_at) = (0.0, now);
         }
-        self.awaited.push((round, now));
+        self.awaited.push((round, now, weight));
     }
 
     /// In each round trip, quick pages add one to a window that is in use, or several if it is urgent.
     /// Late ones take up to half of it.
     pub fn on_page(&mut self, round: RoundId, path: Path, now: Micros) {
-        let Some(&(_, asked_at)) = self.awaited.iter().find(|it| it.0 == round) else { return };
+        let Some(&(_, asked_at, _)) = self.awaited.iter().find(|it| it.0 == round) else { return };
         let took = now.saturating_sub(asked_at);
         let (quickest, came_at) = self.quickest;
         if quickest == 0 || took < quickest || now > came_at + MEMORY {
@@ -134,7 +135,8 @@ impl PageWindow {
 
     fn room(&self, path: Path, now: Micros) -> usize {
         let counted = self.awaited.iter().filter(|it| now < it.1 + self.distance(path) + OVERDUE);
-        if now < self.opens_at { 0 } else { self.size(path).saturating_sub(counted.count()) }
+        let pages = counted.map(|it| it.2).sum::<f32>() as usize;
+        if now < self.opens_at { 0 } else { self.size(path).saturating_sub(pages) }
     }
 }
 
@@ -149,7 +151,7 @@ mod tests {
         while now < 1_000_000 {
             while window.has_room_for(0, path, now) {
                 (asked, sent_at) = (asked + 1, sent_at.max(now) + gap);
-                window.on_pull(asked, now);
+                window.on_pull(asked, 1.0, now);
                 coming.push_back((asked, sent_at + path.distance + PAGE_TIME));
                 longest = longest.max(sent_at - now);
             }
@@ -177,7 +179,7 @@ mod tests {
         assert_eq!(copy(19_000, Path::default()).0, 13);
         let (mut window, path, mut now) = (PageWindow::default(), Path::default(), 0);
         while now == 0 || !window.has_room_for(0, path, now) {
-            window.on_pull(1, now + OVERDUE);
+            window.on_pull(1, 1.0, now + OVERDUE);
             now += 2 * OVERDUE;
             window.on_page(1, path, now);
             window.forget(1);
@@ -198,15 +200,32 @@ mod tests {
     }
 
     #[test]
+    fn nor_does_it_give_way_to_a_peer_that_sheds_load() {
+        let condition = Condition { pressure: Condition::FULL + 50, ..Condition::default() };
+        assert!(condition.shed_percent() > 0);
+        assert!(copy(500, Path { condition, is_urgent: true, distance: 0 }).0 > 1_900);
+    }
+
+    #[test]
     fn a_busy_peer_is_asked_for_one_page_at_a_time() {
         let condition = Condition { pressure: 1, ..Condition::default() };
         assert_eq!(copy(500, Path { condition, ..Path::default() }).1, 500);
     }
 
     #[test]
+    fn the_pages_of_small_shards_share_the_room_of_one() {
+        let mut window = PageWindow::default();
+        let asked = (0..100).take_while(|&round| {
+            window.on_pull(round, 0.125, 0);
+            window.has_room_for(0, Path::default(), 0)
+        });
+        assert_eq!(asked.count(), 7);
+    }
+
+    #[test]
     fn loops_take_turns_and_an_overdue_page_holds_up_nobody() {
         let (mut window, path) = (PageWindow::default(), Path::default());
-        window.on_pull(1, 0);
+        window.on_pull(1, 1.0, 0);
         assert!(!window.take_turn(2, path, 0) && !window.take_turn(1, path, 0));
         assert_eq!(window.admitted(path, OVERDUE - 1).count(), 0);
         assert_eq!(Vec::from_iter(window.admitted(path, OVERDUE)), [2]);

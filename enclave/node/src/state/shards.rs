@@ -15,6 +15,7 @@ use pawl_trust::Enclave;
 use pawl_wire::Alarm;
 
 use super::give_way;
+use super::memory::Memory;
 use super::shard_set::ShardSet;
 use crate::layout::Layout;
 
@@ -28,6 +29,7 @@ pub(crate) struct Shards {
     node: NodeId,
     enclave: Arc<dyn Enclave>,
     pub log: LateLog,
+    pub memory: Memory,
     pub load_watch: OnceLock<Arc<LoadWatch>>,
 }
 
@@ -51,6 +53,8 @@ struct Slot {
     listeners: AtomicU64,
     /// The listeners are to be told.
     has_news: AtomicBool,
+    /// Its share of [`Shards::memory`], which changes only under the lock.
+    memory_bytes: AtomicU64,
     /// Peeks and coordinators' reads, since the last beat.
     reads: AtomicU64,
     /// The stores that it has been sent while it was not serving.
@@ -92,6 +96,7 @@ impl Shards {
             node,
             enclave,
             log: LateLog::default(),
+            memory: Memory::new(),
             load_watch: OnceLock::new(),
         }
     }
@@ -113,6 +118,8 @@ impl Shards {
                 slot.awaited_serial.store(layout.serial(), Relaxed);
             }
             slot.publish(replica.as_deref());
+            self.memory
+                .count(&slot.memory_bytes, replica.as_deref().map_or(0, Replica::memory_bytes));
             self.active.set(shard, true);
         }
         dropped
@@ -205,20 +212,13 @@ impl Shards {
             .for_each(|shard| self.active.set(shard, true));
     }
 
-    /// Tells a member whether its node is at its quota, and gives its report. If it is at rest by the other
-    /// members' reports, the shard is no longer active.
-    pub fn review(
-        &self,
-        shard: ShardId,
-        at_quota: bool,
-        peers: &[(NodeId, Report)],
-    ) -> Option<Report> {
+    /// Gives a member's report. If it is at rest by the other members' reports, the shard is no longer active.
+    pub fn review(&self, shard: ShardId, peers: &[(NodeId, Report)]) -> Option<Report> {
         let mut held = self.slot(shard)?.replica.lock();
         let Some(replica) = held.as_mut() else {
             self.active.set(shard, false);
             return None;
         };
-        replica.set_at_quota(at_quota);
         let report = replica.report(&self.log);
         self.active.set(shard, !replica.is_at_rest(&report, peers));
         Some(report)
@@ -272,7 +272,7 @@ impl Shards {
         let slot = self.slot(shard)?;
         let mut held = slot.replica.lock();
         let replica = held.as_mut()?;
-        let result = action(replica);
+        let result = self.within_quota(slot, replica, action);
         self.active.set(shard, true);
         let named_at = if replica.is_serving() { replica.named_at() } else { Position::MAX };
         slot.named_at.store(named_at, Relaxed);
@@ -314,7 +314,9 @@ impl Shards {
         }
         let replica = replica.as_mut()?;
         let refusal = replica.refuse_revoked(from, &message, is_revoked);
-        let response = refusal.or_else(|| replica.receive(from, message, &self.log));
+        let response = refusal.or_else(|| {
+            self.within_quota(slot, replica, |it| it.receive(from, message, &self.log))
+        });
         if response.is_none() && replica.take_news() {
             slot.has_news.store(true, Relaxed);
         }
@@ -351,6 +353,18 @@ impl Shards {
         self.count_read(shard, slot);
         let Some(replica) = &*slot.replica.lock() else { return };
         replica.peek_in_place(key, wants_value, reply);
+    }
+
+    fn within_quota<T>(
+        &self,
+        slot: &Slot,
+        replica: &mut Replica,
+        action: impl FnOnce(&mut Replica) -> T,
+    ) -> T {
+        replica.set_quota(self.memory.quota());
+        let result = action(replica);
+        self.memory.count(&slot.memory_bytes, replica.memory_bytes());
+        result
     }
 
     fn count_read(&self, shard: ShardId, slot: &Slot) {

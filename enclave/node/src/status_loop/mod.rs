@@ -63,8 +63,6 @@ pub(crate) struct StatusLoop {
     wrong_passwords: Throttle,
     ignored_frames: Throttle,
     quota_bytes: u64,
-    /// As the members have been told.
-    is_at_quota: bool,
     /// Whether the log was backlogged at the last review, which shows in every replica's report.
     was_backlogged: bool,
     /// It has obeyed an order to exit. However long that takes, no command may count on it again.
@@ -99,7 +97,6 @@ impl StatusLoop {
             wrong_passwords: Throttle::default(),
             ignored_frames: Throttle::default(),
             quota_bytes,
-            is_at_quota: false,
             was_backlogged: false,
             is_dismissed: false,
             beat_at: 0,
@@ -293,7 +290,10 @@ impl StatusLoop {
                 self.node.free_later(left);
             }
         }
-        self.review();
+        // A command repeats its orders many times a second. Once they have made work, the urgent ticks review it.
+        if !self.is_urgent() || self.exchange.links.now >= self.may_review_at {
+            self.review();
+        }
     }
 
     /// Its own reports show any later command that counts on this node. Its peers' spare one that was left out.
@@ -468,7 +468,7 @@ impl StatusLoop {
         for shard in node.shards.active() {
             let mut peers = node.view.read().reports(shard, settings);
             peers.retain(|&(peer, _)| peer != node.id);
-            let Some(report) = node.shards.review(shard, self.is_at_quota, &peers) else {
+            let Some(report) = node.shards.review(shard, &peers) else {
                 left.push(shard);
                 continue;
             };
@@ -496,13 +496,7 @@ impl StatusLoop {
             reports.push(report);
         }
         let status = self.status(reports);
-        let at_quota = status.alarms.contains(&Alarm::AtMemoryQuota(node.id));
         node.view.write().publish(status, &left, settings, self.exchange.links.now);
-        if std::mem::replace(&mut self.is_at_quota, at_quota) != at_quota {
-            for shard in node.shards.held() {
-                node.shards.with(shard, |replica| replica.set_at_quota(at_quota));
-            }
-        }
         node.shards.log.review_foreign(|| node.view.read().is_all_in_memory(settings));
 
         let recovery_plan = self.recovery_plan(working);
@@ -527,9 +521,15 @@ impl StatusLoop {
             cases.iter().any(|case| case.need != Need::Other && (case.is_notary || can_flush));
         // Members that have yet to answer this node for the first time may be serving.
         let has_met_peers = self.heartbeat.unreached().eq(self.heartbeat.absent());
+        // A member that is fenced, or that seeks admission, holds up its shard's clients too.
+        let is_awaited = |case: &Case| {
+            case.need == Need::Awaited
+                || (case.need == Need::Other && self.state(case.shard) != ShardState::Serving)
+        };
+        let is_awaited = has_met_peers && cases.iter().any(is_awaited);
         RecoveryPlan {
             recoveries: self.recovery_order.recovery_plan(&cases, self.exchange.links.now),
-            is_awaited: has_met_peers && cases.iter().any(|case| case.need == Need::Awaited),
+            is_awaited,
             moves: if must_wait { Vec::new() } else { [&self.copying[..], &filling].concat() },
         }
     }

@@ -262,7 +262,11 @@ impl Script {
 
     /// Tells a member that serves that its node has reached its memory quota.
     pub fn fill_memory(&mut self, node: NodeId) {
-        self.node(node).replicas.iter_mut().flatten().for_each(|it| it.set_at_quota(true));
+        self.node(node)
+            .replicas
+            .iter_mut()
+            .flatten()
+            .for_each(|it| it.set_quota(pawl_core::Quota::Reached));
     }
 
     pub fn is_serving(&self, node: NodeId) -> bool {

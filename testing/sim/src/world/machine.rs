@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Check, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Report, Settings,
+    Action, Check, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Quota, Report, Settings,
     Unchecked,
 };
 
@@ -269,7 +269,11 @@ impl World {
                     self.coverage.hit(Mark::CheckpointBehind);
                 }
                 for replica in machine.node.replicas.iter_mut().flatten() {
-                    replica.set_at_quota(now < machine.full_until);
+                    replica.set_quota(if now < machine.full_until {
+                        Quota::Reached
+                    } else {
+                        Quota::Free
+                    });
                 }
                 for shard in self.shards() {
                     if self.known_to(id).membership(shard).contains(id) {

@@ -1,4 +1,4 @@
-"""A shard takes over 10 s to write again, because the replicas that it waits for have slow disks.
+"""A shard must write again within 10 s, though the replicas that it waits for have slow disks.
 
 Three replicas of five restart with empty disks, and must each copy 40 MB. A flush of those disks takes a second.
 In the control the disks are not slowed.
@@ -6,14 +6,14 @@ In the control the disks are not slowed.
 
 import time
 
-from rig import CONTROL, main, say, until
+from rig import CONTROL, main, option, say, until
 
 SLOW = [2, 3, 4]
 
 
 def scenario(rig):
-    rig.form()
-    rig.load(10_000, 4000)
+    rig.form(shards=option("shards", 64))
+    rig.load(option("count", 10_000), 4000)
     rig.kill(*SLOW)
     rig.restore(None, *SLOW)
     # Nothing is copied until the disks have been slowed.
@@ -24,7 +24,14 @@ def scenario(rig):
         rig.spoil_flushes(node, "delay_enter=1s")
     rig.wake(0, 1)
     began = time.monotonic()
-    has_healed = until(lambda: rig.ask(0, "PAWL.SET", "new", 1, "value") == "OK", 10)
+    waiting = [f"new{index}" for index in range(200)]
+
+    def write_all():
+        replies = rig.client(0, timeout=10).many([("PAWL.SET", key, 1, "value") for key in waiting])
+        waiting[:] = [key for key, reply in zip(waiting, replies, strict=True) if reply != "OK"]
+        return not waiting
+
+    has_healed = until(write_all, 30) and time.monotonic() - began < 10
     say("it writes" if has_healed else "it still takes no write", f"after {time.monotonic() - began:.1f} s")
     assert rig.ask(0, "GET", "key0", seconds=5).startswith("1:0:"), "the survivors do not read"
     return not has_healed

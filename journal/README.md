@@ -136,6 +136,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A power cut on full disks brought deleted keys back](bug-full-disk-revives-keys.md).
 - [One failed flush at a start put forgotten keys back](bug-renewed-segment-revives-keys.md).
 - [A segment that one start could not read spoilt the disk for the next](bug-unread-segment-revives-keys.md).
+- [A commit gave up unread files before the disk named its epoch](bug-commit-before-epoch.md).
 - [After a failed flush, a full disk took a sound segment for damaged](bug-failed-flush-wedges-full-disk.md).
 - [A recovery gave up the unread files that a second salvage needed](bug-recovery-drops-unread-files.md).
 - [A node was ready before its disk had the data](bug-ready-before-its-disk.md).

@@ -189,7 +189,7 @@ impl Task {
         if let Some(segment) = census.segments.iter().find(|it| it.needs_renewal()) {
             return shared.with_reserve(|| shared.renew(segment)).map(|()| Duration::ZERO);
         }
-        if shared.write_commit()? {
+        if shared.write_commit(|| self.wait_for_flush())? {
             return Ok(Duration::ZERO);
         }
         let (is_full, elapsed) = (shared.health.is_full(), self.last_part.began.elapsed());

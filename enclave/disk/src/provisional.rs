@@ -59,8 +59,8 @@ impl Shared {
         false
     }
 
-    /// Says whether any shard was waiting for one.
-    pub fn write_commit(&self) -> io::Result<bool> {
+    /// Says whether it has written one. `flush_log` says whether all that has been appended is on the disk.
+    pub fn write_commit(&self, flush_log: impl FnOnce() -> bool) -> io::Result<bool> {
         let catalog = self.catalog.lock();
         let Some(run) = catalog.partial_run.as_ref().filter(|it| !it.complete.is_empty()) else {
             return Ok(false);
@@ -72,6 +72,10 @@ impl Shared {
         let stamps = Vec::from_iter(run.complete.iter().map(|(&of, &it)| (of, Entry::Stamp(it))));
         let (number, has_losses) = (run.number, catalog.closed.iter().any(|it| it.is_lost));
         drop(catalog);
+        // Its stamps are replayed before the log's, so the last of those must be there.
+        if !flush_log() {
+            return Ok(false);
+        }
         self.with_reserve(|| {
             self.write_whole(None, number, Some(commit.into()), Pace::hurried(), |it| {
                 it.add(&stamps)

@@ -127,16 +127,17 @@ impl Recovering {
             self.stage = Stage::Flushing;
         }
         // The static bound counts on a serving replica's disk to hold what its memory does, unless it is behind.
-        if !(matches!(self.stage, Stage::Flushing)
-            && self.rebuild.is_flushed(context.log)
-            && context.log.commit(context.me.shard, self.rebuild.logged.stamp, true))
-        {
+        if !(matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log)) {
+            return None;
+        }
+        // First, since a salvage believes no horizon of a disk that names no epoch.
+        self.rebuild.logged.serve_in(self.epoch, context.me.shard, context.log);
+        if !context.log.commit(context.me.shard, self.rebuild.logged.stamp, true) {
             return None;
         }
         let mut table = self.rebuild.take_proven();
         // An earlier incarnation may have confirmed any record that is not settled yet.
         table.expose_unsettled();
-        self.rebuild.logged.serve_in(self.epoch, context.me.shard, context.log);
         let mut serving = Serving::new(self.epoch, table, self.rebuild.logged, self.lives.take());
         serving.promises.limits = self.rebuild.limits;
         serving.promises.promise_up_to_limits();

@@ -119,3 +119,10 @@ fn a_replica_catches_up_from_each_peer_that_differs_in_turn() {
     rig.now += 5_000_000;
     assert_ne!(rig.refuse_next_pull(&peers), first);
 }
+
+#[test]
+fn a_recovery_names_its_epoch_before_it_commits() {
+    let mut rig = Rig::recovering(ME, &[]);
+    rig.catch_up(&mut [1, 2].map(|node| (node, Rig::serving(node, &[record(1)]))));
+    assert_eq!(rig.disk.committed_epoch.get(), EPOCH);
+}

@@ -36,6 +36,7 @@ struct Rig {
 #[derive(Default)]
 struct Disk {
     appended: Cell<Position>,
+    committed_epoch: Cell<Epoch>,
     is_backlogged: bool,
     may_lack_records: bool,
     is_behind: bool,
@@ -45,6 +46,11 @@ impl Log for Disk {
     fn append(&self, _: ShardId, entry: Entry) -> Position {
         self.appended.update(|position| position + u64::from(!matches!(entry, Entry::Stamp(_))));
         self.appended.get()
+    }
+
+    fn commit(&self, _: ShardId, stamp: pawl_core::DiskStamp, _: bool) -> bool {
+        self.committed_epoch.set(stamp.epoch);
+        true
     }
 
     fn durable(&self) -> Position {

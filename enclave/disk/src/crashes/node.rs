@@ -189,6 +189,8 @@ impl Node {
     fn recover(&mut self, peers: &[State; SHARDS], recovered: usize) {
         for (shard, peer) in peers.iter().enumerate() {
             let first = self.drive.lock().histories[shard].states.len();
+            let loaded = self.shards();
+            let is_partial = self.drive.lock().histories[shard].judge(&loaded[shard]).is_err();
             for key in 0..REGISTERS[shard] {
                 let counter = peer.records.get(&key).filter(|_| shard > 1 || key % 7 > 0);
                 if self.memory.shards.lock()[shard].records.get(&key) != counter {
@@ -196,11 +198,10 @@ impl Node {
                     self.append(shard, Entry::Replace(Key::new(&[key]), record));
                 }
             }
-            if self.log.unloaded_segments() > 0 {
+            if is_partial {
                 let history = &mut self.drive.lock().histories[shard];
                 history.partial.extend(first..history.states.len());
             }
-            self.append(shard, Entry::Stamp(DiskStamp::default()));
         }
         // Long enough for a writer that does not wait for the checkpointer.
         _ = self.log.flush(Duration::from_millis(20));
@@ -211,6 +212,8 @@ impl Node {
     fn commit(&mut self, shards: Range<usize>) {
         self.until(|node| node.step_unless(node.log.durable() >= node.appended));
         for shard in shards {
+            // As the one that names the epoch.
+            self.append(shard, Entry::Stamp(DiskStamp::default()));
             let stamp = self.memory.shards.lock()[shard].stamp;
             self.until(|node| node.step_unless(node.log.commit(shard as ShardId, stamp, true)));
         }

@@ -102,7 +102,9 @@ impl Folder {
         }
         let segments = catalog.closed.clone();
         summary.unflushed = segments.iter().filter(|it| !it.is_flushed).count() as u64;
-        let log = DiskLog::start(self, catalog, next_number + 1, on_flush)?;
+        // One number is left for commits, which an empty folder never needs.
+        let log =
+            DiskLog::start(self, catalog, next_number + Number::from(next_number > 0), on_flush)?;
         let (shared, superseded) = (Arc::clone(&log.shared), Superseded::by(&segments));
         let (summary, urgency) = (summary.into(), Box::new(|_| 0));
         let (first_number, (failed, finished)) = (next_number, Default::default());

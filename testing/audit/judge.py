@@ -11,7 +11,7 @@ MARKS = {
     "halted": "every reply must be CLUSTERDOWN",
     "no-writes": "no plain write may be acknowledged",
     "reads": "every read must be answered, unless a write to its register was caught in flight",
-    "serves": "every request must be answered, except a plain write through a proxy and what follows it on its key",
+    "serves": "every request must be answered, except a change whose outcome a plain SET hid",
     "may-halt": "CLUSTERDOWN is allowed, as it is nowhere else",
     "healed": "faults have stopped, so each shard, node and proxy must read and write within 10 s",
 }
@@ -126,7 +126,6 @@ class Verdict:
                 inside = [op for op in inside if op.writes and not op.version]
                 wrong = [op for op in inside if op.outcome == "ok"]
             case "serves":
-                inside = list(without_failed_proxy_writes(inside))
                 wrong = [op for op in inside if not op.answered and not self._raced_a_plain_write(op)]
             case "reads":
                 inside = [op for op in inside if op.command in SINGLE_READS and not op.pipelined]
@@ -204,16 +203,3 @@ def is_rival(op):
 
 def way_in(op):
     return "node" if isinstance(op.node, int) else (op.node or "cluster mode").rstrip("0123456789")
-
-
-def without_failed_proxy_writes(ops):
-    """Leaves out plain writes that are not sent to a node. If one failed, then so must what follows it in its pipeline
-    on its key, or a client that repeats the write would have had its commands run out of order."""
-    failed = set()
-    for op in ops:
-        place = (op.client, op.start, op.key)
-        if way_in(op) != "node" and op.writes and not op.version:
-            if not op.answered:
-                failed.add(place)
-        elif place not in failed:
-            yield op

@@ -129,18 +129,17 @@ class Checker(unittest.TestCase):
             with self.subTest(kind):
                 self.assertTrue(violations(ops, Mark(kind, 0, 9)))
 
-    def test_a_failed_write_through_a_proxy_excuses_only_what_follows_it_on_its_key(self):
+    def test_only_a_plain_set_excuses_an_uncertain_change(self):
         def serves(*ops, node="proxy0"):
             return not violations([A, *(op._replace(node=node) for op in ops)], Mark("serves", 0, 9))
 
-        failed, refused = write(2, 3, "b", "TRYAGAIN"), read(2, 3, None, outcome="TRYAGAIN")
-        self.assertTrue(serves(*pipeline(failed, refused)))
-        self.assertFalse(serves(*pipeline(failed, refused), node=0))
-        self.assertFalse(serves(*pipeline(refused, failed)))
-        self.assertFalse(serves(*pipeline(write(2, 3, "b"), refused)))
-        self.assertFalse(serves(*pipeline(failed, refused._replace(key="other"))))
-        self.assertFalse(serves(*pipeline(failed, refused._replace(start=4, end=5))))
-        self.assertFalse(serves(failed, refused))
+        hidden, rival = write(2, 3, None, "UNCERTAIN"), write(2, 3, "b")
+        self.assertTrue(serves(hidden, rival))
+        self.assertTrue(serves(hidden, rival, write(2, 3, None), node=0))
+        self.assertFalse(serves(hidden, rival, node=0))
+        self.assertFalse(serves(hidden, write(2, 3, None)))
+        for node, outcome in itertools.product(["proxy0", None], ["TRYAGAIN", "UNCERTAIN"]):
+            self.assertFalse(serves(write(2, 3, "c", outcome), rival, node=node))
 
     def test_agrees_with_trying_every_order(self):
         draw, verdicts = random.Random(0), []

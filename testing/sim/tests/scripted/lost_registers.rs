@@ -31,6 +31,7 @@ fn a_write_is_told_lost_only_once_every_replica_has_been_heard() {
 #[test]
 fn a_write_ranks_above_a_bare_tag_and_mends_the_register() {
     let (mut shard, _) = lose(0);
+    shard.turn_clocks_back();
     assert!(matches!(shard.write(0, "newer", &EVERYONE), Outcome::Written { .. }));
     assert_eq!(shard.read(&[A, D]), value("newer"));
 }

@@ -17,7 +17,7 @@ fn without_faults_every_change_is_answered() {
     for (key, write) in [("swapped", swap as fn(_) -> _), ("rotated", rotate)] {
         let calls = contend(&cluster, key, write, |wait| wait(2_000));
         assert!(!calls.iter().any(|it| matches!(it.reply, Reply::Uncertain | Reply::Refused)));
-        assert_eq!(is_linearizable(&calls), Some(true));
+        assert_linearizable(&calls);
     }
 }
 
@@ -34,7 +34,17 @@ fn no_change_is_lost_or_doubled_when_the_replicas_that_promised_it_restart() {
         wait(500);
     });
     assert!(calls.iter().filter(|it| matches!(it.reply, Reply::Counted { .. })).count() > 1_000);
-    assert_eq!(is_linearizable(&calls), Some(true));
+    assert_linearizable(&calls);
+}
+
+fn assert_linearizable(calls: &[Call]) {
+    let verdict = is_linearizable(calls);
+    if verdict != Some(true) {
+        let path = format!("{}/calls-{}", env!("CARGO_TARGET_TMPDIR"), std::process::id());
+        let lines = String::from_iter(calls.iter().map(|call| format!("{call:?}\n")));
+        std::fs::write(&path, lines).unwrap();
+        panic!("the verdict is {verdict:?}, and the history is in {path}");
+    }
 }
 
 /// The options of a `SET` of this value, and what it means.

@@ -23,8 +23,10 @@ fn a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back() {
     let mut direct = Direct::connect(&cluster, 0);
     eventually("a peek", || direct.can_peek(4));
 
+    // Once the node has noticed the cut, it hangs up on a new client's greeting.
+    let mut writer = connect(&cluster, 0);
     cluster.network().isolate(End::Node(0));
-    assert_eq!(ask(&mut connect(&cluster, 0), "SET key refused"), "TRYAGAIN");
+    assert_eq!(ask(&mut writer, "SET key refused"), "TRYAGAIN");
     await_cut_off(&cluster, 0);
     assert!(!direct.can_peek(4));
     let mut client = cluster.client(0).unwrap();

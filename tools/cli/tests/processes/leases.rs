@@ -73,11 +73,10 @@ fn a_node_that_is_cut_off_loses_its_lease_and_keeps_its_memory() {
     cluster.network().isolate(End::Node(3));
     await_lease(&cluster, 3, "lapsed");
     cluster.network().heal();
+    // It closes new connections until its heartbeat, too, has heard the peers again. So long it is not ready.
+    within(HEALING, "readiness", || (http_get(&cluster, 3, "/readyz") == "ready\n").then_some(()));
     await_lease(&cluster, 3, "held");
-    // It closes new connections until its heartbeat, too, has heard the peers again.
-    within(HEALING, "a write", || {
-        (ask(&mut connect(&cluster, 3), "SET key value") == "OK").then_some(())
-    });
+    heals(&mut connect(&cluster, 3), "SET key value", "OK");
     assert!(!cluster.log(3).contains("start afresh"));
 }
 

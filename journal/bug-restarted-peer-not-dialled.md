@@ -15,4 +15,7 @@
 ## What is still open
 
 In eight runs of 300 restarts, 48 to 80 ms apart, seven writes of 138,000 still ended `UNCERTAIN`, all in one run. We have not traced those. A write's store counts only until that member restarts, and its retries slow to one in 100 ms,
-so we think that it can chase the restarts until it is given up. [`fast_restarts_fail_a_write`](../testing/bugs/fast_restarts_fail_a_write.py) is expected to show it now and then.
+so we think that it can chase the restarts until it is given up. [`fast_restarts_fail_a_write`](../testing/bugs/fast_restarts_fail_a_write.py) is expected to show it.
+
+With 90 ms between the writer's node and its peers, 275 of 800 writes failed, against none of 25,765 without. So the script has that delay.
+It fits the chase, and also a second cause: `--can-stop` may say yes before the write loop has finished its handshake with the node that came back. We have not told the two apart.

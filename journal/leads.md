@@ -55,7 +55,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - A proxy that can reach only nodes that are notaries alone serves nothing, since it never dials them.
 - Scans in a pipeline take 2.8 s each to fail at a silent cluster, so a `SET` behind four waited 11 s for its refusal.
 - A revoked password's stranded write did not come back in a resume that was given the old disk, nor in a salvage from true disks. It [does in a salvage with that disk](bug-removed-users-write-lands.md#what-is-still-open).
-- On too few cores, the audit's `mistaken-salvage` kills the first salvage after it has opened some shards, and then [reports wrong answers](check-of-0.4.1.md).
 - A deleted segment is truncated in steps, so a copy of a running node's folder can have a file that is cut short. The manual allows only snapshots.
 
 ## Rare bugs
@@ -66,7 +65,6 @@ These are open, like [the known issues](../docs/known-issues.md), but need a rar
 - **A move's step that was saved and never sent can halt its shard,** if every node in sight then restarts, and a colleague abandons the move while some shard is halted. [A salvage mends it](dates-of-restores.md#a-step-that-was-never-sent).
 - **A link that loses only large packets keeps a shard frozen if the shard has no member to spare,** until [the link is mended](bug-black-hole-freezes-a-stop.md). A salvage fails over such a link.
 - **In a clone-safe cluster, a member that was away for a move [counts as restarted](bug-paused-member-forgets-at-move.md#what-is-still-open)** if a `stop` or a `reset` is cut short before it is back. Three more restarts then halt the shard.
-- **Restarts that follow one another within a tenth of a second can [leave a write `UNCERTAIN`](bug-restarted-peer-not-dialled.md#what-is-still-open),** though `--can-stop` allowed each.
 - **A server that is stopping [loses the replies](bug-sigterm-loses-replies.md#what-is-still-open) of a client whose socket is full,** if that reads nothing for 0.4 s.
 - **Clients that read promptly can be [dropped](bug-prompt-client-dropped.md#what-is-still-open)** if over 32 MB of replies wait at one worker behind full sockets.
 - **The redis crate's asynchronous cluster client [sends a whole pipeline again](bug-go-pipeline-sent-again.md#what-is-still-open)** if one command is refused, unless it has `retries(0)`.

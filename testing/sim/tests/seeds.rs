@@ -18,7 +18,7 @@ fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
 fn writes_that_are_held_up_anywhere_replace_nothing_later() {
     let coverage = pawl_sim::sweep(6850..7150, 2);
     assert!(coverage.count(pawl_sim::Mark::Uncertain) > 300, "\n{coverage}");
-    assert!(coverage.count(pawl_sim::Mark::Undecided) < 5, "\n{coverage}");
+    assert_eq!(coverage.count(pawl_sim::Mark::Undecided), 0);
 }
 
 /// See journal/harness-findings.md.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Epoch, Tag};
 
-/// The low bits of every change's writer. It is a stored format, by which a salvage tells changes from blind writes.
+/// The low bits of every change's writer. It is a stored format, by which changes are told from blind writes.
 const CHANGE: u32 = u32::from_le_bytes(*b"chng");
 
 /// The part of a tag that orders the records of one epoch and version.

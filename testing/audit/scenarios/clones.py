@@ -81,7 +81,7 @@ def cloned_in_handover(trial, host):
 def cloned_newcomer(trial, host):
     """The newcomer is shut in with a replica, and its clone finishes the move, so neither of the two hears of the clone.
 
-    The operator's `resume` then gives them the last manifest, by which they are a read quorum.
+    A refused `init` then gives them the last manifest, by which they are a read quorum.
     """
     old = [newcomer := host.add(like=4), 2]
     interrupt(trial, host, ["retire", "--yes", "--node=4"], "preparing", SHARDS)
@@ -91,7 +91,7 @@ def cloned_newcomer(trial, host):
     host.replace([newcomer])
     trial.retire([4])
     host.mend_links([*old, "operator"], [*old, "operator"])
-    host.operate("resume", "--wait=1")
+    host.operate("init")
     ask_old_side(trial, host, old)
     turn_off_old_copies(trial, host)
 

@@ -10,10 +10,11 @@ import time
 from rig import CONTROL, main, say
 
 
-def salvage(rig, *flags):
+def salvage(rig, *if_asked):
     rig.start(*rig.nodes)
     time.sleep(1.5)
-    rig.must("salvage", "--yes", "--accept-loss", *flags)
+    if rig.tell("salvage", "--yes", "--accept-loss"):
+        rig.must("salvage", "--yes", "--accept-loss", *if_asked)
     assert rig.await_ready(*rig.nodes)
 
 

@@ -371,7 +371,11 @@ pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String
             let mend =
                 format!("whose disk hangs while it is read: {}", words::list("node", hung.clone()));
             let remedy = match (survey.is_complete(), hung.is_empty()) {
-                (_, true) => format!("{start}, and run {again}."),
+                (true, true) => format!(
+                    "Every node answers, but some have an earlier manifest. If they are being restored, let that \
+                     finish. Otherwise run `{resume}`, and then {again}."
+                ),
+                (false, true) => format!("{start}, and run {again}."),
                 (true, false) => format!("Mend each node {mend}. Then run {again}."),
                 (false, false) => {
                     format!("{start}, or mend each node {mend}. Then run {again}.")

@@ -86,6 +86,7 @@ fn a_salvage_keeps_a_value_that_only_a_full_disk_has() {
     restart_empty_and_write_another(&cluster);
     cluster.restore(4, &Disk::Old(with_key)).unwrap();
     start_with_full_disk(&cluster, 4);
+    assert_says(&fails(&cluster, "salvage --yes"), "use --redo");
     succeeds(&cluster, "salvage --yes --redo");
     heals(&mut connect(&cluster, 0), "GET key", "value");
     heals(&mut connect(&cluster, 0), "GET {key}:other", "value");

@@ -76,4 +76,5 @@ These are open, like [the known issues](../docs/known-issues.md), but need a rar
 - **The simulator's judge of watches restarts its 2 s at each command,** so only a scripted run covers lateness across commands.
 - **A plain write may end `UNCERTAIN`** if it is held up for over 30 s, or races a node whose clock is that fast.
 - **A transfer begins again when its peer's horizon moves,** about every 30 s under deletes. It keeps what it has copied, but a link too slow to compare a shard in that time might never finish.
+- **A disk matches no stamp if the operator rebuilt its shards while a file was unread, and that file [is later mended](provisional-runs.md).** A salvage shows it as `MAY BE INCOMPLETE` until its node has recovered once more.
 - **`stop`, `status` and `salvage` call an erasure that was cut short a reset.** `pawl history` keeps the prefixes that were given on the command line.

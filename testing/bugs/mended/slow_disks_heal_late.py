@@ -12,7 +12,8 @@ SLOW = [2, 3, 4]
 
 
 def scenario(rig):
-    rig.form(shards=option("shards", 64))
+    # A clone-safe shard would wait for `readmit` after three restarts.
+    rig.form(shards=option("shards", 64), flags=["--trust-single-copies"])
     rig.load(option("count", 10_000), 4000)
     rig.kill(*SLOW)
     rig.restore(None, *SLOW)

@@ -32,10 +32,22 @@ and `a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced` in
 ## What is still open
 
 The news must still pass one queue, and a client hears it only when it next asks. The simulated queues have no bound, and TCP sends again what has waited in them.
-Reads were still refused in the fifth second after a flood of 16 times the load with 1,000 clients, of 12 times with 5,000, and of 8 times with 40,000. `nor_does_one_of_twenty_times` is expected to fail.
+`nor_does_one_of_twenty_times` is expected to fail. These are single runs of `pawl-sim crowd steady`, with a longer `--tail`.
+
+| Clients | Flood | The last failure after it |
+|---|---|---|
+| 1,000 | 20 times, for 1 s | In the sixth second |
+| 5,000 | 12 times, for 2 s | In the sixth second |
+| 40,000 | 8 times, for 2 s | 18% of the reads still failed in the fourteenth |
+
+So only the quietest crowd breaks the promise of 10 s. It is not [the jam of resent stores](bug-burst-jams-links.md), since this network counts packets and not bytes.
+Each of its clients asks once in 2.7 s, so its advice has lapsed, and it sends its next request unwarned. In the flood's first second the busiest node was given 28,000 packets for a link of 6,000, and it got more than it could send for six seconds more. Then the unwarned requests took 4,000 to 5,000 a second, which left little for the queue of about 9 s.
 
 | Tried, and not kept | What happened |
 |---|---|
 | A client holds its peeks for a node that has owed one for 5 ms, and sends them together, as in Nagle's rule | With the other rules, 1,000 clients then bore 16 times the load. It bounds a queue by the number of connections, so 5,000 collapsed as before |
 | A hedge is shed like a request | Alone it changed nothing, and with the other rules little |
 | A cut that is made before the echo stands, like any other | It mended the flood as well, but noisy machines refused up to 9,000 reads |
+| With 40,000 clients: no hedge until some node has answered a later request | The first second had a quarter fewer packets. 13% of the reads failed in the twelfth second after the flood, where 49% had |
+| The same, and no hedge to replicas that shed | 23% |
+| With 40,000 clients: advice lasts 5.4 s | The queues drained sooner, but 17% were still shed then |

@@ -23,7 +23,8 @@
 
 After a part the time keeps running, so the error comes when it is due. After an error the reads have their whole time again. A client that opens a new connection for each command makes progress too, but gets no error between parts.
 
-**A wrong guess.** The window first grew by one for each read that took under a quarter of the deadline. It overshot by a factor of two, and the polls behind the reads lapsed.
+**Two wrong guesses.** A part was first given whenever a read had lately ended. A seeded run showed that this hid a stuck read in a short list, so there must also have been a backlog.
+The window first grew by one for each read that took under a quarter of the deadline. It overshot by a factor of two, and the polls behind the reads lapsed.
 
 **The cost.** A watched register takes 8 bytes more.
 

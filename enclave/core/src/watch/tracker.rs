@@ -51,6 +51,8 @@ pub(super) struct Tracker {
     /// The registers in doubt, and when each one's cursor was last known to be current.
     doubts: BTreeMap<RegisterId, Micros>,
     window: Window,
+    /// When it last held a read back.
+    pub full_at: Option<Micros>,
     moment: Moment,
     /// The rounds to come. Each shard that has registers has one here, or due.
     timetable: BTreeSet<(Micros, ShardId)>,
@@ -141,6 +143,7 @@ impl Tracker {
             released,
             doubts: BTreeMap::new(),
             window: Window::default(),
+            full_at: None,
             moment,
             timetable,
             sweep_at,
@@ -430,6 +433,9 @@ impl Tracker {
             let under_way = self.running.len() + 1;
             let ticket = self.running.insert(Running::Read { register: id, began, under_way });
             into.push((ticket as Ticket, shard, Operation::Read { key: Key::new(&register.key) }));
+        }
+        if !state.queue.is_empty() {
+            self.full_at = Some(now);
         }
     }
 

@@ -367,7 +367,8 @@ impl Watches {
         }
         // Its reads are many, and not stuck. Thrown away, they would only be made again.
         let is_slow = now < wait.progress_at + deadline / 2 && now < round.0 + deadline;
-        if is_slow && had_time && self.answer_in_part(id) {
+        let are_many = Some(wait.began) <= self.tracker.full_at;
+        if is_slow && are_many && had_time && self.answer_in_part(id) {
             return;
         }
         let had_part = matches!(self.last_answer(id), LastAnswer::Part(_));

@@ -419,6 +419,20 @@ fn a_register_that_keeps_changing_does_not_hide_one_that_cannot_be_read() {
 }
 
 #[test]
+fn nor_is_a_short_list_answered_in_part_because_one_read_is_stuck() {
+    let shard = &mut holding_old();
+    let mut site = Site { watches: Watches::new(1), now: 10 * MEMORY, reads: 0 };
+    site.add(&[(0, KEY, None), (0, b"other", None)], None);
+    let (ticket, follow) = site.begin(shard);
+    site.watches.on_outcome(ticket, shard.finish(follow, &ALL), site.now);
+    let [(ticket, ..), _stuck] = site.operations().try_into().unwrap();
+    assert_eq!(site.next_round(shard, &ALL), None);
+    site.now += DEADLINE - MEMORY;
+    site.watches.on_outcome(ticket, Outcome::Read(None), site.now);
+    assert_eq!(site.run(shard, &ALL), Some(Err(Failure::NoQuorum)));
+}
+
+#[test]
 fn a_rewrite_wakes_nobody_and_a_reset_to_a_lower_version_does() {
     let shard = &mut holding_old();
     let (mut site, watcher) = Site::watching(shard);

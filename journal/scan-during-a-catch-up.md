@@ -10,3 +10,6 @@ The script now waits until the links are at rest, and its scan, links and verdic
 
 **The other case is open.** A catch-up that fills narrow links gets a scan refused, and we have not traced which request gives up. Add `--missed=20000` to the script to see it.
 With [the page window](page-window.md), the node answered in both of two runs, but the proxy still refused.
+
+The refusals mostly come after 1.8 s. A scan's first listing has that long for each page, and each waits in its link behind a page of up to seven other listings, while the catch-up takes the rest of the link.
+A build whose first listing went on while its members answered anything held in one run, where the same build without that had failed in one. It was not kept, since a page that comes again would then count as progress.

@@ -31,6 +31,9 @@ These are counts for one plain `SET` through the library, on five replicas, from
 A reservation must be below a complete limit, as a promise must. So the first such write after 1.8 quiet seconds in a shard takes two more round trips. In the simulated crowd at a fifth of its load, 118 of 377 writes took four round trips, 136 took five, and the rest up to ten.
 A `DEL` now costs what a conditional write does. A write that changes nothing usually stores a record, since a replica keeps only the highest of the reservations that it has forgotten.
 
+We also sent `pawl dev` 6,000 plain `SET`s a second, with `pawl bench --instances 8 --rate 6000 --merchants 100000 --duration 4` and a workload of only those. The nodes and the load shared four cores of a busy machine, so the times are rough.
+In three alternate runs no write failed. The median was 3.9 to 6.7 ms before and 11.0 to 13.9 ms after, and p99 was 13 to 28 ms before and 28 to 50 ms after.
+
 ## Wrong guesses
 
 - A register's next round used to begin after 25 ms. It then outbid an offer that was still on its way, so a distant client could never write a hot key. It now waits up to 0.4 s for a change's offer.
@@ -40,6 +43,17 @@ A `DEL` now costs what a conditional write does. A write that changes nothing us
 
 A node's clock still seeds its proposals, so a fast one puts its shards' counters ahead. That was always so for conditional writes, and is now so for `DEL` and relayed `SET`s. A test that one wild `DEL` does not spread was therefore dropped.
 Neither the rule above nor a tombstone's age reads a counter as a time. `an_acceptance_that_was_held_up_replaces_no_later_write` and `tombstones_go_though_a_wrong_clock_has_put_every_counter_ahead` run with a node that is 35 years fast. The next epoch begins afresh.
+
+One use of the clock remains, and nothing is promised of it. A stock client's `SET` that its own node has called `UNCERTAIN` reserves nothing, so only the clock ranks a later one above it. While a shard's counters are ahead, as after any restart, either may win.
+
+## How it is checked
+
+The simulator's oracle checks each delete's count. It also lets a write that the library gave up take effect only before every write that began later and was acknowledged.
+Seeds 6,000 to 7,999 hold calls, offers, queries and stores for up to 5.4 s. The 300 of them in CI convict builds with no offers, no reservations, no inquiries, no record for a write that changes nothing, or blind deletes (`testing/mutations/run offers:`).
+
+At first 1,000 seeds failed to convict the build with no reservations. We had held one message at a time, and the client's inquiry buried it. The host now often holds the clients' calls as well. A replica that drops its forgotten reservations is still caught only by a scripted run.
+
+Four scripted runs of tombstones went on passing but no longer tested their rules, because a delete now raises a limit and takes a promise. Only their mutations showed that.
 
 ## What is left
 

@@ -295,7 +295,7 @@ impl World {
             let caller = Caller { client, connection, id, shard, membership };
             if let Some(delay) = self.delay_on(caller, to) {
                 let is_a_write = matches!(ask, Ask::Run(Operation::Write(_)));
-                let delay = delay + if is_a_write { self.hold_write_at(to) } else { 0 };
+                let delay = delay + if is_a_write { self.hold_call_to(to) } else { 0 };
                 self.agenda.add(delay, Event::At(to, Stimulus::Call(life, caller, ask)));
             }
         }

@@ -2,7 +2,7 @@
 
 use pawl_core::{DEADLINE, Micros, NodeId};
 
-use super::World;
+use super::{SECOND, World};
 
 impl World {
     /// How much longer something that a write sends to or from `node` takes. That is usually nothing.
@@ -17,6 +17,15 @@ impl World {
             let paused_until = &mut self.machine(node).paused_until;
             *paused_until = (now + time).max(*paused_until);
         }
+        if self.dice.chance(0.5) {
+            self.calls_held_until = (now + time + SECOND).min(self.plan.calm_at);
+        }
         time
+    }
+
+    /// The same for a client's call. While one write is held, others may be too, or its client would soon have
+    /// another node settle it.
+    pub fn hold_call_to(&mut self, node: NodeId) -> Micros {
+        self.calls_held_until.saturating_sub(self.agenda.now()).max(self.hold_write_at(node))
     }
 }

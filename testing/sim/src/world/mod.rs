@@ -93,6 +93,7 @@ struct World {
     lifts: Lifts,
     watching: Watching,
     coverage: Coverage,
+    calls_held_until: Micros,
     is_calm: bool,
     is_traced: bool,
 }
@@ -135,6 +136,7 @@ impl World {
             watching: Watching::default(),
             agenda: Agenda::default(),
             coverage: Coverage::default(),
+            calls_held_until: 0,
             is_calm: false,
             is_traced,
             plan,

@@ -21,6 +21,7 @@ impl World {
         let sender = (from, self.machine(from).node.leasing.process);
         let has_a_write = out.iter().any(|(_, message)| is_of_a_write(message));
         let hold = if has_a_write { self.hold_write_at(from) } else { 0 };
+        let share = if hold > 0 { self.dice.pick(&[0.8, 1.0, 1.0]) } else { 0.0 };
         for (to, message) in out {
             self.observe(from, to, &message);
             if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)]
@@ -39,8 +40,11 @@ impl World {
                     Event::At(to, Stimulus::Message(sender, manifest, message.clone())),
                 );
             }
-            let held_for =
-                if is_of_a_write(&message) && hold > 0 && self.dice.chance(0.8) { hold } else { 0 };
+            let held_for = if is_of_a_write(&message) && hold > 0 && self.dice.chance(share) {
+                hold
+            } else {
+                0
+            };
             if let Some(delay) = self.delay() {
                 let stimulus = Stimulus::Message(sender, manifest, message);
                 self.agenda.add(held_for + delay, Event::At(to, stimulus));

@@ -195,6 +195,10 @@ impl Plan {
         (self.keys, self.direct_clients, self.versioned) = (self.keys.min(2), 3, 0.0);
         self.calm_at = self.calm_at.max(12 * SECOND);
         (self.request_gap, self.fault_gap) = (SECOND, self.fault_gap.max(2 * SECOND));
+        if dice.chance(0.5) {
+            (self.faults, self.ambush, self.loss) = (vec![Fault::ClockJump], 0.0, 0.0);
+            (self.calm_at, self.lateness) = (24 * SECOND, 0.0);
+        }
         self.faults.extend(vec![Fault::ClockJump; self.faults.len()]);
     }
 

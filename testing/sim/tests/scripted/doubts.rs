@@ -22,9 +22,12 @@ fn a_plain_write_comes_just_before_a_blind_one_that_no_member_has_noted() {
 fn a_plain_write_does_not_come_just_before_a_horizon() {
     let mut shard = Script::serving(5, 4);
     shard.delete(0, &ALL);
+    // Soon after a delete, the write would query again as a change, and have no attempt under way.
+    forget(&mut shard);
     let slow = shard.begin_write(0, "slow", &ALL);
     leave_a_high_tombstone(&mut shard, &ALL);
-    collect_among(&mut shard, &ALL);
+    // The older tombstone goes first.
+    (0..2).for_each(|_| collect_among(&mut shard, &ALL));
     let is_acknowledged = shard.finish(slow, &ALL).is_success();
     assert_eq!(shard.read(&ALL), value(if is_acknowledged { "slow" } else { "nil" }));
 }

@@ -4,7 +4,7 @@ use pawl_core::{Command, Failure, NodeId, Offer, Outcome, Relayed, Test, Write};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::changes::{NO, UNCERTAIN, YES, forget, put_if, run, set, swap};
+use crate::changes::{NO, UNCERTAIN, YES, forget, put_if, run, set, swap, with_a_limit};
 use crate::{WRITTEN, value};
 
 const ALL_BUT_E: [NodeId; 4] = [A, B, C, D];
@@ -148,7 +148,7 @@ fn a_delete_counts_what_it_removes_whichever_write_it_races() {
         assert_eq!(counted, Outcome::Written { existed: shard.read(&ALL) == value("nil") });
     }
 
-    let mut shard = Script::serving(5, 4);
+    let mut shard = with_a_limit();
     let jobs = [(); 2].map(|()| shard.begin_change(delete.clone(), &ALL));
     assert_eq!(
         jobs.map(|job| shard.finish(job, &ALL)),

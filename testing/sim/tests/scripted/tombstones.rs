@@ -109,7 +109,12 @@ fn equal_digests_do_not_hide_a_key_that_has_come_and_gone() {
 fn assert_late_write_is_kept(meanwhile: impl Fn(&mut Script), stores: &[NodeId]) {
     let mut shard = Script::serving(5, 4);
     let late = shard.begin_change(Operation::write(OTHER, 0, Some(b"late")), &ALL);
-    leave_a_high_tombstone(&mut shard, &ALL);
+    // A gives the deletes no promise, so that only its horizon can stop the late write there.
+    for time in [0, 1000] {
+        let delete = shard.at_time(time).begin_change(Write::new(b"gone", 0, None), &[B, C, D, E]);
+        let nodes = if time == 0 { &ALL[1..] } else { &ALL };
+        assert!(shard.finish(delete, nodes).is_success());
+    }
     shard.collect(A, &[B]);
     assert_eq!(registers(&shard, A), 1);
     meanwhile(&mut shard);
@@ -155,7 +160,7 @@ fn notaries_forget_too_but_give_no_promise() {
 
 #[test]
 fn an_unsettled_tombstone_is_not_forgotten() {
-    let mut shard = Script::serving(5, 4);
+    let mut shard = crate::changes::with_a_limit();
     let delete = shard.begin_change(Operation::write(KEY, 0, None), &ALL);
     shard.deliver_for(delete, Store, &[A]);
     shard.lose_messages();
@@ -230,6 +235,20 @@ fn tombstones_go_though_a_wrong_clock_has_put_every_counter_ahead() {
         assert_eq!(shard.delete(0, &ALL), WRITTEN);
         shard.collect(A, &[B]);
         assert_eq!(registers(&shard, A), 0);
+    }
+}
+
+/// A delete's own promise was below a limit, but a new epoch begins with none.
+#[test]
+fn no_horizon_is_raised_until_a_limit_above_it_is_complete() {
+    for (down, left) in [(&[E][..], 0), (&[D, E], 1)] {
+        let mut shard = Script::serving(5, 4);
+        shard.delete(0, &ALL);
+        shard.operate(pawl_core::Goal::Stop, &ALL);
+        shard.operate(pawl_core::Goal::Resume, &ALL);
+        down.iter().for_each(|&node| shard.restart(node, shard.disk(node)));
+        shard.collect(A, &[B]);
+        assert_eq!(registers(&shard, A), left);
     }
 }
 

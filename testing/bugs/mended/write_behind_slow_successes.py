@@ -11,7 +11,7 @@ from rig import CONTROL, Client, ip, main, say, until
 
 
 def scenario(rig):
-    rig.form(by_default=True)
+    rig.form()
     rig.remote_proxy(5, 6379)
     clients = {"node": rig.client(0), "proxy": Client(socket.create_connection((ip(5), 6379), 10))}
     for name, client in clients.items():

@@ -63,7 +63,8 @@ fn a_stop_by_release_0_2_is_guarded_against_writes_that_cancel() {
 fn a_salvage_does_not_take_a_true_disk_for_a_copy_of_a_forged_one() {
     let (mut shard, victims) = watched(|report| report.digest);
     let whole = report(&shard, E).usage;
-    shard.restart(E, shard.disk(E));
+    // A stamp would tell it from the others too.
+    shard.restart(E, crate::without_stamps(shard.disk(E)));
     [A, B, C, D].into_iter().for_each(|node| restart_without(&mut shard, node, &victims));
 
     // Either end of the cut would do if the digests were believed, and the later is left out first.

@@ -145,7 +145,8 @@ fn a_bare_tag_that_an_abandoned_salvage_lifted_is_lowered() {
     shard.write(3, "three", &EVERYONE);
     crate::reset_to_version_1(&mut shard);
     // It forgets the reset, which would otherwise keep the tag from being lifted at all.
-    shard.ledger.catch_up(&[], false);
+    shard.ledger = Default::default();
+    shard.ledger.catch_up(&shard.reports(&EVERYONE), false);
     let mut disks = shard.disks();
 
     shard.roll_back(&EVERYONE, &history.lost);

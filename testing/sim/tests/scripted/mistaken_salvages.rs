@@ -245,8 +245,10 @@ fn a_lifted_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
 
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A, B, C], &before);
+    let mut redone = shard.clone();
     mend(&mut shard);
-    assert_eq!(shard.read(&[A, E]), value("three"));
+    crate::redo_salvage(&mut redone);
+    assert_eq!([shard.read(&[A, E]), redone.read(&[A, E])], [value("three"), value("three")]);
 }
 
 #[test]

@@ -158,6 +158,19 @@ fn a_salvage_asks_before_it_prefers_a_notarys_memory_of_a_mistake_to_every_disk(
     assert_eq!(shard.read(&members), value("old"));
 }
 
+#[test]
+fn a_damaged_disk_revives_no_key_that_was_deleted_in_the_latest_epoch() {
+    let mut shard = Script::serving(5, 4);
+    let damaged = without_stamps(shard.disk(E));
+    assert_eq!(shard.delete(0, &ALL), WRITTEN);
+    collect_among(&mut shard, &ALL);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.restart(E, damaged);
+    assert_eq!(shard.objections(SalvageChoices::default(), &ALL), []);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("nil"));
+}
+
 fn erase(shard: &mut Script) {
     let mut erasure = Procedure::erase(shard.membership(), 0, Prefixes::from_iter([KEY]));
     assert_eq!(shard.carry_on(&mut erasure, &ALL), Step::Done);

@@ -35,4 +35,5 @@ A bug script that ends otherwise than expected keeps its logs, histories and led
 - **`a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back`** had two causes. [One was the node's](hostile-reading-trust.md). The test also connected after the cut, and so raced the node's notice of it. With a pause of 2 s there, it got `disconnected` in place of `TRYAGAIN`. It now connects first.
 - **`fast_restarts_fail_a_write`** rested on a rare race, and [now forces it](bug-restarted-peer-not-dialled.md#what-is-still-open).
 - **The audit on busy cores** holds nodes to deadlines that are compiled in. We changed none of its limits, so it needs its four cores for each trial.
-  On three cores that also ran a large import, `mistaken-salvage:racks` missed its 10 s, and a halted shard's proxy said `TRYAGAIN`. That was at the end of a pipeline that took 1.06 s, which fits the refusal of writes that have waited a second.
+  On three cores of a busy machine, `mistaken-salvage:racks` gave no wrong answer, but failed in three runs of three. Twice it missed its 10 s. Each time, a halted shard was refused with `TRYAGAIN`.
+  In the first run that came at the end of a proxy's pipeline of 1.06 s, which fits the refusal of writes that have waited a second. That is not mended.

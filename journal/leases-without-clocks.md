@@ -35,4 +35,4 @@ We ran `pawl chaos rack-event --size full` before and after, alternately and thr
 | The whole run, s | 83, 87, 114 | 104, 104, 111 |
 | Reads that met an unfinished write in the outage | 249, 3,579, 6,246 | 3,085, 5,746, 9,014 |
 
-Where voters are on several sites, a read now waits for the nearest majority. We did not measure that, nor a cluster of 100 nodes, whose gap is 10 ms.
+[The latencies](cost-of-the-fixes.md) were timed on nine nodes. Where voters are on several sites, a read now waits for the nearest majority. We did not measure that, nor a cluster of 100 nodes, whose gap is 10 ms.

@@ -1,0 +1,15 @@
+# What the fixes since 0.4.1 cost
+
+We timed release 0.4.1 and `1e5217f1` alternately, three times each, on 32 otherwise idle cores of a shared AMD EPYC host. The later build has [offers](offers.md), [checks of leases](leases-without-clocks.md) and disk format 6.
+Each run was `pawl bench` at 63,000 requests a second for 6 s, over TLS, on a new cluster from `testing/benchmarks/clusters.py`. Stock clients had 2,000 connections, and the library had four instances. Every answer was checked, and no request failed.
+
+Times are microseconds. Each cell has the range of the three runs before, and then after.
+
+| | Read p50 | Read p99 | Write p50 | Write p99 | Nodes' CPU for a request |
+|---|---|---|---|---|---|
+| Five nodes, stock | 338-366, 340-358 | 908-1,089, 843-952 | 2,181-2,333, 2,213-2,297 | 3,959-4,767, 4,091-21,375 | 101-107, 103-104 |
+| Five nodes, library | 308-339, 311-338 | 560-596, 567-600 | 2,231-2,299, 2,435-2,493 | 3,527-3,555, 3,985-4,059 | 74-76, 76 |
+| Nine nodes with leases, stock | 355-373, 1,548-1,596 | 1,088-1,108, 3,133-3,379 | 2,315-2,451, 4,831-4,931 | 4,331-4,855, 9,359-13,479 | 152-157, 160-165 |
+| Nine nodes with leases, library | 448-458, 1,543-1,648 | 804-815, 2,541-2,717 | 2,485-2,513, 4,851-5,187 | 3,955-4,275, 8,783-9,599 | 111-112, 126-131 |
+
+With leases, a read takes three or four times as long, and a write twice as long. Without them, only the library's writes are slower, by about a tenth. We did not trace the one write p99 of 21 ms.

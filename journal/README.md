@@ -5,7 +5,6 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 
 ## The protocol
 
-- [Unfinished fixes](unfinished-fixes.md): patches that wait for their checks, and the newest bugs.
 - [etcd under rollback](etcd-rollback.md): an ordinary store does serve the retired key.
 - [Quorum sizes](quorum-sizes.md): a write quorum of four against one of three.
 - [The confirm round](confirm-round.md): we built crash vectors too, and why they were dropped.

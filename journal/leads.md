@@ -78,3 +78,13 @@ These are open, like [the known issues](../docs/known-issues.md), but need a rar
 - **A transfer begins again when its peer's horizon moves,** about every 30 s under deletes. It keeps what it has copied, but a link too slow to compare a shard in that time might never finish.
 - **A disk matches no stamp if the operator rebuilt its shards while a file was unread, and that file [is later mended](provisional-runs.md).** A salvage shows it as `MAY BE INCOMPLETE` until its node has recovered once more.
 - **`stop`, `status` and `salvage` call an erasure that was cut short a reset.** `pawl history` keeps the prefixes that were given on the command line.
+
+## From the testing of offers, leases and the list of epochs
+
+- A `SET NX` that the proxy had given up came back in `salvage --redo`, although `DELIFEQ` had since said 0. It was stored at one node, which the first salvage did without. This showed in both of two runs. Most likely the write that changed nothing stored no record in the new epoch.
+- A watcher that abandons a partial reply can get `TRYAGAIN` for its connection's next, unrelated watch.
+- Four right disks that differ from a mistaken salvage only by a forgotten delete raise no question of `--redo`, so the key stays.
+- Seed 12745 failed the judge of watches at `e6327318`. It may be a lawful partial answer.
+- Four mutations of horizons were not caught in one run: "a horizon is no blind write", "a member promises up to its own horizon", "a horizon is below a complete limit" and "a horizon covers no unsettled tombstone". Their scripted runs have been repaired since, and the whole set must be run again.
+- On busy cores, a salvage of 16,384 shards with 10,000 commands on record took 120 s, and one `stop` lost sight of four nodes.
+- `del_miscounts_in_a_race.py` passes with nearly half of its races uncertain. `no_counter_that_a_client_names_is_proposed_or_stored` has no real replica, second key or held write. The node's holding of peeks has a script, and no mutation.

@@ -21,6 +21,7 @@ We chose by these arguments, and the simulator is the only model. Its clocks may
 - **A check asks the voters that owe no vote,** and turns to others after two gaps. Asking in turns, as an idle renewal does, would stall every read on a dead voter.
 - **A store's reply does not wait,** since only its confirmation counts.
 - **A reply whose check fails is dropped.** A refusal would tell the coordinator that the member had not confirmed.
+- **A planned round trip counts twice** in a request's deadline. We had missed that, and 12 of the 120 requests of `distant_writes_run_out_of_time.py` failed.
 - **What went.** Receivers no longer screen replies and pages, and peeks no longer carry the processes of their shard. Those caught frozen clocks short of a read quorum. The lease also needs no clock of its own.
 - **What stayed.** A new process still waits 2.25 s. Safety no longer needs that, but peers turn away a process that they have not heard of.
 

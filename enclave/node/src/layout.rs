@@ -33,7 +33,7 @@ impl Layout {
         let (manifest, mut announcement) = (&roster.manifest, Vec::new());
         pawl_wire::encode(&Frame::Manifest(Box::new(manifest.signed().clone())), &mut announcement);
         let settings = Arc::new(Settings {
-            deadline: pawl_core::deadline_for(manifest.round_trip_ms),
+            deadline: pawl_core::deadline_for(manifest.round_ms()),
             ..Settings::new(manifest.memberships().to_vec(), digest_key)
         });
         Layout {

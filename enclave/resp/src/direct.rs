@@ -41,7 +41,7 @@ const PEEKED: u8 = 0;
 pub struct Welcome {
     /// A client believes this, and not the address that it dialled.
     pub node: NodeId,
-    /// As the plan states it. See [`pawl_core::deadline_for`].
+    /// As the plan states it, or twice that with leases. See [`pawl_core::deadline_for`].
     pub round_trip_ms: u16,
     /// This and the addresses are the *map*, which is left empty for a client that
     /// has given its digest.

@@ -78,10 +78,10 @@ const _: () = assert!(GRANULE < TARGET && TARGET < SLOW_ROUND && 4 * BRIEF_WAIT 
 /// Between any two nodes or clients. Beyond it, leases and status polls would run out of time.
 pub const LONGEST_ROUND_TRIP_MS: u16 = 600;
 
-/// The time that a request has, where the plan states this round trip. A versioned write through the library
+/// The time that a request has, where a round takes this long. A versioned write through the library
 /// takes up to seven of those, and five more if a link must first be dialled.
 pub fn deadline_for(round_trip_ms: u16) -> Micros {
-    DEADLINE + 12_000 * Micros::from(round_trip_ms.min(LONGEST_ROUND_TRIP_MS))
+    DEADLINE + 12_000 * Micros::from(round_trip_ms.min(2 * LONGEST_ROUND_TRIP_MS))
 }
 
 /// Whether a deadline that was set at most `longest_wait` ahead has come. One that is far further

@@ -83,7 +83,7 @@ impl Requests {
             held_peeks: HeldPeeks::default(),
             watching: Watching::new(
                 node.folder.enclave.random_u128() as u64,
-                pawl_core::deadline_for(node.folder.manifest.round_trip_ms),
+                pawl_core::deadline_for(node.folder.manifest.round_ms()),
             ),
             audit: node.audit_log.clone().map(Trail::new),
             access: node.access(),
@@ -245,7 +245,7 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn round_trip_ms(&self) -> u16 {
-        self.exchange.layout.manifest().round_trip_ms
+        self.exchange.layout.manifest().round_ms()
     }
 
     fn map(&self) -> Arc<ClientMap> {

@@ -147,6 +147,11 @@ impl Signed<Manifest> {
 }
 
 impl Manifest {
+    /// What a round of requests may take. With leases, each answer also waits for a round trip to the voters.
+    pub fn round_ms(&self) -> u16 {
+        self.round_trip_ms.saturating_mul(if self.electorate.is_some() { 2 } else { 1 })
+    }
+
     pub fn new(
         cluster: ClusterId,
         insecure_clients: bool,

@@ -73,8 +73,20 @@ fn a_whole_rack_finds_that_it_is_cut_off_and_the_survivors_serve() {
 
 #[test]
 fn a_rack_that_is_cut_off_still_reads_the_shards_that_it_can() {
+    assert_eq!(read_in_a_rack_that_is_cut_off(true), "nil");
+}
+
+/// It cannot tell that its nodes have not been replaced.
+#[test]
+fn a_rack_that_is_cut_off_from_the_voters_reads_nothing() {
+    assert_eq!(read_in_a_rack_that_is_cut_off(false), "TRYAGAIN");
+}
+
+/// Of a shard that has a read quorum there.
+fn read_in_a_rack_that_is_cut_off(clone_safe: bool) -> String {
     let members = |replicas: [usize; 5]| Members { replicas: replicas.into(), notaries: vec![] };
     let cluster = Cluster::launch(&Plan {
+        clone_safe,
         proxied: RACK.map(End::Node).into(),
         notaries: false,
         write_quorum: Some(4),
@@ -92,7 +104,7 @@ fn a_rack_that_is_cut_off_still_reads_the_shards_that_it_can() {
     cluster.network().set(|from, to| is_inside(from) != is_inside(to), Link::Cut);
     await_cut_off(&cluster, 0);
     assert_eq!(ask(client, &format!("GET {far}")), "TRYAGAIN");
-    assert_eq!(ask(client, &format!("GET {near}")), "nil");
+    ask(client, &format!("GET {near}"))
 }
 
 /// To the node, this is the same as a cut that resets its connections.

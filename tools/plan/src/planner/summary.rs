@@ -52,7 +52,7 @@ pub fn describe(manifest: &Manifest, guard: CloneGuard) -> Vec<String> {
 
 /// What a long round trip asks of the clients, if the plan states one.
 pub(super) fn distance(manifest: &Manifest) -> Option<String> {
-    let (round_trip, deadline) = (manifest.round_trip_ms, deadline_for(manifest.round_trip_ms));
+    let (round_trip, deadline) = (manifest.round_trip_ms, deadline_for(manifest.round_ms()));
     let timeout = (LONGEST_UNREAD + deadline + 1_000 * u64::from(round_trip)).div_ceil(1_000_000);
     (deadline > DEADLINE).then(|| {
         format!(

@@ -206,6 +206,13 @@ impl Node {
         // Long enough for a writer that does not wait for the checkpointer.
         _ = self.log.flush(Duration::from_millis(20));
         (0..4).for_each(|_| self.drive.lock().try_power_cut());
+        if self.log.unloaded_segments() > 0 {
+            // A checkpoint may fall due in the middle of a recovery.
+            self.log.shared.cut();
+            _ = self.log.flush(Duration::from_millis(20));
+            self.until(Node::step);
+            self.drive.lock().try_power_cut();
+        }
         self.commit(0..recovered);
     }
 

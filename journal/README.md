@@ -362,6 +362,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Writes were uncertain long after too many disks had failed](bug-known-failing-disks-uncertain.md).
 - [Peers copied a failed disk's outdated values again and again](bug-laggard-is-copied.md).
 - [A node passed its quota by 256 KiB for each shard](bug-quota-margin-grows.md).
+- [A full cluster grew by the deletes of keys that it lacked](bug-deletes-pass-the-quota.md).
 - [A node past its quota never learnt of deletes](bug-full-node-stays-full.md).
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).

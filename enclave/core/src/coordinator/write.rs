@@ -16,9 +16,9 @@ use super::round::{Context, Reply};
 use crate::record::HIGHEST_CLOCK;
 use crate::timing::{GRANULE, INTERVAL};
 use crate::{
-    Content, Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Offer,
-    OfferId, Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag,
-    Value, Write,
+    Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Offer, OfferId,
+    Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag, Value,
+    Write,
 };
 
 #[derive(Clone, Hash)]
@@ -614,11 +614,7 @@ impl Writing {
 /// uncertain write.
 fn once_members_are_ready(step: Step, query: &Query, membership: &Membership) -> Step {
     let held_bytes = query.seen.record.as_ref().map(Record::size_bytes);
-    // A plain tombstone is soon forgotten, and a full cluster must still answer a delete of a key that it lacks.
-    let lasts =
-        |record: &Record| record.tag().version > 0 || record.content() != Content::Tombstone;
-    let grows =
-        matches!(&step, Step::Store(it, ..) if lasts(it) && Some(it.size_bytes()) > held_bytes);
+    let grows = matches!(&step, Step::Store(it, ..) if Some(it.size_bytes()) > held_bytes);
     let has_room = |node| !(grows && query.seen.without_room.contains(node));
     if !membership.is_write_quorum(has_room) {
         Step::Fail(Failure::OutOfMemory)

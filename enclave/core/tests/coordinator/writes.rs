@@ -300,14 +300,13 @@ fn no_counter_that_a_client_names_is_proposed_or_stored() {
     assert_eq!(stored_counter(&rig), Some(START));
 }
 
+/// Its tombstone would take memory.
 #[test]
-fn a_full_cluster_answers_a_delete_of_a_key_that_it_lacks() {
+fn a_full_cluster_refuses_a_delete_of_a_key_that_it_lacks() {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(Operation::write(b"key", 0, None));
-    for answer in [unwritten(true), STORED, Answer::Confirmed] {
-        rig.answer(&[0, 1, 2, 3], &answer);
-    }
-    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+    rig.answer(&[0, 1, 2, 3], &unwritten(true));
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::OutOfMemory)));
 }
 
 #[test]

@@ -439,6 +439,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node's folder outgrew a Kubernetes Secret](bug-folder-outgrows-secret.md)
 - [A running proxy refused restored nodes](bug-proxy-shuns-restored-nodes.md)
 - [A proxy's held HSET replaced a later, acknowledged one](bug-held-change.md).
+- [A distant proxy could not change a key that a near client wrote often](bug-distant-proxy-starves.md).
+- [A refused DEL was named as a key's last write](bug-refused-del-takes-the-blame.md).
+- [With leases, lone writes between distant machines run out of time](bug-distant-leases-fail-lone-writes.md). Open.
 - [A held SET NX took a lock after its client had released it](bug-held-write-undoes-release.md).
 - [A forwarded HSET replaced its client's next one](bug-forwarded-write-lands-late.md).
 - [DEL said 0 and removed an acknowledged write](bug-del-miscounts.md).

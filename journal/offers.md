@@ -36,7 +36,7 @@ In three alternate runs no write failed. The median was 3.9 to 6.7 ms before and
 
 ## Wrong guesses
 
-- A register's next round used to begin after 25 ms. It then outbid an offer that was still on its way, so a distant client could never write a hot key. It now waits up to 0.4 s for a change's offer.
+- A register's next round used to begin after 25 ms. It then outbid an offer that was still on its way, so a distant client could never write a hot key. It now waits up to 0.4 s for a change's offer. We forgot [rivals at other nodes](bug-distant-proxy-starves.md).
 - We expected half the simulated crowd's writes to keep their four round trips, and nearly all the rest to take five. Only a third are versioned, and we had forgotten the limit in quiet shards.
 
 ## A node's fast clock

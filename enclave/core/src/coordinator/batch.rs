@@ -93,10 +93,12 @@ impl Batch {
         refusals
     }
 
-    /// Also gives the authorship of the last write, if any has written.
+    /// Also gives the authorship of the last write, if any has written. A delete that removes nothing is not shown, and
+    /// may be stored though its client was refused. So it keeps the authorship that it has `found`.
     pub fn apply(
         &self,
         contents: &mut Contents,
+        found: Authorship,
         mut outcomes: Each<Option<Outcome>>,
     ) -> (Effect, Option<Authorship>) {
         let (mut shown, mut authorship) = (Each::new(), None);
@@ -116,8 +118,9 @@ impl Batch {
                     }
                     if write.version > 0 || !was_absent || contents.value.is_some() {
                         shown.push(*place);
+                        authorship = Some(write.authorship);
                     }
-                    authorship = Some(write.authorship);
+                    authorship.get_or_insert(found);
                 }
                 applied.outcome
             });

@@ -200,6 +200,11 @@ impl Seen {
         self.promised.counter > self.promised.minimum
     }
 
+    /// Whether some promise is above every record.
+    pub fn has_a_change_under_way(&self) -> bool {
+        self.promised.counter > self.promised.minimum.max(self.newest.counter)
+    }
+
     pub fn is_lost(&self, membership: &Membership) -> bool {
         membership.members().iter().all(|&node| self.bare.contains(&(node, self.newest)))
     }

@@ -10,11 +10,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::{Batch, Each, Effect};
 use super::finish::{Finish, Finished};
-use super::offering::Offering;
+use super::offering::{Offering, offer_timeout};
 use super::query::{Query, Seen, holds_a_reservation};
 use super::round::{Context, Reply};
 use crate::record::HIGHEST_CLOCK;
-use crate::timing::{GRANULE, INTERVAL};
+use crate::timing::{GRANULE, INTERVAL, SLOW_ROUND};
 use crate::{
     Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Offer, OfferId,
     Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag, Value,
@@ -40,6 +40,8 @@ pub(super) struct Writing {
     /// As its first query found it. What later ones find above this has overlapped its writes.
     floor: Option<Tag>,
     losses: u32,
+    /// Its age at the end of its last wait for another's offer. It grows even if the clock does not.
+    waited: Micros,
     limits: (Epoch, Limits),
     /// Once it has sent a record, it goes on in no other.
     epoch: Option<Epoch>,
@@ -59,6 +61,8 @@ enum Stage {
     Finishing(Finish, Each<Outcome>),
     /// With what is left of the pause after the timer that is set.
     Pausing(Micros),
+    /// To another's offer. It will repeat its query, and bid no higher.
+    GivingWay,
     Ended(Each<Outcome>),
 }
 
@@ -133,6 +137,7 @@ impl Writing {
             above: 0,
             floor: None,
             losses: 0,
+            waited: 0,
             limits: Default::default(),
             epoch: None,
             helped: None,
@@ -160,7 +165,7 @@ impl Writing {
         match &self.stage {
             Stage::Querying(query) => query.awaits(round),
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.awaits(round),
-            Stage::Offering(_) | Stage::Pausing(_) | Stage::Ended(_) => false,
+            Stage::Offering(_) | Stage::Pausing(_) | Stage::GivingWay | Stage::Ended(_) => false,
         }
     }
 
@@ -181,7 +186,7 @@ impl Writing {
     }
 
     pub fn is_pausing(&self) -> bool {
-        matches!(self.stage, Stage::Pausing(_))
+        matches!(self.stage, Stage::Pausing(_) | Stage::GivingWay)
     }
 
     /// Whether a client's value has left this node.
@@ -287,7 +292,7 @@ impl Writing {
             Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => {
                 finish.begin_again(context)
             }
-            Stage::Offering(_) | Stage::Pausing(_) | Stage::Ended(_) => {}
+            Stage::Offering(_) | Stage::Pausing(_) | Stage::GivingWay | Stage::Ended(_) => {}
         }
     }
 
@@ -306,6 +311,7 @@ impl Writing {
                     self.bid(context);
                 }
             }
+            Stage::GivingWay => self.query(context),
             Stage::Pausing(0) => self.propose(context),
             &mut Stage::Pausing(left) => self.pause_for(left, context),
             Stage::Ended(_) => {}
@@ -329,6 +335,7 @@ impl Writing {
     fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
         self.floor = self.floor.or(self.querying()?.seen.floor(context.membership));
         let step = self.decide(self.querying()?, context);
+        let gives_way = self.gives_way(&self.querying()?.seen, context);
         let Stage::Querying(query) = &mut self.stage else { unreachable!("it has just decided") };
         let period @ Period { epoch, .. } = query.seen.period();
         self.above = self.above.max(query.seen.highest_counter(self.version));
@@ -342,6 +349,12 @@ impl Writing {
             Step::RaiseLimit => {
                 let finish = Finish::of_limits(epoch, self.next_limits(context), context);
                 self.stage = Stage::RaisingLimit(finish);
+            }
+            Step::Propose(_) | Step::Pause if gives_way => {
+                let age = self.waited.max(context.now.abs_diff(self.began));
+                let wait = (age / 4).clamp(GRANULE, SLOW_ROUND);
+                (self.waited, self.stage) = (age.saturating_add(wait), Stage::GivingWay);
+                context.retry_in(wait);
             }
             Step::Propose(version) => {
                 self.version = version;
@@ -420,9 +433,10 @@ impl Writing {
                 value: seen.has_value.then(|| Value::String([].into())),
             },
         };
+        let found = seen.record.as_ref().map(Record::authorship).unwrap_or_default();
         let (effect, authorship) = match self.attempt_in(seen) {
             Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
-            Ok(None) => self.batch.apply(&mut contents, refusals),
+            Ok(None) => self.batch.apply(&mut contents, found, refusals),
             Err(()) => {
                 let is_final = seen.is_settled || seen.descent == Descent::Overwritten;
                 return self
@@ -446,11 +460,10 @@ impl Writing {
         if needs_no_record && seen.is_settled {
             return Step::Answer(effect.outcomes);
         }
-        let authorship = authorship.or(seen.record.as_ref().map(Record::authorship));
         let step = match (self.choose_proposal(contents.version, seen, context), &seen.record) {
             (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
                 let tag = proposal.tag(seen.epoch, contents.version);
-                let record = contents.to_record(&self.key, tag, authorship.unwrap_or_default());
+                let record = contents.to_record(&self.key, tag, authorship.unwrap_or(found));
                 Step::Store(record, parent, effect)
             }
             // The client may act on the answer, so the record that it rests on must be complete.
@@ -523,10 +536,24 @@ impl Writing {
         }
     }
 
-    /// A promise above every record belongs to a change that is under way, and that is left to finish.
+    /// Whether to leave another's promise alone while its offer goes to the sender and back. A change that has lost
+    /// bids ahead of the clock, and is given until then. But its sender or its node may have died.
+    fn gives_way(&self, seen: &Seen, context: &Context) -> bool {
+        let offered = seen.promised.reserved;
+        let is_open = seen.has_a_change_under_way()
+            && offered.is_of_a_change()
+            && offered.counter == seen.promised.counter;
+        let is_anothers =
+            self.proposal < Some(offered) && self.attempts.iter().all(|it| it.0 != offered);
+        is_open
+            && is_anothers
+            && context.now < offered.counter
+            && self.waited < offer_timeout(context.settings)
+    }
+
+    /// A change that is under way is left to finish.
     fn lack_of_promises(&self, seen: &Seen) -> Option<Step> {
-        let is_under_way = seen.promised.counter > seen.promised.minimum.max(seen.newest.counter);
-        match (seen.is_outbid, is_under_way) {
+        match (seen.is_outbid, seen.has_a_change_under_way()) {
             (true, true) => Some(Step::Pause),
             (true, false) => Some(Step::Propose(self.version)),
             (false, _) => seen.is_over_limit.then_some(Step::RaiseLimit),

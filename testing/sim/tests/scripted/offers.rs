@@ -1,7 +1,7 @@
 //! Writes that their senders have given up on, or have sent to a second node.
 
-use pawl_core::{Command, Failure, NodeId, Offer, Outcome, Relayed, Test, Write};
-use pawl_sim::script::Round::Store;
+use pawl_core::{Authorship, Command, Failure, NodeId, Offer, Outcome, Relayed, Test, Write};
+use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
 
 use crate::changes::{NO, UNCERTAIN, YES, forget, put_if, run, set, swap, with_a_limit};
@@ -91,6 +91,44 @@ fn a_write_that_is_outbid_is_offered_again_with_its_attempt() {
 
     shard.submit_to(job, acceptance(&write, &second).into());
     assert_eq!((shard.finish(job, &ALL), shard.read(&ALL)), (YES, value("second")));
+}
+
+/// The distant write's bid is ahead of the rival's clock, as it is once it has lost.
+#[test]
+fn a_rival_gives_way_to_an_offer_but_not_for_ever() {
+    for rival in [set(0, "near"), put_if(Test::Present, "near")] {
+        for is_accepted in [true, false] {
+            let (mut shard, write) = (Script::serving(5, 4), swap("old", "far"));
+            let (job, offer) = offered(shard.at_time(1 << 30), &write, &ALL);
+            let rival = shard.at_time(0).submit(rival.clone().into());
+            for _ in 0..10 {
+                for round in [Query, Store] {
+                    shard.deliver_for(rival, round, &ALL);
+                }
+                shard.retry(rival);
+            }
+            if is_accepted {
+                shard.submit_to(job, acceptance(&write, &offer).into());
+                assert_eq!(shard.finish(job, &ALL), YES);
+            }
+            assert!(shard.finish(rival, &ALL).is_success());
+            assert_eq!(shard.read(&ALL), value("near"));
+        }
+    }
+}
+
+#[test]
+fn a_delete_that_needs_no_offer_leaves_the_last_writers_name() {
+    let mut shard = Script::serving(5, 4);
+    let [first, late] = [1, 2].map(|time| Authorship { time, ..Authorship::default() });
+    let delete = |authorship, relayed| Write { authorship, relayed, ..Write::new(KEY, 0, None) };
+    assert_eq!(run(&mut shard, delete(first, None), &ALL), WRITTEN);
+    let outcome = run(&mut shard, delete(late, Some(Relayed::default())), &ALL);
+    assert_eq!(outcome, Outcome::Written { existed: false });
+
+    let read = shard.begin_read();
+    let Outcome::Read(Some(record)) = shard.finish(read, &ALL) else { panic!("no tombstone") };
+    assert_eq!(record.authorship(), first);
 }
 
 #[test]

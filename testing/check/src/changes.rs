@@ -12,7 +12,7 @@ pub const FIELDS: usize = 3;
 /// Stands for every value that no call has seen or tested for.
 const UNSEEN: u64 = u64::MAX;
 /// The search gives up once it has tried this many steps, and this many more for each call.
-const MOST_STEPS: (usize, usize) = (1_000_000, 100);
+const MOST_STEPS: (usize, usize) = (10_000_000, 100);
 /// An order that has spent one more uncertain call is tried first only if it has placed this many more calls.
 const COST_OF_SPENDING: usize = 8;
 

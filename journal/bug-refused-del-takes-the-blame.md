@@ -8,4 +8,4 @@
 
 **The fix.** That tombstone keeps the user and time of the record that it replaces. An offer would also have done, but it costs a round trip, and could leave a `DEL` of nothing `UNCERTAIN`.
 
-**The tests** are `testing/bugs/mended/refused_del_takes_the_blame.py` and `a_delete_that_needs_no_offer_leaves_the_last_writers_name`.
+**The test** is `a_delete_that_needs_no_offer_leaves_the_last_writers_name`.

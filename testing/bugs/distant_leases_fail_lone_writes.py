@@ -1,4 +1,4 @@
-"""A healthy default cluster of nine nodes, at a round trip that its plan allows, fails writes that have no rival.
+"""A healthy default cluster of nine nodes, 100 ms apart, fails writes that have no rival.
 
 Each write is of a new key, through a proxy. In the control the plan is --clone-safe, so no answer waits for a check.
 """
@@ -29,7 +29,7 @@ def scenario(rig: Rig) -> bool:
     rig.form("abcabcabc", shards=64, flags=["--clone-safe"] * CONTROL)
     for port in PORTS:
         rig.remote_proxy(PROXY, port)
-        assert until(lambda: connect(port)("SET", "warm", "up") == "OK", 20)
+        assert until(lambda port=port: connect(port)("SET", "warm", "up") == "OK", 20)
     relays.round_trip = ROUND_TRIP
     time.sleep(6)
     with ThreadPoolExecutor(len(PORTS)) as pool:

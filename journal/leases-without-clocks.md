@@ -17,7 +17,7 @@ We chose by these arguments, and the simulator is the only model. Its clocks may
 
 ## Details
 
-- **The gap between checks grows with the cluster,** by 0.1 ms a node. Each check asks half of the voters, so a voter gets about 5,000 probes a second at most. We did not tune it.
+- **The gap between checks grows with the cluster,** by 0.1 ms a node. Each check asks half of the voters, so a voter gets about 5,000 probes a second at most. We did not tune it. It is also half of the last round trip, up to 50 ms. Without that, an import of 5,000 registers through a test router that adds 20 ms did not end in 100 s.
 - **A check asks the voters that owe no vote,** and turns to others after two gaps. Asking in turns, as an idle renewal does, would stall every read on a dead voter.
 - **A store's reply does not wait,** since only its confirmation counts.
 - **A reply whose check fails is dropped.** A refusal would tell the coordinator that the member had not confirmed.

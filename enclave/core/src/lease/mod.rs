@@ -63,6 +63,8 @@ pub struct Lease {
     wanted: Check,
     /// When it last began a check for an answer, and how long it then waits before it tries other voters.
     checked_at: (Micros, Micros),
+    /// How long the last majority took to answer.
+    round_trip: Micros,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -168,6 +170,7 @@ impl Lease {
             renewing_since: None,
             wanted: 0,
             checked_at: (0, 0),
+            round_trip: 0,
         };
         lease.adopt(electorate);
         lease
@@ -288,8 +291,9 @@ impl Lease {
         Some(chosen)
     }
 
+    /// More than two checks in a round trip would save an answer little, and add to whatever slows the voters.
     fn gap(&self) -> Micros {
-        CHECK_GAP * self.roll.count().max(1) as Micros
+        (CHECK_GAP * self.roll.count().max(1) as Micros).max(self.round_trip.min(INTERVAL) / 2)
     }
 
     /// How many checks have begun since the last on which it voted, if it owes a vote.
@@ -398,6 +402,7 @@ impl Lease {
         else {
             return;
         };
+        self.round_trip = now.saturating_sub(since);
         // The first life of a generation has none before it.
         let wait = if self.own.is_vouched() { 0 } else { LEASE_WAIT };
         let opens_at = self.term.opens_at.min(now + wait);

@@ -10,10 +10,12 @@ and `pawl status --can-stop` would pass. [The static bound](../docs/protocol.md#
 **What is ours.** The number of shards is not: 200 small ones healed in 3.1 s when each flush took a second. But a flush carried at most 4 MB, and while the log was small each also began a new segment, which took more flushes.
 With the same disks, 120 MB took 53 s and as many flushes.
 
-**The fix.** Under a backlog one flush takes up to 22 MiB, or a thirty-second of the disk's free room. A new segment's name is flushed at the same time as its contents. A recovery that writes await fills one batch while another is flushed, and what it has deferred goes into segments of 8 MiB.
+**The fix.** Under a backlog one flush takes up to 22 MiB, or a thirty-second of the disk's free room. A recovery that writes await fills one batch while another is flushed, and what it has deferred goes into segments of 8 MiB.
 
 With flushes of one second, 40 MB in 64 shards and 120 MB in 512 had not healed after 30 s. Both now took 5.2 s, in one run each.
 
 **The cost.** After a burst the log has larger segments, and so a larger reserve. A disk that is short of bandwidth takes as long as before.
 
 **The test** is the script [`slow_disks_heal_late`](../testing/bugs/mended/slow_disks_heal_late.py). It now has 64 shards and 200 keys to write, since with one shard the copy is deferred and the bug no longer showed.
+
+We also flushed a new segment's name on a new thread, beside its contents. A fault that fails each thread's first flush of the folder then never ended, so we took that out again.

@@ -5,9 +5,9 @@
 //! page cache where the file system allows it. `journal/storage.md` has the measurements.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::{io, thread};
 
 use crate::calls::Call;
 use crate::catalog::{Closed, Contents};
@@ -91,17 +91,10 @@ impl OpenSegment {
         Ok(())
     }
 
-    /// A new file's name is flushed at the same time, so that a slow disk is waited for only once.
+    /// A new file's name is flushed too.
     fn flush(&self, folder: &Folder) -> io::Result<()> {
-        let flush = || Call::Flush.on(&self.path, || self.file.sync_data());
-        if self.flushed_bytes > 0 {
-            return flush();
-        }
-        thread::scope(|scope| {
-            let naming = thread::Builder::new().spawn_scoped(scope, || folder.sync());
-            flush()?;
-            naming.map_or_else(|_| folder.sync(), |it| it.join().expect("a panic aborts"))
-        })
+        Call::Flush.on(&self.path, || self.file.sync_data())?;
+        if self.flushed_bytes > 0 { Ok(()) } else { folder.sync() }
     }
 
     /// Says how many frames it has made.

@@ -147,3 +147,7 @@ It now excuses a `LOST` if values could be lacking when the request began, as it
 
 `replies` and `welcome` demanded that every operation end about 2 s after the last reply. A listing has since been given [2.8 s](bug-bucket-outlasts-the-deadline.md), on purpose, so both failed.
 They now allow a listing that long after its node was last heard, and hold every other operation to the old limit.
+
+## A period that did not know of the next fault
+
+`pawl chaos unreachable` excuses an uncertain versioned write only if it was under way in a fault, and was overtaken. One fell due 13 ms before a zone was frozen. The judgement of the whole run excused it, and that of the calm period did not, since it had only the earlier faults. Every period now has them all.

@@ -49,6 +49,12 @@ pub fn play(stage: &mut Stage) -> anyhow::Result<()> {
     }
     // The periods above leave out what fell due between them, or just before a fault struck.
     stage.demand(safe(&faults_ns), &shards, stage.origin_ns, "from start to end");
+    // A request that fell due at the end of one period may have been under way in the next fault.
+    for demand in &mut stage.notes.demands {
+        if let Wanted::SafeRequests { faults_ns: known } = &mut demand.wanted {
+            known.extend(faults_ns.iter().cloned());
+        }
+    }
     Ok(())
 }
 

@@ -40,6 +40,7 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - Through proxies, the fault harness still takes a proxy's number for a node's when it excuses a lost connection.
 - With bare tags from release 0.2, a write whose query has met only those may wait out its deadline though a notary has since shown a newer record.
 - After a stop with no fingerprint, a node of 0.2.0 whose digest is forged gathers from itself, and only the digest checks it.
+- The simulator's judge of watches restarts its 2 s at each command, so only a scripted run covers lateness across commands.
 - A long scan may outlast a stopping node's wait, or delay a revocation.
 
 ## Never tried
@@ -56,28 +57,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - Scans in a pipeline take 2.8 s each to fail at a silent cluster, so a `SET` behind four waited 11 s for its refusal.
 - A revoked password's stranded write did not come back in a resume that was given the old disk, nor in a salvage from true disks. It [does in a salvage with that disk](bug-removed-users-write-lands.md#what-is-still-open).
 - A deleted segment is truncated in steps, so a copy of a running node's folder can have a file that is cut short. The manual allows only snapshots.
-
-## Rare bugs
-
-These are open, like [the known issues](../docs/known-issues.md), but need a rarer conjunction or do less harm.
-
-- **A node can say `WRONGPASS` to a password that was made in the 1.5 s since it was cut off,** or if a whole write quorum has been given old lists of users. [It cannot know](bug-good-password-called-revoked.md#what-is-still-open) that its list is old.
-- **A move's step that was saved and never sent can halt its shard,** if every node in sight then restarts, and a colleague abandons the move while some shard is halted. [A salvage mends it](dates-of-restores.md#a-step-that-was-never-sent).
-- **A link that loses only large packets keeps a shard frozen if the shard has no member to spare,** until [the link is mended](bug-black-hole-freezes-a-stop.md). A salvage fails over such a link.
-- **In a clone-safe cluster, a member that was away for a move [counts as restarted](bug-paused-member-forgets-at-move.md#what-is-still-open)** if a `stop` or a `reset` is cut short before it is back. Three more restarts then halt the shard.
-- **A server that is stopping [loses the replies](bug-sigterm-loses-replies.md#what-is-still-open) of a client whose socket is full,** if that reads nothing for 0.4 s.
-- **Clients that read promptly can be [dropped](bug-prompt-client-dropped.md#what-is-still-open)** if over 32 MB of replies wait at one worker behind full sockets.
-- **The redis crate's asynchronous cluster client [sends a whole pipeline again](bug-go-pipeline-sent-again.md#what-is-still-open)** if one command is refused, unless it has `retries(0)`.
-- **A salvage of nodes that are at their quota [took two minutes](bug-salvage-doubles-memory.md)** with one of them on a narrow link.
-- **While the files of `rotate-keys --finish` are being copied,** a node with the new `enclave.json` and the old `manifest.json` cannot start. It starts once the copy is complete.
-- **Under a company's authority, a running library or proxy refuses replaced keys until it restarts,** even after a restore from before the rotation. This is from the code, and was not run.
-- **Some messages do not name their cause.** From an operator's folder of before a rotation, commands say to start nodes that are running. An encrypted `keys.json` with a byte order mark is refused as bad JSON. With every disk wiped, `stop` advises `readmit`. With a voter away, `readmit` can do its work and still exit with 1.
-- **Through a proxy, a revoked password's watch may end with `TRYAGAIN` once before `NOPERM`.** The proxy has no metric of watches.
-- **The simulator's judge of watches restarts its 2 s at each command,** so only a scripted run covers lateness across commands.
-- **A plain write may end `UNCERTAIN`** if it is held up for over 30 s, or races a node whose clock is that fast.
-- **A transfer begins again when its peer's horizon moves,** about every 30 s under deletes. It keeps what it has copied, but a link too slow to compare a shard in that time might never finish.
-- **A disk matches no stamp if the operator rebuilt its shards while a file was unread, and that file [is later mended](provisional-runs.md).** A salvage shows it as `MAY BE INCOMPLETE` until its node has recovered once more.
-- **`stop`, `status` and `salvage` call an erasure that was cut short a reset.** `pawl history` keeps the prefixes that were given on the command line.
 
 ## From the testing of offers, leases and the list of epochs
 

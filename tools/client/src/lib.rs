@@ -1,5 +1,7 @@
-//! Pawl's client. It reads from two replicas at once, in one round trip, and asks a third if one is
-//! late, so that a dead machine costs a read a few milliseconds and no error. It caches nothing.
+//! Pawl's client. It asks a read quorum at once, usually two replicas, and another if one is late.
+//! That takes one round trip, or two when clients are so many that it reads through one node. A
+//! dead machine usually costs a read a few milliseconds, but an overload or a lost quorum gives an
+//! [`Error`]. It caches nothing.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {

@@ -273,8 +273,7 @@ impl Chain<'_> {
         self.roll_back(&nodes, &right);
         self.registers = right.registers.into_iter().chain(written).collect();
         let objections = self.objections(SalvageChoices::default());
-        for (lost, _) in self.registers.iter().filter(|(at, it)| it.is_some() && before[at] != **it)
-        {
+        for (lost, _) in self.registers.iter().filter(|(at, it)| before[at] != **it) {
             let is_asked = |it: &(usize, Objection)| {
                 matches!(it.1, Objection::OlderDisksHaveMore(_)) && it.0 == lost.0
             };

@@ -43,14 +43,14 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
         Objection::SpoilsStop(nodes) => format!(
             "a planned stop is on record, and some copies differ from those that match it: {shards} on {}.\n  \
              `{}` uses those that match, assumes nothing, and overwrites the others.\n  \
-             If the stop followed a salvage on the wrong disks, run this again with --despite-stop, \
+             If the stop followed a salvage on the wrong disks, run this again with --despite-stop --redo, \
              which keeps the newest records of all.",
             words::list("node", nodes),
             words::command("resume", &survey.roster.dir)
         ),
         Objection::QuorumOfAnotherHistory => format!(
             "enough copies of {shards} are of another history to be the true ones.\n  Run this again with \
-             --other-history=drop to stay with the restore, or with --other-history=keep if that was a mistake."
+             --other-history=drop to stay with the restore, or with --other-history=keep --redo if that was a mistake."
         ),
         Objection::OlderDisksHaveMore(nodes) => format!(
             "some copies are from before an earlier salvage, and have writes or deletes that the others lack: {shards} on {}.\n  \

@@ -43,15 +43,14 @@ pub struct Args {
     /// Salvage this shard; may be repeated [default: every halted shard]
     #[arg(long = "shard", value_name = "K")]
     pub shards: Vec<ShardId>,
-    /// Go on though some disks match a planned stop, and add to them what the others hold
+    /// Go on though some disks match a planned stop, and others differ from them
     #[arg(long)]
     pub despite_stop: bool,
-    /// The last salvage was made from the wrong disks, so take all that the disks from before it
-    /// have. --despite-stop and --other-history=keep imply this
+    /// The last salvage was made from the wrong disks, so take all that the disks from before it have
     #[arg(long)]
     pub redo: bool,
     /// The last salvage was right, or was a restore, so drop all that the disks from before it would add
-    #[arg(long, conflicts_with_all = ["redo", "despite_stop"])]
+    #[arg(long, conflicts_with = "redo")]
     pub no_redo: bool,
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
@@ -79,7 +78,7 @@ pub struct Args {
 pub enum OtherHistory {
     /// Erase them from these disks
     Drop,
-    /// The restore was a mistake, so take them like any others
+    /// The restore was a mistake, so take them like any others. To add them to the restored disks takes --redo
     Keep,
 }
 
@@ -217,7 +216,7 @@ fn leave_out_blank(survey: &Survey, shards: &mut Vec<ShardId>) -> anyhow::Result
     }));
     ensure!(
         lines.is_empty(),
-        "{lines}  To give up all those registers instead, run this again with --accept-empty."
+        "{lines}  To give up all those registers instead, run this again with --accept-empty --accept-loss."
     );
     Ok(())
 }
@@ -400,7 +399,7 @@ fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     let resetting: Vec<_> = shards.iter().copied().filter(is_resetting).collect();
     if !resetting.is_empty() {
         println!(
-            "A reset that was cut short will take effect in {}.",
+            "A reset or an erasure that was cut short will take effect in {}.",
             words::list("shard", resetting)
         );
     }

@@ -5,7 +5,7 @@ use super::salvage::Salvage;
 use super::{Goal, Ledger, Procedure, Reports};
 use crate::{Finding, Inquiry, Key, Membership, NodeId, Report, ShardId};
 
-/// What the operator has said. Each answers one objection.
+/// What the operator has said. Each answers one objection, and none implies another.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SalvageChoices {
     /// Whether an earlier salvage was made from the wrong disks.
@@ -73,7 +73,7 @@ impl SalvageChoices {
         self.tell(&mut ledger, reports);
         let salvage = Salvage::new(&ledger, membership, reports, self.is_redone());
         let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
-        if !self.is_redone() && self.redo.is_none() {
+        if self.redo.is_none() {
             found.extend(any(disputes.older_disks_with_more()?).map(Objection::OlderDisksHaveMore));
             found.extend(
                 ledger.gathering_in_doubt(reports).map(|it| Objection::GatheringInDoubt(it.1)),
@@ -105,7 +105,7 @@ impl SalvageChoices {
     }
 
     fn is_redone(self) -> bool {
-        self.redo == Some(true) || self.despite_stop || self.keep_other_history == Some(true)
+        self.redo == Some(true)
     }
 }
 

@@ -125,6 +125,32 @@ fn a_salvage_asks_about_a_forgotten_delete_that_a_mistake_has_undone() {
 }
 
 #[test]
+fn no_other_choice_redoes_a_salvage() {
+    let mut shard = Script::serving(5, 4);
+    let backups = shard.disks();
+    assert_eq!(shard.write(0, "unwanted", &ALL), WRITTEN);
+    let unrestored = shard.disks();
+    shard.roll_back(&ALL, &backups);
+    for goal in [Salvage, Stop] {
+        assert_eq!(shard.operate(goal, &ALL), Step::Done);
+    }
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[E], &unrestored);
+    let mut choices = SalvageChoices {
+        redo: None,
+        despite_stop: true,
+        keep_other_history: Some(true),
+        accept_loss: true,
+        revive_deleted: true,
+    };
+    assert_eq!(shard.objections(choices, &ALL), [Objection::OlderDisksHaveMore(vec![E])]);
+    choices.redo = Some(false);
+    let mut salvage = choices.procedure(shard.membership(), 0, &[]);
+    assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("old"));
+}
+
+#[test]
 fn files_that_a_mistake_could_not_read_count_as_having_missed_it() {
     let mut shard = Script::new(Script::serving(5, 4).membership().clone());
     assert_eq!(shard.operate(Init, &ALL), Step::Done);

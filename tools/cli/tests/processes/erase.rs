@@ -143,7 +143,7 @@ fn a_restore_brings_back_forgotten_registers_and_can_be_undone_after_it_has_forg
     run(restored.path(), "erase other: --yes");
     restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
     cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
-    run(restored.path(), "salvage --yes --other-history=keep --revive-deleted");
+    run(restored.path(), "salvage --yes --other-history=keep --redo --revive-deleted");
     heals(&mut connect(&cluster, 0), "GET later", "value");
     heals(&mut connect(&cluster, 0), "GET gone:1", "nil");
 }

@@ -85,7 +85,7 @@ fn a_backup_that_is_accepted_asks_about_a_salvage_that_may_have_been_finished() 
     assert_says(&fails(&cluster, "salvage --yes"), OLD);
     assert_says(&fails(&cluster, "resume --accept-old-folder --no-clone-safe"), "pawl salvage");
     assert_says(&fails(&cluster, "salvage --yes"), "whether that was finished: shard 0 on node 4");
-    for redoes in ["--despite-stop", "--other-history=keep"] {
+    for redoes in ["--redo", "--other-history=keep"] {
         assert_says(&fails(&cluster, &format!("salvage --yes --no-redo {redoes}")), redoes);
     }
     succeeds(&cluster, "salvage --yes --no-redo");

@@ -102,6 +102,12 @@ fn a_manifest_that_has_outgrown_a_frame_is_replaced() {
         fs::write(dir.join("manifest.json"), &text).unwrap();
     }
     start(&cluster, &NODES);
+    await_halt(&cluster);
+    let names = ["manifest.json", "access.json", "operator/ledgers.json"];
+    let files = || names.map(|it| fs::read(cluster.dir().join(it)).unwrap());
+    let before = files();
+    succeeds(&cluster, "salvage --dry-run");
+    assert!(files() == before, "a dry run has changed the folder");
     salvage(&cluster);
     expected.check(&cluster);
     assert!(fs::metadata(cluster.dir().join("manifest.json")).unwrap().len() < 100_000);

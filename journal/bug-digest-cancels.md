@@ -14,9 +14,19 @@ We did not hash the sorted shard instead. That would also hold against somebody 
 
 **Which test shows it.** `testing/sim/tests/scripted/fingerprints.rs`, and `format_8_is_sent_digests_and_no_fingerprints` in `enclave/wire/tests/pinned.rs`.
 
+## A stop by release 0.2
+
+Such a stop has only the digest. A resume took the first disk that matched, so one forged disk overwrote four true ones. It now takes the union of all that match, and checks that against the digest.
+A forger can only drop sealed records or put back others. So one true disk of the stop either mends the rest, or the union differs and the resume fails. That is no worse than a salvage, which needs two.
+`fingerprints::one_true_disk_mends_those_that_are_forged_to_match_a_stop_by_release_0_2` shows it.
+
 ## What is still open
 
-A stop in which fewer than a read quorum of replicas run this release records only the digest. `fingerprints::so_does_a_stop_by_release_0_2` resumes forged disks after one, and is expected to fail.
+If every matching disk in sight is forged alike, the resume opens them. No later release can notice that:
 
-If every member runs release 0.2, nobody has a fingerprint to record. A node that is upgraded afterwards has only its disk to make one from, which is the thing in doubt.
-With a single new replica we could record its fingerprint, but it may itself lack the writes that cancel, and its disk would then be the only one that matched. Upgrade before you stop.
+1. Let S be the true state, and F the forged one, with the same digest.
+2. In another run, the writes that F lacks never reach the nodes, and the cluster stops in state F. Release 0.2 writes the same ledger, and stamps no disk.
+3. The resume sees the same ledger and the same records in both runs. It must open F in the second, since what users stored must open.
+
+To ask would not help, since the operator sees nothing more. The forger must have seen the digest change over some 129 writes, which takes the operator's or the observer's key, and has one chance, at the upgrade.
+`fingerprints::a_stop_by_release_0_2_is_guarded_against_writes_that_cancel` is expected to fail.

@@ -22,8 +22,7 @@ impl Procedure {
         let others = members.iter().copied().filter(|it| it.0 != source);
         let is_equal = |(node, report): &(NodeId, Report)| {
             self.membership.is_replica(*node)
-                && ledger.matches_stop(report)
-                && report.lost == 0
+                && ledger.proves_whole(report)
                 && members.iter().any(|it| it.0 == source && it.1.has_tags_of(report))
         };
         let (mut unused, mut copiers): (Vec<_>, Vec<_>) = others.partition(is_equal);

@@ -417,6 +417,12 @@ impl Ledger {
             && self.lost_at_stop.is_none_or(|it| report.lost <= it)
     }
 
+    /// Whether a resume needs no other disk. Disks that lack values may lack different ones. And without
+    /// a fingerprint, a host may have forged the match by dropping writes that another disk has.
+    pub(super) fn proves_whole(&self, report: &Report) -> bool {
+        self.matches_stop(report) && report.lost == 0 && self.fingerprint_at_stop.is_some()
+    }
+
     /// Whether a stop is on record and none of these members has its state. A salvage that was cut short
     /// may have changed their disks, and then nothing is known.
     pub fn lacks_stopped_state(&self, reports: Reports) -> bool {

@@ -578,8 +578,7 @@ impl Procedure {
             (Goal::Resume, Some(_)) => {
                 let mut matching = among(members, &|report| ledger.matches_stop(report));
                 matching.retain(|&node| self.membership.is_replica(node));
-                // If each lacks some values, they may not be the same ones.
-                let mut whole = among(&matching, &|report| report.lost == 0);
+                let mut whole = among(&matching, &|report| ledger.proves_whole(report));
                 whole.sort_by_key(|&node| Some(node) == self.passed_over);
                 let sources = whole.first().map_or(matching, |&node| vec![node]);
                 if sources.is_empty() { Err(Obstacle::NoMatchingDisk) } else { Ok(sources) }

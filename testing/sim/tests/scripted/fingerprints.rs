@@ -49,6 +49,17 @@ fn a_stop_that_recorded_no_fingerprint_is_resumed_by_its_digest() {
     assert_eq!(shard.read(&[D, E]), value("old"));
 }
 
+#[test]
+fn one_true_disk_mends_those_that_are_forged_to_match_a_stop_by_release_0_2() {
+    let (mut shard, victims) = watched(|report| report.digest);
+    stop_without_fingerprint(&mut shard);
+    let whole = report(&shard, E).usage;
+    shard.restart(E, shard.disk(E));
+    [A, B, C, D].into_iter().for_each(|node| restart_without(&mut shard, node, &victims));
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(ALL.map(|node| report(&shard, node).usage), [whole; 5]);
+}
+
 /// A known issue, which journal/bug-digest-cancels.md describes.
 #[test]
 #[should_panic(expected = "forged disks were resumed")]

@@ -264,6 +264,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A redone salvage, or the one after it, revived deleted keys](bug-redo-revives-deleted-keys.md).
 - [A second folder took an erasure for a salvage](bug-erasure-taken-for-a-salvage.md).
 - [Two flags of a salvage implied `--redo`](bug-flags-imply-redo.md).
+- [A salvage revived an earlier release's revoked write without listing it](bug-authorless-write-revived.md).
 - [A salvage of old disks undid an erasure](bug-old-disks-undo-an-erasure.md).
 - [The manifest grew at each resume, until no node would take it](bug-manifest-outgrows-a-frame.md).
 - [A colleague's `pawl status` spoilt a restore](bug-status-spoils-a-restore.md).

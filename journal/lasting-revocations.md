@@ -45,6 +45,6 @@ Three runs each of `pawl salvage --dry-run`, with 200,000 registers in 20 shards
 ## What is left
 
 - If the folder and every disk are restored from before a revocation, nothing remembers it.
-- Earlier releases recorded no revocations and no authors. What they revoked stays out only by the serial, and what they wrote is never listed.
+- Earlier releases recorded no revocations and no authors. What they revoked stays out only by the serial. What they wrote is [listed by another rule](bug-authorless-write-revived.md).
 - If every disk in sight is old and has the same dropped write, it is not listed. The salvage's own assumption is then false.
 - The seeded simulator has no users. The merge is checked by tests of folders and of real nodes, and the listing by [scripted runs](../testing/sim/tests/scripted/revivals.rs) too.

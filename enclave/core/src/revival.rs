@@ -4,13 +4,18 @@
 //! But no true disk has it. A salvage assumes that a read quorum of the disks is true, so a record can be such a
 //! write only if the replicas that lack it are a read quorum. It may as well be an acknowledged write that those
 //! disks have lost, so the operator is asked.
+//!
+//! Releases before 0.4 recorded no authors, so any write of theirs may be a revoked password's. They stamped no
+//! disks either, and a stamped disk has such a write only if an epoch has since opened with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::table::Table;
-use crate::{Content, Fingerprint, Key, Membership, NodeId, PasswordId, Record, Report, Tag};
+use crate::{
+    Authorship, Content, Fingerprint, Key, Membership, NodeId, PasswordId, Record, Report, Tag,
+};
 
 /// How many registers a member looks at for one reply. That many of the longest keys fit in a frame.
 const PAGE: usize = 4096;
@@ -24,7 +29,7 @@ pub enum Inquiry {
     List {
         buckets: Vec<u16>,
         after: Option<Key>,
-        /// Only those that revoked passwords wrote.
+        /// Only those that revoked passwords wrote, or may have.
         only_revoked: bool,
     },
     Records(Vec<Key>),
@@ -127,7 +132,10 @@ pub fn find_revivals(
             !(other.tag > record.tag && other.first_tag > record.first_tag)
         });
     }
-    found.retain(|it| may_be_dropped(&it.holders));
+    found.retain(|Revival { record, holders }| {
+        let is_unstamped = holders.iter().all(|node| copies[node].disk_epoch == 0);
+        may_be_dropped(holders) && (record.password != 0 || is_unstamped)
+    });
     found.dedup_by(|a, b| {
         (&a.record.key, a.record.first_tag) == (&b.record.key, b.record.first_tag)
     });
@@ -194,7 +202,10 @@ impl Inquiry {
                         buckets.remove(0);
                     }
                     let wanted = page.iter().filter(|it| {
-                        !only_revoked || is_revoked(it.packed().authorship().password)
+                        let author = it.packed().authorship();
+                        let is_unknown =
+                            author == Authorship::default() && is_write(it.newest_tag());
+                        !only_revoked || is_revoked(author.password) || is_unknown
                     });
                     found.extend(wanted.map(|it| header(&it.newest())));
                 }
@@ -204,6 +215,11 @@ impl Inquiry {
             }
         }
     }
+}
+
+/// The tombstones that members make have no author either.
+fn is_write(tag: Tag) -> bool {
+    !tag.is_horizon() && tag != Tag::LOWEST && tag != Tag::of_reset(tag.epoch, 0)
 }
 
 fn header(record: &Record) -> RecordHeader {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Revival, ShardId, find_revivals};
+use pawl_core::{Revival, SalvageChoices, ShardId};
+use pawl_plan::OperatorFolder;
 
 use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::{inquiry, lost, words};
 
@@ -14,13 +16,25 @@ pub(crate) struct Revivals(BTreeMap<ShardId, Vec<Revival>>);
 
 impl Revivals {
     /// On the copies that the fleet's survey shows, which are the ones that a salvage then uses.
-    pub fn find(fleet: &Fleet, shards: &[ShardId]) -> anyhow::Result<Revivals> {
+    pub fn find(
+        fleet: &Fleet,
+        ledgers: &Ledgers,
+        shards: &[ShardId],
+        choices: SalvageChoices,
+    ) -> anyhow::Result<Revivals> {
         let survey = &fleet.survey;
-        if survey.present().all(|(_, status)| status.revoked_passwords == 0) {
+        // Releases before 0.4 stamped no disks, and recorded no revocations.
+        let mut reports = survey.present().flat_map(|(_, status)| &status.reports);
+        let doubts_unknown_authors = may_have_revoked(fleet.folder())
+            && reports.any(|it| it.disk_epoch == 0 && it.usage.registers > 0);
+        if !doubts_unknown_authors && survey.present().all(|it| it.1.revoked_passwords == 0) {
             return Ok(Revivals::default());
         }
         let mut found = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
-            find_revivals(survey.membership(shard), reports, ask)
+            let ledger = &ledgers.shards()[usize::from(shard)];
+            let mut found = choices.revivals(ledger, survey.membership(shard), reports, ask)?;
+            found.retain(|it| doubts_unknown_authors || it.record.password != 0);
+            Ok(found)
         })?;
         found.retain(|_, revivals| !revivals.is_empty());
         Ok(Revivals(found))
@@ -51,4 +65,9 @@ impl Revivals {
              To leave it out, stop the nodes that have it, and start them again after the salvage."
         );
     }
+}
+
+/// A plan's list has two users and the serial 1, and each change raises that. Only a new user raises both.
+fn may_have_revoked(folder: &OperatorFolder) -> bool {
+    !folder.manifest.insecure_clients && folder.access.serial >= folder.access.users.len() as u64
 }

@@ -135,7 +135,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         show_other_history(&fleet.survey, &ledgers, &left, args.other_history);
         show_assumptions(&fleet.survey, &ledgers, &left);
         objections::refuse_if_any(&fleet, &ledgers, &left, choices)?;
-        let revivals = Revivals::find(&fleet, &left)?;
+        let revivals = Revivals::find(&fleet, &ledgers, &left, choices)?;
         revivals.show(&fleet);
         // That yes was given before anybody had seen these.
         if args.consent.is_given_already() && !args.revive_revoked {

@@ -3,7 +3,7 @@
 use super::disputes::Disputes;
 use super::salvage::Salvage;
 use super::{Goal, Ledger, Procedure, Reports};
-use crate::{Finding, Inquiry, Key, Membership, NodeId, Report, ShardId};
+use crate::{Finding, Inquiry, Key, Membership, NodeId, Report, Revival, ShardId, find_revivals};
 
 /// What the operator has said. Each answers one objection, and none implies another.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,9 +69,7 @@ impl SalvageChoices {
             found.extend(proof_of_loss(ledger, membership, reports).map(|_| Objection::ProvenLoss));
         }
 
-        let mut ledger = ledger.clone();
-        self.tell(&mut ledger, reports);
-        let salvage = Salvage::new(&ledger, membership, reports, self.is_redone());
+        let (ledger, salvage) = self.rehearse(ledger, membership, reports);
         let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
         if self.redo.is_none() {
             found.extend(any(disputes.older_disks_with_more()?).map(Objection::OlderDisksHaveMore));
@@ -81,6 +79,24 @@ impl SalvageChoices {
         } else if self.is_redone() && !self.revive_deleted {
             found
                 .extend(any(disputes.keys_that_may_be_deleted()?).map(Objection::MayReviveDeleted));
+        }
+        Ok(found)
+    }
+
+    /// Those of [`find_revivals`] that the salvage would not drop.
+    pub fn revivals(
+        self,
+        ledger: &Ledger,
+        membership: &Membership,
+        reports: Reports,
+        ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+    ) -> Result<Vec<Revival>, NodeId> {
+        let mut found = find_revivals(membership, reports, ask)?;
+        if !found.is_empty() {
+            let (_, salvage) = self.rehearse(ledger, membership, reports);
+            found.retain(|it| {
+                it.holders.iter().any(|&node| salvage.takes(node, it.record.tag.epoch))
+            });
         }
         Ok(found)
     }
@@ -102,6 +118,18 @@ impl SalvageChoices {
             shown: shown.to_vec(),
             ..Procedure::new(membership, shard, Goal::Salvage)
         }
+    }
+
+    fn rehearse(
+        self,
+        ledger: &Ledger,
+        membership: &Membership,
+        reports: Reports,
+    ) -> (Ledger, Salvage) {
+        let mut ledger = ledger.clone();
+        self.tell(&mut ledger, reports);
+        let salvage = Salvage::new(&ledger, membership, reports, self.is_redone());
+        (ledger, salvage)
     }
 
     fn is_redone(self) -> bool {

@@ -91,6 +91,11 @@ impl Salvage {
         !self.skipped[&member].iter().any(|gap| gap.contains(&epoch))
     }
 
+    /// Whether this member's records of this epoch may be put in force.
+    pub fn takes(&self, member: NodeId, epoch: Epoch) -> bool {
+        self.is_redone || self.epochs.get(&member) == Some(&self.latest) || epoch >= self.latest
+    }
+
     /// Whether a key that this member lacks counts as deleted, up to its horizon of this epoch.
     pub fn goes_by_horizon(&self, member: NodeId, horizon: Epoch) -> bool {
         let is_void = |it: &Range<Epoch>| it.contains(&horizon) && self.epochs[&member] < it.end;

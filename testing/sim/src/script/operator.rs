@@ -2,7 +2,7 @@
 
 use pawl_core::{
     Goal, Issuer, Membership, Message, Micros, NodeId, Objection, Order, Outbox, PasswordId,
-    Procedure, QuorumRule, RackId, Revival, SalvageChoices, Step, find_revivals,
+    Procedure, QuorumRule, RackId, Revival, SalvageChoices, Step,
 };
 
 use super::{ALL, NOTARIES, Script};
@@ -44,8 +44,14 @@ impl Script {
     }
 
     /// What a salvage of these members would list, if this password were revoked.
-    pub fn revivals(&self, revoked: PasswordId, nodes: &[NodeId]) -> Vec<Revival> {
-        let found = find_revivals(self.membership(), &self.reports(nodes), |node, inquiry| {
+    pub fn revivals(
+        &self,
+        choices: SalvageChoices,
+        revoked: PasswordId,
+        nodes: &[NodeId],
+    ) -> Vec<Revival> {
+        let reports = self.reports(nodes);
+        let found = choices.revivals(&self.ledger, self.membership(), &reports, |node, inquiry| {
             let replica = self.nodes[usize::from(node)].replicas[0].as_ref()?;
             Some(replica.inquire(inquiry, |password| password == revoked).1)
         });

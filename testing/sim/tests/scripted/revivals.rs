@@ -1,7 +1,7 @@
 //! What a salvage lists of a revoked password's writes.
 
 use pawl_core::Goal::Salvage;
-use pawl_core::{Authorship, Entry, NodeId, PasswordId, Record, Step, Tag, Write};
+use pawl_core::{Authorship, Entry, NodeId, PasswordId, Record, SalvageChoices, Step, Tag, Write};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -20,7 +20,7 @@ fn a_write_that_the_shard_dropped_is_listed_if_its_old_disk_is_used() {
     shard.restart(E, old);
     assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
     assert_eq!(listed(&shard, &[A, B, C, D]), []);
-    assert_eq!(shard.revivals(REVOKED + 1, &ALL), []);
+    assert_eq!(shard.revivals(redo(), REVOKED + 1, &ALL), []);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("two"));
 }
@@ -65,6 +65,31 @@ fn an_acknowledged_write_is_listed_only_if_a_read_quorum_lacks_it_and_nobody_rem
 }
 
 #[test]
+fn a_write_with_no_author_is_listed_unless_a_stamped_disk_has_it() {
+    let mut shard = Script::serving(5, 4);
+    let old = shard.disks();
+    assert!(shard.write(1, "one", &ALL).is_success());
+    let disk = shard.disk(E);
+    shard.roll_back(&ALL, &old);
+    shard.restart(E, disk.clone());
+    assert_eq!(listed(&shard, &ALL), []);
+    shard.restart(E, crate::without_stamps(disk));
+    assert_eq!(listed(&shard, &ALL), [(1, vec![E])]);
+}
+
+#[test]
+fn a_write_that_the_salvage_would_drop_is_not_listed() {
+    let (mut shard, old) = with_a_dropped_write();
+    open_an_epoch(&mut shard);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.restart(E, old);
+    assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
+    assert_eq!(shard.revivals(SalvageChoices::default(), REVOKED, &ALL), []);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("one"));
+}
+
+#[test]
 fn a_list_of_several_pages_is_whole() {
     for buckets in [1, 4] {
         let (mut shard, count) = (Script::serving_with_buckets(buckets), 9000_u32);
@@ -72,7 +97,8 @@ fn a_list_of_several_pages_is_whole() {
         let record = |it: u32| Record::written(&it.to_be_bytes(), tag, Some(b"v"), AUTHORSHIP);
         shard.roll_back(&ALL, &shard.disks());
         shard.restart(E, (0..count).map(|it| (0, Entry::Keep(record(it)))).collect());
-        let keys = shard.revivals(REVOKED, &ALL).into_iter().map(|it| it.record.key.to_vec());
+        let keys =
+            shard.revivals(redo(), REVOKED, &ALL).into_iter().map(|it| it.record.key.to_vec());
         assert!(keys.eq((0..count).map(u32::to_be_bytes)));
     }
 }
@@ -156,10 +182,15 @@ fn begin_revoked_write(shard: &mut Script) -> Job {
     job
 }
 
+/// Such a salvage drops nothing.
+fn redo() -> SalvageChoices {
+    SalvageChoices { redo: Some(true), ..SalvageChoices::default() }
+}
+
 /// Versions, and the members that have them.
 fn listed(shard: &Script, nodes: &[NodeId]) -> Vec<(u64, Vec<NodeId>)> {
     shard
-        .revivals(REVOKED, nodes)
+        .revivals(redo(), REVOKED, nodes)
         .into_iter()
         .map(|it| (it.record.tag.version, it.holders))
         .collect()

@@ -104,7 +104,8 @@ impl ShardPast {
             self.add(gap.end, gap.end, Cause::Rollback { to: gap.start - 1 }, None);
         }
         if let Some((first, last)) = gaps.first().zip(gaps.last()) {
-            self.add(first.start, last.end - 1, Cause::Reset, None);
+            // It begins at an epoch that was opened, or a salvage that follows would seem to have had later disks.
+            self.add(first.start - 1, last.end - 1, Cause::Reset, None);
         }
     }
 
@@ -149,7 +150,7 @@ impl ShardPast {
                 Cause::Unknown => true,
             };
             let epoch = may_have_lost.then_some(it.first.max(served + 1));
-            (before, found) = (it.first, found.into_iter().chain(epoch).min());
+            (before, found) = (before.max(it.first), found.into_iter().chain(epoch).min());
         }
         found
     }

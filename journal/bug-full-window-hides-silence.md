@@ -1,11 +1,20 @@
 # A full receive window hides that a client has gone
 
-**This bug is open.** Independent testing found it, in the fix for [writes behind slow successes](bug-write-behind-successes.md).
+**Found by** independent testing, in the fix for [writes behind slow successes](bug-write-behind-successes.md).
 
 **How it showed.** Flushes took 60 ms. A client sent 60 `GET`s of 4 KB, 80 `HSET`s, a `SET` and 16 MB more, and read nothing. Its link failed at 3.9 s. It gave up 3 s later, and wrote a new value at another node. The old `SET` replaced that at 11 s, at a node and at a proxy on TCP.
 
 **The cause.** With a full window, silence shows only in two unanswered probes, and TCP sends those ever more slowly. One probe is no proof: a healthy client left one unanswered for a second.
 
-**Left to try.** Count the time for which replies have waited behind a full window as a hold-up.
+**The fix.** A client whose window is full counts as silent once nothing at all has come from it for a second. One that is still sending its pipeline is heard whenever the server has made room.
 
-**The test.** `full_window_hides_silence.py` is in [a patch](patches/open-bug-scripts.patch), and not yet in CI.
+| Option | Verdict |
+|---|---|
+| Count all the time behind a full window | Refuses a long redis-py pipeline with no fault, since that reads only after it has sent |
+| Start no write until the next probe is answered | The pipeline would run for one second in each of TCP's growing pauses |
+| Have the kernel probe more often | `TCP_RTO_MAX_MS` is only in recent kernels |
+| Go by the last packet from the client | Chosen |
+
+**The cost.** A healthy client gets refusals if it does not read, and its commands are so slow that it can send nothing for a second.
+
+**The test.** [`full_window_hides_silence`](../testing/bugs/mended/full_window_hides_silence.py), at a node and at a proxy.

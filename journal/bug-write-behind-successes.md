@@ -14,7 +14,7 @@
 | Go by any unacknowledged reply | A reply that has just left after a slow command looks the same |
 | Go by TCP's own timeout | Chosen |
 
-A relay that acknowledges for a client that has gone hides this, and a link that fails just before the client gives up is noticed up to half a second late. It is [much later](bug-full-window-hides-silence.md) if the client had stopped reading. To the server, both are [a write that the network held](bug-resent-set.md).
+A relay that acknowledges for a client that has gone hides this, and a link that fails just before the client gives up is noticed up to half a second late. It is [a second](bug-full-window-hides-silence.md) if the client had stopped reading. To the server, both are [a write that the network held](bug-resent-set.md).
 
 **The cost.** A bulk load gets refusals if its link loses all packets for 0.4 s.
 

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use pawl_core::{BRIEF_WAIT, Micros};
+use pawl_core::{BRIEF_WAIT, LONGEST_UNREAD, Micros};
 use socket2::{SockRef, TcpKeepalive};
 
 /// For each connection of a node or a proxy. Replies leave at once, and the connection is freed if the
@@ -44,12 +44,14 @@ pub fn is_delivering(socket: &impl AsFd) -> bool {
             || (info.tcpi_unacked > 0 && info.tcpi_ca_state != UNTROUBLED))
 }
 
-/// Whether the other end has stopped acknowledging what is sent to it. A healthy one that does not read
-/// answers each probe before the next.
+/// Whether the other end has stopped acknowledging what is sent to it. TCP probes a full window ever more
+/// seldom, so one that does not read shows that it is there only by sending.
 pub fn has_gone_silent(socket: &impl AsFd) -> bool {
     let info = tcp_info(socket);
-    (info.tcpi_retransmits > 0 || info.tcpi_probes > 1)
-        && 1_000 * Micros::from(info.tcpi_last_ack_recv) >= BRIEF_WAIT
+    let unheard_for = 1_000 * Micros::from(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
+    let is_window_full = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0;
+    (info.tcpi_retransmits > 0 && unheard_for >= BRIEF_WAIT)
+        || (is_window_full && unheard_for >= LONGEST_UNREAD)
 }
 
 /// How far the bytes that were written to a socket have got.

@@ -154,7 +154,11 @@ impl Connection {
         if self.activity.has_long_been_busy(self.looked_at) {
             self.look_for_hang_up(stream);
         }
-        if self.activity.take_silence_check(self.looked_at) && has_gone_silent(&stream.as_fd()) {
+        // Nothing else starts a command unless the client sends or reads.
+        if !self.operations.running.is_empty()
+            && self.activity.take_silence_check(self.looked_at)
+            && has_gone_silent(&stream.as_fd())
+        {
             self.session.on_held_up();
         }
         if self.can_resume() {

@@ -405,6 +405,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node-redis cluster client that started as a node died never connected](bug-node-redis-never-connects.md).
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [A write that had waited behind successful commands replaced a later one](bug-write-behind-successes.md).
+- [A redone salvage took a lock that had been released](bug-redo-takes-released-lock.md).
 - [A brief fault made the proxy refuse a bulk load long afterwards](bug-brief-fault-refuses-a-load.md).
 - [A cluster client got a multiple of `DBSIZE`](bug-cluster-client-sums-dbsize.md).
 - [Two cluster clients still sent refused commands again, out of order](bug-lone-refusal-sent-again.md).

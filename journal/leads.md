@@ -60,7 +60,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 
 ## From the testing of offers, leases and the list of epochs
 
-- A `SET NX` that the proxy had given up came back in `salvage --redo`, although `DELIFEQ` had since said 0. It was stored at one node, which the first salvage did without. This showed in both of two runs. Most likely the write that changed nothing stored no record in the new epoch.
 - A watcher that abandons a partial reply can get `TRYAGAIN` for its connection's next, unrelated watch.
 - Seed 12745 failed the judge of watches at `e6327318`. It may be a lawful partial answer.
 - Four mutations of horizons were not caught in one run: "a horizon is no blind write", "a member promises up to its own horizon", "a horizon is below a complete limit" and "a horizon covers no unsettled tombstone". Their scripted runs have been repaired since, and the whole set must be run again.

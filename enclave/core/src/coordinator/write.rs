@@ -452,9 +452,8 @@ impl Writing {
         // `SET NX` could take a lock after the `DELIFEQ` that found nothing to release.
         let is_acknowledged =
             |it: &Outcome| matches!(it, Outcome::Written { .. } | Outcome::Changed { .. });
-        let must_bury = self.version == 0
-            && Some(Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0)) < self.floor
-            && effect.outcomes.iter().any(is_acknowledged);
+        let must_bury =
+            self.may_miss_a_late_write(seen) && effect.outcomes.iter().any(is_acknowledged);
         let needs_no_record =
             authorship.is_none() && !must_bury && self.attempts.iter().all(is_outranked);
         if needs_no_record && seen.is_settled {
@@ -473,6 +472,14 @@ impl Writing {
             (choice, _) => return choice.err().unwrap_or(Step::Wait),
         };
         once_members_are_ready(step, query, membership)
+    }
+
+    /// Whether a write that was given up may outrank the newest record. No reservation outlives its epoch, but this
+    /// sender's earlier write may, on a disk that a later salvage takes.
+    fn may_miss_a_late_write(&self, seen: &Seen) -> bool {
+        let newest = Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0);
+        (self.version == 0 && Some(newest) < self.floor)
+            || (self.reserves() && seen.newest.epoch < seen.epoch)
     }
 
     /// For when the replies do not show what has become of its attempts. That is not final while the record

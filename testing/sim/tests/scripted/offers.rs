@@ -1,11 +1,13 @@
 //! Writes that their senders have given up on, or have sent to a second node.
 
-use pawl_core::{Authorship, Command, Failure, NodeId, Offer, Outcome, Relayed, Test, Write};
+use pawl_core::{
+    Authorship, Command, Failure, Goal, NodeId, Offer, Outcome, Relayed, Step, Test, Write,
+};
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
 
 use crate::changes::{NO, UNCERTAIN, YES, forget, put_if, run, set, swap, with_a_limit};
-use crate::{WRITTEN, value};
+use crate::{WRITTEN, redo_salvage, value};
 
 const ALL_BUT_E: [NodeId; 4] = [A, B, C, D];
 
@@ -66,6 +68,23 @@ fn a_write_that_changes_nothing_shuts_out_one_that_was_stored_before_the_others_
     }
     assert_eq!(run(&mut shard, swap("held", "taken back"), &ALL_BUT_E), NO);
     assert_eq!(run(&mut shard, swap("old", "new"), &[E, A, B, C]), YES);
+}
+
+#[test]
+fn a_write_that_changes_nothing_shuts_out_one_on_a_disk_that_a_salvage_did_without() {
+    let (mut shard, write) = (Script::serving(5, 4), swap("old", "held"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    shard.deliver_for(job, Store, &[E]);
+    shard.lose_messages();
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Goal::Salvage, &ALL_BUT_E), Step::Done);
+    let take_back = Write { relayed: Some(Relayed::default()), ..swap("held", "taken back") };
+    assert_eq!(run(&mut shard, take_back, &ALL_BUT_E), NO);
+
+    shard.roll_back(&ALL, &shard.disks());
+    redo_salvage(&mut shard);
+    assert_eq!(shard.read(&ALL), value("old"));
 }
 
 /// The second coordinator has heard from every member, and so presumes that a write quorum is up.
@@ -167,8 +186,8 @@ fn an_inquiry_is_answered_in_no_other_epoch() {
     let (job, offer) = offered(&mut shard, &write, &ALL);
     shard.submit_to(job, acceptance(&write, &offer).into());
     assert_eq!(shard.finish(job, &ALL), WRITTEN);
-    shard.operate(pawl_core::Goal::Stop, &ALL);
-    shard.operate(pawl_core::Goal::Resume, &ALL);
+    shard.operate(Goal::Stop, &ALL);
+    shard.operate(Goal::Resume, &ALL);
     assert_eq!(run(&mut shard, inquiry(&write, &offer), &ALL), Outcome::Failed(Failure::NoQuorum));
 }
 

@@ -1,0 +1,33 @@
+"""A SET NX that its proxy had given up came back in `salvage --redo`, although a DELIFEQ had since said 0.
+
+Only node 4's disk has it, and the first salvage does without that. In the control no disk has it.
+"""
+
+from rig import CONTROL, main, say, until
+
+OTHERS = range(4)
+
+
+def scenario(rig):
+    rig.form()
+    _, proxy = rig.proxy("proxy")
+    assert until(lambda: proxy("SET", "other", "value") == "OK", 20)
+    flushes = [rig.spoil_flushes(node, "delay_enter=600s") for node in OTHERS]
+    rig.snapshot("flushed", *rig.nodes)
+    assert (reply := proxy("SET", "lock", "mine", "NX")).startswith("UNCERTAIN"), reply
+    rig.send_signal(9, *rig.nodes)
+    for tracer in flushes:
+        tracer.kill()
+    rig.power_cut("flushed", *(rig.nodes if CONTROL else OTHERS))
+    rig.kill(4)
+    rig.must("salvage", "--yes")
+    _, proxy = rig.proxy("second")
+    assert until(lambda: proxy("DELIFEQ", "lock", "mine") == 0, 20)
+    rig.power_cut()
+    rig.must("salvage", "--yes", "--redo")
+    say("GET lock ->", found := rig.ask(0, "GET", "lock", seconds=20))
+    assert found in (None, "mine")
+    return found == "mine"
+
+
+main(scenario)

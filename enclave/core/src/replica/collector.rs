@@ -7,6 +7,7 @@
 
 use super::Context;
 use super::pull::Arrival;
+use super::quota::Quota;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
 use crate::record::HIGHEST_CLOCK;
@@ -55,6 +56,10 @@ impl Collector {
         matches!(self.stage, Stage::Scanning(..))
     }
 
+    pub fn is_transferring(&self) -> bool {
+        matches!(&self.stage, Stage::Copying(_, witnesses) if !witnesses.is_between_passes())
+    }
+
     pub fn wanted_limits(&self) -> Option<Limits> {
         let Stage::AwaitingLimit(counter) = self.stage else { return None };
         Some(Limits::new(0, counter + 1))
@@ -72,8 +77,14 @@ impl Serving {
     /// Takes one step, which holds the shard's lock for no more than a page of registers.
     pub(super) fn collect(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let period = self.table.settings().collection_period;
+        let can_forget = self.collector.scanned.is_some_and(|it| it.1 < self.table.horizon());
         self.collector.stage = match std::mem::take(&mut self.collector.stage) {
             Stage::Idle => self.begin_scan(context),
+            // Its node's next shard is about to grow.
+            _ if can_forget && self.quota == Quota::Spent => {
+                self.collector.has_tombstones = true;
+                self.begin_scan(context)
+            }
             Stage::Scanning(from, due) if !context.must_wait => self.scan(from, due, context),
             Stage::AwaitingLimit(_) if self.keeps_tombstones(context) => Stage::Idle,
             Stage::AwaitingLimit(counter) if self.promises.may_promise_plain(counter) => {

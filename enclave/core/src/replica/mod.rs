@@ -599,6 +599,11 @@ impl Replica {
         matches!(&self.state, State::Serving(serving) if serving.is_copying())
     }
 
+    /// Whether it serves, and is part of the way through copying some peer.
+    pub fn is_transferring(&self) -> bool {
+        matches!(&self.state, State::Serving(serving) if serving.is_transferring())
+    }
+
     /// Makes the lookups of these keys that follow quicker, and has no other effect. It pays from two keys to
     /// [`PREFETCH_KEYS`](crate::PREFETCH_KEYS).
     pub fn prefetch<'a>(keys: impl Iterator<Item = (&'a Replica, &'a [u8])>) {

@@ -246,6 +246,12 @@ impl Serving {
         self.copy.is_some()
     }
 
+    pub fn is_transferring(&self) -> bool {
+        self.catch_up.is_some()
+            || self.copy.as_ref().is_some_and(|it| !it.witnesses.is_between_passes())
+            || self.collector.is_transferring()
+    }
+
     pub fn on_new_membership(&mut self) {
         self.promises.on_new_membership();
         self.collector.forget_witnesses();

@@ -96,7 +96,10 @@ impl Rig {
 
     /// The operator has vouched for its disk.
     fn serving(node: NodeId, disk: &[Record]) -> Rig {
-        let mut rig = Rig::recovering(node, disk);
+        Rig::vouched_for(node, Rig::recovering(node, disk))
+    }
+
+    fn vouched_for(node: NodeId, mut rig: Rig) -> Rig {
         rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Default::default() });
         rig.obey(
             EPOCH,

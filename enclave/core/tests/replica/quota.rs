@@ -28,7 +28,9 @@ fn a_member_takes_the_writes_under_way_and_then_stops_growing() {
     rig.now += 5_000_000;
     rig.poll(&peers);
     rig.replica.set_quota(Quota::Spent);
-    assert_eq!((rig.catch_up(&mut peers), rig.report().usage.registers), (vec![1], 1));
+    assert_eq!(rig.asked.len(), 1);
+    (0..10).for_each(|_| rig.exchange(&mut peers));
+    assert_eq!(rig.report().usage.registers, 1);
     rig.replica.set_quota(Quota::Free);
     rig.catch_up(&mut peers);
     assert_eq!(rig.report().usage.registers, 1000);
@@ -42,4 +44,20 @@ fn a_full_member_still_learns_of_the_deletes_that_it_has_missed() {
     rig.replica.set_quota(Quota::Spent);
     rig.catch_up(&mut peers);
     assert_eq!(rig.report().usage, peers[0].1.report().usage);
+}
+
+#[test]
+fn a_full_member_forgets_what_its_peer_has_forgotten_before_it_goes_on_collecting() {
+    let deleted = [Record::new(KEY, tag(1), None)];
+    let mut rig = Rig::serving(ME, &Vec::from_iter((0..9).map(|it| large(it, 1)).chain(deleted)));
+    while rig.replica.wanted_limits().is_none() {
+        rig.catch_up(&mut []);
+    }
+    let (mut peer, mut cache) = (Rig::loading(1), Cache::new(&settings()));
+    let horizon = Tag { writer: u128::MAX, ..tag(2) };
+    cache.load([Entry::Stamp(pawl_core::DiskStamp { horizon, epoch: 1, ..Default::default() })]);
+    peer.replica.finish_loading(cache, 0);
+    rig.replica.set_quota(Quota::Spent);
+    rig.catch_up(&mut [(1, Rig::vouched_for(1, peer))]);
+    assert_eq!(rig.report().usage.registers, 0);
 }

@@ -59,7 +59,8 @@ struct CountingOutbox<'a> {
     node: &'a Node,
     links: &'a mut Links,
     pacer: &'a mut Pacer,
-    /// Of a page of this shard's records.
+    shard: ShardId,
+    /// Of a page of that shard's records.
     weight: f32,
 }
 
@@ -130,7 +131,6 @@ impl Pacer {
         let is_busy = |it: &Asked| path_to(node, links, it.witness).is_too_busy();
         self.asked.values().map(|it| it.weight).sum::<f32>() >= MOST_TRANSFERS
             || (!is_awaited && self.asked.values().any(is_busy))
-            || (is_short_of_memory(node) && (self.is_scanning() || !self.asked.is_empty()))
             || self.awaits_room(node, links)
     }
 
@@ -163,15 +163,19 @@ impl Pacer {
             (most_bytes as f32 / layout.settings.page_bytes as f32).clamp(LEAST_WEIGHT, 1.0);
         let (must_wait, out) = (
             is_held || is_full || is_disk_behind || !node.leasing.gate().is_leased,
-            &mut CountingOutbox { node, links, pacer: self, weight },
+            &mut CountingOutbox { node, links, pacer: self, shard, weight },
         );
-        let wants_more = shards.with(shard, |replica| {
+        let polled = shards.with(shard, |replica| {
             // Under the lock, so that no other loop's older look at the clock can come after this one.
             replica.set_early(!node.leasing.gate().has_opened);
             replica.set_salvaged_at(layout.salvage_times[usize::from(shard)]);
             replica.poll(now, &peers, must_wait, &shards.log, out);
-            replica.wants_another_turn(&shards.log)
+            (replica.wants_another_turn(&shards.log), replica.is_transferring())
         });
+        let (wants_more, is_transferring) = polled.unwrap_or_default();
+        let is_done =
+            |it| (it == shard && !wants_more && !is_transferring) || !shards.is_serving(it);
+        self.deferred.extend(node.copy_turns.lock().pass_on_if(is_done));
         if std::mem::take(&mut self.is_turned_away) {
             self.deferred.retain(|&it| it != shard);
             self.deferred.push_front(shard);
@@ -179,7 +183,7 @@ impl Pacer {
         {
             self.deferred.push_back(shard);
         }
-        if wants_more != Some(true) || (must_wait && !is_short_of_memory(node)) {
+        if !wants_more || must_wait {
             return;
         }
         if !shards.is_serving(shard) {
@@ -195,11 +199,7 @@ impl Pacer {
 
     pub fn scan_on(&mut self, node: &Node, links: &mut Links) {
         if let Some(shard) = self.scanning.pop_front() {
-            // It need not wait for the other scans.
-            let mut others = std::mem::take(&mut self.scanning);
             self.poll(node, shard, links);
-            others.append(&mut self.scanning);
-            self.scanning = others;
         }
     }
 
@@ -235,6 +235,16 @@ impl Pacer {
     }
 }
 
+impl CountingOutbox<'_> {
+    /// A recovery must copy everything, whatever the quota.
+    fn has_memory_for_page(&self) -> bool {
+        let Node { shards, copy_turns, .. } = self.node;
+        shards.memory.quota() != Quota::Spent
+            || !shards.is_serving(self.shard)
+            || copy_turns.lock().take(self.shard)
+    }
+}
+
 impl Outbox for CountingOutbox<'_> {
     fn send(&mut self, to: NodeId, message: Message) {
         let Message::Pull { shard, round, ref pull, .. } = message else {
@@ -267,6 +277,9 @@ impl Outbox for CountingOutbox<'_> {
     }
 
     fn take_turn_for_page(&mut self, peer: NodeId) -> bool {
+        if !self.has_memory_for_page() {
+            return false;
+        }
         let CountingOutbox { node, links, pacer, .. } = self;
         if pacer.queued_for != Some(peer) {
             pacer.leave_queue(node);
@@ -286,16 +299,12 @@ impl Outbox for CountingOutbox<'_> {
             && pacer.awaited.count(peer) < most.min(MOST_PAGES_ON_A_LINK)
             && pacer.queued_for != Some(peer)
             && pacer.has_room(node, links, peer)
+            && self.has_memory_for_page()
     }
 
     fn distance_to(&self, peer: NodeId) -> Micros {
         self.node.reach.distance_to(peer)
     }
-}
-
-/// A catch-up takes memory, and only the scan that follows frees any. So a full node's shards go one after another.
-fn is_short_of_memory(node: &Node) -> bool {
-    node.shards.memory.quota() == Quota::Spent && node.recovery_plan.read().recoveries.is_empty()
 }
 
 fn path_to(node: &Node, links: &Links, peer: NodeId) -> Path {

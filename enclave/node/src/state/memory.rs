@@ -40,3 +40,25 @@ impl Memory {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_margin_has_room_for_the_writes_under_way_however_many_shards_share_it() {
+        for (shards, quota_mib, margin_mib) in [(1, 16, 5), (512, 16, 5), (512, 160, 14)] {
+            let memory = Memory::new();
+            memory.set_quota(quota_mib << 20);
+            let members = Vec::from_iter((0..shards).map(|_| AtomicU64::new(0)));
+            let mut members = members.iter().cycle().take(100_000);
+            let mut fill_while = |quota| {
+                let taking = members.by_ref().take_while(|_| memory.quota() == quota);
+                taking.map(|it| memory.count(it, it.load(Relaxed) + 4096)).count() as u64 * 4096
+            };
+            assert_eq!(fill_while(Quota::Free), quota_mib << 20);
+            assert_eq!(fill_while(Quota::Reached), margin_mib << 20);
+            assert_eq!(memory.quota(), Quota::Spent);
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! What all of a node's threads share. It knows nothing of the event loops that use it.
 
+mod copy_turns;
 mod leasing;
 mod mailbox;
 mod memory;
@@ -32,6 +33,7 @@ use pawl_trust::{
 };
 use pawl_wire::{Hello, Lane};
 
+use self::copy_turns::CopyTurns;
 use self::leasing::Leasing;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
 pub(crate) use self::meter::Meter;
@@ -67,6 +69,7 @@ pub(crate) struct Node {
     /// The pulls whose pages are on their way. One recovery loop may poll a shard for which another asked.
     pub pages_coming: Mutex<HashMap<RoundId, NodeId>>,
     pub page_windows: Mutex<HashMap<NodeId, PageWindow>>,
+    pub copy_turns: Mutex<CopyTurns>,
     pub peer_restarts: Mutex<PeerRestarts>,
     /// So that one kind of refusal in the log hides no other.
     pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
@@ -160,6 +163,7 @@ impl Node {
             recovery_plan: RwLock::default(),
             pages_coming: Mutex::default(),
             page_windows: Mutex::default(),
+            copy_turns: Mutex::default(),
             peer_restarts: Mutex::default(),
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),

@@ -279,7 +279,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A restart or a fast clock let an old connection undo a reset](bug-era-dated-too-early.md).
 - [Replaced nodes whose clocks had stood still gave a stale read](bug-thawed-clones-read-stale.md).
 - [A full receive window hides that a client has gone](bug-full-window-hides-silence.md).
-- [An old copy of the operator's folder can still hand out dropped keys](bug-old-copy-issues-certificates.md).
+- [An old copy of the operator's folder could still hand out dropped keys](bug-old-copy-issues-certificates.md).
 - [The recipe for etcd's put could take effect twice](bug-etcd-put-runs-twice.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).

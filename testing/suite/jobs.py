@@ -36,7 +36,7 @@ def faults() -> list[Job]:
     call("testing/bugs/run", "--install")
     target = Path(json.loads(call("cargo", "metadata", "--no-deps", "--format-version=1"))["target_directory"])
     pawl, reports = str(target / "debug/pawl"), f"--out={target}/chaos-reports"
-    scripts = [it.relative_to(ROOT / "testing") for it in sorted(ROOT.glob("testing/bugs/**/*.py")) if it.stem != "rig"]
+    scripts = [it.relative_to(ROOT / "testing") for it in sorted(ROOT.glob("testing/bugs/**/*.py")) if not it.stem.endswith("rig")]
     return [
         Job("upgrade", ["testing/upgrade/run", reports], 3 * TRIAL_CORES, ROOT, is_confined=True),
         # A short form of the independent check, so that it keeps up with the commands that it drives.

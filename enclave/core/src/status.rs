@@ -44,6 +44,8 @@ pub enum Alarm {
     DiskUnread(NodeId),
     /// Its enclave lacks a rotation's last step, so old keys seal its disk and face its clients.
     OldKeys(NodeId),
+    /// It has not taken up the keys and certificates in its folder, and may be unable to start from them.
+    RefusedFiles(NodeId),
 }
 
 impl Status {

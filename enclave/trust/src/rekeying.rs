@@ -43,7 +43,7 @@ impl KeyReport {
     }
 
     pub fn has_former_disk_keys(&self) -> bool {
-        self.disk_keys.len() > 1
+        self.disk_keys.len() > 1 + usize::from(self.next_operator.is_some())
     }
 
     /// `issued` is the node's newest key in the operator's folder. If that folder was put back, the node

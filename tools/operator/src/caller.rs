@@ -84,11 +84,9 @@ impl Caller {
                 Contact::Failed("it does not answer".to_owned())
             }
             Err(Error::Io(error)) if is_from_tls(&error, DENIAL) => {
-                Contact::Failed("it runs, but does not accept the key in this folder".to_owned())
+                Contact::OtherKeys("it runs, but does not accept the key in this folder".to_owned())
             }
-            Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => {
-                Contact::Failed(self.swap_manifests().to_owned())
-            }
+            Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => self.swap_manifests(),
             Err(Error::Io(error)) if is_closure(&error) => Contact::Closed(error.to_string()),
             Err(error) => Contact::Failed(error.to_string()),
         }
@@ -149,7 +147,7 @@ impl Caller {
 
     /// A node shows an unknown key if its manifest, or the caller's, has missed a step of a rotation.
     /// Returns what to tell the operator meanwhile.
-    fn swap_manifests(&mut self) -> &'static str {
+    fn swap_manifests(&mut self) -> Contact {
         let roster = &self.credential.roster;
         if roster.authority.next_operator.is_some() {
             match introduction::fetch(roster, self.node).ok().flatten() {
@@ -157,12 +155,12 @@ impl Caller {
                     if self.credential.hands_out {
                         introduction::send(roster, self.node).ok();
                     }
-                    return "it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's";
+                    return Contact::Failed("it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's".into());
                 }
                 theirs => self.news.manifest = theirs,
             }
         }
-        "it runs, but with a key that this folder does not know. After `pawl rotate-keys`, use the newest copy of the folder"
+        Contact::OtherKeys("it runs, but with a key that this folder does not know. After `pawl rotate-keys`, use the newest copy of the folder".into())
     }
 
     fn exchange(&mut self, errand: Option<Errand>) -> Result<Box<Status>, Error> {

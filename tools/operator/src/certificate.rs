@@ -44,7 +44,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 /// Installs none unless all are sound.
 fn install(folder: &OperatorFolder, files: &[PathBuf]) -> anyhow::Result<()> {
     let checked: Result<Vec<_>, _> = files.iter().map(|it| folder.check_certificate(it)).collect();
-    for certificate in checked? {
+    let (checked, mut changes) = (checked?, vec![Missed::BeginningOfRotation]);
+    // A copy that has missed the end of a rotation needs the new keys' certificates to finish it too.
+    changes.extend(checked.iter().any(|it| it.is_outgoing).then_some(Missed::EndOfRotation));
+    key_reports::refuse_if_behind(folder, &key_reports::of_running_nodes(&folder.dir)?, &changes)?;
+    for certificate in checked {
         certificate.install()?;
         let expiry = OffsetDateTime::from_unix_timestamp(certificate.expiry.try_into()?)?.date();
         println!("Wrote {}, which expires on {expiry}.", certificate.path.display());
@@ -60,11 +64,7 @@ fn reissue(dir: &Path, node: NodeId, hosts: &[String]) -> anyhow::Result<()> {
         (OperatorFolder::open(dir)?, Vec::from_iter(hosts.iter().map(String::as_str)));
     // The node's whole folder may be about to go to a new machine.
     let changes = [key_reports::ROTATIONS, &[Missed::ForgottenDiskKeys]].concat();
-    key_reports::refuse_if_behind(
-        &folder,
-        &key_reports::of_present_nodes(&Fleet::look(dir)?),
-        &changes,
-    )?;
+    key_reports::refuse_if_behind(&folder, &key_reports::of_running_nodes(dir)?, &changes)?;
     let path = folder.reissue_certificate(node, &hosts)?;
     folder.restore_node_folder(node)?;
     if folder.has_company_authority() {

@@ -6,7 +6,6 @@ use anyhow::ensure;
 use pawl_core::NodeId;
 use pawl_plan::OperatorFolder;
 
-use crate::fleet::Fleet;
 use crate::output::println;
 use crate::{key_reports, words};
 
@@ -15,7 +14,8 @@ pub(crate) fn renew(folder: &OperatorFolder) -> anyhow::Result<()> {
     let manifest = &folder.manifest;
     let retired = Vec::from_iter(manifest.node_ids().filter(|&node| manifest.is_retired(node)));
     if !retired.is_empty() {
-        if let Err(behind) = key_reports::check_rotations(&Fleet::look(&folder.dir)?) {
+        let reports = key_reports::of_running_nodes(&folder.dir);
+        if let Err(behind) = reports.and_then(|it| key_reports::check_rotations_by(folder, &it)) {
             println!("Do not hand out this folder's clients/ca.pem, since {behind}");
             return Ok(());
         }

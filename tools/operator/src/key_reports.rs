@@ -1,6 +1,7 @@
 //! Asks the nodes which keys they use, so that an old copy of the operator's folder hands out no others.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::thread;
 
 use anyhow::bail;
@@ -14,6 +15,10 @@ use crate::words;
 
 /// What spoils the keys that a folder makes, and the `clients` folder that it writes.
 pub(crate) const ROTATIONS: &[Missed] = &[Missed::BeginningOfRotation, Missed::EndOfRotation];
+
+/// What spoils the files in a folder's `node-I`, in the order in which a copy can catch up.
+const OLD_FILES: &[Missed] =
+    &[Missed::EndOfRotation, Missed::ForgottenDiskKeys, Missed::NewCertificate];
 
 /// A node is left out until it has answered.
 pub(crate) type Reports = BTreeMap<NodeId, KeyReport>;
@@ -48,11 +53,21 @@ pub(crate) fn of_present_nodes(fleet: &Fleet) -> Reports {
     KeyCallers::default().ask(fleet, fleet.survey.present().map(|(node, _)| node))
 }
 
+/// For a command that needs no node. Those that have shut this folder out give it no report.
+pub(crate) fn of_running_nodes(dir: &Path) -> anyhow::Result<Reports> {
+    let mut fleet = Fleet::look(dir)?;
+    fleet.refuse_if_shut_out(|survey| survey.present().count())?;
+    Ok(of_present_nodes(&fleet))
+}
+
 /// For a command that makes a key, or writes the `clients` folder.
 pub(crate) fn check_rotations(fleet: &Fleet) -> anyhow::Result<()> {
-    let reports = of_present_nodes(fleet);
-    refuse_if_behind(fleet.folder(), &reports, ROTATIONS)?;
-    Ok(fleet.folder().learn_client_keys(&reports)?)
+    check_rotations_by(fleet.folder(), &of_present_nodes(fleet))
+}
+
+pub(crate) fn check_rotations_by(folder: &OperatorFolder, reports: &Reports) -> anyhow::Result<()> {
+    refuse_if_behind(folder, reports, ROTATIONS)?;
+    Ok(folder.learn_client_keys(reports)?)
 }
 
 pub(crate) fn refuse_if_behind(
@@ -65,11 +80,15 @@ pub(crate) fn refuse_if_behind(
         if witnesses.is_empty() {
             continue;
         }
+        if missed == Missed::BeginningOfRotation {
+            // Its remedy hands out this folder's files, so nothing else in them may be old.
+            refuse_if_behind(folder, reports, OLD_FILES)?;
+        }
         let run = |step| format!("first run `{}`", words::command(step, &folder.dir));
         let (sign, remedy) = match missed {
             Missed::BeginningOfRotation => (
                 "another copy has begun a rotation, whose keys have reached",
-                "first give those nodes the files in this one's node-I".into(),
+                "if that is lost, first give those nodes the files in this one's node-I".into(),
             ),
             Missed::EndOfRotation => {
                 ("it still has keys that a rotation has shut out at", run("rotate-keys --finish"))

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use pawl_core::{KeyHolder, NodeId, RotationStep, Subject};
 use pawl_plan::{Certifier, Missed, NEXT_REQUEST, OperatorFolder, read_authority};
 use pawl_trust::KeyReport;
@@ -136,6 +136,8 @@ fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
     }
     let folder = Command::connect(args)?.drive(true)?;
     folder.end_rotation()?;
+    // Another copy may have finished first, and gone on. This one must then replace no other.
+    Command::connect(args).context("the rotation has finished in this folder too")?;
     println!(
         "Every node has shut out the old keys. Back up this folder, and replace its other copies."
     );

@@ -26,6 +26,8 @@ pub(crate) enum Contact {
     Failed(String),
     /// A failure that shows the node to be off, as silence does not.
     Closed(String),
+    /// It runs, but one end does not know the other's key.
+    OtherKeys(String),
 }
 
 impl Survey {
@@ -62,13 +64,17 @@ impl Survey {
     }
 
     pub fn has_failed(&self, node: NodeId) -> bool {
-        matches!(self.contacts[usize::from(node)], Contact::Failed(_) | Contact::Closed(_))
+        !matches!(self.contacts[usize::from(node)], Contact::Awaited | Contact::Answered(_))
+    }
+
+    pub fn with_other_keys(&self) -> impl Iterator<Item = NodeId> {
+        self.absent().filter(|&it| matches!(self.contacts[usize::from(it)], Contact::OtherKeys(_)))
     }
 
     /// Why each node that may well be running gave no status.
     pub fn failures(&self) -> impl Iterator<Item = (NodeId, &str)> {
         self.absent().filter_map(|node| match &self.contacts[usize::from(node)] {
-            Contact::Failed(cause) => Some((node, cause.as_str())),
+            Contact::Failed(cause) | Contact::OtherKeys(cause) => Some((node, cause.as_str())),
             _ => None,
         })
     }
@@ -76,7 +82,7 @@ impl Survey {
     /// Whether this process of the node has been seen to end.
     pub fn has_exited(&self, node: NodeId, process: Incarnation) -> bool {
         match &self.contacts[usize::from(node)] {
-            Contact::Awaited | Contact::Failed(_) => false,
+            Contact::Awaited | Contact::Failed(_) | Contact::OtherKeys(_) => false,
             Contact::Answered(status) => status.incarnation != process,
             Contact::Closed(_) => true,
         }
@@ -87,7 +93,9 @@ impl Survey {
         match &self.contacts[usize::from(node)] {
             Contact::Awaited => Err("it does not answer"),
             Contact::Answered(status) => Ok(status),
-            Contact::Failed(cause) | Contact::Closed(cause) => Err(cause),
+            Contact::Failed(cause) | Contact::Closed(cause) | Contact::OtherKeys(cause) => {
+                Err(cause)
+            }
         }
     }
 

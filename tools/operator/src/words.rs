@@ -7,6 +7,9 @@ use std::time::Duration;
 use pawl_core::{Membership, Micros, QuorumRule};
 use pawl_trust::Manifest;
 
+pub(crate) const IF_SHUT_OUT: &str = "After `pawl rotate-keys`, use the newest copy of the folder. If this is the \
+     newest, check its addresses.toml, and that each node has its newest files.";
+
 /// A command line that the reader can paste. It names the program as the reader did, since it may
 /// not be on the `PATH`.
 pub fn command(name: &str, dir: &Path) -> String {

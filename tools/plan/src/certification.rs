@@ -37,6 +37,8 @@ pub struct Checked {
     pub path: PathBuf,
     /// In seconds of Unix time.
     pub expiry: u64,
+    /// Whether its key is one that this folder's rotation replaces.
+    pub is_outgoing: bool,
     text: String,
 }
 
@@ -121,7 +123,9 @@ impl OperatorFolder {
                 let expiry = |chain: &[_]| chain.iter().filter_map(expiry_of).min();
                 chain.extend(last_root.filter(|root| expiry_of(root) < expiry(&chain)));
                 let (expiry, text) = (expiry(&chain).unwrap_or(0), to_pem(&chain));
-                return Ok(Checked { node: enclave.node, path: slot.certificate, expiry, text });
+                let is_outgoing = enclave.next.is_some() && is_for(&chain[0], &enclave.client_key);
+                let (node, path) = (enclave.node, slot.certificate);
+                return Ok(Checked { node, path, expiry, is_outgoing, text });
             }
         }
         Err(refuse(format!(

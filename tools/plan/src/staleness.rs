@@ -33,7 +33,7 @@ impl OperatorFolder {
             self.manifest.active_node_ids().all(|node| reports.get(&node).is_some_and(has_ended));
         let shows = |node, report: &KeyReport| match missed {
             Missed::BeginningOfRotation => {
-                report.operator == self.authority.operator
+                self.authority.trusted().trusts(report.operator)
                     && report.next_operator.is_some_and(|it| !self.authority.trusted().trusts(it))
             }
             Missed::EndOfRotation => {

@@ -197,6 +197,7 @@ impl Notice {
             Alarm::DiskFailing(node) | Alarm::DiskUnread(node) => ("disk-failing", node),
             Alarm::AtMemoryQuota(node) => ("memory-quota", node),
             Alarm::OldKeys(node) => ("old-keys", node),
+            Alarm::RefusedFiles(node) => ("refused-files", node),
         };
         Notice { alarm, node }
     }

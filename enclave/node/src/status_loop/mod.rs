@@ -560,6 +560,9 @@ impl StatusLoop {
         if roster.authority.operator != roster.obeyed.operator {
             alarms.push(Alarm::OldKeys(node.id));
         }
+        if node.key_report.lock().as_ref().is_some_and(|it| it.refusal.is_some()) {
+            alarms.push(Alarm::RefusedFiles(node.id));
+        }
         Status {
             incarnation: node.incarnation,
             reports,

@@ -28,6 +28,8 @@ fn commands_work_with_encrypted_keys_and_no_plain_copy_is_left() {
     assert_says(&wrong.unwrap_err(), "the passphrase is wrong");
     run(&dir.join("observer"), "status", &[]).unwrap();
 
+    let as_an_editor_saves_it = fs::read_to_string(&keys).unwrap().replace('\n', "\r\n");
+    fs::write(&keys, format!("\u{feff}{as_an_editor_saves_it}")).unwrap();
     run(dir, "rotate-keys --yes", &[typed]).unwrap();
     assert_no_plain_keys(dir);
     run(dir, "encrypt-keys", &[typed, changed]).unwrap();

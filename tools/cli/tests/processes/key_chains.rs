@@ -1,5 +1,5 @@
 //! Seeded chains of the manual's procedures. Two operators each have a copy of the folder. They replace the
-//! other's only after a rotation, and otherwise do just what a command that refuses tells them to.
+//! other's at most once in a rotation, and otherwise do just what a command that refuses tells them to.
 //!
 //! `PAWL_SEED=N` gives other chains than CI's.
 
@@ -29,24 +29,38 @@ enum Procedure {
     StopAndResume,
 }
 
+/// When a rotation's operator replaces the other's copy.
+#[derive(Clone, Copy, PartialEq)]
+enum Handover {
+    AtTheEnd,
+    Midway,
+    Never,
+}
+
 struct Chain {
     cluster: Cluster,
     company: Company,
     copies: [TempDir; 2],
     has_company: bool,
+    handover: Handover,
 }
 
 #[test]
 fn a_chain_of_procedures_from_the_clusters_authority_cuts_nobody_off() {
-    run(false);
+    run(false, [Handover::AtTheEnd; 2]);
 }
 
 #[test]
 fn a_chain_of_procedures_from_a_companys_authority_cuts_nobody_off() {
-    run(true);
+    run(true, [Handover::AtTheEnd; 2]);
 }
 
-fn run(has_company: bool) {
+#[test]
+fn a_chain_of_procedures_with_copies_that_miss_rotations_cuts_nobody_off() {
+    run(true, [Handover::Midway, Handover::Never]);
+}
+
+fn run(has_company: bool, [handover, next_handover]: [Handover; 2]) {
     use Procedure::*;
     let seed: u64 = std::env::var("PAWL_SEED").map_or(1, |it| it.parse().unwrap());
     let mut random = StdRng::seed_from_u64(2 * seed + u64::from(has_company));
@@ -56,7 +70,7 @@ fn run(has_company: bool) {
     }
     succeeds(&cluster, "set key value --version 1");
     let copies = [(); 2].map(|()| copy_of(&cluster.dir()));
-    let mut chain = Chain { cluster, company, copies, has_company };
+    let mut chain = Chain { cluster, company, copies, has_company, handover };
     let [first, second] = [(); 2].map(|()| Rotate { to_company: random.random() });
     let mut procedures = [
         first,
@@ -78,8 +92,7 @@ fn run(has_company: bool) {
         let before = chain.keys_of(&nodes);
         chain.follow_with_remedies(procedure, who, &nodes, node, step);
         if let Rotate { to_company } = procedure {
-            (chain.has_company, chain.copies[1 - who]) =
-                (to_company, copy_of(chain.copies[who].path()));
+            (chain.has_company, chain.handover) = (to_company, next_handover);
         }
         let dir = chain.copies[who].path();
         eventually("the cluster to serve", || operate_in(dir, "resume").status.success());
@@ -88,13 +101,14 @@ fn run(has_company: bool) {
         dropped.extend(&before - &held);
         assert!(held.is_disjoint(&dropped), "a dropped key is back");
         chain.cluster.restart(*nodes.choose(&mut random).unwrap(), &Disk::Honest).unwrap();
+        eventually("`status` to succeed", || operate_in(dir, "status").status.success());
         chain.check_clients(dir, &nodes);
     }
 }
 
 impl Chain {
     fn follow_with_remedies(
-        &self,
+        &mut self,
         procedure: Procedure,
         who: usize,
         nodes: &[usize],
@@ -110,19 +124,29 @@ impl Chain {
     }
 
     fn follow(
-        &self,
+        &mut self,
         procedure: Procedure,
         who: usize,
         node: usize,
         step: u32,
     ) -> Result<(), String> {
-        let (Chain { cluster, company, .. }, dir) = (self, self.copies[who].path());
+        let (cluster, company, dir) =
+            (&self.cluster, &self.company, &self.copies[who].path().to_owned());
         let run = |command: &str| see_through(cluster, dir, command);
         match procedure {
-            Procedure::Rotate { to_company: true } => company.rotate(cluster, dir)?,
-            Procedure::Rotate { to_company: false } => {
-                run(&format!("{BEGIN} --cluster-authority"))?;
+            Procedure::Rotate { to_company } => {
+                if to_company {
+                    company.begin_rotation(cluster, dir)?;
+                } else {
+                    run(&format!("{BEGIN} --cluster-authority"))?;
+                }
+                let midway = copy_of(dir);
                 run(FINISH)?;
+                match self.handover {
+                    Handover::AtTheEnd => self.copies[1 - who] = copy_of(dir),
+                    Handover::Midway => self.copies[1 - who] = midway,
+                    Handover::Never => {}
+                }
             }
             Procedure::ForgetDiskKeys => run(FORGET)?,
             Procedure::Renew => {
@@ -160,9 +184,17 @@ impl Chain {
         Ok(())
     }
 
-    fn apply_remedy(&self, refusal: &str, who: usize, nodes: &[usize]) {
+    fn apply_remedy(&mut self, refusal: &str, who: usize, nodes: &[usize]) {
         let (machines, dir) = (self.cluster.dir(), self.copies[who].path());
-        if refusal.contains("rotate-keys --forget-disk-keys") {
+        if refusal.contains("is shut out") {
+            self.copies[who] = copy_of(self.copies[1 - who].path());
+        } else if refusal.contains("--finish") {
+            if let Err(next) = see_through(&self.cluster, dir, FINISH) {
+                assert_ne!(next, refusal, "its remedy has not helped");
+                self.apply_remedy(&next, who, nodes);
+                self.apply_remedy(refusal, who, nodes);
+            }
+        } else if refusal.contains("rotate-keys --forget-disk-keys") {
             self.follow_with_remedies(Procedure::ForgetDiskKeys, who, nodes, 0, 0);
         } else if refusal.contains("first copy certificate.pem") {
             for &node in nodes {

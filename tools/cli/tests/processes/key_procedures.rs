@@ -46,6 +46,11 @@ impl Company {
     }
 
     pub fn rotate(&self, cluster: &Cluster, dir: &Path) -> Result<(), String> {
+        self.begin_rotation(cluster, dir)?;
+        see_through(cluster, dir, FINISH)
+    }
+
+    pub fn begin_rotation(&self, cluster: &Cluster, dir: &Path) -> Result<(), String> {
         see_through(
             cluster,
             dir,
@@ -54,7 +59,7 @@ impl Company {
         active_nodes(dir)
             .into_iter()
             .for_each(|node| self.install(dir, node, "next-certificate.csr", 90));
-        see_through(cluster, dir, FINISH)
+        Ok(())
     }
 }
 

@@ -32,6 +32,31 @@ fn a_copy_from_the_middle_of_a_rotation_hands_out_nothing_until_it_has_finished_
 }
 
 #[test]
+fn a_copy_from_before_a_rotation_is_told_that_it_is_shut_out() {
+    let cluster = launch_secure();
+    let second = copy_of(&cluster.dir());
+    [BEGIN, FINISH].iter().for_each(|it| drop(succeeds(&cluster, it)));
+    for command in ["certificate --node 0 --host 127.0.0.1", "user remove reader", "stop", "resume"]
+    {
+        assert_says(&exits(1, second.path(), command), "is shut out");
+    }
+    let status = String::from_utf8(operate_in(second.path(), "status").stdout).unwrap();
+    assert!(status.contains("use the newest copy") && !status.contains("Start"), "{status}");
+}
+
+#[test]
+fn a_copy_that_has_missed_the_end_of_a_rotation_installs_certificates_only_for_the_new_keys() {
+    let (cluster, company) = (launch_secure(), Company::new());
+    company.rotate(&cluster, &cluster.dir()).unwrap();
+    company.begin_rotation(&cluster, &cluster.dir()).unwrap();
+    let second = copy_of(&cluster.dir());
+    succeeds(&cluster, FINISH);
+    let dropped = company.sign(second.path(), 0, "certificate.csr", 200);
+    assert_says(&exits(1, second.path(), &format!("certificate --install {dropped}")), "--finish");
+    company.install(second.path(), 0, "next-certificate.csr", 200);
+}
+
+#[test]
 fn a_copy_from_the_middle_of_a_rotation_does_not_offer_its_clients_folder() {
     let cluster = launch_secure();
     let retire = format!("retire --node {} --yes", cluster.add(&[]).unwrap());
@@ -130,6 +155,11 @@ fn a_renewal_is_undone_neither_by_another_copy_nor_by_an_expired_file() {
     fs::copy(expired, cluster.node_dir(0).join("certificate.pem")).unwrap();
     eventually("a refusal", || cluster.log(0).contains("their certificate has expired"));
     shown_by(&cluster.dir(), 0);
+    await_alarm(&cluster, "refused-files", 0);
+    company.renew(&cluster, &cluster.dir(), 0, 300);
+    eventually("the alarm to end", || {
+        !succeeds(&cluster, "status --json").contains("refused-files")
+    });
 }
 
 #[test]

@@ -189,6 +189,18 @@ impl Fleet {
         Ok(self.follow(folder)?)
     }
 
+    /// Fails if more nodes than `excused` run with other keys than this folder's. A few may have been given old files.
+    pub fn refuse_if_shut_out(&mut self, excused: impl Fn(&Survey) -> usize) -> anyhow::Result<()> {
+        ensure!(
+            self.wait_until(QUIET, |survey| survey.with_other_keys().count() <= excused(survey)),
+            "this copy of the operator's folder is shut out: other keys than its own are in use at {}. \
+             Nothing was changed.\n  {}",
+            words::list("node", self.survey.with_other_keys()),
+            words::IF_SHUT_OUT
+        );
+        Ok(())
+    }
+
     /// Whether this command has signed, and no node has heard of a later signature.
     pub fn was_last_to_sign(&self) -> bool {
         let own = self.dates.signature;
@@ -258,6 +270,8 @@ impl Fleet {
             let mut fleet = Fleet::open(Credential::operator(folder, hands_out), false, claim)?;
             if fleet.votes.may_begin() {
                 fleet.learn_from_nodes()?;
+                // The rest may yet be started, and some commands wait for that.
+                fleet.refuse_if_shut_out(|it| it.roster.manifest.active_node_ids().count() / 2)?;
                 fleet.advance_date_to(fleet.votes.earliest_date());
                 return Ok(fleet);
             }

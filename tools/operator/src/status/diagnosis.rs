@@ -52,7 +52,9 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     };
     let wait = || {
         let unseen = survey.out_of_sight(shard);
-        if !survey.has_write_quorum(shard) {
+        if !survey.has_write_quorum(shard) && survey.with_other_keys().next().is_some() {
+            words::IF_SHUT_OUT.to_owned()
+        } else if !survey.has_write_quorum(shard) {
             "Start or reconnect the unreachable nodes.".to_owned()
         } else if let Some(remedy) = free_the_stuck(survey, shard) {
             remedy

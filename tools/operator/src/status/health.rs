@@ -275,6 +275,11 @@ impl Raised {
                 node,
                 "it still uses keys that a rotation has replaced: give it the files in the operator's node-I",
             ),
+            Alarm::RefusedFiles(node) => (
+                "refused-files",
+                node,
+                "it cannot use the keys or certificate in its folder, and may not restart: see its log, and give it its newest files",
+            ),
             Alarm::AtMemoryQuota(node) => {
                 ("memory-quota", node, "it is at --max-memory, and refuses writes that need more")
             }

@@ -10,6 +10,7 @@ const ALARMS = {
   "disk-failing": "cannot write to its disk.",
   "memory-quota": "is at its memory quota, and refuses writes that need more.",
   "old-keys": "still uses keys that a rotation has replaced. Give it its newest files.",
+  "refused-files": "cannot use the keys or certificate in its folder, and may not restart. Read its log.",
 };
 
 const byId = (id) => document.getElementById(id);

@@ -98,6 +98,9 @@ struct Point {
 #[derive(Default)]
 struct Queue(BTreeMap<isize, Vec<(Point, BTreeSet<usize>)>>);
 
+/// For each value that only one call writes, the answered calls that found it.
+struct Sightings(HashMap<u64, Vec<usize>>);
+
 /// Whether some order explains the calls of one register, which began empty. `None` if there are too many to try.
 pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
     let mut calls = with_unseen_values_alike(calls);
@@ -106,6 +109,7 @@ pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
     let (uncertain, answered): (Vec<Call>, Vec<Call>) =
         calls.into_iter().partition(|call| matches!(call.reply, Reply::Uncertain | Reply::GivenUp));
 
+    let sightings = Sightings::new(&answered, &uncertain);
     let start = Point { unopened: 0, open: Vec::new(), state: (0, Held::Nothing) };
     let mut queue = Queue::default();
     queue.push(start, BTreeSet::new());
@@ -147,14 +151,19 @@ pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
         fitting.sort_by_key(|&(index, _)| answered[index].completed_ns);
         fitting.retain(|&(index, _)| kinds.insert((answered[index].command, shut_out_by(index))));
         for (index, state) in fitting.into_iter().rev() {
-            queue.push(point.after(index, state), spent.clone());
+            let next = point.after(index, state);
+            if sightings.allow(point.state, &next) {
+                queue.push(next, spent.clone());
+            }
         }
         let mut tried = HashSet::new();
         for (index, call) in able {
             if let (_, Some(state)) = call.command.apply(point.state)
                 && tried.insert(call.command)
+                && let next = (Point { state, ..point.clone() })
+                && sightings.allow(point.state, &next)
             {
-                queue.push(Point { state, ..point.clone() }, &spent | &[index].into());
+                queue.push(next, &spent | &[index].into());
             }
         }
     }
@@ -178,11 +187,7 @@ fn with_unseen_values_alike(calls: &[Call]) -> Vec<Call> {
     }
     let mut calls = calls.to_vec();
     for call in &mut calls {
-        let written = match &mut call.command {
-            Command::Read => &mut [],
-            Command::Put { value, .. } | Command::PutIf { value, .. } => value.values(),
-            Command::SetField { value, .. } => std::slice::from_mut(value),
-        };
+        let written = call.command.values();
         written.iter_mut().filter(|it| !seen.contains(it)).for_each(|it| *it = UNSEEN);
     }
     calls
@@ -196,6 +201,42 @@ impl Call {
 
     fn given_up_ns(&self) -> u64 {
         if self.reply == Reply::GivenUp { self.completed_ns } else { u64::MAX }
+    }
+}
+
+impl Sightings {
+    fn new(answered: &[Call], uncertain: &[Call]) -> Sightings {
+        let mut writers = HashMap::<u64, usize>::new();
+        for mut call in answered.iter().chain(uncertain).copied() {
+            for &value in BTreeSet::from_iter(call.command.values().iter()) {
+                *writers.entry(value).or_default() += 1;
+            }
+        }
+        let mut sightings = HashMap::<u64, Vec<usize>>::new();
+        for (index, call) in answered.iter().enumerate() {
+            let mut found = match (call.command, call.reply) {
+                (_, Reply::Read(_, held)) => held,
+                (
+                    Command::PutIf { test: Test::Equals(old), .. },
+                    Reply::Counted { count: 1, .. },
+                )
+                | (_, Reply::Counted { old, .. }) => Held::String(old),
+                _ => Held::Nothing,
+            };
+            found
+                .values()
+                .iter()
+                .for_each(|&value| sightings.entry(value).or_default().push(index));
+        }
+        sightings.retain(|value, _| *value != NIL && writers.get(value) == Some(&1));
+        Sightings(sightings)
+    }
+
+    /// Such a value never comes back, so a step may replace it only after all those calls.
+    fn allow(&self, (_, mut before): State, next: &Point) -> bool {
+        let mut after = next.state.1;
+        let replaced = before.values().iter().filter(|it| !after.values().contains(it));
+        replaced.filter_map(|it| self.0.get(it)).flatten().all(|&index| next.has_placed(index))
     }
 }
 
@@ -226,9 +267,13 @@ impl Point {
         }
     }
 
+    fn has_placed(&self, index: usize) -> bool {
+        index < self.unopened && !self.open.contains(&index)
+    }
+
     /// The latest beginning of an acknowledged write that has been placed.
     fn last_write_ns(&self, calls: &[Call]) -> u64 {
-        let placed = (0..self.unopened).filter(|index| !self.open.contains(index));
+        let placed = (0..self.unopened).filter(|&index| self.has_placed(index));
         placed.rev().find_map(|index| calls[index].write_ns()).unwrap_or(0)
     }
 
@@ -249,6 +294,14 @@ impl Held {
 }
 
 impl Command {
+    fn values(&mut self) -> &mut [u64] {
+        match self {
+            Command::Read => &mut [],
+            Command::Put { value, .. } | Command::PutIf { value, .. } => value.values(),
+            Command::SetField { value, .. } => std::slice::from_mut(value),
+        }
+    }
+
     /// The reply, and the new state if it writes.
     fn apply(self, (in_force, held): State) -> (Reply, Option<State>) {
         match (self, held) {

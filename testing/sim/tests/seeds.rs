@@ -11,7 +11,7 @@ fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
     let coverage = coverage.merge(pawl_sim::sweep(2950..3050, 2));
     let coverage = coverage.merge(pawl_sim::sweep(4850..5150, 2));
     assert_eq!(coverage.unreached(), [], "\n{coverage}");
-    assert!(coverage.count(pawl_sim::Mark::Undecided) < 10, "\n{coverage}");
+    assert_eq!(coverage.count(pawl_sim::Mark::Undecided), 0, "\n{coverage}");
 }
 
 #[test]

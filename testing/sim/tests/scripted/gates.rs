@@ -16,10 +16,14 @@ fn leased() -> Script {
 /// A is replaced, and its new life helps to write "new", which B misses. The old life is then put back.
 fn write_behind_the_back_of_a(shard: &mut Script, renewing: &[NodeId]) {
     let mut old = shard.clone_node(A);
+    write_with_the_new_life_of_a(shard, renewing);
+    shard.swap(&mut old);
+}
+
+fn write_with_the_new_life_of_a(shard: &mut Script, renewing: &[NodeId]) {
     shard.renew_leases(renewing, ADMISSION + LEASE_WAIT);
     shard.recover(A, &[C, D, E]);
     assert_eq!(shard.write(0, "new", &OTHERS), WRITTEN);
-    shard.swap(&mut old);
 }
 
 fn is_read_directly(shard: &Script, order: [NodeId; 2]) -> bool {
@@ -153,7 +157,11 @@ fn a_whole_read_quorum_whose_clocks_stood_still_answers_nothing() {
 fn a_replica_gives_no_answer_to_an_asker_that_its_check_shows_to_be_replaced() {
     let mut shard = leased();
     [A, B].into_iter().for_each(|node| shard.stop_lease_clock(node));
-    write_behind_the_back_of_a(&mut shard, &OTHERS);
+    let mut old = shard.clone_node(A);
+    // The others' checks would tell B of the successor.
+    OTHERS.into_iter().for_each(|node| shard.isolate_lease(node, &OTHERS));
+    write_with_the_new_life_of_a(&mut shard, &OTHERS);
+    shard.swap(&mut old);
     shard.home = Some(A);
     assert_eq!(shard.read(&[A, B]), None);
 }

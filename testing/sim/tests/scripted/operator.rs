@@ -121,19 +121,26 @@ fn a_vouch_spends_the_digest_before_it_is_sent() {
 
 #[test]
 fn one_salvage_never_vouches_twice() {
-    let mut shard = Script::serving(5, 4);
-    let before = shard.disks();
-    shard.roll_back(&ALL, &before);
-    let mut salvage = shard.procedure(Salvage);
-    let vouch = shard.withhold_vouch(&mut salvage, &ALL);
+    // Members that have restarted are also refused as not those that were shown. Fenced ones are still the same.
+    for have_restarted in [true, false] {
+        let mut shard = Script::serving(5, 4);
+        let before = shard.disks();
+        shard.roll_back(&ALL, &before);
+        let mut salvage = shard.procedure(Salvage);
+        let vouch = shard.withhold_vouch(&mut salvage, &ALL);
 
-    shard.obey(&vouch, &ALL);
-    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
-    shard.roll_back(&ALL, &before);
+        shard.obey(&vouch, &ALL);
+        assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+        if have_restarted {
+            shard.roll_back(&ALL, &before);
+        } else {
+            assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+        }
 
-    let end = shard.carry_on(&mut salvage, &ALL);
-    assert_eq!(shard.read(&ALL), None);
-    assert_eq!(end, Step::Blocked(Obstacle::Interrupted));
+        let end = shard.carry_on(&mut salvage, &ALL);
+        assert_eq!(shard.read(&ALL), None);
+        assert_eq!(end, Step::Blocked(Obstacle::Interrupted));
+    }
 }
 
 #[test]

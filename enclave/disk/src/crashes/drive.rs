@@ -230,6 +230,8 @@ impl Drive {
             Call::FlushFolder => {
                 self.names.iter_mut().for_each(|(path, inodes)| *inodes = vec![inode_at(path)]);
                 self.names.retain(|it| it.1 != [None]);
+                // No power cut can now bring these back, and each takes a file descriptor.
+                self.files.retain(|_, it| it.file.metadata().unwrap().nlink() > 0);
             }
             _ => {}
         }

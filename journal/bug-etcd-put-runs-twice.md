@@ -6,4 +6,6 @@
 
 **The cause.** The guide did not tell `STALE` to a first try from `STALE` to a repeat.
 
-**The fix.** It now does. No test follows the new sentence.
+**The fix.** It now does.
+
+**The test** is `test_the_stand_in_for_a_put_ends_as_one_put_does_in_etcd` in [test_migration.py](../testing/clients/test_migration.py). It follows the guide's sentences through lost replies and a rival, and compares the value and the count of writes with a real etcd's. Two of its six cases fail if the guide says to write again.

@@ -1,5 +1,7 @@
 """The recipes of docs/migrating.md, as they are printed, against real servers."""
 
+import base64
+import json
 import os
 import re
 import secrets
@@ -96,8 +98,10 @@ def test_a_dump_stops_at_a_field_that_expires(old):
     assert_stops(dump(old), "has a field that expires")
 
 
-def test_a_dump_of_etcd_keeps_every_key_or_stops_at_a_lease(insecure, tmp_path):
-    port, file = free_ports(2), tmp_path / "data.jsonl"
+@contextmanager
+def etcd(tmp_path):
+    """Gives a shell in which `etcdctl` reaches a new etcd."""
+    port = free_ports(2)
     url = f"http://127.0.0.1:{port}"
     flags = f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--listen-peer-urls=http://127.0.0.1:{port + 1}"
 
@@ -105,6 +109,12 @@ def test_a_dump_of_etcd_keeps_every_key_or_stops_at_a_lease(insecure, tmp_path):
         return run("sh", "-ec", script, cwd=tmp_path, env={**os.environ, "ETCDCTL_ENDPOINTS": url, "ETCDCTL_COMMAND_TIMEOUT": "60s"})
 
     with serving("ready to serve client requests", "etcd", f"--data-dir={tmp_path}/etcd", *flags):
+        yield shell
+
+
+def test_a_dump_of_etcd_keeps_every_key_or_stops_at_a_lease(insecure, tmp_path):
+    file = tmp_path / "data.jsonl"
+    with etcd(tmp_path) as shell:
         assert shell("etcdctl put /a one; etcdctl put /b ''; etcdctl put /c three").returncode == 0
         assert shell(recipe("sh")).returncode == 0
         assert_imports_only_whole(insecure, whole := file.read_text())
@@ -118,6 +128,62 @@ def test_a_dump_of_etcd_keeps_every_key_or_stops_at_a_lease(insecure, tmp_path):
 
     assert shell("ETCDCTL_COMMAND_TIMEOUT=1s\n" + recipe("sh")).returncode != 0
     assert file.read_text() == whole
+
+
+def put_by_the_guide(send, key, value):
+    row = next(it for it in GUIDE.splitlines() if "`put`" in it)
+    while True:
+        write = "PAWL.SET", key, send("PAWL.GET", key)[0] + 1, f"{value} {secrets.token_hex()}"
+        for attempt in "the first try", "a repeat":
+            try:
+                return send(*write)
+            except redis.TimeoutError:
+                continue
+            except redis.ResponseError as error:
+                if not str(error).startswith("STALE"):
+                    raise
+            if "do not write again" in re.search(f"After `STALE` to {attempt},[^.]*", row)[0]:
+                return None
+            break
+
+
+@pytest.mark.parametrize(
+    ("events", "puts"),
+    [
+        ("write", "mine"),
+        ("rival write", "rival mine"),
+        ("timeout", "mine"),
+        ("write timeout", "mine"),
+        ("write rival timeout", "mine rival"),
+        # The repeat cannot tell this from the last. It is as if the rival had at once replaced the value.
+        ("rival timeout", "mine rival"),
+    ],
+)
+def test_the_stand_in_for_a_put_ends_as_one_put_does_in_etcd(insecure, tmp_path, events, puts):
+    """`events` take the place of the first `PAWL.SET`, and `puts` are the same history in etcd."""
+    client = redis.Redis(port=insecure.ports[0], decode_responses=True)
+    key, pending = "put:" + events.replace(" ", "-"), events.split()
+
+    def send(*command):
+        if command[0] != "PAWL.SET" or not pending:
+            return client.execute_command(*command)
+        while pending:
+            match pending.pop(0):
+                case "write":
+                    client.execute_command(*command)
+                case "rival":
+                    put_by_the_guide(client.execute_command, key, "rival")
+                case "timeout":
+                    raise redis.TimeoutError
+        return "OK"
+
+    put_by_the_guide(send, key, "mine")
+    with etcd(tmp_path) as shell:
+        done = shell(f"for value in {puts}; do etcdctl put {key} $value >&2; done; etcdctl get {key} -w json")
+    [expected] = json.loads(done.stdout)["kvs"]
+    version, value = client.execute_command("PAWL.GET", key)
+    assert value.split()[0] == base64.b64decode(expected["value"]).decode()
+    assert version == expected["version"] - (events == "rival timeout")
 
 
 def test_the_stand_in_for_a_transaction_notices_a_put_on_an_imported_key(insecure):

@@ -1,6 +1,6 @@
 //! The client library would hide one node's refusal, so this speaks its protocol by hand.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use pawl_chaos::cluster::{Cluster, PATIENCE};
@@ -37,10 +37,7 @@ impl Direct {
     }
 
     pub fn can_peek(&mut self, shards: usize) -> bool {
-        let (key, mut request) = (Key::new(b"unwritten"), Vec::new());
-        let (shard, ask) = (shard_of(slot(&key), shards), Ask::Peek { key, wants_value: true });
-        encode_frame(&mut request, &Call { id: CallId::default(), shard, membership: 0, ask });
-        self.stream.write_all(&request).unwrap();
+        self.send_peek(shards);
         loop {
             match self.receive(|input| decode_frame::<(CallId, _)>(input, 1 << 20).unwrap()) {
                 (_, CallReply::Peeked(peeked)) => return peeked.is_some(),
@@ -48,6 +45,19 @@ impl Direct {
                 (_, other) => panic!("a peek got {other:?}"),
             }
         }
+    }
+
+    pub fn send_peek(&mut self, shards: usize) {
+        let (key, mut request) = (Key::new(b"unwritten"), Vec::new());
+        let (shard, ask) = (shard_of(slot(&key), shards), Ask::Peek { key, wants_value: true });
+        encode_frame(&mut request, &Call { id: CallId::default(), shard, membership: 0, ask });
+        self.stream.write_all(&request).unwrap();
+    }
+
+    /// Says whether the node hangs up, though the client sends nothing more.
+    pub fn is_dropped(&mut self) -> bool {
+        let ending = self.stream.read_to_end(&mut self.input);
+        !ending.is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
     }
 
     fn command(&mut self, command: &str) {

@@ -11,6 +11,7 @@ use pawl_client::folder::{CLIENT_CA, ClientSettings};
 use pawl_client::{Blocking, Config, ConnectError};
 use redis::{Client, Connection, TlsCertificates, Value};
 
+use crate::direct::Direct;
 use crate::support::*;
 
 #[test]
@@ -140,6 +141,16 @@ pub fn no_waiting_request_outlives_its_password() {
     let replies = [(); 2].map(|()| thief.recv_response().and_then(Value::extract_error));
     assert!(replies.iter().all(Result::is_err), "the old password got {replies:?}");
     heals(owner, "GET planted", "nil");
+}
+
+#[test]
+fn a_direct_client_whose_password_is_revoked_is_dropped() {
+    let cluster = launch_secure();
+    let login = format!("AUTH writer {}", password(&cluster, "writer"));
+    let mut direct = Direct::connect_with_a_digest(&cluster, 0, &login);
+    succeeds(&cluster, "user remove writer");
+    direct.send_peek(4);
+    assert!(direct.is_dropped());
 }
 
 #[test]

@@ -366,6 +366,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node lost its reserve to another program, and stayed full](bug-reserve-is-taken.md).
 - [Writes were uncertain long after too many disks had failed](bug-known-failing-disks-uncertain.md).
 - [Peers copied a failed disk's outdated values again and again](bug-laggard-is-copied.md).
+- [A halted shard answered `TRYAGAIN`](bug-halted-shard-says-tryagain.md): narrowed.
 - [A node passed its quota by 256 KiB for each shard](bug-quota-margin-grows.md).
 - [A full cluster grew by the deletes of keys that it lacked](bug-deletes-pass-the-quota.md).
 - [A node past its quota never learnt of deletes](bug-full-node-stays-full.md).

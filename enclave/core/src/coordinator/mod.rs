@@ -60,6 +60,8 @@ pub struct Coordinator {
     operations_per_shard: Vec<u32>,
     /// For each shard, when a task last ended for want of members.
     refused_at: Vec<Option<Micros>>,
+    /// For each shard, when a task last found it halted, unless a later reply has put that in doubt.
+    halted_at: Vec<Option<Micros>>,
     admission: Admission<(Ticket, Operation)>,
     /// Those that wait are not counted as operations, so that they leave room for reads and writes.
     listings: Listings,
@@ -129,6 +131,7 @@ impl Coordinator {
             operations: 0,
             operations_per_shard: vec![0; settings.memberships.len()],
             refused_at: vec![None; settings.memberships.len()],
+            halted_at: vec![None; settings.memberships.len()],
             admission: Admission::new(BRIEF_WAIT),
             listings: Listings::default(),
             rounds: [Rounds::of_reads(), Rounds::of_writes()],
@@ -266,8 +269,9 @@ impl Coordinator {
             _ => {}
         }
         let (shard, deadline) = (task.shard, self.settings.deadline);
-        let outcome = if reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership)
-        {
+        let is_recovering = reply == Err(Refusal::Recovering);
+        let is_halted = reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership);
+        let outcome = if is_halted {
             Some(task.work.failure(Failure::Halted))
         } else if task.work.is_querying() && now.abs_diff(task.started) >= deadline {
             // After a pause, replies come ahead of the tick. They may show writes that were made
@@ -284,6 +288,9 @@ impl Coordinator {
             }
             task.work.on_reply(reply, context)
         };
+        if outcome.is_some() || is_recovering {
+            self.halted_at[usize::from(shard)] = is_halted.then_some(now);
+        }
         self.after_step(slot, outcome, now, out);
     }
 
@@ -554,8 +561,11 @@ impl Coordinator {
     fn give_up(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
         let Task { shard, work, .. } = &self.tasks[slot];
         let lacks_room = work.lacks_only_room(self.settings.membership(*shard));
-        let failure =
-            work.failure(if lacks_room { Failure::OutOfMemory } else { Failure::NoQuorum });
+        // A write is hopeless after fewer refusals than prove a halt, so it may end before a slow member's has come.
+        let is_halted = self.halted_at[usize::from(*shard)]
+            .is_some_and(|at| now.abs_diff(at) < self.settings.deadline);
+        let cause = if is_halted { Failure::Halted } else { Failure::NoQuorum };
+        let failure = work.failure(if lacks_room { Failure::OutOfMemory } else { cause });
         let (Task { shard, mut retry, work, .. }, _) = self.end(slot, failure);
         if let Some(finish) = work.into_finish() {
             finish.retract(&mut self.shared.context(

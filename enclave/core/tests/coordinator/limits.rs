@@ -74,6 +74,47 @@ fn a_shard_is_called_halted_only_when_the_members_that_are_not_stranded_are_no_r
     assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::Halted)));
 }
 
+/// Two refusals end a write early, but it takes four to prove the halt.
+#[test]
+fn a_shard_that_has_just_been_found_halted_is_called_so_though_a_member_is_slow() {
+    for (pause, refusal, failure) in [
+        (0, Refusal::Stranded, Failure::Halted),
+        (0, Refusal::Recovering, Failure::NoQuorum),
+        (2_000 * MILLISECOND, Refusal::Stranded, Failure::NoQuorum),
+    ] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(write());
+        (0..4).for_each(|node| rig.reply(node, Err(Refusal::Stranded)));
+        assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::Halted)));
+
+        rig.now += pause;
+        assert_eq!(write_with_two_slow_members(&mut rig, refusal), Outcome::Failed(failure));
+    }
+}
+
+/// An open bug: see `journal/bug-halted-shard-says-tryagain.md`.
+#[test]
+#[should_panic(expected = "Failed(NoQuorum)")]
+fn so_is_one_that_has_not_been_found_halted_yet() {
+    let outcome = write_with_two_slow_members(&mut Rig::new(OUTSIDER), Refusal::Stranded);
+    assert_eq!(outcome, Outcome::Failed(Failure::Halted));
+}
+
+/// Every member refuses, but two take half a second.
+fn write_with_two_slow_members(rig: &mut Rig, refusal: Refusal) -> Outcome {
+    let began = rig.now;
+    rig.submit(write());
+    loop {
+        let repliers = if rig.now < began + 500 * MILLISECOND { 0..3 } else { 0..5 };
+        let asked = rig.waiting();
+        repliers.filter(|it| asked.contains(it)).for_each(|it| rig.reply(it, Err(refusal)));
+        match rig.outcome() {
+            Some(outcome) => return outcome,
+            None => rig.wake(),
+        }
+    }
+}
+
 #[test]
 fn a_node_that_is_cut_off_from_a_shard_refuses_only_what_cannot_take_effect() {
     let mut rig = Rig::new(OUTSIDER);

@@ -6,6 +6,8 @@
 
 **The cause.** A folder that caught up guessed that each era which it had missed began with a salvage.
 
-**The fix.** The log gives each epoch's cause. A second folder still asks about erased keys on a disk that did miss a salvage, since the prefixes name keys and so are not in the manifest.
+**The fix.** The log gives each epoch's cause.
+A second folder then still asked about erased keys on a disk that did miss a salvage, and a salvage of old disks undid the other folder's erasures and resets. So the manifest now carries the latest 32 KiB of those, sealed under the digest key.
+A keyed hash of each prefix would have ended the question, but a salvage could not have repeated the erasure from it.
 
-**The test.** [`second_folder_misreads_erasures`](../testing/bugs/mended/second_folder_misreads_erasures.py).
+**The test.** [`second_folder_misreads_erasures`](../testing/bugs/mended/second_folder_misreads_erasures.py) and [`second_folder_undoes_removals`](../testing/bugs/mended/second_folder_undoes_removals.py).

@@ -102,7 +102,7 @@ pub use offer::{MAX_ATTEMPTS, Offer, OfferId, Relayed};
 pub use operation::{Failure, Operation, Outcome, Write};
 pub use operator::{
     Abandoned, Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, Loss, MoveStep, Mover, Objection,
-    Obstacle, Order, Past, Procedure, SalvageChoices, Step, date_of, proof_of_loss,
+    Obstacle, Order, Past, Procedure, Removals, SalvageChoices, Step, date_of, proof_of_loss,
 };
 pub use prefixes::Prefixes;
 pub use proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal};

@@ -6,26 +6,16 @@
 use std::path::Path;
 
 use borsh::BorshDeserialize;
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 
 use crate::files::{self, Header};
-use crate::{Authority, Error, SignedAccess, VerifiedAccess, legacy};
+use crate::{Authority, Error, Sealed, SignedAccess, VerifiedAccess, legacy};
 
 /// Format 1 has no revocations. A release that reads only that must refuse the file, or it would drop them.
 const FORMAT: u32 = 2;
 /// As JSON, the longest list and the most revocations take a few times their bytes on the wire.
 const MAX_FILE_BYTES: u64 = 64 << 20;
-
-/// A file that has these fields is sealed, whatever others it has.
-#[derive(Serialize, Deserialize)]
-struct SealedAccess {
-    /// Drawn anew each time, so no key is used twice and the nonce may be constant.
-    #[serde(with = "hex")]
-    salt: [u8; 32],
-    #[serde(with = "hex")]
-    sealed: Vec<u8>,
-}
+const PURPOSE: &str = "pawl saved list of users 1";
 
 impl VerifiedAccess {
     /// Reads a file that is sealed, or one in the clear. Only a sealed one needs the digest key.
@@ -49,11 +39,7 @@ impl VerifiedAccess {
 
     /// `salt` must be freshly drawn at random.
     pub fn to_sealed_json(&self, digest_key: &[u8; 32], salt: [u8; 32]) -> String {
-        let mut sealed = borsh::to_vec(self.signed()).expect("plain data serialises");
-        key(digest_key, &salt)
-            .seal_in_place_append_tag(nonce(), Aad::empty(), &mut sealed)
-            .expect("a list is far shorter than the cipher's limit");
-        files::to_json_in(FORMAT, &SealedAccess { salt, sealed })
+        files::to_json_in(FORMAT, &Sealed::new(self.signed(), PURPOSE, digest_key, salt))
     }
 }
 
@@ -62,20 +48,12 @@ fn decode<T: DeserializeOwned + BorshDeserialize>(
     text: &str,
     digest_key: impl FnOnce() -> Result<[u8; 32], Error>,
 ) -> Result<T, Error> {
-    let Ok(SealedAccess { salt, mut sealed }) = files::parse_json(path, text) else {
+    // A file that has those fields is sealed, whatever others it has.
+    let Ok(sealed) = files::parse_json::<Sealed>(path, text) else {
         return files::parse_json(path, text);
     };
-    let opened = key(&digest_key()?, &salt).open_in_place(nonce(), Aad::empty(), &mut sealed);
+    let opened = sealed.open(PURPOSE, &digest_key()?);
     let opened =
-        opened.map_err(|_| Error::malformed(path, "it is damaged, or another cluster's"))?;
-    borsh::from_slice(opened).map_err(|cause| Error::malformed(path, cause))
-}
-
-fn key(digest_key: &[u8; 32], salt: &[u8; 32]) -> LessSafeKey {
-    let key = blake3::derive_key("pawl saved list of users 1", &[*digest_key, *salt].concat());
-    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key).expect("it has the right length"))
-}
-
-fn nonce() -> Nonce {
-    Nonce::assume_unique_for_key([0; 12])
+        opened.ok_or_else(|| Error::malformed(path, "it is damaged, or another cluster's"))?;
+    borsh::from_slice(&opened).map_err(|cause| Error::malformed(path, cause))
 }

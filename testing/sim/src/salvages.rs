@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pawl_core::{
     EpochLog, Goal, Issuer, Key, Ledger, NodeId, Objection, Operation, Outcome, Past, Prefixes,
-    Procedure, Record, SalvageChoices, Step, Tag,
+    Procedure, Record, Removals, SalvageChoices, Step, Tag,
 };
 
 use crate::Image;
@@ -202,9 +202,13 @@ impl Chain<'_> {
     fn change_hands(&mut self) {
         self.story.push("change hands".into());
         let current = self.save();
+        // They may have been too large for the manifest.
+        let removals =
+            self.counter.is_multiple_of(2).then(|| Removals::of(&current.past, &current.ledgers));
         let mut folder = std::mem::replace(&mut self.other, current);
         if self.manifest.last_epoch() > folder.past.epochs.last_epoch() {
-            folder.past = folder.past.with_epochs(self.manifest.clone()).share(&mut folder.ledgers);
+            let past = folder.past.with_epochs(self.manifest.clone());
+            folder.past = removals.unwrap_or_default().add_to(past, &mut folder.ledgers);
             self.tally.catch_ups += 1;
         }
         self.use_folder(folder);

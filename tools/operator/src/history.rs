@@ -25,7 +25,7 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
     let (survey, manifest) = (&fleet.survey, &fleet.folder().manifest);
     if ledgers.saved().is_behind(survey) && survey.has_all_witnesses() {
         fleet.folder().set_clone_safe(manifest.shard_ids().any(|it| survey.is_clone_safe(it)))?;
-        ledgers.catch_up(manifest, |shard, ledger| {
+        ledgers.catch_up(fleet.folder(), |shard, ledger| {
             ledger.follow(&survey.reports(shard), survey.is_clone_safe(shard))
         })?;
         crate::command_log::note_folder_was_behind();
@@ -71,7 +71,7 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     let trusts_single_copies = folder.clone_guard()? == CloneGuard::SingleCopies;
     folder.change_manifest(|manifest| {
         (manifest.history, manifest.trusts_single_copies) = (history, trusts_single_copies);
-        manifest.set_epochs(ledgers.saved().past.epochs.clone());
+        ledgers.publish_in(manifest);
         Ok(())
     })?;
     fleet.hand_out()?;
@@ -109,7 +109,7 @@ pub(crate) fn conclude(fleet: &mut Fleet, ledgers: &Ledgers) {
 
 fn publish_epochs(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
     fleet.change_manifest(|manifest| {
-        manifest.set_epochs(ledgers.saved().past.epochs.clone());
+        ledgers.publish_in(manifest);
         Ok(())
     })?;
     fleet.poll();

@@ -5,7 +5,7 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Ledger, Past, Report, ShardId, legacy};
+use pawl_core::{Ledger, Past, Removals, Report, ShardId, legacy};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_trust::files::{self, Header, Visibility};
@@ -165,15 +165,23 @@ impl Ledgers {
     /// its members, and saves. None of this copy's log is kept, since a restore may have made any of it false.
     pub fn catch_up(
         &mut self,
-        manifest: &Manifest,
+        folder: &OperatorFolder,
         follow: impl Fn(ShardId, &mut Ledger),
     ) -> anyhow::Result<()> {
+        let manifest = &folder.manifest;
         let (mut past, mut shards) = (Arc::clone(&self.saved.past), self.shards().to_vec());
         if self.saved.is_behind_manifest(manifest) {
-            past = past.with_epochs(manifest.epochs().into_owned()).share(&mut shards);
+            past = past.with_epochs(manifest.epochs().into_owned());
+            past = folder.removals().unwrap_or_default().add_to(past, &mut shards);
         }
         (0..).zip(&mut shards).for_each(|(shard, ledger)| follow(shard, ledger));
         self.write(manifest.history, past, shards)
+    }
+
+    /// Gives the manifest what other copies of the folder need in order to catch up.
+    pub fn publish_in(&self, manifest: &mut Manifest) {
+        manifest.set_epochs(self.saved.past.epochs.clone());
+        manifest.removals = self.folder.seal(&Removals::of(&self.saved.past, self.shards()));
     }
 
     fn write(&mut self, history: u64, past: Arc<Past>, shards: Vec<Ledger>) -> anyhow::Result<()> {
@@ -239,7 +247,7 @@ mod tests {
 
         let began = Instant::now();
         let mut ledgers = Ledgers::lock(&folder).unwrap();
-        ledgers.catch_up(&folder.manifest, |_, ledger| ledger.follow(&[], false)).unwrap();
+        ledgers.catch_up(&folder, |_, ledger| ledger.follow(&[], false)).unwrap();
         let (took, grown) = (began.elapsed(), bytes("manifest.json") - planned);
         let ledger = bytes("operator/ledgers.json");
         println!("frame {}, manifest +{grown}, ledger {ledger}, {took:?}", frame.len());

@@ -147,7 +147,7 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     };
     moves::forget_intent(fleet.folder())?;
     fleet.folder().set_clone_safe(clone_safe)?;
-    ledgers.catch_up(&survey.roster.manifest, |shard, ledger| {
+    ledgers.catch_up(fleet.folder(), |shard, ledger| {
         ledger.catch_up(&survey.reports(shard), clone_safe)
     })?;
     println!("This folder is now the newest. Back it up.");

@@ -13,6 +13,7 @@ mod observer;
 mod operator;
 mod operator_keys;
 mod planner;
+mod removals;
 mod rotation;
 mod staleness;
 mod succession;

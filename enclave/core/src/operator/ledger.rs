@@ -388,16 +388,19 @@ impl Ledger {
         self.past.record_erasure(vouch.epoch, erased);
         if let Some(reset) = self.pending_reset(vouch.epoch) {
             self.reset = None;
-            self.past_resets.retain(|it| it.0.key() != reset.key());
-            self.past_resets.push(StoredRecord(reset));
-            while self.past_resets.iter().map(|it| it.0.size_bytes()).sum::<usize>()
-                > MOST_RESET_BYTES
-            {
-                self.past_resets.remove(0);
-            }
+            self.keep_reset(reset);
         }
         self.unvouched.retain(|&ballot| ballot != vouch.epoch);
         self.vouch = Some(vouch);
+    }
+
+    pub(super) fn keep_reset(&mut self, reset: Record) {
+        self.past_resets.retain(|it| it.0.key() != reset.key());
+        self.past_resets.push(StoredRecord(reset));
+        while self.past_resets.iter().map(|it| it.0.size_bytes()).sum::<usize>() > MOST_RESET_BYTES
+        {
+            self.past_resets.remove(0);
+        }
     }
 
     pub(super) fn next_ballot(&mut self, issuer: Issuer) -> Epoch {

@@ -13,7 +13,7 @@ use crate::{Cause, Epoch, EpochLog, FIRST_ERA, NodeId, Opening, Prefixes, ShardI
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Past {
     pub epochs: EpochLog,
-    /// This folder's latest, by the epochs that they opened. They name keys, so the manifest cannot carry them.
+    /// The latest that this folder knows of, by the epochs that they opened.
     pub erasures: BTreeMap<Epoch, Prefixes>,
 }
 

@@ -9,7 +9,7 @@ use pawl_core::{Electorate, EpochLog, NodeId, ShardId};
 
 use super::written::Shard;
 use super::{ClientKey, Manifest, Member, positions_of};
-use crate::Signed;
+use crate::{Sealed, Signed};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Amendment {
@@ -18,6 +18,8 @@ pub struct Amendment {
     history: u64,
     /// If it has changed.
     epochs: Option<EpochLog>,
+    /// The same.
+    removals: Option<Option<Sealed>>,
     /// The same.
     electorate: Option<Option<Electorate>>,
     /// Those that are new.
@@ -44,6 +46,7 @@ impl Amendment {
             serial: after.serial,
             history: after.history,
             epochs: (after.epochs != before.epochs).then(|| after.epochs.clone()),
+            removals: (after.removals != before.removals).then(|| after.removals.clone()),
             electorate: (after.electorate != before.electorate).then(|| after.electorate.clone()),
             client_keys: after.client_keys.difference(&before.client_keys).cloned().collect(),
             nodes: changed(&before.nodes, &after.nodes, Member::clone),
@@ -58,6 +61,9 @@ impl Amendment {
         after.client_keys.extend(self.client_keys.iter().cloned());
         if let Some(epochs) = &self.epochs {
             after.epochs.clone_from(epochs);
+        }
+        if let Some(removals) = &self.removals {
+            after.removals.clone_from(removals);
         }
         if let Some(electorate) = &self.electorate {
             after.electorate.clone_from(electorate);

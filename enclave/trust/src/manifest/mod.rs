@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::legacy::manifest::{Format1, Format2};
 use crate::{
-    Authority, ClusterId, Error, NodeAddresses, PublicKey, Signable, Signed, Verified,
+    Authority, ClusterId, Error, NodeAddresses, PublicKey, Sealed, Signable, Signed, Verified,
     files::{self, Header},
 };
 pub use amendment::Amendment;
@@ -47,6 +47,8 @@ pub struct Manifest {
     epochs: EpochLog,
     /// Format 3 had these in its place. They are kept because the signature covers them.
     skipped_epochs: Vec<Range<Epoch>>,
+    /// The [`pawl_core::Removals`], for the same copies.
+    pub removals: Option<Sealed>,
     /// Whether the operator has chosen, since the plan, to do without a defence against clones. Only the other
     /// copies of the operator's folder read this.
     pub trusts_single_copies: bool,
@@ -164,6 +166,7 @@ impl Manifest {
             history: 0,
             epochs: EpochLog::default(),
             skipped_epochs: Vec::new(),
+            removals: None,
             trusts_single_copies: false,
             insecure_clients,
             round_trip_ms: 0,

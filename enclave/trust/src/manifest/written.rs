@@ -14,7 +14,7 @@ use super::{
     ClientKey, Manifest, Member, Position, ShardEntry, SpareKeys, for_each_shard, positions_of,
 };
 use crate::legacy::manifest::Format2;
-use crate::{ClusterId, PublicKey};
+use crate::{ClusterId, PublicKey, Sealed};
 
 /// Comes first in the signed bytes, where format 2 has the cluster's random name.
 const MARK: [u8; 16] = *b"pawl manifest 4\n";
@@ -28,6 +28,7 @@ pub(crate) struct Format4 {
     epochs: EpochLog,
     trusts_single_copies: bool,
     client_keys: BTreeSet<ClientKey>,
+    removals: Option<Sealed>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -138,6 +139,7 @@ impl From<Manifest> for Written {
                 epochs: manifest.epochs,
                 trusts_single_copies: manifest.trusts_single_copies,
                 client_keys: manifest.client_keys,
+                removals: manifest.removals,
             },
             skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
@@ -164,6 +166,7 @@ impl TryFrom<Written> for Manifest {
             epochs: written.format_4.epochs,
             trusts_single_copies: written.format_4.trusts_single_copies,
             client_keys: written.format_4.client_keys,
+            removals: written.format_4.removals,
             skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
             round_trip_ms: written.round_trip_ms,

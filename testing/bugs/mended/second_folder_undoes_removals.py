@@ -1,0 +1,33 @@
+"""A second folder's salvage asked about keys that the first had erased, and with old disks undid its erasure and its reset.
+
+In the control the first folder salvages.
+"""
+
+import shutil
+
+from rig import CONTROL, main, say
+
+
+def scenario(rig):
+    rig.form()
+    rig.put(0, "departed:key", 6, "erased")
+    rig.put(0, "raised", 9, "mistake")
+    rig.snapshot("old", *rig.nodes)
+    rig.power_cut()
+    rig.must("salvage", "--yes")
+    folder = rig.dir if CONTROL else shutil.copytree(rig.dir, rig.root / "copy")
+    rig.must("erase", "departed:", "--yes")
+    rig.must("reset", "raised", "mended", "--version", 4, "--yes")
+    rig.must("resume", dir=folder)
+    manifest = (folder / "manifest.json").read_text()
+    assert not any(it in manifest or it.encode().hex() in manifest for it in ("departed", "raised", "mended"))
+
+    rig.power_cut("old", 4)
+    is_asked = rig.tell("salvage", "--dry-run", dir=folder) != 0
+    rig.power_cut("old", *rig.nodes)
+    rig.must("salvage", "--yes", "--accept-loss", dir=folder)
+    say("after a salvage of old disks:", found := rig.ask(0, "MGET", "departed:key", "raised", seconds=10))
+    return is_asked or found != [None, "mended"]
+
+
+main(scenario)

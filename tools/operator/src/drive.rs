@@ -48,7 +48,7 @@ pub(crate) fn drive_procedures(
 ) -> anyhow::Result<()> {
     let (shown, is_clone_safe) = (fleet.survey.clone(), fleet.folder().is_clone_safe()?);
     if goal == Goal::Salvage {
-        leases::establish_for_salvage(fleet, ledgers, &shown)?;
+        leases::readmit(fleet, ledgers, &shown, &[])?;
         fleet.survey = shown.clone();
     } else {
         leases::establish(fleet, ledgers)?;

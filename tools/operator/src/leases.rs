@@ -104,20 +104,6 @@ pub(crate) fn establish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<
     begin_generation(fleet, ledgers)
 }
 
-/// If every process has restarted, this may be a restore. A node that returned from a later generation
-/// would then end every life, so a new one begins. Those that this ends are no read quorum of any shard.
-pub(crate) fn establish_for_salvage(
-    fleet: &mut Fleet,
-    ledgers: &Ledgers,
-    shown: &Survey,
-) -> anyhow::Result<()> {
-    if shown.has_write_quorums() && shown.with_lease(LeaseState::is_admitted).is_empty() {
-        begin_generation(fleet, ledgers)
-    } else {
-        readmit(fleet, ledgers, shown, &[])
-    }
-}
-
 fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
     let now = Duration::from_micros(fleet.date());
     admit(fleet, ledgers, |electorate, reports| {
@@ -127,12 +113,22 @@ fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> 
 
 /// On the operator's word that no node runs twice, admits those processes that `shown` had. Their nodes
 /// must be among the `named`, if there are any.
+///
+/// If every process has restarted, this may be a restore. A node that returned from a later generation
+/// would then end every life, so a new one begins. Those that this ends are no read quorum of any shard.
 pub(crate) fn readmit(
     fleet: &mut Fleet,
     ledgers: &Ledgers,
     shown: &Survey,
     named: &[NodeId],
 ) -> anyhow::Result<()> {
+    if shown.has_write_quorums()
+        && shown.with_lease(LeaseState::is_admitted).is_empty()
+        && !shown.is_quorate()
+    {
+        fleet.outrank_lost_histories();
+        return begin_generation(fleet, ledgers);
+    }
     let twice = fleet.survey.with_lease(|state| state == LeaseState::Duplicate);
     ensure!(
         twice.is_empty() || fleet.survey.is_quorate(),

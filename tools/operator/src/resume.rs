@@ -5,12 +5,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use pawl_core::{Goal, Ledger, Report, Step};
+use pawl_core::{Goal, Ledger, Obstacle, Report, Step};
 use pawl_plan::{CLONE_SAFE_FORMAT, CloneGuard, OperatorFolder};
 use pawl_trust::Roster;
 use pawl_wire::Status;
 
-use crate::drive::{await_disks, drive, preflight, rehearse};
+use crate::drive::{advice, await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
@@ -128,8 +128,8 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     }
     ensure!(
         survey.has_write_quorums(),
-        "that needs a write quorum of every shard: start {}. Nothing was changed",
-        words::list("node", survey.absent())
+        "that needs a write quorum of every shard. Nothing was changed.\n  {}",
+        advice(survey, Obstacle::NoWriteQuorum, "this again")
     );
     // The choice may have changed since this copy was made, and no disk records it.
     let mut shards = survey.roster.manifest.shard_ids();

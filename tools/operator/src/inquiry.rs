@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use anyhow::anyhow;
 use pawl_core::{Finding, Inquiry, NodeId, Report, ShardId, Standing};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
@@ -17,6 +16,12 @@ use crate::words;
 const SHARDS_AT_ONCE: usize = 64;
 
 type Ask<'a> = &'a dyn Fn(NodeId, Inquiry) -> Option<Finding>;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "node {0} restarted or stopped answering while its disk was checked. Run this again.\nNothing was salvaged in {1}."
+)]
+pub(crate) struct Unanswered(NodeId, String);
 
 /// Runs `find` on the copies that the fleet's survey shows, which are the ones that a salvage then uses.
 /// Its error names a member that did not answer.
@@ -40,13 +45,7 @@ pub(crate) fn of_each_shard<T: Send>(
     };
     let pool = ThreadPoolBuilder::new().num_threads(SHARDS_AT_ONCE.min(shards.len())).build()?;
     let found: Result<_, NodeId> = pool.install(|| shards.par_iter().map(in_shard).collect());
-    found.map_err(|node| {
-        anyhow!(
-            "node {node} restarted or stopped answering while its disk was checked. Run this again.\n\
-             Nothing was salvaged in {}.",
-            words::list("shard", shards.iter().copied())
-        )
-    })
+    Ok(found.map_err(|node| Unanswered(node, words::list("shard", shards.iter().copied())))?)
 }
 
 impl Survey {

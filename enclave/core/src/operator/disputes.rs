@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::salvage::Salvage;
 use super::{Ledger, Reports};
-use crate::{Epoch, Finding, Fingerprint, Inquiry, Key, NodeId, Prefixes, RecordHeader};
+use crate::{Epoch, Finding, Fingerprint, Inquiry, Key, NodeId, Prefixes, RecordHeader, Tag};
 
 pub(super) struct Disputes<'a, Ask> {
     ledger: &'a Ledger,
@@ -31,12 +31,43 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         let current = Vec::from_iter(current.iter().map(|nodes| nodes[0]));
         let mut found = Vec::new();
         for nodes in self.distinct(is_older) {
-            if self.has_records(nodes[0], &current)? || self.has_deletes(nodes[0], &current)? {
+            if self.has_records(nodes[0], &current)?
+                || self.has_deletes(nodes[0], &current, &current)?
+            {
                 found.extend(nodes);
             }
         }
         found.sort_unstable();
         Ok(found)
+    }
+
+    /// Whether the salvage comes out the same without this member, since the `replicas` have all that it would add.
+    pub fn is_superfluous(&mut self, member: NodeId, replicas: &[NodeId]) -> Result<bool, NodeId> {
+        let salvage = self.salvage;
+        let Some(&epoch) = salvage.epochs.get(&member) else { return Ok(true) };
+        let is_current = |node| replicas.contains(&node) && salvage.epochs[&node] == salvage.latest;
+        let current = Vec::from_iter(self.distinct(is_current).iter().map(|nodes| nodes[0]));
+        if current.is_empty() {
+            return Ok(false);
+        }
+        let mut next = Some(self.listing(member, &current)?);
+        while let Some(mut records) = self.next_page(member, &mut next)? {
+            records.retain(|it| salvage.takes(member, it.tag.epoch));
+            for &node in &current {
+                let theirs = self.look_up(node, &records)?;
+                let covers = |other: Tag, own: Tag| {
+                    let counts = !other.is_horizon() || salvage.goes_by_horizon(node, other.epoch);
+                    counts && other >= own && other.version >= own.version
+                };
+                records.retain(|it| !theirs.get(&it.key).is_some_and(|by| covers(by.tag, it.tag)));
+            }
+            if !records.is_empty() {
+                return Ok(false);
+            }
+        }
+        let others = Vec::from_iter(self.distinct(|it| it != member).iter().map(|nodes| nodes[0]));
+        let is_outdated = epoch != salvage.latest && !salvage.is_redone;
+        Ok(is_outdated || !self.has_deletes(member, &others, &current)?)
     }
 
     fn has_records(&mut self, older: NodeId, current: &[NodeId]) -> Result<bool, NodeId> {
@@ -62,14 +93,19 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         Ok(false)
     }
 
-    /// Whether it has forgotten the delete of a key that the `current` disks hold.
-    fn has_deletes(&mut self, older: NodeId, current: &[NodeId]) -> Result<bool, NodeId> {
+    /// Whether it has forgotten the delete of a key that one of the `holders` has, and no `current` disk replaces.
+    fn has_deletes(
+        &mut self,
+        older: NodeId,
+        holders: &[NodeId],
+        current: &[NodeId],
+    ) -> Result<bool, NodeId> {
         let horizon =
             self.reports.iter().find(|it| it.0 == older).map_or(0, |it| it.1.horizon_epoch);
         if horizon == 0 || !self.salvage.goes_by_horizon(older, horizon) {
             return Ok(false);
         }
-        for &holder in current {
+        for &holder in holders {
             let mut next = Some(self.listing(holder, &[older])?);
             while let Some(mut records) = self.next_page(holder, &mut next)? {
                 records.retain(|it| !it.is_tombstone && it.tag.epoch <= horizon);

@@ -148,6 +148,6 @@ impl Procedure {
 }
 
 /// A member that is part of the way through a recovery has records on its disk that its report lacks.
-fn shows_all(report: &Report) -> bool {
+pub(super) fn shows_all(report: &Report) -> bool {
     !matches!(report.standing, Standing::Loading | Standing::Recovering { percent: 1.., .. })
 }

@@ -369,8 +369,9 @@ impl Procedure {
         }
 
         self.pass_over_a_lossy_source(ledger, reports);
+        let shown = reports.iter().filter(|it| self.shown.is_empty() || self.was_shown(it));
         // A fence around members that could not then gather would halt the shard.
-        let Some(connected) = self.connected(ledger, reports) else {
+        let Some(connected) = self.connected(ledger, &Vec::from_iter(shown.copied())) else {
             return Ok(Step::Send(Vec::new()));
         };
         if self.goal == Goal::Salvage && self.shown.is_empty() {

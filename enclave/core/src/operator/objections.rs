@@ -1,6 +1,7 @@
 //! When a salvage must not go ahead without the operator's word.
 
 use super::disputes::Disputes;
+use super::links::shows_all;
 use super::salvage::Salvage;
 use super::{Goal, Ledger, Procedure, Reports};
 use crate::{Finding, Inquiry, Key, Membership, NodeId, Report, Revival, ShardId, find_revivals};
@@ -101,6 +102,34 @@ impl SalvageChoices {
         Ok(found)
     }
 
+    /// The `reports` less those of the `unwanted` members that add nothing, key by key. Those go in the order
+    /// given, while a write quorum is left that has no `failing` disk.
+    pub fn without_superfluous(
+        self,
+        ledger: &Ledger,
+        membership: &Membership,
+        reports: Reports,
+        unwanted: &[NodeId],
+        failing: &[NodeId],
+        ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+    ) -> Result<Vec<(NodeId, Report)>, NodeId> {
+        let (ledger, salvage) = self.rehearse(ledger, membership, reports);
+        let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
+        let mut kept = reports.to_vec();
+        for &member in unwanted {
+            let rest = Vec::from_iter(kept.iter().copied().filter(|it| it.0 != member));
+            let can_flush = |node| !failing.contains(&node) && rest.iter().any(|it| it.0 == node);
+            let replicas = rest.iter().filter(|it| membership.is_replica(it.0) && it.1.lost == 0);
+            if kept.iter().any(|it| it.0 == member && shows_all(&it.1))
+                && membership.is_write_quorum(can_flush)
+                && disputes.is_superfluous(member, &Vec::from_iter(replicas.map(|it| it.0)))?
+            {
+                kept = rest;
+            }
+        }
+        Ok(kept)
+    }
+
     /// Records in the ledger what they say of the past. That must be saved before the salvage begins.
     pub fn tell(self, ledger: &mut Ledger, reports: Reports) {
         if self.keep_other_history == Some(true) {
@@ -111,7 +140,7 @@ impl SalvageChoices {
         }
     }
 
-    /// `shown` are the copies that the objections were about.
+    /// `shown` are the copies that the objections were about, less any that are superfluous.
     pub fn procedure(self, membership: &Membership, shard: ShardId, shown: Reports) -> Procedure {
         Procedure {
             is_redone: self.is_redone(),

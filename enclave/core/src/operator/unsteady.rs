@@ -35,7 +35,6 @@ impl Procedure {
         ledger: &Ledger,
         mut members: Vec<(NodeId, Report)>,
     ) -> Vec<(NodeId, Report)> {
-        members.retain(|it| self.shown.is_empty() || self.was_shown(it));
         for &node in self.unsteady.iter().rev() {
             let rest = Vec::from_iter(members.iter().copied().filter(|it| it.0 != node));
             if self.can_do_with(ledger, &rest) {
@@ -59,7 +58,7 @@ impl Procedure {
     }
 
     /// A member that has restarted since may have another disk, and counts again only once it has recovered.
-    fn was_shown(&self, (node, report): &(NodeId, Report)) -> bool {
+    pub(super) fn was_shown(&self, (node, report): &(NodeId, Report)) -> bool {
         report.standing.serving_epoch().is_some()
             || self.shown.iter().any(|it| it.0 == *node && it.1.incarnation == report.incarnation)
     }

@@ -1,8 +1,8 @@
 //! A script's operator.
 
 use pawl_core::{
-    Goal, Issuer, Membership, Message, Micros, NodeId, Objection, Order, Outbox, PasswordId,
-    Procedure, QuorumRule, RackId, Revival, SalvageChoices, Step,
+    Finding, Goal, Inquiry, Issuer, Membership, Message, Micros, NodeId, Objection, Order, Outbox,
+    PasswordId, Procedure, QuorumRule, RackId, Revival, SalvageChoices, Step,
 };
 
 use super::{ALL, NOTARIES, Script};
@@ -60,11 +60,23 @@ impl Script {
 
     /// What a salvage of these members would ask the operator.
     pub fn objections(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Objection> {
-        let ask = |node: NodeId, inquiry| {
-            Some(self.nodes[usize::from(node)].replicas[0].as_ref()?.inquire(inquiry, |_| false).1)
-        };
+        let ask = |node, inquiry| self.inquire(node, inquiry);
         let found = choices.objections(&self.ledger, self.membership(), &self.reports(nodes), ask);
         found.expect("every member answers")
+    }
+
+    /// The members that a salvage would keep, if it would rather do without the `unwanted`.
+    pub fn without_superfluous(&self, unwanted: &[NodeId]) -> Vec<NodeId> {
+        let (membership, choices) = (self.membership(), SalvageChoices::default());
+        let (reports, ask) =
+            (self.reports(membership.members()), |node, it| self.inquire(node, it));
+        let kept =
+            choices.without_superfluous(&self.ledger, membership, &reports, unwanted, &[], ask);
+        kept.expect("every member answers").into_iter().map(|it| it.0).collect()
+    }
+
+    fn inquire(&self, node: NodeId, inquiry: Inquiry) -> Option<Finding> {
+        Some(self.nodes[usize::from(node)].replicas[0].as_ref()?.inquire(inquiry, |_| false).1)
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {

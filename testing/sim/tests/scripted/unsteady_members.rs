@@ -80,3 +80,21 @@ fn a_salvage_does_without_a_member_that_restarts_only_if_its_disk_adds_nothing()
         assert_eq!(end, if is_last_copy { refused } else { (Step::Done, value("new")) });
     }
 }
+
+#[test]
+fn a_disk_that_differs_is_superfluous_unless_it_has_a_write_or_a_delete_of_its_own() {
+    let mut shard = Script::serving(5, 4);
+    let first = shard.disks();
+    assert!(shard.write(0, "new", &ALL).is_success());
+    let second = shard.disks();
+    assert!(shard.delete(0, &ALL).is_success());
+    crate::tombstones::collect_among(&mut shard, &ALL);
+    let ages = [first, second, shard.disks()];
+    for (own, others) in (0..3).flat_map(|own| (0..3).map(move |others| (own, others))) {
+        shard.roll_back(&STEADY, &ages[others]);
+        shard.roll_back(&[E], &ages[own]);
+        let expected = if own > others { &ALL[..] } else { &STEADY };
+        assert_eq!(shard.without_superfluous(&[E]), expected, "{own} beside {others}");
+    }
+    assert_eq!(shard.without_superfluous(&[E, D]), STEADY, "a write quorum stays");
+}

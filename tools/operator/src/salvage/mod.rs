@@ -1,0 +1,193 @@
+//! `pawl salvage`.
+
+mod attempts;
+mod report;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use pawl_core::{Goal, ShardId, ShardState};
+
+use crate::drive::await_disks;
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::output::println;
+use crate::survey::Survey;
+use crate::{Consent, Unread, history, lost, words};
+
+/// Short, since a shard is to serve within ten seconds of the command.
+const PATIENCE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
+const GRACE: Duration = Duration::from_micros(4 * pawl_core::TICK);
+/// A replica that has just read its disk takes a moment to find that it has no witnesses.
+const SETTLING: Duration = Duration::from_micros(2 * pawl_core::TICK);
+
+/// Rebuild halted shards from their disks, which loses writes if too many are out of date
+///
+/// A shard is halted when so many of its nodes have restarted together that the rest cannot tell
+/// them what is current. This command keeps the newest record of each register that it finds on any
+/// of the shard's copies, and puts the shard back into service. That is called a salvage.
+///
+/// Nobody can prove that a disk is current, so the decision is yours. No acknowledged write is lost
+/// if enough replicas have disks that are neither rolled back, damaged nor left out. By default that
+/// takes two, which under quorums by rack must be in different racks. With fewer, writes may be lost
+/// and old values served again. The command shows what it found and what it assumes, and changes
+/// nothing until you agree.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
+    pub dir: PathBuf,
+    /// Salvage this shard; may be repeated [default: every halted shard]
+    #[arg(long = "shard", value_name = "K")]
+    pub shards: Vec<ShardId>,
+    /// Go on though some disks match a planned stop, and others differ from them
+    #[arg(long)]
+    pub despite_stop: bool,
+    /// The last salvage was made from the wrong disks, so take all that the disks from before it have
+    #[arg(long)]
+    pub redo: bool,
+    /// The last salvage was right, or was a restore, so drop all that the disks from before it would add
+    #[arg(long, conflicts_with = "redo")]
+    pub no_redo: bool,
+    /// With --yes, also salvage the shards in which that could bring back a revoked password's write
+    #[arg(long)]
+    pub revive_revoked: bool,
+    /// With --redo, also bring back the keys that may have been deleted since the mistake
+    #[arg(long)]
+    pub revive_deleted: bool,
+    /// Go on though it is proven that too few disks are intact, and give up the writes that they lack
+    #[arg(long)]
+    pub accept_loss: bool,
+    /// Also open the shards of which no disk has anything, and give up all that they held
+    #[arg(long)]
+    pub accept_empty: bool,
+    /// What to do with writes from a history that a restore left behind [default: drop them, unless the
+    /// disks that have them are a read quorum]
+    #[arg(long, value_name = "CHOICE")]
+    pub other_history: Option<OtherHistory>,
+    #[command(flatten)]
+    pub consent: Consent,
+    #[command(flatten)]
+    pub unread: Unread,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum OtherHistory {
+    /// Erase them from these disks
+    Drop,
+    /// The restore was a mistake, so take them like any others. To add them to the restored disks takes --redo
+    Keep,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    ensure!(
+        !(args.no_redo && args.other_history == Some(OtherHistory::Keep)),
+        "--other-history=keep brings back the keys that --no-redo would drop: leave one of them out"
+    );
+    let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
+    fleet.muster(PATIENCE, GRACE);
+    history::catch_up(&mut fleet, &mut ledgers)?;
+    await_disks(&mut fleet, &ledgers, Goal::Salvage);
+    args.unread.apply(&mut fleet);
+    fleet.wait_until(SETTLING, |survey| {
+        !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
+    });
+
+    history::catch_up(&mut fleet, &mut ledgers)?;
+    let mut shards = choose(&fleet.survey, &args.shards)?;
+    if shards.is_empty() {
+        println!("There is nothing to salvage.");
+        if !fleet.survey.is_quorate() {
+            let (reason, remedy) = fleet.survey.lack_of_majority();
+            println!("But {reason}. {remedy}");
+        }
+        return Ok(());
+    }
+    let kept_halted =
+        if args.accept_empty { Ok(()) } else { leave_out_blank(&fleet.survey, &mut shards) };
+    if shards.is_empty() {
+        return kept_halted;
+    }
+    let Some(withheld) = attempts::run(&mut fleet, &mut ledgers, args, shards.clone())? else {
+        return Ok(());
+    };
+    let salvaged = Vec::from_iter(shards.into_iter().filter(|shard| !withheld.contains(shard)));
+    if !salvaged.is_empty() {
+        history::conclude(&mut fleet, &ledgers);
+        println!("Salvaged, and serving: {}.", words::list("shard", salvaged));
+        lost::mention(&fleet.survey);
+    }
+    ensure!(
+        withheld.is_empty(),
+        "nothing was salvaged in {}, since that could revive the writes of revoked passwords that are listed above.\n  \
+         Leave them out as it says there, or accept them with --revive-revoked, and run this again.",
+        words::list("shard", withheld)
+    );
+    kept_halted
+}
+
+/// Opened empty, such a shard would answer nil for every key and accept any retired version. The error names them.
+fn leave_out_blank(survey: &Survey, shards: &mut Vec<ShardId>) -> anyhow::Result<()> {
+    let blank = words::group(shards.iter().filter_map(|&it| Some((it, survey.loss_of_disks(it)?))));
+    shards.retain(|shard| blank.iter().all(|(_, them)| !them.contains(shard)));
+    let lines = String::from_iter(blank.into_iter().map(|((cause, remedy), shards)| {
+        format!(
+            "nothing was salvaged in {}, since {cause}.\n  {remedy}\n",
+            words::list("shard", shards)
+        )
+    }));
+    ensure!(
+        lines.is_empty(),
+        "{lines}  To give up all those registers instead, run this again with --accept-empty --accept-loss."
+    );
+    Ok(())
+}
+
+/// The shards that have no witnesses in sight, but may have some among the nodes that are away.
+fn doubtful(survey: &Survey) -> Vec<ShardId> {
+    let mut shards = survey.shards_in(ShardState::Unavailable);
+    shards.retain(|&shard| !survey.has_witnesses(shard));
+    let halted = survey.shards_in(ShardState::Halted).into_iter();
+    shards.extend(halted.filter(|&shard| survey.may_be_remembered_out_of_sight(shard)));
+    shards.sort_unstable();
+    shards
+}
+
+/// A shard that is not proven halted may yet heal with nothing assumed, so it has to be named.
+fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
+    let (mut halted, doubtful) = (survey.shards_in(ShardState::Halted), doubtful(survey));
+    halted.retain(|shard| !doubtful.contains(shard));
+    if named.is_empty() {
+        if !doubtful.is_empty() {
+            let note = format!(
+                "not salvaging {}, which nodes that are out of reach or recovering may still \
+                 remember. Start the missing nodes, or name a shard with --shard",
+                words::list("shard", doubtful)
+            );
+            ensure!(!halted.is_empty(), note);
+            println!("Note: {note}.");
+        }
+        return Ok(halted);
+    }
+    let risky = Vec::from_iter(doubtful.iter().copied().filter(|shard| named.contains(shard)));
+    if !risky.is_empty() {
+        println!(
+            "Warning: nodes that are out of reach or recovering may still remember {}. \
+             Waiting for them loses nothing, and a salvage may lose writes.",
+            words::list("shard", risky)
+        );
+    }
+    halted.extend(doubtful);
+    for shard in named.iter().filter(|shard| !halted.contains(shard)) {
+        match survey.roster.manifest.memberships().len() {
+            count if usize::from(*shard) >= count => {
+                bail!("there is no shard {shard}: they run from 0 to {}", count - 1)
+            }
+            _ => println!("Shard {shard} can still recover by itself, and needs no salvage."),
+        }
+    }
+    halted.retain(|shard| named.contains(shard));
+    Ok(halted)
+}

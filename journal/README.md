@@ -248,6 +248,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A write that had waited behind watches or failures replaced a later one](bug-write-behind-watches.md).
 - [A proxy's watch missed changes once its user had lost a prefix](bug-watch-outlives-its-prefix.md).
 - [A long watch never gave a value, and watchers starved each other](bug-long-watch-never-answers.md).
+- [Distant watches read all their keys again and again](bug-distant-watches-read-again.md).
+- [A list that was given up after a part failed the next](bug-abandoned-part-fails-next-watch.md).
+- [Scripts that ran side by side took each other's semaphores](bug-scripts-share-semaphores.md).
 - [Watches failed for minutes after an outage](bug-watches-outlast-an-outage.md).
 - [After a burst, a light load kept narrow links full](bug-burst-jams-links.md).
 - [A sick shard made a node refuse pipelines for healthy ones](bug-sick-shard-sheds-pipelines.md).

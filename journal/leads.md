@@ -60,7 +60,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 
 ## From the testing of offers, leases and the list of epochs
 
-- A watcher that abandons a partial reply can get `TRYAGAIN` for its connection's next, unrelated watch.
 - Seed 12745 failed the judge of watches at `e6327318`. It may be a lawful partial answer.
 - Four mutations of horizons were not caught in one run: "a horizon is no blind write", "a member promises up to its own horizon", "a horizon is below a complete limit" and "a horizon covers no unsettled tombstone". Their scripted runs have been repaired since, and the whole set must be run again.
 - On busy cores, a salvage of 16,384 shards with 10,000 commands on record took 120 s, and one `stop` lost sight of four nodes.

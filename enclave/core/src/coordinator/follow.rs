@@ -3,8 +3,8 @@
 //! Some member of any read quorum holds each complete write. It names the register if that is unsettled,
 //! or has settled since the follower's bookmark. So a read quorum of proven bookmarks misses nothing.
 //!
-//! Every replica is asked, and is briefly waited for. That keeps all their bookmarks current, so that the
-//! loss of one does not make the follower read everything again.
+//! Every replica is asked, and is waited for briefly once a quorum has answered. That keeps all their bookmarks
+//! current, so that another quorum does not make the follower read everything again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,6 +50,7 @@ impl Following {
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         self.awaited.remove(reply.from);
+        let had_quorum = self.has_quorum(context.membership);
         if let Some((epoch, Answer::Excerpt(excerpt))) = reply.answer {
             match EpochCheck::advance(&mut self.epoch, epoch) {
                 EpochCheck::Older => {}
@@ -57,14 +58,23 @@ impl Following {
                 EpochCheck::Newer => self.heard = [(reply.from, *excerpt)].into(),
             }
         }
-        let has_quorum = context.membership.is_read_quorum(|node| self.heard.contains_key(&node));
+        let has_quorum = self.has_quorum(context.membership);
+        if has_quorum && !had_quorum {
+            context.retry_in(2 * SLOW_ROUND);
+        }
         (has_quorum && self.awaited.is_empty()).then(|| self.conclude(context.membership))
     }
 
-    /// The next reply that finds a quorum ends it.
+    /// If it has a quorum, the next reply ends it.
     pub fn retry(&mut self, context: &mut Context) {
-        self.awaited = Voters::default();
+        if self.has_quorum(context.membership) {
+            self.awaited = Voters::default();
+        }
         self.ask(context.membership.members(), context);
+    }
+
+    fn has_quorum(&self, membership: &Membership) -> bool {
+        membership.is_read_quorum(|node| self.heard.contains_key(&node))
     }
 
     fn conclude(&self, membership: &Membership) -> Outcome {

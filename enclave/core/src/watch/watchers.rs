@@ -42,7 +42,8 @@ pub enum LastAnswer {
     #[default]
     Whole,
     /// Other registers may have differed since this time. Parts would hide that for ever, so it keeps running.
-    Part(Micros),
+    /// It does so for any list that has `owed`, which is the hash of one of their keys.
+    Part { since: Micros, owed: u64 },
     /// It knows that it is behind, so its reads have their whole time again.
     Error,
 }
@@ -202,8 +203,13 @@ impl Watches {
         let slack = if timeout == 0 { 0 } else { slack };
         let timeout_at = Some(now.saturating_add(timeout));
         let watcher = &mut self.watchers[id as usize];
+        if let LastAnswer::Part { owed, .. } = watcher.last_answer
+            && watcher.watches.iter().all(|it| it.key_hash(&self.tracker) != owed)
+        {
+            watcher.last_answer = LastAnswer::Whole;
+        }
         let (unread_since, excused_until) = match watcher.last_answer {
-            LastAnswer::Part(since) => (since, 0),
+            LastAnswer::Part { since, .. } => (since, 0),
             LastAnswer::Whole | LastAnswer::Error => {
                 watcher.asked = moment;
                 (now, now + INTERVAL)
@@ -371,7 +377,7 @@ impl Watches {
         if is_slow && are_many && had_time && self.answer_in_part(id) {
             return;
         }
-        let had_part = matches!(self.last_answer(id), LastAnswer::Part(_));
+        let had_part = matches!(self.last_answer(id), LastAnswer::Part { .. });
         let cause = if had_part { Failure::Overloaded } else { Failure::NoQuorum };
         self.fail(id, shard, self.tracker.failure(shard).unwrap_or(cause));
     }
@@ -478,9 +484,10 @@ impl Watches {
                 record,
             });
         }
-        let is_whole = found.is_empty() && unread.is_empty();
+        let owed = found.keys().chain(&unread).next();
+        let owed = owed.map(|&place| watcher.watches[place as usize].key_hash(&self.tracker));
         watcher.last_answer =
-            if is_whole { LastAnswer::Whole } else { LastAnswer::Part(unread_since) };
+            owed.map_or(LastAnswer::Whole, |owed| LastAnswer::Part { since: unread_since, owed });
         self.answers.push((id, Ok(changes)));
     }
 
@@ -515,6 +522,12 @@ impl Watcher {
         let since = tracker.in_doubt_since(watch.register)?;
         let after_error = self.wait.as_ref().filter(|_| self.last_answer == LastAnswer::Error);
         Some(after_error.map_or(since, |wait| since.max(wait.began)))
+    }
+}
+
+impl Watch {
+    fn key_hash(&self, tracker: &Tracker) -> u64 {
+        xxh3_64(tracker.key(self.register))
     }
 }
 

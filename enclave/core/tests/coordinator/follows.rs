@@ -34,12 +34,21 @@ fn every_replica_is_waited_for_until_the_first_timeout() {
 }
 
 #[test]
+fn distant_replicas_are_waited_for_once_a_quorum_has_answered() {
+    let mut rig = following();
+    (0..6).for_each(|_| rig.wake());
+    (0..5).for_each(|node| rig.reply(node, excerpt(1)));
+    assert!(matches!(rig.outcome(), Some(Outcome::Followed(it)) if it.bookmarks.len() == 5));
+}
+
+#[test]
 fn a_quorum_is_of_one_epoch() {
     for epochs in [[1, 2], [2, 1]] {
         let mut rig = following();
-        rig.wake();
+        (2..5).for_each(|node| rig.reply(node, Err(Refusal::Recovering)));
         (0..).zip(epochs).for_each(|(node, epoch)| rig.reply(node, excerpt(epoch)));
         assert_eq!(rig.outcome(), None);
+        rig.wake();
         rig.reply(2, excerpt(2));
         assert!(matches!(rig.outcome(), Some(Outcome::Followed(_))));
     }

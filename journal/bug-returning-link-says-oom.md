@@ -8,4 +8,7 @@
 
 **The fix.** A write that has waited gets `TRYAGAIN` whenever a write quorum has room, whether or not one of its members is still absent.
 
-**The test.** [`returning_link_says_oom`](../testing/bugs/mended/returning_link_says_oom.py).
+**It came back,** in one run of CI and in six of twelve on busy cores, always through the proxy and while the link was still cut. The node took a wait of 0.2 s as the sign that a write had waited for an absent member.
+But a coordinator that has just refused one request of a shard refuses the next after 25 ms. A trace showed such a write ending after under 0.2 s. Now the coordinator names the case itself, and the node looks at no time.
+
+**The tests.** `a_write_that_lacks_room_at_one_member_does_not_wait_long_for_another_that_is_gone`, and [`returning_link_says_oom`](../testing/bugs/mended/returning_link_says_oom.py).

@@ -94,6 +94,9 @@ pub enum Failure {
     WrongType,
     /// The hash would be over [`MAX_HASH_BYTES`](crate::MAX_HASH_BYTES).
     HashTooLarge,
+    /// Those that answered lack room, and a silent member might have it. The node, which knows whether others hear
+    /// that member, tells its client [`Failure::NoQuorum`] or [`Failure::OutOfMemory`].
+    NoRoomInReach,
 }
 
 impl Operation {

@@ -209,7 +209,7 @@ impl Refusal {
             Failure::Overloaded => Refusal::Overloaded,
             Failure::Halted => Refusal::Halted(shard),
             Failure::Lost => Refusal::Lost(shard),
-            Failure::OutOfMemory => Refusal::OutOfMemory(shard),
+            Failure::OutOfMemory | Failure::NoRoomInReach => Refusal::OutOfMemory(shard),
             Failure::Withdrawn => Refusal::Withdrawn,
             Failure::Forbidden => Refusal::Forbidden,
             Failure::Uncertain => Refusal::Uncertain(shard),

@@ -63,7 +63,7 @@ impl From<Failure> for Error {
             Failure::Overloaded => Error::Overloaded,
             Failure::Halted => Error::Halted,
             Failure::Lost => Error::Lost,
-            Failure::OutOfMemory => Error::OutOfMemory,
+            Failure::OutOfMemory | Failure::NoRoomInReach => Error::OutOfMemory,
             Failure::Forbidden => Error::Forbidden,
             Failure::Uncertain => Error::Uncertain,
             Failure::WrongType => Error::WrongType,

@@ -55,7 +55,7 @@ impl Meter {
                 Failure::Overloaded => &self.overloaded,
                 Failure::Halted => &self.halted,
                 Failure::Lost => &self.lost,
-                Failure::OutOfMemory => &self.out_of_memory,
+                Failure::OutOfMemory | Failure::NoRoomInReach => &self.out_of_memory,
                 Failure::Forbidden => &self.forbidden,
                 Failure::Uncertain => &self.uncertain,
                 Failure::WrongType | Failure::HashTooLarge => return,

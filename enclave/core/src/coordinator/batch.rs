@@ -135,7 +135,7 @@ impl Batch {
             Failure::Uncertain if self.writes().all(|it| it.attempts().is_empty()) => {
                 Failure::NoQuorum
             }
-            Failure::OutOfMemory if !is_leader => Failure::NoQuorum,
+            Failure::OutOfMemory | Failure::NoRoomInReach if !is_leader => Failure::NoQuorum,
             failure => failure,
         }
     }

@@ -565,7 +565,7 @@ impl Coordinator {
         let is_halted = self.halted_at[usize::from(*shard)]
             .is_some_and(|at| now.abs_diff(at) < self.settings.deadline);
         let cause = if is_halted { Failure::Halted } else { Failure::NoQuorum };
-        let failure = work.failure(if lacks_room { Failure::OutOfMemory } else { cause });
+        let failure = work.failure(if lacks_room { Failure::NoRoomInReach } else { cause });
         let (Task { shard, mut retry, work, .. }, _) = self.end(slot, failure);
         if let Some(finish) = work.into_finish() {
             finish.retract(&mut self.shared.context(

@@ -374,7 +374,7 @@ fn confirming() -> Rig {
 
 #[test]
 fn a_write_that_ends_for_want_of_a_quorum_names_the_quota_if_that_alone_stood_in_its_way() {
-    let cases = [(&[0, 1, 2][..], Failure::OutOfMemory), (&[0, 1], Failure::NoQuorum)];
+    let cases = [(&[0, 1, 2][..], Failure::NoRoomInReach), (&[0, 1], Failure::NoQuorum)];
     for (with_room, failure) in cases {
         let mut rig = Rig::new(OUTSIDER);
         rig.submit(write());
@@ -399,6 +399,17 @@ fn a_write_that_lacks_room_at_one_member_does_not_wait_long_for_another_that_is_
         rig.coordinator.on_unreachable(4, rig.now);
         rig.wake();
     }
-    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::OutOfMemory)));
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoRoomInReach)));
     assert!(rig.now - START < 500 * MILLISECOND, "it took {} us", rig.now - START);
+
+    // The next is refused almost at once, so the node could not tell it by its wait from one that no quorum has room for.
+    let began = rig.now;
+    rig.submit(write());
+    rig.answer(&[0, 1, 2], &unwritten(false));
+    rig.answer(&[3], &unwritten(true));
+    while rig.coordinator.wake_at().is_some() {
+        rig.wake();
+    }
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoRoomInReach)));
+    assert!(rig.now - began < 200 * MILLISECOND, "it took {} us", rig.now - began);
 }

@@ -117,7 +117,7 @@ impl Attempt {
             Outcome::Failed(Failure::Overloaded) => "overloaded",
             Outcome::Failed(Failure::Halted) => "halted",
             Outcome::Failed(Failure::Lost) => "lost",
-            Outcome::Failed(Failure::OutOfMemory) => "out-of-memory",
+            Outcome::Failed(Failure::OutOfMemory | Failure::NoRoomInReach) => "out-of-memory",
             Outcome::Failed(Failure::Withdrawn | Failure::Forbidden) => "withdrawn",
             Outcome::Failed(Failure::WrongType) => "wrong-type",
             Outcome::Failed(Failure::HashTooLarge) => "too-large",

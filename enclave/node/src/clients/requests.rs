@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, BRIEF_WAIT, Failure, Gate, Held, Key, Membership, Micros, NodeId, Operation, Outcome,
-    Peeked, Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
+    Advice, Failure, Gate, Held, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
+    Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
 };
 use pawl_resp::{Binding, ClientMap, Isolation, check_of_logins};
 use pawl_trust::{Access, VerifiedAccess};
@@ -107,19 +107,14 @@ impl Requests {
     }
 
     /// Clients give up on `OOM`. So a write that another node could make is told to try again.
-    ///
-    /// One that has not waited for an absent member was refused by too many others, whatever their last reports say.
     pub fn qualify(&self, ticket: Ticket, outcome: Outcome, exchange: &Exchange) -> Outcome {
-        let Pending { shard, began, .. } = self.pending[ticket as usize];
-        if outcome != Outcome::Failed(Failure::OutOfMemory)
-            || exchange.links.now < began + BRIEF_WAIT / 2
-        {
+        if outcome != Outcome::Failed(Failure::NoRoomInReach) {
             return outcome;
         }
-        let membership = exchange.layout.settings.membership(shard);
+        let membership = exchange.layout.settings.membership(self.pending[ticket as usize].shard);
         let is_lost = |node| self.node.reach.is_absent(node);
         let has_room = self.node.view.read().has_room_beyond_a_cut(membership, is_lost);
-        if has_room { Outcome::Failed(Failure::NoQuorum) } else { outcome }
+        Outcome::Failed(if has_room { Failure::NoQuorum } else { Failure::OutOfMemory })
     }
 
     /// Counts an outcome, once more for each read that `followers` says has shared it, and says whose it is.

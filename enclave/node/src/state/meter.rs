@@ -49,7 +49,9 @@ impl Meter {
             Outcome::Failed(Failure::Overloaded) => self.overloaded.add(1),
             Outcome::Failed(Failure::Halted) => self.halted.add(1),
             Outcome::Failed(Failure::Lost) => self.lost.add(1),
-            Outcome::Failed(Failure::OutOfMemory) => self.out_of_memory.add(1),
+            Outcome::Failed(Failure::OutOfMemory | Failure::NoRoomInReach) => {
+                self.out_of_memory.add(1)
+            }
             Outcome::Failed(Failure::Uncertain) => self.uncertain.add(1),
         }
     }

@@ -166,7 +166,9 @@ impl World {
             Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
             Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
             Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
-            Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
+            Outcome::Failed(Failure::OutOfMemory | Failure::NoRoomInReach) => {
+                Mark::RefusedOutOfMemory
+            }
             Outcome::Failed(Failure::Lost) => panic!("no disk here has a bare tag"),
             // A node runs only a few of a shard's listings at once, and refuses one that has waited out its time.
             Outcome::Failed(Failure::Overloaded) if has_queued => Mark::RefusedNoQuorum,

@@ -105,6 +105,8 @@ struct Task {
     shard: ShardId,
     /// Its deadline counts from then.
     started: Micros,
+    /// It is a write whose sender has left an offer unanswered, so it has given up its place in the admission.
+    has_made_way: bool,
     /// It is a listing whose time begins again with each page.
     is_patient: bool,
     retry: Retry,
@@ -434,6 +436,7 @@ impl Coordinator {
                 task.stranded = Voters::default();
                 context.retry.back_off(now, task.started.saturating_add(BRIEF_WAIT));
                 task.work.retry(context);
+                self.make_way_if_unanswered(slot, now);
             }
             // These wait only behind others of their shard, so they need no timers of their own.
             self.admit_writes(shard, now, out);
@@ -542,6 +545,7 @@ impl Coordinator {
             riders,
             shard,
             started,
+            has_made_way: false,
             is_patient: false,
             retry,
             stranded,
@@ -586,7 +590,7 @@ impl Coordinator {
             self.prepared.remove(&name);
         }
         let held = self.end_round(slot, &task, &outcome);
-        if task.work.is_write() {
+        if task.work.is_write() && !task.has_made_way {
             self.admission.on_ended(task.shard);
         } else if matches!(task.work, Work::List(_)) {
             self.listings.on_ended(task.shard);

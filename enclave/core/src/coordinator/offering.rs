@@ -6,7 +6,7 @@
 use super::batch::{Each, Effect};
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
-use crate::timing::BRIEF_WAIT;
+use crate::timing::{BRIEF_WAIT, INTERVAL};
 use crate::{
     Micros, Offer, OfferId, Outbox, Outcome, Parent, Period, Proposal, Record, Settings, Write,
 };
@@ -53,6 +53,17 @@ impl Coordinator {
         for offer in writing.offers(slot) {
             let ticket = task.ticket_at(offer.id.place as usize).take();
             self.outcomes.extend(ticket.map(|it| (it, Outcome::Offer(Box::new(offer)))));
+        }
+    }
+
+    /// An open offer costs the nodes nothing, and a dead sender's would keep all other writes of the shard waiting.
+    pub(super) fn make_way_if_unanswered(&mut self, slot: usize, now: Micros) {
+        let task = &mut self.tasks[slot];
+        let made_at = task.work.writing().and_then(|it| it.offered_at());
+        if made_at.is_some_and(|at| now.abs_diff(at) >= INTERVAL)
+            && !std::mem::replace(&mut task.has_made_way, true)
+        {
+            self.admission.on_ended(task.shard);
         }
     }
 

@@ -203,6 +203,10 @@ impl Writing {
         }
     }
 
+    pub fn offered_at(&self) -> Option<Micros> {
+        if let Stage::Offering(offering) = &self.stage { Some(offering.made_at) } else { None }
+    }
+
     /// Those that have not been accepted. `slot` is its task's.
     pub fn offers(&self, slot: usize) -> Each<Offer> {
         let Stage::Offering(offering) = &self.stage else { return Each::new() };

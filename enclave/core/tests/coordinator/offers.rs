@@ -108,3 +108,19 @@ fn the_next_round_waits_for_an_offer_but_not_for_long() {
     rig.pass(25 * MILLISECOND);
     assert_eq!(values(&rig.serve_writes(0)), ["next"]);
 }
+
+#[test]
+fn the_offers_of_a_dead_sender_do_not_keep_other_keys_waiting() {
+    let mut rig = Rig::new(OUTSIDER);
+    for ticket in 0..=512 {
+        let key = pawl_core::Key::new(&Ticket::to_be_bytes(ticket));
+        rig.add(ticket, Write { key, ..relayed("dead", None) }.into());
+    }
+    let mut offered = 0;
+    for _ in 0..4 {
+        rig.serve_writes(0);
+        offered += rig.offers().len();
+        rig.pass(100 * MILLISECOND);
+    }
+    assert_eq!(offered, 513);
+}

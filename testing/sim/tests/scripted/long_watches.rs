@@ -227,12 +227,12 @@ fn reading_everything_again_takes_one_pass_and_holds_up_no_short_list() {
 fn a_list_that_is_given_up_after_a_part_fails_no_other() {
     let mut site = Site::new(40 * GRANULE, 5 * GRANULE, 16);
     site.add(Way::OneConnection, 0..1024);
-    while site.programs[0].answers.is_empty() {
+    while site.programs[0].answers.pop().is_none_or(|it| it.1.is_none()) {
         site.step();
     }
     let program = &mut site.programs[0];
-    assert!(matches!(program.answers[..], [(_, Some(..1024))]), "{:?}", program.answers);
+    assert!(matches!(program.last_answer, LastAnswer::Part { .. }));
     program.cursors = [(5000, None)].into();
     site.catch_up(PROMISE);
-    assert!(matches!(site.programs[0].answers[1..], [(_, Some(1))]));
+    assert!(matches!(site.programs[0].answers[..], [(_, Some(1))]));
 }

@@ -375,6 +375,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node passed its quota by 256 KiB for each shard](bug-quota-margin-grows.md).
 - [A full cluster grew by the deletes of keys that it lacked](bug-deletes-pass-the-quota.md).
 - [A node past its quota never learnt of deletes](bug-full-node-stays-full.md).
+- [A transfer that took longer than a collection's period never ended](bug-slow-transfer-never-ends.md).
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
 - [A write that had waited in a queue was taken for a new one](bug-queued-write-looks-new.md).

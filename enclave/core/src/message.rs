@@ -191,8 +191,9 @@ pub enum Source {
 pub enum Pull {
     /// Of the whole shard. Every transfer begins with this.
     Fingerprint,
-    /// The page answers the first of these, and as many more as it has room for.
-    Ranges(Vec<(HashRange, Question)>),
+    /// The page answers the first of these, and as many more as it has room for. With them is how
+    /// often the transfer has had to begin again, because the peer's horizon had moved.
+    Ranges(Vec<(HashRange, Question)>, u8),
     /// Asks for the roll, and that the sender's life be put on it.
     Enrol(Option<Life>),
     /// Asks for the roll, if that has every life which the shard's earlier sides admitted.

@@ -192,11 +192,11 @@ fn messages() -> impl Iterator<Item = Message> {
         (Source::Serving { epoch: 5, membership: 6 }, Pull::Fingerprint),
         (
             Source::Fenced { ballot: 5 },
-            Pull::Ranges(vec![(HashRange::new(1 << 63, 6), Question::Parts { bits: 2 })]),
+            Pull::Ranges(vec![(HashRange::new(1 << 63, 6), Question::Parts { bits: 2 })], 2),
         ),
         (Source::Any, Pull::Sponsor),
         (Source::Any, Pull::Promise(5)),
-        (Source::Any, Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: vec![7] })])),
+        (Source::Any, Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: vec![7] })], 2)),
     ];
     let notices = [
         Message::Settle { shard, epoch: 5, key: key(), tag: TAG, limits: Limits::default() },

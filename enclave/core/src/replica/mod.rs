@@ -333,6 +333,9 @@ impl Replica {
         {
             serving.promises.promise_plain(counter);
         }
+        if let (&Pull::Ranges(_, restarts), State::Serving(serving)) = (&pull, &mut self.state) {
+            serving.hold.on_pull(restarts);
+        }
         let is_witnessed =
             matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
         let is_willing = pull != Pull::Sponsor || self.can_sponsor();

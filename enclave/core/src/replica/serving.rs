@@ -9,6 +9,7 @@ use super::promises::Promises;
 use super::pull::{Arrival, Progress, Puller};
 use super::quota::Quota;
 use super::rebuild::Rebuild;
+use super::retention::Hold;
 use super::transfer::{Target, Transfer};
 use super::witnesses::Witnesses;
 use super::{Context, Me};
@@ -43,6 +44,7 @@ pub(super) struct Serving {
     pub logged: Logged,
     pub promises: Promises,
     pub quota: Quota,
+    pub hold: Hold,
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
     /// A member that has a record which this one may only copy.
@@ -87,6 +89,7 @@ impl Serving {
             logged,
             promises: Promises::new(epoch),
             quota: Quota::default(),
+            hold: Hold::default(),
             catch_up: None,
             catch_up_at: None,
             catch_up_with: None,
@@ -282,6 +285,7 @@ impl Serving {
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.promises.poll(context.now, self.table.settings());
         self.feed.take_if(|feed| !feed.poll(context.now));
+        self.hold.poll(self.table.settings().collection_period, context.now);
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
@@ -429,7 +433,9 @@ impl Serving {
                 self.catch_up_departures += 1;
             }
         }
+        let holds_horizon = self.holds_horizon();
         let Some(transfer) = &mut self.catch_up else { return };
+        transfer.takes_horizon = !holds_horizon;
         let report = peers.iter().find(|it| it.0 == transfer.peer());
         let fits =
             report.is_none_or(|it| self.quota.may_copy(&it.1, &self.table, context.me.is_notary));

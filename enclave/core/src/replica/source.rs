@@ -55,7 +55,7 @@ pub(super) fn serve(table: &Table, limits: Limits, pull: Pull) -> Draft {
             limits,
             horizon: table.horizon(),
         }),
-        Pull::Ranges(mut questions) => {
+        Pull::Ranges(mut questions, _) => {
             questions.truncate(most_questions(table.settings()));
             Draft::Ranges(table.share(questions.iter().map(|it| it.0.positions())), questions)
         }

@@ -37,7 +37,7 @@ impl Successors {
             *ask_at = context.now.saturating_add(INTERVAL);
             let (shard, source) = (context.me.shard, context.serving_in(epoch));
             for node in serving.into_iter().filter(|&node| !answered.contains(node)) {
-                let pull = Pull::Ranges(Vec::new());
+                let pull = Pull::Ranges(Vec::new(), 0);
                 context.out.send(node, Message::Pull { round: *round, shard, source, pull });
             }
         }

@@ -7,7 +7,8 @@
 //! There is no snapshot. When a transfer is done, then for each register there was a moment after
 //! it began at which the peer was the `Source` asked for and held no tag that the target lacks,
 //! nor the value of a tag that the target has bare. A key that the peer lacks counts as a tombstone at its
-//! [horizon](crate::horizon), so a transfer begins again if that moves.
+//! [horizon](crate::horizon), so a transfer begins again if that moves. If it keeps having to, the peer
+//! [holds its horizon still](super::retention).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,6 +66,10 @@ pub(super) struct Transfer {
     /// `None` until the peer has answered.
     peer_usage: Option<Usage>,
     peer_horizon: Tag,
+    /// How often that has moved.
+    restarts: u8,
+    /// Without the peer's horizon, the target has only learnt some records.
+    pub takes_horizon: bool,
     /// What it asks first.
     opening: Pull,
     /// The ranges that differ and that no pull in flight asks about, each with whether to fetch all of it.
@@ -82,6 +87,8 @@ impl Transfer {
             puller,
             peer_usage: None,
             peer_horizon: Tag::NONE,
+            restarts: 0,
+            takes_horizon: true,
             opening,
             differing: BTreeMap::new(),
             positions_left: HashRange::ALL.width(),
@@ -116,7 +123,10 @@ impl Transfer {
         self.puller.poll(context, |is_idle| match self.peer_usage {
             None => is_idle.then(|| self.opening.clone()),
             Some(_) if self.differing.is_empty() => None,
-            Some(usage) => Some(next_pull(&mut self.differing, table, usage, is_near)),
+            Some(usage) => {
+                let questions = next_questions(&mut self.differing, table, usage, is_near);
+                Some(Pull::Ranges(questions, self.restarts))
+            }
         })
     }
 
@@ -133,11 +143,14 @@ impl Transfer {
                 self.peer_usage = Some(usage);
                 self.compare(HashRange::ALL, fingerprint, target);
             }
-            Some((Pull::Ranges(_), Page::Ranges(_, horizon))) if horizon != self.peer_horizon => {
+            Some((Pull::Ranges(..), Page::Ranges(_, horizon))) if horizon != self.peer_horizon => {
                 self.puller.begin_again();
-                *self = Transfer::opening_with(self.opening.clone(), self.puller.clone());
+                *self = Transfer {
+                    restarts: self.restarts.saturating_add(1),
+                    ..Transfer::opening_with(self.opening.clone(), self.puller.clone())
+                };
             }
-            Some((Pull::Ranges(questions), Page::Ranges(answers, _))) => {
+            Some((Pull::Ranges(questions, _), Page::Ranges(answers, _))) => {
                 let mut answers = answers.into_iter();
                 for (range, question) in questions {
                     match (question, answers.next()) {
@@ -157,7 +170,9 @@ impl Transfer {
             }
             Some(_) => self.puller.is_refused = true,
         }
-        if let (0, Some(horizon)) = (self.positions_left, self.horizon(target)) {
+        if let (0, Some(horizon)) = (self.positions_left, self.horizon(target))
+            && self.takes_horizon
+        {
             target.take_horizon(horizon, arrival.shard, arrival.log);
         }
     }
@@ -244,12 +259,12 @@ impl Transfer {
 }
 
 /// Takes the first ranges out of `differing`. Going in hash order keeps that short, and fills a table fastest.
-fn next_pull(
+fn next_questions(
     differing: &mut BTreeMap<HashRange, bool>,
     table: &Table,
     peer_usage: Usage,
     is_near: bool,
-) -> Pull {
+) -> Vec<(HashRange, Question)> {
     let settings = table.settings();
     // Sizes are only estimates, and a range that does not fit a page costs a round trip.
     let (most_bits, quarters) = if is_near { (NEAR_BITS, 2) } else { (MOST_BITS, 3) };
@@ -281,5 +296,5 @@ fn next_pull(
             bytes += size;
         }
     }
-    Pull::Ranges(questions)
+    questions
 }

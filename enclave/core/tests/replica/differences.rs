@@ -55,7 +55,7 @@ fn a_checksum_that_collides_hides_no_change() {
     let messages = transfer(Rig::recovering(ME, &shard(1, 5)), &mut peers);
     let whole = Question::Records { held: Vec::new() };
     let asks_again = |message: &Message| match message {
-        Message::Pull { pull: Pull::Ranges(asked), .. } => asked.iter().any(|it| it.1 == whole),
+        Message::Pull { pull: Pull::Ranges(asked, _), .. } => asked.iter().any(|it| it.1 == whole),
         _ => false,
     };
     assert!(messages.iter().any(asks_again), "no checksums collided");
@@ -116,7 +116,7 @@ fn the_cache_drops_what_a_recovery_replaces_and_keeps_what_a_salvage_may_want() 
 #[test]
 fn a_page_and_a_scan_are_of_the_moment_at_which_they_began() {
     let (mut rig, mut next) = (Rig::serving(ME, &[record(1)]), Default::default());
-    let pull = Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: Vec::new() })]);
+    let pull = Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: Vec::new() })], 0);
     let (draft, scan) =
         (rig.replica.draft_page(1, 0, Source::Any, pull), rig.replica.begin_scan(next));
     rig.store(&record(2));
@@ -141,7 +141,7 @@ fn ranges_that_a_page_has_no_room_for_are_asked_for_again() {
     let messages = transfer(Rig::recovering(ME, old), &mut peers);
     let is_cut_short = |pair: &[Message]| match pair {
         [
-            Message::Pull { pull: Pull::Ranges(asked), .. },
+            Message::Pull { pull: Pull::Ranges(asked, _), .. },
             Message::Page { page: Some(Page::Ranges(answers, _)), .. },
         ] => answers.len() < asked.len() && matches!(answers[0], RangeAnswer::Parts(_)),
         _ => false,

@@ -4,6 +4,7 @@
 mod copying;
 mod differences;
 mod distance;
+mod horizons;
 mod laggards;
 mod lost;
 mod narrow_links;

@@ -53,11 +53,7 @@ fn a_full_member_forgets_what_its_peer_has_forgotten_before_it_goes_on_collectin
     while rig.replica.wanted_limits().is_none() {
         rig.catch_up(&mut []);
     }
-    let (mut peer, mut cache) = (Rig::loading(1), Cache::new(&settings()));
-    let horizon = Tag { writer: u128::MAX, ..tag(2) };
-    cache.load([Entry::Stamp(pawl_core::DiskStamp { horizon, epoch: 1, ..Default::default() })]);
-    peer.replica.finish_loading(cache, 0);
     rig.replica.set_quota(Quota::Spent);
-    rig.catch_up(&mut [(1, Rig::vouched_for(1, peer))]);
+    rig.catch_up(&mut [(1, horizons::with_horizon(1, 2))]);
     assert_eq!(rig.report().usage.registers, 0);
 }

@@ -250,7 +250,7 @@ impl Outbox for CountingOutbox<'_> {
         let Message::Pull { shard, round, ref pull, .. } = message else {
             return self.links.send(to, message);
         };
-        let is_for_records = matches!(pull, Pull::Ranges(_));
+        let is_for_records = matches!(pull, Pull::Ranges(..));
         let weight = if is_for_records { self.weight } else { LEAST_WEIGHT };
         self.pacer.look_at.entry(shard).or_insert(self.links.now + LOOK_INTERVAL);
         self.pacer.asked.insert(shard, Asked { at: self.links.now, witness: to, weight });

@@ -310,7 +310,7 @@ impl World {
             let before = node.report(shard).expect("it is a member");
             let sent = out.len();
             node.poll(shard, clock, &peers[usize::from(shard)], out);
-            let is_pull = |it: &Message| matches!(it, Message::Pull { pull: Pull::Ranges(asked), .. } if !asked.is_empty());
+            let is_pull = |it: &Message| matches!(it, Message::Pull { pull: Pull::Ranges(asked, _), .. } if !asked.is_empty());
             let pulls =
                 Vec::from_iter(out[sent..].iter().filter(|it| is_pull(&it.1)).map(|it| it.0));
             self.coverage

@@ -149,7 +149,7 @@ impl World {
             Message::Reply { reply: Err(Refusal::Backlogged), .. } => {
                 self.coverage.hit(Mark::Backlogged);
             }
-            Message::Pull { pull: Pull::Ranges(questions), .. }
+            Message::Pull { pull: Pull::Ranges(questions, _), .. }
                 if questions
                     .iter()
                     .any(|it| it.0.depth() > 2 && matches!(it.1, Question::Parts { .. })) =>

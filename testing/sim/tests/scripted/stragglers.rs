@@ -220,7 +220,7 @@ fn the_members_that_a_vouch_has_missed_follow_two_that_it_reached_and_fetch_noth
         shard
             .pulls
             .iter()
-            .all(|pull| !matches!(pull, Pull::Ranges(questions) if !questions.is_empty()))
+            .all(|pull| !matches!(pull, Pull::Ranges(questions, _) if !questions.is_empty()))
     );
 }
 

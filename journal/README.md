@@ -270,6 +270,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Two flags of a salvage implied `--redo`](bug-flags-imply-redo.md).
 - [A salvage revived an earlier release's revoked write without listing it](bug-authorless-write-revived.md).
 - [A returning node halted a restore that had begun with `readmit`](bug-readmitted-restore-halts.md).
+- [Restarts hid an abandonment from a paused move](bug-restarts-hide-an-abandon.md).
 - [A salvage of old disks undid an erasure](bug-old-disks-undo-an-erasure.md).
 - [The manifest grew at each resume, until no node would take it](bug-manifest-outgrows-a-frame.md).
 - [A colleague's `pawl status` spoilt a restore](bug-status-spoils-a-restore.md).

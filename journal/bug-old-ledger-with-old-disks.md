@@ -7,10 +7,14 @@
 
 **The cause.** A folder is known to be old only by a node that remembers a later epoch, or by a disk that has a write from one. The host can hide both.
 
-**Why it is open.** The folder and the four disks are, byte for byte, those of a first resume with one node off, which must succeed. So no check can tell the two apart.
-It would take something outside the folder that cannot go back, and the folder is [what Pawl trusts](../docs/threat-model.md#what-is-trusted) for that. The runbook asks for a new backup after each `resume`.
+**The fix.** The operator's machine keeps, outside the folder, the last epoch that each copy's ledger has had. If any is later than this folder's, `resume` says that to go on is a restore. At a terminal it asks.
+Without one it refuses, unless it has `--accept-old-folder`, or the folder has been put in the place of a later one, as the guide to a restore says. A salvage has its `--yes`.
 
-**What has been tried.** The operator's machine now keeps the last history that it signed, outside the folder. If that is later than the folder's, `resume` and `salvage` say that this is a restore, and ask at a terminal.
-They cannot refuse without one, since a script restores a backup with the same command, folder and disks. To ask whenever a node is off would not help either: the host can hand back five old disks as well as four.
+**What cannot be mended.** Two cases are left, and in each the command's whole input is that of a run in which it must succeed.
 
-**The test.** [`old_folder_taken_for_a_restore`](../testing/bugs/mended/old_folder_taken_for_a_restore.py) answers at a terminal. [`old_ledger_with_old_disks`](../testing/bugs/old_ledger_with_old_disks.py) is expected to show the retired value. Its control uses the newest folder.
+1. *On a machine that has seen no later folder.* Take a run in which the cluster is stopped, its folder is carried to that machine, and nothing else happens. The folder, the machine's files and the nodes' disks are the same, byte for byte, and no process remembers anything. That resume must succeed, with a node off too.
+2. *With the old folder put in the later one's place, and no terminal.* Those are the files and the command of the documented restore, which scripts run. The command prints that it is a restore.
+
+To ask whenever a node is off would close neither, since the host can hand back five old disks as well as four. Only a witness that no host can roll back, and that every operator consults, could tell the runs of the first case apart. The design has none.
+
+**The tests.** [`old_copy_resumes_old_disks`](../testing/bugs/mended/old_copy_resumes_old_disks.py), and [`old_folder_taken_for_a_restore`](../testing/bugs/mended/old_folder_taken_for_a_restore.py) at a terminal. [`old_ledger_with_old_disks`](../testing/bugs/old_ledger_with_old_disks.py) is expected to show the first case.

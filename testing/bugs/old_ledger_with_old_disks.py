@@ -1,33 +1,9 @@
-"""`resume` with an old ledger succeeds, and serves a retired value, if no disk in sight shows a later write.
+"""On a machine that has seen no later folder, `resume` with an old ledger and equally old disks serves a retired value.
 
-The operator's folder and four disks go back to a planned stop, and the one true disk is off. The control keeps the newest folder.
+The control keeps the newest folder.
 """
 
-import shutil
+from mended.old_copy_resumes_old_disks import scenario
+from rig import main
 
-from rig import CONTROL, main, say
-
-
-def scenario(rig):
-    rig.form()
-    rig.put(0, "key", 1, "retired")
-    rig.must("stop")
-    rig.kill(*rig.nodes)
-    rig.snapshot("old", 0, 1, 2, 3)
-    backup = shutil.copytree(rig.dir, rig.root / "backup")
-    rig.start(*rig.nodes)
-    rig.await_listening(*rig.nodes)
-    rig.must("resume")
-    rig.put(0, "key", 2, "current")
-    rig.kill(*rig.nodes)
-    rig.restore("old", 0, 1, 2, 3)
-    rig.start(0, 1, 2, 3)
-    rig.await_listening(0, 1, 2, 3)
-    if rig.tell("resume", dir=rig.dir if CONTROL else backup) != 0:
-        return False
-    reply = rig.ask(0, "PAWL.GET", "key", seconds=20)
-    say("after the resume:", reply)
-    return reply == [1, "retired"]
-
-
-main(scenario)
+main(lambda rig: scenario(rig, elsewhere=True))

@@ -25,7 +25,7 @@ def child_of(tracer):
     return int(Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text())
 
 
-def scenario(rig):
+def scenario(rig, restarts=False):
     rig.form()
     rig.must("add", ip(5), "--rack", "a")
     rig.install(5)
@@ -43,6 +43,10 @@ def scenario(rig):
         assert until(lambda: manifest(second)[0] > manifest(first)[0], 60, 0.005), rig.log("rebalance")
         os.kill(child_of(colleague), signal.SIGKILL)
 
+    for node in [*rig.nodes, 5] * restarts:
+        rig.kill(node)
+        rig.start(node)
+        assert rig.await_ready(node, seconds=30)
     os.kill(child_of(mover), signal.SIGCONT)
     seen = [manifest(first)]
     assert until(lambda: seen.append(manifest(first)) or "handover" in seen[-1][1], 60, 0.005), rig.log("retire")
@@ -50,4 +54,5 @@ def scenario(rig):
     return seen[-2][0] < manifest(second)[0]
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

@@ -7,6 +7,7 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::ensure;
+use pawl_core::Goal;
 use pawl_plan::CloneGuard;
 
 use crate::fleet::Fleet;
@@ -43,7 +44,7 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
 
 /// For a command that is about to open shards from their disks. If none serves, it signs the list of users
 /// and the manifest again, so that a node which returns from a lost history can spread neither of its own.
-pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
+pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers, goal: Goal) -> anyhow::Result<()> {
     let last = fleet.folder().manifest.history;
     ledgers.saved().refuse_if_old(&fleet.survey)?;
     let is_down = !fleet.folder().manifest.shard_ids().any(|it| fleet.survey.has_witnesses(it));
@@ -52,7 +53,7 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     }
     fleet.outrank_lost_histories();
     if is_down {
-        confirm_if_restoring(fleet)?;
+        confirm_if_restoring(fleet, ledgers, goal)?;
         ledgers.save_in(fleet.issuer().after(last), ledgers.shards().to_vec())?;
     }
     let history = ledgers.saved().history;
@@ -79,19 +80,28 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     Ok(())
 }
 
-/// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
-fn confirm_if_restoring(fleet: &Fleet) -> anyhow::Result<()> {
-    let manifest = &fleet.folder().manifest;
-    if LastSignature::read(manifest.cluster).history > manifest.history {
-        eprintln!(
-            "This folder and these disks are from before a resume or salvage that this machine has made. \
-             To go on is a RESTORE, which loses every write since."
-        );
-        ensure!(
-            !io::stdin().is_terminal() || consent::is_typed("restore")?,
-            "no shard was opened. Use the newest copy of the operator's folder, and the nodes' latest disks"
-        );
+/// An old folder with equally old disks may be a mistake. Without a terminal, the operator's word is a salvage's
+/// `--yes`, or to have put the folder in the place of a later one.
+fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {
+    let (known, own) =
+        (LastSignature::read(fleet.folder()), ledgers.saved().past.epochs.last_epoch());
+    if known.last_epoch() <= own {
+        return Ok(());
     }
+    eprintln!(
+        "This folder and these disks are from before a resume, salvage or reset that this machine has made. \
+         To go on is a RESTORE, which loses every write since."
+    );
+    let is_meant = match io::stdin().is_terminal() {
+        true => consent::is_typed("restore")?,
+        false => goal == Goal::Salvage || known.last_epoch_at(fleet.folder()) > own,
+    };
+    ensure!(
+        is_meant,
+        "no shard was opened. Use the newest copy of the operator's folder, and the nodes' latest disks.\n  \
+         If you do mean to restore a backup, run `{}`.",
+        words::command("resume --accept-old-folder", &fleet.folder().dir)
+    );
     Ok(())
 }
 

@@ -1,40 +1,66 @@
-//! What this machine has last signed for a cluster. It is kept outside the operator's folder, which a restore puts back.
+//! What this machine has last done to a cluster. It is kept outside the operator's folder, which a restore puts back.
 //!
 //! It is missing on another machine, or without a home folder that can be written. No command fails for that.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::fs;
 use std::path::PathBuf;
 
-use pawl_core::Micros;
-use pawl_trust::ClusterId;
+use pawl_core::{Epoch, Micros};
+use pawl_plan::OperatorFolder;
 use pawl_trust::files::{self, Visibility};
 use serde::{Deserialize, Serialize};
 
+/// No number in it goes down.
 #[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct LastSignature {
-    /// As in the manifest.
-    pub history: u64,
     pub date: Micros,
+    /// The last epoch that a ledger has had, by the place of its folder.
+    epochs: BTreeMap<String, Epoch>,
 }
 
 impl LastSignature {
-    pub fn read(cluster: ClusterId) -> LastSignature {
-        path(cluster).and_then(|it| files::read_own_json(&it).ok()).unwrap_or_default()
+    pub fn read(folder: &OperatorFolder) -> LastSignature {
+        path(folder).and_then(|it| files::read_own_json(&it).ok()).unwrap_or_default()
     }
 
-    /// Neither number goes down.
-    pub fn save(self, cluster: ClusterId) -> Option<()> {
-        let (path, before) = (path(cluster)?, LastSignature::read(cluster));
-        let (history, date) = (self.history.max(before.history), self.date.max(before.date));
+    pub fn note_date(folder: &OperatorFolder, date: Micros) {
+        LastSignature::raise(folder, date, |it| &mut it.date);
+    }
+
+    pub fn note_epoch(folder: &OperatorFolder, epoch: Epoch) {
+        LastSignature::raise(folder, epoch, |it| it.epochs.entry(place(folder)).or_default());
+    }
+
+    pub fn last_epoch(&self) -> Epoch {
+        self.epochs.values().copied().max().unwrap_or(0)
+    }
+
+    /// It is above the folder's own if that has been put in the place of a later one.
+    pub fn last_epoch_at(&self, folder: &OperatorFolder) -> Epoch {
+        self.epochs.get(&place(folder)).copied().unwrap_or(0)
+    }
+
+    fn raise(
+        folder: &OperatorFolder,
+        number: u64,
+        field: impl FnOnce(&mut LastSignature) -> &mut u64,
+    ) -> Option<()> {
+        let (path, mut record) = (path(folder)?, LastSignature::read(folder));
+        *Some(field(&mut record)).filter(|it| **it < number)? = number;
         fs::create_dir_all(path.parent()?).ok()?;
-        files::write(&path, &files::to_json(&LastSignature { history, date }), Visibility::Public)
-            .ok()
+        files::write(&path, &files::to_json(&record), Visibility::Public).ok()
     }
 }
 
-fn path(cluster: ClusterId) -> Option<PathBuf> {
+fn place(folder: &OperatorFolder) -> String {
+    folder.dir.canonicalize().as_ref().unwrap_or(&folder.dir).display().to_string()
+}
+
+fn path(folder: &OperatorFolder) -> Option<PathBuf> {
     let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
     let state = named.or_else(|| Some(env::home_dir()?.join(".local/state")))?;
-    Some(state.join(format!("pawl/{cluster}.json")))
+    Some(state.join(format!("pawl/{}.json", folder.manifest.cluster)))
 }

@@ -11,6 +11,7 @@ use pawl_trust::Manifest;
 use pawl_trust::files::{self, Header, Visibility};
 use serde::{Deserialize, Serialize};
 
+use crate::last_signature::LastSignature;
 use crate::survey::Survey;
 use crate::words;
 
@@ -189,6 +190,7 @@ impl Ledgers {
         if stored != self.saved {
             let text = files::to_json_in(FORMAT, &stored);
             files::write(&self.folder.private_dir().join(FILE), &text, Visibility::Secret)?;
+            LastSignature::note_epoch(&self.folder, stored.past.epochs.last_epoch());
             self.saved = stored;
         }
         Ok(())

@@ -12,6 +12,7 @@ use pawl_wire::Status;
 
 use crate::drive::{advice, await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
+use crate::last_signature::LastSignature;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
 use crate::survey::Survey;
@@ -40,7 +41,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "clone_safe")]
     pub trust_single_copies: bool,
     /// If this is refused as an old copy of the operator's folder and the newest is lost, bring it up to what
-    /// the nodes show. It forgets its planned stop, so a shard that is halted then needs a salvage
+    /// the nodes show. It forgets its planned stop, so a shard that is halted then needs a salvage. If no node
+    /// shows it to be old, this restores its stop
     #[arg(long)]
     pub accept_old_folder: bool,
 }
@@ -73,7 +75,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let resumed = steps.iter().map(|&(shard, _)| &ledgers.shards()[usize::from(shard)]);
     if let Some(time) = resumed.filter(|it| it.stopped().is_some()).map(Ledger::stopped_at).min() {
         eprintln!("Resuming from {}.", words::planned_stop(time));
-        history::begin(&mut fleet, &mut ledgers)?;
+        history::begin(&mut fleet, &mut ledgers, Goal::Resume)?;
     }
     let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards).map_err(|failure| {
@@ -119,6 +121,7 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     fleet.learn_from_nodes()?;
     let survey = &fleet.survey;
     if !ledgers.saved().is_behind(survey) {
+        LastSignature::note_epoch(fleet.folder(), LastSignature::read(fleet.folder()).last_epoch());
         // A move that was called off before it began has left no sign.
         moves::forget_intent(fleet.folder())?;
         println!(

@@ -201,10 +201,12 @@ impl Fleet {
         Ok(())
     }
 
-    /// Whether this command has signed, and no node has heard of a later signature.
+    /// Whether this command has signed, and no other has since. Only the processes that heard of its signature
+    /// can say so, since a restart forgets the dates.
     pub fn was_last_to_sign(&self) -> bool {
         let own = self.dates.signature;
-        own > 0 && self.votes.signature_date(own) == own
+        self.votes.signature_date(own) == own
+            && self.survey.meets_every_command(|it| self.hearers.contains(&it.incarnation))
     }
 
     /// What the folder signs outranks what earlier holders of the turn have saved and not sent. It ranks
@@ -226,8 +228,8 @@ impl Fleet {
              Start or reconnect {}, and run this again.",
             words::list("node", heard.absent())
         );
-        let (history, date) = (folder.manifest.history, self.dates.signature);
-        LastSignature { history, date }.save(folder.manifest.cluster);
+        LastSignature::note_date(&folder, self.dates.signature);
+        self.hearers = heard.present().map(|(_, it)| it.incarnation).collect();
         Ok(self.current_folder()?.dated(self.dates.signature))
     }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use pawl_core::{Claim, Dates, Issuer, Micros, NodeId, ShardId, Standing};
+use pawl_core::{Claim, Dates, Incarnation, Issuer, Micros, NodeId, ShardId, Standing};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Address, Manifest, Roster, Signed, SignedAccess, files};
 use pawl_wire::Orders;
@@ -38,6 +38,8 @@ pub(crate) struct Fleet {
     votes: Votes,
     /// Of the last poll's beginning, and of the last signature.
     dates: Dates,
+    /// The processes that heard the date of the last signature before it was made.
+    hearers: BTreeSet<Incarnation>,
     /// How far its dates are ahead of this machine's clock, so as to follow those of earlier commands.
     date_lead: Micros,
     /// What each node has offered since the folder last learnt from them. Unverified.
@@ -93,6 +95,7 @@ impl Fleet {
             claim,
             votes: Votes::default(),
             dates: Dates::default(),
+            hearers: BTreeSet::new(),
             date_lead: 0,
             manifests: BTreeMap::new(),
             access_lists: BTreeMap::new(),
@@ -189,7 +192,7 @@ impl Fleet {
 
     /// From now on, this command's numbers outrank even those of which no node in sight has heard.
     pub fn outrank_lost_histories(&mut self) {
-        let signed = LastSignature::read(self.folder().manifest.cluster).date + turn::DATE_MARGIN;
+        let signed = LastSignature::read(self.folder()).date + turn::DATE_MARGIN;
         self.advance_date_to(self.votes.last_allowed_date().max(signed));
     }
 

@@ -120,14 +120,19 @@ impl<'a> Moves<'a> {
     /// under a manifest that outranks all that other copies have signed.
     fn outrank_abandonments(&mut self, fleet: &mut Fleet) -> anyhow::Result<()> {
         let is_committed = |it: &Membership| matches!(it.moving(), Some((MoveStage::Committed, _)));
-        if fleet.was_last_to_sign()
-            || !fleet.folder().manifest.memberships().iter().any(is_committed)
+        if !fleet.folder().manifest.memberships().iter().any(is_committed)
+            || fleet.was_last_to_sign()
         {
             return Ok(());
         }
         self.ready.clear();
         self.running.iter_mut().for_each(|(&shard, it)| *it = mover(shard, self.leaving));
-        fleet.change_manifest(|_| Ok(()))
+        // Without a write quorum no signature could be known to be the last, and no move advances.
+        if fleet.survey.meets_every_command(|_| true) {
+            fleet.change_manifest(|_| Ok(()))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns the orders to send, with their ballots on disk.

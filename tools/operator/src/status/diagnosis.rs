@@ -132,7 +132,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             old_folder_advice(survey),
         ),
         _ if ledger.is_some_and(Ledger::is_resetting) && is_frozen => {
-            ("a reset has frozen it, and has not finished".to_owned(), resume())
+            ("an erasure or a reset has frozen it, and has not finished".to_owned(), resume())
         }
         _ if ledger.is_some_and(|it| !it.is_initialised()) => {
             ("it has not been initialised".to_owned(), run("init", Goal::Init))

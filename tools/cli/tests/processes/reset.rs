@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use pawl_chaos::cluster::{Cluster, End, Link, Plan, ReplicaState, ShardState};
+use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ReplicaState, ShardState};
 use pawl_core::{Action, Order, Procedure, Record, Step, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
@@ -64,7 +64,7 @@ fn a_reset_or_a_stop_that_could_not_finish_leaves_the_shard_serving() {
 fn every_command_finishes_without_a_node_that_is_cut_off_from_its_peers() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(4)], ..plan(&[]) }).unwrap();
     heals(&mut connect(&cluster, 0), FREEZE, "OK");
-    // The write needs only four nodes, and the salvage below needs this one to hold what the others lack.
+    // The write needs only four nodes, and the salvage below needs this one to differ from the others.
     eventually("node 4 to have it", || {
         http_get(&cluster, 4, "/metrics").contains("\npawl_registers 1\n")
     });
@@ -76,11 +76,24 @@ fn every_command_finishes_without_a_node_that_is_cut_off_from_its_peers() {
     succeeds(&cluster, "resume");
     heals(&mut connect(&cluster, 0), "GET key", "right");
 
-    cluster.kill(&ALL);
-    start(&cluster, &ALL);
-    cut_proxied_nodes(&cluster, 1);
-    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
-    // Its disk differs from the others, so only the operator may leave it out.
+    let halt_on = |disks: &[Disk]| {
+        cluster.kill(&ALL);
+        ALL.iter()
+            .for_each(|&it| cluster.restart(it, disks.get(it).unwrap_or(&Disk::Honest)).unwrap());
+        cut_proxied_nodes(&cluster, 1);
+        eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    };
+    halt_on(&[]);
+    succeeds(&cluster, "salvage --yes");
+    heals(&mut connect(&cluster, 0), "GET key", "right");
+
+    cluster.network().heal();
+    cluster.wait_until_whole().unwrap();
+    let old = snapshots(&cluster);
+    cluster.kill(&[3]);
+    heals(&mut connect(&cluster, 0), "PAWL.SET later 1 value", "OK");
+    halt_on(&old[..4]);
+    // Now its disk has the last copy of a write, so only the operator may leave it out.
     assert_says(&fails(&cluster, "salvage --yes"), "cannot reach node 4");
     cluster.kill(&[4]);
     assert_says(&succeeds(&cluster, "salvage --yes"), "node 4: unreachable, LEFT OUT");

@@ -417,6 +417,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A brief fault made the proxy refuse a bulk load long afterwards](bug-brief-fault-refuses-a-load.md).
 - [A cluster client got a multiple of `DBSIZE`](bug-cluster-client-sums-dbsize.md).
 - [Two cluster clients still sent refused commands again, out of order](bug-lone-refusal-sent-again.md).
+- [The redis crate repeated a pipeline through the proxy](bug-proxy-mistakes-first-cluster-client.md).
 - [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
 - [An entry taken out of `addresses.toml` looked like an outage](bug-shifted-addresses.md).
 - [A full cluster or a lost rack raised no alert for its shards](bug-missing-shard-alerts.md).

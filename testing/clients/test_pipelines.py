@@ -10,7 +10,7 @@ import pytest
 import redis
 from redis.cluster import ClusterNode
 
-from cluster import Cluster
+from cluster import Cluster, Proxy
 from driver import DRIVERS, Driver, Refused
 
 
@@ -78,6 +78,27 @@ def test_only_the_redis_crates_cluster_client_gets_the_refusal_that_is_not_sent_
                 assert time.monotonic() < deadline, refusal
                 refusal = str(pytest.raises(Refused, send, "SET", key, "value").value)
         assert refusal.startswith(f"CLUSTERDOWN{gap}")
+
+
+@pytest.mark.parametrize("library", ["redis-rs", "redis-py"])
+@pytest.mark.parametrize("mode", ["plain", "cluster"])
+def test_so_does_only_a_cluster_client_at_a_proxy_although_it_is_the_first_to_fetch_the_map(fresh, tmp_path, key, library, mode):
+    with Proxy(fresh, tmp_path) as proxy, Driver(library, proxy, mode) as send:
+        fresh.kill(*fresh.nodes)
+        refusal = str(pytest.raises(Refused, send, "GET", key).value)
+        assert ("TRYAGAIN\t" in refusal) == (mode == "cluster"), refusal
+
+
+@pytest.mark.xfail(strict=True, raises=redis.exceptions.TryAgainError, reason="see journal/bug-lone-refusal-sent-again.md")
+def test_and_so_does_redis_pys_after_the_proxy_has_restarted(fresh, tmp_path, key):
+    """It connects again, and fetches no map. Its connection is used directly, to see the refusal that it would act on."""
+    with Proxy(fresh, tmp_path) as proxy:
+        client = redis.RedisCluster("127.0.0.1", proxy.ports[0])
+    with proxy, pytest.raises(redis.ResponseError) as refusal:
+        fresh.kill(*fresh.nodes)
+        client.get_default_node().redis_connection.get(key)
+    if not str(refusal.value).startswith("TRYAGAIN\t"):
+        raise refusal.value
 
 
 class Pausing(redis.Connection):

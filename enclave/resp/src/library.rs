@@ -29,7 +29,8 @@ pub enum Library {
     RedisRs(Mode),
 }
 
-/// The redis crate's cluster client checks each new connection before it uses a key.
+/// The redis crate's cluster client checks each new connection before it uses a key. That is the only sign, even at
+/// a proxy: the first connection gives its name before it fetches the map, and is then kept.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
     Undecided,
@@ -60,13 +61,12 @@ impl Library {
 
     /// Takes the name from `CLIENT SETINFO`. A wrapper may give its own afterwards.
     pub fn on_name(&mut self, name: &[u8], may_be_cluster: bool) {
-        let mode = if may_be_cluster { Mode::Undecided } else { Mode::Plain };
         let known = [
             ("redis-py", Library::RedisPy { may_be_cluster }),
             ("go-redis", Library::GoRedis),
             ("jedis", Library::Jedis),
             ("node-redis", Library::NodeRedis),
-            ("redis-rs", Library::RedisRs(mode)),
+            ("redis-rs", Library::RedisRs(Mode::Undecided)),
         ];
         if matches!(self, Library::Undecided | Library::Absent | Library::Other) {
             let found = known.into_iter().find(|(start, _)| name.starts_with(start.as_bytes()));

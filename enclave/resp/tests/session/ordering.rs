@@ -187,9 +187,13 @@ fn go_redis_is_given_no_refusal_for_which_it_would_run_a_pipeline_again() {
 fn the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again() {
     for (first, expected) in [("PING", "-TRYAGAIN"), ("READONLY", "-TRYAGAIN"), ("GET a;PING", "")]
     {
-        let mut client = client_of("redis-rs");
-        client.ask(first);
-        assert_eq!(refuse_a_lone_write(&mut client), expected);
+        for is_proxy in [false, true] {
+            let mut client = Client::new();
+            client.node.is_proxy = is_proxy;
+            client.ask("CLIENT SETINFO LIB-NAME redis-rs");
+            client.ask(first);
+            assert_eq!(refuse_a_lone_write(&mut client), expected);
+        }
     }
 }
 

@@ -271,6 +271,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A salvage revived an earlier release's revoked write without listing it](bug-authorless-write-revived.md).
 - [A returning node halted a restore that had begun with `readmit`](bug-readmitted-restore-halts.md).
 - [Restarts hid an abandonment from a paused move](bug-restarts-hide-an-abandon.md).
+- [The past of an upgraded ledger misled `--redo`](bug-upgraded-past-misleads-redo.md).
+- [A salvage repeated an erasure in shards that it had never reached](bug-erasure-spreads-to-other-shards.md).
+- [A cluster with leases refused a resume if only some shards were stopped](bug-half-stopped-cluster-refuses-resume.md).
 - [A salvage of old disks undid an erasure](bug-old-disks-undo-an-erasure.md).
 - [The manifest grew at each resume, until no node would take it](bug-manifest-outgrows-a-frame.md).
 - [A colleague's `pawl status` spoilt a restore](bug-status-spoils-a-restore.md).

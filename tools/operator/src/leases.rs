@@ -91,6 +91,13 @@ impl Survey {
         )
     }
 
+    /// If so, the lives that a new generation would end are no read quorum of any shard.
+    fn has_all_restarted(&self) -> bool {
+        !self.is_quorate()
+            && self.has_write_quorums()
+            && self.with_lease(LeaseState::is_admitted).is_empty()
+    }
+
     fn lease_reports(&self) -> Vec<(NodeId, LeaseReport)> {
         self.present().filter_map(|(node, status)| Some((node, status.lease.clone()?))).collect()
     }
@@ -98,7 +105,10 @@ impl Survey {
 
 /// A node obeys no order without its lease, so this comes before any. It assumes nothing.
 pub(crate) fn establish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
-    if !ledgers.shards().iter().all(Ledger::is_at_rest) {
+    // A power cut in a stop or a resume leaves only some shards stopped.
+    let is_cut_short = ledgers.shards().iter().any(|it| it.stopped().is_some())
+        && fleet.survey.has_all_restarted();
+    if !(is_cut_short || ledgers.shards().iter().all(Ledger::is_at_rest)) {
         return if fleet.survey.is_quorate() { Ok(()) } else { refuse(&fleet.survey) };
     }
     begin_generation(fleet, ledgers)
@@ -115,17 +125,14 @@ fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> 
 /// must be among the `named`, if there are any.
 ///
 /// If every process has restarted, this may be a restore. A node that returned from a later generation
-/// would then end every life, so a new one begins. Those that this ends are no read quorum of any shard.
+/// would then end every life, so a new one begins.
 pub(crate) fn readmit(
     fleet: &mut Fleet,
     ledgers: &Ledgers,
     shown: &Survey,
     named: &[NodeId],
 ) -> anyhow::Result<()> {
-    if shown.has_write_quorums()
-        && shown.with_lease(LeaseState::is_admitted).is_empty()
-        && !shown.is_quorate()
-    {
+    if shown.has_all_restarted() {
         fleet.outrank_lost_histories();
         return begin_generation(fleet, ledgers);
     }

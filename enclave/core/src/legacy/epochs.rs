@@ -34,18 +34,25 @@ pub struct Conclusions {
 /// Both are indexed by shard. Release 0.4 took hashed eras for epochs, so those are found among them.
 pub fn log_of_ledgers(ledgers: &[Ledger], conclusions: Vec<Conclusions>) -> EpochLog {
     let (mut opened, mut salvages, mut mended) = (Vec::new(), Vec::new(), Vec::new());
+    let mut guessed = Vec::new();
     for (shard, (ledger, old)) in (0..).zip(ledgers.iter().zip(conclusions)) {
         let last = ledger.last_epoch();
         opened.extend(between(old.skipped, last));
-        let epochs = old.salvages.unwrap_or_else(|| vec![ledger.era_began()]).into_iter();
-        let epochs = epochs.filter(|&it| it > FIRST_ERA);
+        let epochs = old.salvages.unwrap_or_else(|| vec![ledger.era_began()]);
+        // A copy that caught up added a range by a guess, and began its list of salvages at the end of that.
+        for range in old.mended.iter().filter(|it| it.end < HASHED) {
+            let is_guess =
+                epochs.first().is_some_and(|&first| range.end <= first && first < HASHED);
+            if is_guess { &mut guessed } else { &mut mended }.push((range.end, shard, range.start));
+        }
+        let epochs = epochs.into_iter().filter(|&it| it > FIRST_ERA);
         salvages.extend(epochs.map(|it| (epoch_of_era(it, last), shard, 0)));
-        let ranges = old.mended.iter().filter(|it| it.end < HASHED);
-        mended.extend(ranges.map(|it| (it.end, shard, it.start)));
     }
-    let salvages = by_command(salvages, |to| Cause::Rollback { to });
-    let mended = by_command(mended, |of| Cause::Redo { of });
-    EpochLog::new(summaries(opened, Cause::Reset, ledgers.len()).chain(salvages).chain(mended))
+    let salvages = by_command(salvages, |first, to| (first, Cause::Rollback { to }));
+    let mended = by_command(mended, |first, of| (first, Cause::Redo { of }));
+    let guessed = by_command(guessed, |_, from| (from, Cause::Unknown));
+    let opened = summaries(opened, Cause::Reset, ledgers.len());
+    EpochLog::new(opened.chain(salvages).chain(mended).chain(guessed))
 }
 
 /// From the epochs that all of so many shards had skipped.
@@ -101,8 +108,11 @@ fn close_gaps(spans: &mut Vec<Range<Epoch>>, widest: u64) {
 }
 
 /// Makes one entry of the epochs that one command opened in several shards. Each comes with its shard and
-/// an earlier epoch, and `cause` is given the lowest of those.
-fn by_command(mut epochs: Vec<(Epoch, ShardId, Epoch)>, cause: fn(Epoch) -> Cause) -> Vec<Opening> {
+/// an earlier epoch, and `begin` is given the lowest of both, to choose the entry's first epoch and its cause.
+fn by_command(
+    mut epochs: Vec<(Epoch, ShardId, Epoch)>,
+    begin: fn(Epoch, Epoch) -> (Epoch, Cause),
+) -> Vec<Opening> {
     epochs.sort_unstable();
     let (mut openings, mut rest) = (Vec::new(), &epochs[..]);
     while let Some(&(first, ..)) = rest.first() {
@@ -113,7 +123,7 @@ fn by_command(mut epochs: Vec<(Epoch, ShardId, Epoch)>, cause: fn(Epoch) -> Caus
         };
         let count = rest.iter().take_while(|it| is_near(it.0) && shards.insert(it.1)).count();
         let (command, later) = rest.split_at(count);
-        let cause = cause(command.iter().map(|it| it.2).fold(first, Epoch::min));
+        let (first, cause) = begin(first, command.iter().map(|it| it.2).fold(first, Epoch::min));
         let shards = ShardRuns::new(shards.into_iter().map(|it| (it, it)));
         openings.push(Opening::summary(first, command[count - 1].0, cause, shards));
         rest = later;

@@ -303,7 +303,9 @@ impl Ledger {
     /// versions that it removed above the writes that followed it, and no later salvage could mend that.
     pub(super) fn lacks_a_reset(&self, salvage: &Salvage) -> bool {
         let is_kept = |epoch| self.past_resets.iter().any(|it| it.0.tag().epoch == epoch);
+        let are_old = salvage.latest < self.last_stamped(None);
         !self.past.other_resets_after(salvage.latest).all(is_kept)
+            || (are_old && self.past.hides_resets_after(salvage.latest))
     }
 
     pub(super) fn erasures(

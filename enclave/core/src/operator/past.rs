@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
@@ -13,8 +14,18 @@ use crate::{Cause, Epoch, EpochLog, FIRST_ERA, NodeId, Opening, Prefixes, ShardI
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Past {
     pub epochs: EpochLog,
-    /// The latest that this folder knows of, by the epochs that they opened.
-    pub erasures: BTreeMap<Epoch, Prefixes>,
+    /// The latest that this folder knows of, oldest first.
+    pub(super) erasures: Vec<Erasure>,
+}
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub(super) struct Erasure {
+    /// That it opened. A resume that finishes an erasure opens the same in shards which that never reached.
+    pub epoch: Epoch,
+    shards: ShardRuns,
+    prefixes: Prefixes,
 }
 
 /// One shard's view of the past. Only what has yet to be [shared](Past::share) is stored with the shard.
@@ -33,14 +44,8 @@ impl Past {
     /// They are indexed by shard.
     pub fn share(mut self: Arc<Past>, ledgers: &mut [Ledger]) -> Arc<Past> {
         if ledgers.iter().any(|it| !it.past.is_shared()) {
-            let (mut openings, mut erased) = (self.epochs.openings().to_vec(), BTreeMap::new());
-            for ledger in ledgers.iter() {
-                for (&epoch, prefixes) in &ledger.past.recent.erasures {
-                    erased.entry(epoch).or_insert_with(BTreeSet::new).extend(prefixes.iter());
-                }
-            }
-            let mut erasures = self.erasures.clone();
-            erasures.extend(erased.into_iter().map(|(epoch, it)| (epoch, Prefixes::from_iter(it))));
+            let mut openings = self.epochs.openings().to_vec();
+            let erasures = [self.erasures.clone(), recent_erasures(ledgers)].concat();
             for (shard, ledger) in (0..).zip(ledgers.iter_mut()) {
                 let shards = || ShardRuns::new([(shard, shard)]);
                 let recent = std::mem::take(&mut ledger.past.recent).epochs;
@@ -59,16 +64,48 @@ impl Past {
     pub fn with_epochs(&self, epochs: EpochLog) -> Arc<Past> {
         Arc::new(Past { epochs, erasures: self.erasures.clone() })
     }
+
+    pub(super) fn with_erasures(&self, mut more: Vec<Erasure>) -> Arc<Past> {
+        more.retain(|it| !self.erasures.contains(it));
+        let erasures = latest([self.erasures.clone(), more].concat());
+        Arc::new(Past { epochs: self.epochs.clone(), erasures })
+    }
+}
+
+/// Has each prefix of an epoch once, however many shards it was erased from.
+fn recent_erasures(ledgers: &[Ledger]) -> Vec<Erasure> {
+    let mut by_prefix = BTreeMap::<_, Vec<(ShardId, ShardId)>>::new();
+    for (shard, ledger) in (0..).zip(ledgers) {
+        let erasures = ledger.past.recent.erasures.iter();
+        for key in erasures.flat_map(|it| it.prefixes.iter().map(|prefix| (it.epoch, prefix))) {
+            let runs = by_prefix.entry(key).or_default();
+            let run = runs.pop_if(|run| run.1 + 1 == shard);
+            runs.push((run.map_or(shard, |it| it.0), shard));
+        }
+    }
+    let mut by_shards = BTreeMap::<_, Vec<_>>::new();
+    for ((epoch, prefix), runs) in by_prefix {
+        by_shards.entry((epoch, runs)).or_default().push(prefix);
+    }
+    Vec::from_iter(by_shards.into_iter().map(|((epoch, runs), prefixes)| Erasure {
+        epoch,
+        shards: ShardRuns::new(runs),
+        prefixes: Prefixes::from_iter(prefixes),
+    }))
 }
 
 /// A salvage's order carries them, and must fit in a frame.
-fn latest(erasures: BTreeMap<Epoch, Prefixes>) -> BTreeMap<Epoch, Prefixes> {
+fn latest(mut erasures: Vec<Erasure>) -> Vec<Erasure> {
+    erasures.sort_by_key(|it| it.epoch);
     let mut bytes = 0;
-    let fitting = erasures.into_iter().rev().take_while(|(_, prefixes)| {
-        bytes += 2 * size_of::<Epoch>() + prefixes.iter().map(Prefixes::size_bytes).sum::<usize>();
-        bytes <= 2 * Prefixes::MAX_BYTES
+    let too_old = erasures.iter().rfind(|it| {
+        bytes +=
+            2 * size_of::<Epoch>() + it.prefixes.iter().map(Prefixes::size_bytes).sum::<usize>();
+        bytes > 2 * Prefixes::MAX_BYTES
     });
-    fitting.collect()
+    let too_old = too_old.map(|it| it.epoch);
+    erasures.retain(|it| Some(it.epoch) > too_old);
+    erasures
 }
 
 impl ShardPast {
@@ -81,7 +118,10 @@ impl ShardPast {
     }
 
     pub fn record_erasure(&mut self, epoch: Epoch, prefixes: Prefixes) {
-        self.recent.erasures.extend((!prefixes.is_empty()).then_some((epoch, prefixes)));
+        if !prefixes.is_empty() {
+            let shards = ShardRuns::new([(self.shard, self.shard)]);
+            self.recent.erasures.push(Erasure { epoch, shards, prefixes });
+        }
     }
 
     /// Another copy of the folder has opened `epoch`, and may have died before it told the manifest. Every salvage
@@ -178,20 +218,28 @@ impl ShardPast {
     pub fn other_resets_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
         let resets =
             self.since(epoch + 1).filter(|it| it.cause == Cause::Reset && it.absent.is_some());
-        let is_kept =
-            |epoch| [&*self.shared, &self.recent].iter().any(|it| it.erasures.contains_key(&epoch));
+        let is_kept = |epoch| self.erasures_since(epoch).any(|it| it.epoch == epoch);
         resets.map(|it| it.last).filter(move |&it| !is_kept(it))
     }
 
     pub fn erasures_after(&self, epoch: Epoch) -> Vec<(Epoch, Prefixes)> {
-        let all = [&*self.shared, &self.recent].map(|it| it.erasures.range(epoch + 1..));
         // A summary may span the epochs that a restore has left behind.
         let is_ours = |epoch| self.since(epoch).any(|it| it.last == epoch && it.absent.is_some());
-        all.into_iter()
-            .flatten()
-            .filter(|it| is_ours(*it.0))
-            .map(|it| (*it.0, it.1.clone()))
-            .collect()
+        let ours = self.erasures_since(epoch + 1).filter(|it| is_ours(it.epoch));
+        ours.map(|it| (it.epoch, it.prefixes.clone())).collect()
+    }
+
+    /// Whether a summary of later epochs may stand for a reset.
+    pub fn hides_resets_after(&self, epoch: Epoch) -> bool {
+        let mut summaries = self.since(epoch + 1).filter(|it| it.absent.is_none());
+        summaries.any(|it| matches!(it.cause, Cause::Reset | Cause::Unknown))
+    }
+
+    fn erasures_since(&self, epoch: Epoch) -> impl Iterator<Item = &Erasure> {
+        let shared = &self.shared.erasures;
+        let shared = shared[shared.partition_point(|it| it.epoch < epoch)..].iter();
+        let recent = self.recent.erasures.iter().filter(move |it| it.epoch >= epoch);
+        shared.filter(|it| it.shards.contains(self.shard)).chain(recent)
     }
 
     fn last_epoch(&self) -> Epoch {

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::past::Erasure;
 use super::{Ledger, Past};
-use crate::{Epoch, Prefixes, Record, ShardId};
+use crate::{Epoch, Record, ShardId};
 
 /// The manifest carries them, and a node's whole folder must fit in a Kubernetes Secret.
 const MOST_BYTES: usize = 32 << 10;
@@ -20,14 +21,16 @@ pub struct Removals(Vec<(Epoch, Removal)>);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 enum Removal {
     Reset(ShardId, Record),
-    Erasure(Prefixes),
+    /// All of one epoch.
+    Erasures(Vec<Erasure>),
 }
 
 impl Removals {
     /// As many as fit. The ledgers are indexed by shard, and [share](Past::share) this past.
     pub fn of(past: &Past, ledgers: &[Ledger]) -> Removals {
-        let erasures = past.erasures.iter().map(|it| (*it.0, Removal::Erasure(it.1.clone())));
-        let mut all = Vec::from_iter(erasures);
+        let erasures = past.erasures.chunk_by(|one, next| one.epoch == next.epoch);
+        let mut all =
+            Vec::from_iter(erasures.map(|it| (it[0].epoch, Removal::Erasures(it.into()))));
         for (shard, ledger) in (0..).zip(ledgers) {
             let resets = ledger.past_resets.iter().map(|it| (it.0.tag().epoch, &it.0));
             let resets = resets.filter(|it| !ledger.past.has_skipped(it.0));
@@ -44,13 +47,13 @@ impl Removals {
 
     /// For the past and the ledgers of a copy that catches up. Returns the past that they then share.
     pub fn add_to(self, past: Arc<Past>, ledgers: &mut [Ledger]) -> Arc<Past> {
-        for (epoch, removal) in self.0.into_iter().rev() {
+        let mut erasures = Vec::new();
+        for (_, removal) in self.0.into_iter().rev() {
             match removal {
                 Removal::Reset(shard, record) => ledgers[usize::from(shard)].keep_reset(record),
-                // The shards pool their erasures, so any one can bring it.
-                Removal::Erasure(prefixes) => ledgers[0].past.record_erasure(epoch, prefixes),
+                Removal::Erasures(more) => erasures.extend(more),
             }
         }
-        past.share(ledgers)
+        past.with_erasures(erasures).share(ledgers)
     }
 }

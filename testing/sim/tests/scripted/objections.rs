@@ -2,10 +2,11 @@
 
 use pawl_core::Goal::{Init, Resume, Salvage, Stop};
 use pawl_core::{
-    Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure, SalvageChoices, Step,
-    proof_of_loss,
+    Issuer, Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure, SalvageChoices,
+    Step, legacy, proof_of_loss,
 };
 use pawl_sim::script::*;
+use serde_json::json;
 use std::slice;
 use std::sync::Arc;
 
@@ -81,6 +82,60 @@ fn a_redone_salvage_keeps_the_write_that_followed_an_erasure() {
         mend(&mut shard);
         assert_eq!(shard.read(&ALL), value("anew"));
     }
+}
+
+#[test]
+fn so_it_does_if_an_earlier_release_made_the_erasure() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(9, "erased", &ALL), WRITTEN);
+    let wrong = shard.disks();
+    shard.shared_issuer = Some(Issuer::new(60 * MINUTE, 0));
+    erase(&mut shard);
+    upgrade(&mut shard, json!({"salvages": []}));
+    assert!(shard.write(1, "anew", &ALL).is_success());
+    let right = shard.disks();
+    shard.roll_back(&ALL, &wrong);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[A, B, C], &right);
+    mend(&mut shard);
+    assert_eq!(shard.read(&ALL), value("anew"));
+}
+
+#[test]
+fn the_guess_of_a_ledger_that_caught_up_under_an_earlier_release_voids_no_true_horizon() {
+    let mut shard = Script::serving(5, 4);
+    let wrong = shard.disks();
+    crate::mistaken_salvages::open_an_epoch(&mut shard);
+    assert_eq!(shard.delete(0, &ALL), WRITTEN);
+    collect_among(&mut shard, &ALL);
+    let right = shard.disks();
+    shard.roll_back(&ALL, &wrong);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    let mistake = shard.ledger.last_ballot();
+    upgrade(&mut shard, json!({"mended": [{"start": 2, "end": mistake}]}));
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[A, B, C], &right);
+    redo_salvage(&mut shard);
+    assert_eq!(shard.read(&ALL), value("nil"));
+}
+
+#[test]
+fn an_erasure_is_repeated_only_in_the_shards_that_it_reached() {
+    let [mut reached, mut other] = [(); 2].map(|()| Script::serving(5, 4));
+    let old = other.disks();
+    erase(&mut reached);
+    assert_eq!(other.operate(Stop, &ALL), Step::Done);
+    other.shared_issuer = Some(Issuer::default().above(reached.ledger.last_ballot() - 1));
+    assert_eq!(other.operate(Resume, &ALL), Step::Done);
+    assert_eq!(other.ledger.last_ballot(), reached.ledger.last_ballot());
+    let mut ledgers = [reached.ledger, other.ledger.clone()];
+    Arc::<Past>::default().share(&mut ledgers);
+    [_, other.ledger] = ledgers;
+    other.roll_back(&ALL, &other.disks());
+    other.roll_back(&[E], &old);
+    redo_salvage(&mut other);
+    assert_eq!(other.read(&ALL), value("old"));
 }
 
 #[test]
@@ -200,4 +255,12 @@ fn a_damaged_disk_revives_no_key_that_was_deleted_in_the_latest_epoch() {
 fn erase(shard: &mut Script) {
     let mut erasure = Procedure::erase(shard.membership(), 0, Prefixes::from_iter([KEY]));
     assert_eq!(shard.carry_on(&mut erasure, &ALL), Step::Done);
+}
+
+/// Leaves the ledger the past that it would have had from these conclusions of release 0.4.
+fn upgrade(shard: &mut Script, conclusions: serde_json::Value) {
+    let ledgers = slice::from_mut(&mut shard.ledger);
+    Arc::<Past>::default().share(ledgers);
+    let log = legacy::log_of_ledgers(ledgers, vec![serde_json::from_value(conclusions).unwrap()]);
+    Past::default().with_epochs(log).share(ledgers);
 }

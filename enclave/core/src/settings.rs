@@ -14,6 +14,8 @@ pub struct Settings {
     pub memberships: Vec<Membership>,
     /// Secret, because the host chooses what is on a disk and must not be able to match a digest.
     pub digest_key: [u8; 32],
+    /// The plan's. What is on the disks depends on it, so it stays when a rotation replaces the other.
+    pub first_digest_key: [u8; 32],
     /// Derived from that.
     pub position_key: [u8; 16],
     /// A power of two.
@@ -36,6 +38,7 @@ impl Settings {
             position_key,
             memberships,
             digest_key,
+            first_digest_key: digest_key,
             buckets: BUCKETS,
             page_keys: PAGE_KEYS,
             page_bytes: 256 << 10,

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::ensure;
 use pawl_core::{Membership, Micros, MoveStage, NodeId, Settings};
 use pawl_resp::ClientMap;
-use pawl_trust::{Amendment, Manifest, Roster};
+use pawl_trust::{Amendment, Enclave, Manifest, Roster};
 use pawl_wire::{FORMAT_VERSION, Formats, Frame};
 
 /// A link that has been idle for more manifests than this is sent the whole of the newest.
@@ -15,6 +15,8 @@ const AMENDMENTS_KEPT: usize = 32;
 #[derive(Clone)]
 pub(crate) struct Layout {
     pub roster: Arc<Roster>,
+    /// As it was when it gave the roster its keys.
+    pub enclave: Arc<dyn Enclave>,
     /// Rises with each new manifest, and each change of this node's keys or of a peer's address.
     pub edition: u64,
     pub settings: Arc<Settings>,
@@ -29,16 +31,21 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn new(roster: Arc<Roster>, digest_key: [u8; 32]) -> Layout {
+    pub fn new(roster: Arc<Roster>, enclave: Arc<dyn Enclave>) -> Layout {
         let (manifest, mut announcement) = (&roster.manifest, Vec::new());
         pawl_wire::encode(&Frame::Manifest(Box::new(manifest.signed().clone())), &mut announcement);
+        // The digest key is that of the set which the manifest has in use.
+        let has_switched = roster.peer_tls.shown == roster.peer_tls.newest();
+        let next_digest_key = enclave.next_digest_key().filter(|_| has_switched);
         let settings = Arc::new(Settings {
+            digest_key: next_digest_key.unwrap_or(enclave.digest_key()),
             deadline: pawl_core::deadline_for(manifest.round_ms()),
-            ..Settings::new(manifest.memberships().to_vec(), digest_key)
+            ..Settings::new(manifest.memberships().to_vec(), enclave.first_digest_key())
         });
         Layout {
             salvage_times: manifest.epochs().salvage_times(settings.memberships.len()).into(),
             roster,
+            enclave,
             edition: 0,
             settings,
             announcement,
@@ -54,7 +61,7 @@ impl Layout {
     }
 
     pub fn followed_by(&self, roster: Roster) -> Layout {
-        let mut next = Layout::new(Arc::new(roster), self.settings.digest_key);
+        let mut next = Layout::new(Arc::new(roster), Arc::clone(&self.enclave));
         next.edition = self.edition + 1;
         if let Some(amendment) = Amendment::between(self.manifest(), next.roster.manifest.signed())
         {

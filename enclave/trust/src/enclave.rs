@@ -32,6 +32,14 @@ pub trait Enclave: Send + Sync {
     }
     /// Keys the digests that replicas compare. All nodes have the same.
     fn digest_key(&self) -> [u8; 32];
+    /// During a rotation, the one that is to follow it.
+    fn next_digest_key(&self) -> Option<[u8; 32]> {
+        None
+    }
+    /// The plan's, which goes on ordering the registers, stamping the disks and sealing the list of users.
+    fn first_digest_key(&self) -> [u8; 32] {
+        self.digest_key()
+    }
     /// Gives bytes that the host can neither predict nor make repeat. It must panic if it cannot.
     fn fill_random(&self, bytes: &mut [u8]);
 }
@@ -83,6 +91,9 @@ pub struct EnclaveFile {
     pub sealing_key: [u8; 32],
     #[serde(with = "hex")]
     pub digest_key: [u8; 32],
+    /// Once a rotation has replaced it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_digest_key: Option<Secret>,
     /// They belong with the authority's next operator.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next: Option<NextKeys>,
@@ -96,10 +107,26 @@ pub struct NextKeys {
     pub peer_key: PrivateKey,
     pub client_key: PrivateKey,
     pub sealing_key: Secret,
+    /// A rotation that release 0.4 began has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest_key: Option<Secret>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Secret(#[serde(with = "hex")] pub [u8; 32]);
+
+impl EnclaveFile {
+    pub fn first_digest_key(&self) -> [u8; 32] {
+        self.first_digest_key.map_or(self.digest_key, |it| it.0)
+    }
+
+    pub fn replace_digest_key(&mut self, with: Option<Secret>) {
+        if let Some(Secret(later)) = with {
+            (self.first_digest_key, self.digest_key) =
+                (Some(Secret(self.first_digest_key())), later);
+        }
+    }
+}
 
 impl FileEnclave {
     pub fn open(path: &Path) -> Result<FileEnclave, Error> {
@@ -149,6 +176,14 @@ impl Enclave for FileEnclave {
 
     fn digest_key(&self) -> [u8; 32] {
         self.file.digest_key
+    }
+
+    fn next_digest_key(&self) -> Option<[u8; 32]> {
+        Some(self.file.next.as_ref()?.digest_key?.0)
+    }
+
+    fn first_digest_key(&self) -> [u8; 32] {
+        self.file.first_digest_key()
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

@@ -87,7 +87,9 @@ impl NodeFolder {
     pub fn reopen(&self) -> Result<NodeFolder, Error> {
         let (path, before) = (self.dir.join(ENCLAVE), &self.enclave);
         let enclave = FileEnclave::open(&path)?;
-        if (enclave.node(), enclave.digest_key()) != (before.node(), before.digest_key()) {
+        if (enclave.node(), enclave.first_digest_key())
+            != (before.node(), before.first_digest_key())
+        {
             return Err(Error::malformed(path, "it is another node's"));
         }
         NodeFolder::read(Arc::new(enclave), &self.dir, Arc::clone(&self.provider))
@@ -114,7 +116,7 @@ impl NodeFolder {
         }
 
         let load = |path: PathBuf| {
-            VerifiedAccess::load_saved(&path, &authority, || Ok(enclave.digest_key()))
+            VerifiedAccess::load_saved(&path, &authority, || Ok(enclave.first_digest_key()))
         };
         let planned = load(dir.join(ACCESS))?;
         let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it).ok());
@@ -181,7 +183,8 @@ impl NodeFolder {
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
     /// A node that is a notary only learns the list from its peers again instead.
     pub fn remember_access(&self, access: &VerifiedAccess) -> Result<(), Error> {
-        let (path, key) = (saved_file(&self.state_dir, ACCESS), || Ok(self.enclave.digest_key()));
+        let (path, key) =
+            (saved_file(&self.state_dir, ACCESS), || Ok(self.enclave.first_digest_key()));
         // A volume that was mounted late may have more than the node has heard of.
         let saved = path.and_then(|it| VerifiedAccess::load_saved(&it, &self.authority, key).ok());
         let merged =
@@ -189,7 +192,7 @@ impl NodeFolder {
         if merged.is_some() && merged.as_deref() == saved.as_deref() {
             return Ok(());
         }
-        let (key, salt) = (self.enclave.digest_key(), self.enclave.random());
+        let (key, salt) = (self.enclave.first_digest_key(), self.enclave.random());
         self.remember(ACCESS, &merged.as_ref().unwrap_or(access).to_sealed_json(&key, salt))
     }
 

@@ -5,20 +5,22 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{KeyHolder, NodeId, RotationStep, Subject};
+use pawl_core::{KeyHolder, Ledger, NodeId, RotationStep, Subject};
 use pawl_plan::{Certifier, Missed, NEXT_REQUEST, OperatorFolder, read_authority};
 use pawl_trust::KeyReport;
 
 use crate::fleet::{Fleet, PACE};
 use crate::key_reports::{self, KeyCallers, Reports, refuse_if_behind};
+use crate::ledgers::Ledgers;
 use crate::output::println;
+use crate::survey::Survey;
 use crate::user::Unconcluded;
 use crate::{Consent, words};
 
 /// For a node to answer, or to see files that are in its folder.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Replace the keys of the operator, the nodes, their disks, the observer and the clients' authority
+/// Replace the keys of the operator, the nodes, their disks and digests, the observer and the clients' authority
 ///
 /// The cluster serves throughout, and nothing restarts. Every node must be running.
 ///
@@ -251,7 +253,11 @@ impl Command {
                     thread::sleep(PACE);
                     continue;
                 }
-                RotationStep::Sign(listed) => self.fleet.sign(|it| it.list_keys(listed))?,
+                RotationStep::Sign(listed) => {
+                    let is_switch = listed.in_use != folder.listed_keys().in_use;
+                    let _ledgers = is_switch.then(|| self.rule_out_a_stop()).transpose()?;
+                    self.fleet.sign(|it| it.list_keys(listed))?
+                }
                 RotationStep::Deliver(trusted) if trusted.next.is_some() => {
                     folder.add_next_keys()?;
                     let issued = folder.check_node_keys()?;
@@ -268,6 +274,21 @@ impl Command {
             }
             stepped_at = Instant::now();
         }
+    }
+
+    /// A stop is recorded under the digest key in use, and no disk would match it under the next. Another copy of
+    /// the folder may hold one for any shard that does not serve. The lock keeps this copy from making one.
+    fn rule_out_a_stop(&mut self) -> anyhow::Result<Ledgers> {
+        let ledgers = Ledgers::lock(self.fleet.folder())?;
+        let is_stopped = ledgers.shards().iter().any(|it| it.stopped().is_some());
+        let is_new = !ledgers.shards().iter().any(Ledger::is_initialised);
+        ensure!(
+            !is_stopped && (is_new || self.fleet.wait_until(PATIENCE, Survey::has_all_witnesses)),
+            "the new keys cannot be put into use while a shard is stopped or halted.\n  Do what `{}` \
+             says, and run this again.",
+            words::command("status", &self.fleet.folder().dir)
+        );
+        Ok(ledgers)
     }
 
     /// Fails unless every node trusts this folder's keys and no others.

@@ -20,7 +20,7 @@ pub(crate) struct OperatorKeys {
     pub current: KeySet,
     /// By node, so that a certificate can be reissued without that node's secrets.
     pub certified_keys: Vec<SubjectKey>,
-    /// For the nodes that are added later. Release 0.1 left it only in the nodes' folders.
+    /// The plan's, for the nodes that are added later. Release 0.1 left it only in the nodes' folders.
     pub digest_key: Option<Secret>,
     /// Only during a rotation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -45,6 +45,9 @@ pub(crate) struct KeySet {
     /// The PEM certificates that clients trust in place of the cluster's own authority.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub company: Option<String>,
+    /// Unless it is still the plan's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub later_digest_key: Option<Secret>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,7 +61,8 @@ impl KeySet {
     pub fn generate(rotations: u32, company: Option<String>) -> Result<KeySet, Error> {
         let (signing_key, client_ca_key) =
             (keys::generate_ed25519().0, certificates::generate_key()?.0);
-        Ok(KeySet { signing_key, client_ca_key, terms: Terms::from_now(rotations), company })
+        let (terms, later_digest_key) = (Terms::from_now(rotations), Some(Secret(keys::random())));
+        Ok(KeySet { signing_key, client_ca_key, terms, company, later_digest_key })
     }
 
     pub fn signer(&self, cluster: ClusterId) -> Result<Signer, Error> {
@@ -102,7 +106,7 @@ impl OperatorKeys {
     pub fn digest_key(&self, dir: &Path, manifest: &Manifest) -> Result<[u8; 32], Error> {
         let of_node = |node| {
             let enclave: EnclaveFile = files::read_json(&node_dir(dir, node).join(ENCLAVE)).ok()?;
-            (enclave.authority.cluster == self.cluster).then_some(enclave.digest_key)
+            (enclave.authority.cluster == self.cluster).then_some(enclave.first_digest_key())
         };
         let kept = self.digest_key.map(|key| key.0);
         kept.or_else(|| manifest.node_ids().find_map(of_node)).ok_or_else(|| {

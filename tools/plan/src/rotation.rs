@@ -113,7 +113,9 @@ impl OperatorFolder {
             return Ok(false);
         }
         let (peer_key, client_key) = (keys::generate_ed25519().0, certificates::generate_key()?.0);
-        enclave.next = Some(NextKeys { peer_key, client_key, sealing_key: Secret(keys::random()) });
+        let sealing_key = Secret(keys::random());
+        let digest_key = self.keys.sets().last().and_then(|it| it.later_digest_key);
+        enclave.next = Some(NextKeys { peer_key, client_key, sealing_key, digest_key });
         enclave.authority = self.authority;
         Ok(true)
     }
@@ -187,10 +189,13 @@ impl OperatorFolder {
         }
         self.for_each_enclave(|mut enclave| {
             let dir = node_dir(&self.dir, enclave.node);
-            if let Some(NextKeys { peer_key, client_key, sealing_key }) = enclave.next.take() {
+            if let Some(NextKeys { peer_key, client_key, sealing_key, digest_key }) =
+                enclave.next.take()
+            {
                 files::write(&dir.join(MANIFEST), &manifest, Public)?;
                 files::write(&dir.join(ACCESS), &access, Public)?;
                 enclave.former_sealing_keys.push(Secret(enclave.sealing_key));
+                enclave.replace_digest_key(digest_key);
                 (enclave.peer_key, enclave.client_key) = (peer_key, client_key);
                 (enclave.sealing_key, enclave.authority) =
                     (sealing_key.0, self.authority.after_rotation());

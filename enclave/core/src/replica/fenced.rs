@@ -371,6 +371,15 @@ impl Fenced {
         }
     }
 
+    pub fn tables_mut(&mut self) -> Vec<&mut Table> {
+        let mut tables = Vec::from(self.rebuild.tables_mut());
+        tables.extend(&mut self.before_gathering);
+        if let Stage::Gathering { rivals: Some(rivals), .. } = &mut self.stage {
+            tables.extend(rivals.tables_mut());
+        }
+        tables
+    }
+
     fn begin_flush(&mut self, shard: ShardId, log: &dyn Log) -> Stage {
         self.was_unmixed = self.rebuild.logged.is_unmixed();
         if self.may_open {

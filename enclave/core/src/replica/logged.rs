@@ -20,7 +20,7 @@ pub(super) struct Logged {
 impl Logged {
     /// For a shard without records.
     pub fn new(settings: &Settings) -> Logged {
-        let secret = blake3::derive_key("pawl stamp", &settings.digest_key);
+        let secret = blake3::derive_key("pawl stamp", &settings.first_digest_key);
         let secret = *secret.first_chunk().expect("32 bytes");
         Logged { position: 0, stamp: DiskStamp::default(), named_at: 0, secret }
     }

@@ -27,6 +27,7 @@ mod quota;
 mod range_set;
 mod rebuild;
 mod recovering;
+mod rekey;
 mod rest;
 mod retention;
 mod revoked;

@@ -66,6 +66,10 @@ impl Rebuild {
         &self.proven
     }
 
+    pub fn tables_mut(&mut self) -> [&mut Table; 2] {
+        [&mut self.cached, &mut self.proven]
+    }
+
     /// Counts each register once, by its higher record.
     pub fn usage_on_disk(&self) -> Usage {
         self.on_disk.unwrap_or_else(|| self.cached.usage())

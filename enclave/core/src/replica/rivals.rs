@@ -67,6 +67,10 @@ impl Rivals {
         self.found.is_some()
     }
 
+    pub fn tables_mut(&mut self) -> impl Iterator<Item = &mut Table> {
+        self.found.iter_mut().chain([&mut self.held_back])
+    }
+
     pub fn tables(&self) -> impl Iterator<Item = &Table> {
         self.found.iter().chain([&self.held_back])
     }

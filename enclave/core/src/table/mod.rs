@@ -72,6 +72,16 @@ impl Table {
         &self.settings
     }
 
+    /// Works its digests out again under these settings' key. Its order stays as it is.
+    pub fn rekey(&mut self, settings: &Arc<Settings>) {
+        assert!(settings.position_key == self.settings.position_key, "the order is fixed");
+        (self.settings, self.secrets) = (Arc::clone(settings), Secrets::new(settings));
+        let all = self.segments.overlapping(0..=u64::MAX);
+        for first in Vec::from_iter(all.map(|it| it.range.first())) {
+            self.segments.update(first, |segment| segment.rekey(&self.secrets));
+        }
+    }
+
     /// Moves the registers out, and leaves this table empty.
     pub fn take(&mut self) -> Table {
         std::mem::replace(self, self.emptied())

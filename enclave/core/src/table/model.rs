@@ -64,7 +64,15 @@ pub fn check_table(page_keys: usize, steps: &[Step]) {
                 }
             }
             28 => lift(table, map, tag.epoch),
-            _ => compare(table, map, range),
+            kind => {
+                compare(table, map, range);
+                if kind == 31 {
+                    let later =
+                        Settings { digest_key: [step[1]; 32], ..Settings::clone(&settings) };
+                    let later = Arc::new(later);
+                    [&mut *table, other].into_iter().for_each(|it| it.rekey(&later));
+                }
+            }
         }
         assert_eq!(table.get(key).map(Plain::of).as_ref(), map.get(&name));
     }

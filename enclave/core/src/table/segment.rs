@@ -311,6 +311,22 @@ impl Segment {
         lifted
     }
 
+    pub fn rekey(&mut self, secrets: &Secrets) {
+        let old = self.clone();
+        old.records.pages.touch_all();
+        (self.totals, self.cells) = (Totals::default(), [0; CELLS]);
+        let registers = secrets.with_digests((0..old.len()).map(|slot| old.register(slot)));
+        for (slot, (register, digests)) in registers.enumerate() {
+            if let Ok(at) = self.unsettled_at(slot) {
+                self.unsettled[at].1.digests = digests;
+            }
+            let (position, counts) =
+                (secrets.position(register.key()), Totals::counts_of(&register));
+            let change = secrets.digests_with_newest(&register, digests);
+            self.account(position, Totals::default(), counts, change);
+        }
+    }
+
     /// Moves the live records to new pages, and so frees the old ones.
     pub fn compact(&mut self) {
         let old = std::mem::take(&mut self.records);

@@ -29,7 +29,7 @@ pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
 use pawl_resp::Isolation;
 use pawl_trust::{
-    Amendment, KeyReport, Manifest, NodeFolder, Roster, Signed, SignedAccess, VerifiedAccess,
+    Amendment, KeyReport, Manifest, NodeFolder, Signed, SignedAccess, VerifiedAccess,
 };
 use pawl_wire::{Hello, Lane};
 
@@ -133,7 +133,7 @@ impl Node {
         handshakes: tokio::runtime::Runtime,
         stop: SyncSender<anyhow::Result<()>>,
     ) -> (Node, Receiver<Box<dyn Send>>) {
-        let layout = Layout::new(Arc::clone(&folder.roster), folder.enclave.digest_key());
+        let layout = Layout::new(Arc::clone(&folder.roster), Arc::clone(&folder.enclave));
         let (adopted, adoptions) = mpsc::channel();
         let incarnation = folder.enclave.random_u128();
         let leasing = Leasing::new(folder.node, incarnation);
@@ -259,14 +259,15 @@ impl Node {
     }
 
     /// Goes by the keys of `later` from now on. Every loop then closes the links that they shut out.
-    pub fn take_up_keys(&self, later: &Roster) -> anyhow::Result<()> {
+    pub fn take_up_keys(&self, later: &NodeFolder) -> anyhow::Result<()> {
         // Neither may change meanwhile, or a key that is dropped could get a last statement in.
         let (_manifest, access) = (self.adopting.lock(), self.access.upgradable_read());
         let before = self.layout();
-        let layout = Arc::new(before.rekeyed(before.roster.rekeyed(later)?));
+        let mut layout = before.rekeyed(before.roster.rekeyed(later)?);
+        layout.enclave = Arc::clone(&later.enclave);
         let is_genuine = access.signed().clone().verify(&later.authority).is_ok();
         anyhow::ensure!(is_genuine, "a key that they drop has signed its list of users");
-        self.publish(layout);
+        self.publish(Arc::new(layout));
         Ok(())
     }
 

@@ -280,6 +280,13 @@ impl Shards {
         Some(result)
     }
 
+    /// For a change that leaves a member's standing as it is, and says whether it did anything. If not, a member at rest stays so.
+    pub fn change_if(&self, shard: ShardId, change: impl FnOnce(&mut Replica) -> bool) {
+        if self.slot(shard).is_some_and(|it| it.replica.lock().as_deref_mut().is_some_and(change)) {
+            self.active.set(shard, true);
+        }
+    }
+
     pub fn receive(
         &self,
         from: NodeId,

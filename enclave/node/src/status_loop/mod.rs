@@ -284,6 +284,8 @@ impl StatusLoop {
             return tracing::warn!("ignored orders that the operator did not sign");
         };
         for order in &orders.replicas {
+            // Or a stop could be recorded under the old key, and no disk would match it after the restart.
+            crate::rekeying::follow_digest_key(&self.node, order.shard);
             let (shards, now) = (&self.node.shards, self.exchange.links.now);
             let left = shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
             if let Some(left) = left.flatten() {

@@ -269,6 +269,12 @@ impl Script {
             .for_each(|it| it.set_quota(pawl_core::Quota::Reached));
     }
 
+    /// Until the node restarts.
+    pub fn replace_digest_key(&mut self, node: NodeId) {
+        let later = Arc::new(Settings { digest_key: [8; 32], ..Settings::clone(&self.settings) });
+        self.node(node).replicas.iter_mut().flatten().for_each(|it| _ = it.rekey(&later));
+    }
+
     pub fn is_serving(&self, node: NodeId) -> bool {
         self.nodes[usize::from(node)].is_serving(0)
     }

@@ -56,6 +56,24 @@ fn a_write_that_only_one_witness_has_is_recovered_whichever_comes_first() {
 }
 
 #[test]
+fn a_recovery_misses_nothing_whoever_changes_the_digest_key_halfway() {
+    for changed in [&[A][..], &[C], &[A, C]] {
+        let mut shard = with_keys(40);
+        shard.write(0, "new", &[A, C, D, E]);
+        shard.restart(A, EMPTY);
+        shard.recover_halfway(A, &[B, C]);
+        changed.iter().for_each(|&node| shard.replace_digest_key(node));
+        shard.recover(A, &[B, C]);
+        assert_eq!(shard.read(&[A, B]), value("new"));
+
+        let fingerprint = |shard: &Script, node| shard.reports(&[node])[0].1.fingerprint;
+        [A, C].into_iter().for_each(|node| shard.replace_digest_key(node));
+        assert_eq!(fingerprint(&shard, A), fingerprint(&shard, C));
+        assert_ne!(fingerprint(&shard, A), fingerprint(&shard, D));
+    }
+}
+
+#[test]
 fn usage_counts_the_newest_record_of_each_register() {
     let mut shard = with_keys(2);
     let usage = |shard: &Script| shard.reports(&[A])[0].1.usage;

@@ -75,17 +75,63 @@ fn every_key_is_replaced_and_no_request_fails() {
     eventually("a write", || library.wait(library.set("after", Some(b"value"))).is_ok());
 }
 
-/// An open bug: see `journal/bug-digest-key-stays.md`.
 #[test]
-#[should_panic(expected = "the digest key stays")]
 fn a_rotation_replaces_the_digest_key() {
     let cluster = launch();
-    let key = || NodeFolder::open(&cluster.node_dir(0)).unwrap().enclave.digest_key();
-    let before = key();
-    [BEGIN, FINISH].iter().for_each(|it| drop(succeeds(&cluster, it)));
+    succeeds(&cluster, "set key value --version 1");
+    let mut seen = BTreeSet::from([agreed_fingerprints(&cluster, &BTreeSet::new())]);
+    for _ in 0..2 {
+        succeeds(&cluster, BEGIN);
+        // Each stop is recorded by nodes that have changed keys as they ran, and checked by new processes.
+        stop_and_start(&cluster);
+        succeeds(&cluster, "resume");
+        let switched = agreed_fingerprints(&cluster, &seen);
+        succeeds(&cluster, FINISH);
+        cluster.restart(0, &Disk::Empty).unwrap();
+        assert_eq!(agreed_fingerprints(&cluster, &seen), switched);
+        seen.insert(switched);
+    }
+    succeeds(&cluster, BEGIN);
+    agreed_fingerprints(&cluster, &seen);
+    heals(&mut connect(&cluster, 0), "GET key", "value");
+}
+
+#[test]
+fn a_node_that_is_added_at_any_point_of_a_rotation_has_its_peers_digest_keys() {
+    let cluster = launch();
+    let keys = |node| {
+        let enclave = NodeFolder::open(&cluster.node_dir(node)).unwrap().enclave;
+        (enclave.first_digest_key(), enclave.digest_key(), enclave.next_digest_key())
+    };
+    for step in [BEGIN, FINISH, BEGIN] {
+        succeeds(&cluster, step);
+        let added = cluster.add(&[]).unwrap();
+        assert_eq!(keys(added), keys(0));
+        cluster.start(added).unwrap();
+    }
+}
+
+#[test]
+fn the_digest_key_is_not_replaced_between_a_stop_and_its_resume() {
+    let cluster = launch();
+    succeeds(&cluster, "set key value");
     stop_and_start(&cluster);
-    succeeds(&cluster, "resume");
-    assert!(key() != before, "the digest key stays");
+    assert_says(&fails(&cluster, BEGIN), "stopped or halted");
+    ["resume", BEGIN].iter().for_each(|it| drop(succeeds(&cluster, it)));
+}
+
+/// Of each shard, once every node serves it with the same one, and those are not among the `earlier`.
+fn agreed_fingerprints(cluster: &Cluster, earlier: &BTreeSet<Vec<u128>>) -> Vec<u128> {
+    let (folder, mut found) = (OperatorFolder::open(&cluster.dir()).unwrap(), None);
+    let of = |node| -> Option<Vec<u128>> {
+        let reports = survey(&mut link_to(&folder, node).ok()?).reports;
+        reports.iter().map(|it| it.standing.serving_epoch().and(Some(it.fingerprint))).collect()
+    };
+    eventually("the nodes to agree under a new key", || {
+        found = of(0).filter(|it| !earlier.contains(it));
+        found.is_some() && (1..5).all(|node| of(node) == found)
+    });
+    found.unwrap()
 }
 
 #[test]

@@ -66,11 +66,13 @@ impl OperatorFolder {
             let (peer_key, key) = keys::generate_ed25519();
             let (client_key, certified_key) = certificates::generate_key()?;
             let (authority, sealing_key) = (self.authority, keys::random());
-            let authority = match self.is_finishing_rotation() {
-                true => authority.after_rotation(),
-                false => Authority { next_operator: None, ..authority },
+            let (authority, set) = match &self.keys.next {
+                Some(next) if self.is_finishing_rotation() => {
+                    (authority.after_rotation(), &next.keys)
+                }
+                _ => (Authority { next_operator: None, ..authority }, &self.keys.current),
             };
-            let (next, former_sealing_keys) = Default::default();
+            let (first_digest_key, next, former_sealing_keys) = Default::default();
             let mut enclave = EnclaveFile {
                 node,
                 authority,
@@ -78,9 +80,11 @@ impl OperatorFolder {
                 client_key,
                 sealing_key,
                 digest_key,
+                first_digest_key,
                 next,
                 former_sealing_keys,
             };
+            enclave.replace_digest_key(set.later_digest_key);
             // Until a rotation's last step it has both sets of keys, as the other nodes do.
             self.stage(&mut enclave)?;
             let newest = newest_peer_key(&enclave)?;

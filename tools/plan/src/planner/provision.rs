@@ -43,6 +43,7 @@ pub(super) fn write(
             client_key,
             sealing_key,
             digest_key,
+            first_digest_key: None,
             next: None,
             former_sealing_keys: Vec::new(),
         });
@@ -97,7 +98,7 @@ pub(super) fn write(
     ObserverKey { authority, key: observer_key }.save(dir, manifest.signed(), addresses.clone())?;
     let keys = OperatorKeys {
         cluster,
-        current,
+        current: KeySet { later_digest_key: None, ..current },
         certified_keys,
         digest_key: Some(pawl_trust::Secret(digest_key)),
         next: None,

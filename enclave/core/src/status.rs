@@ -15,6 +15,8 @@ pub struct Status {
     /// How many the node knows of.
     pub revoked_passwords: u64,
     pub manifest_serial: u64,
+    /// Whether it would start again with that manifest and that list of users, or has no disk for them.
+    pub has_saved_both: bool,
     /// The version of the node's program, such as 0.2.0.
     pub release: String,
     /// The newest peer format that it speaks.

@@ -1,5 +1,6 @@
 //! The slow part of adopting a manifest, a list of users or an era, which no event loop waits for.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Box<dyn Send>>) -> any
             match folder_now(node).remember_manifest(&layout.roster.manifest) {
                 Ok(()) => {
                     saved = due;
+                    node.saved_manifest_serial.store(layout.serial(), SeqCst);
                     node.shards.start_new_replicas(layout.serial());
                     node.status_loop.wake();
                 }
@@ -59,7 +61,10 @@ pub(crate) fn save_access_lists(node: &Node) -> ! {
         let due = (access.version, node.shards.log.losses());
         if saved != due {
             match folder_now(node).remember_access(&access) {
-                Ok(()) => saved = due,
+                Ok(()) => {
+                    saved = due;
+                    node.saved_access_version.store(access.version, SeqCst);
+                }
                 Err(error) if !is_failing => {
                     tracing::warn!(%error, "cannot save the access list; peers will supply it after a restart")
                 }

@@ -346,6 +346,7 @@ fn status() -> Status {
             Alarm::DiskUnread(5),
         ],
         access_serial: 14,
+        has_saved_both: true,
         revoked_passwords: 19,
         manifest_serial: 15,
         release: "1.2.3".into(),

@@ -122,6 +122,7 @@ pub fn frames() -> Vec<Frame> {
         reports: vec![report],
         alarms: vec![Alarm::Cloned(1)],
         access_serial: 1,
+        has_saved_both: true,
 revoked_passwords: 2,
         manifest_serial: 1,
         release: "0.2.0".into(),

@@ -5,9 +5,10 @@
 //! write quorum of every shard had the change, and this is the confirm round that shows one.
 //! `docs/protocol.md` has the argument.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use pawl_core::{Ledger, NodeId, ShardId, latest_lives};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
@@ -60,16 +61,21 @@ pub(crate) fn confirm(
         let status = survey.status(node).ok()?;
         has_change(status).then_some(status.incarnation)
     };
-    let first = round(folder, |survey, node| process_with_change(survey, node).is_some())?;
+    let first = round(folder, |survey, node| process_with_change(survey, node).is_some())?.survey;
     let has_kept_change = |second: &Survey, node| {
         let process = process_with_change(&first, node);
         process.is_some() && process_with_change(second, node) == process
     };
-    let second = round(folder, has_kept_change)?;
+    let mut fleet = round(folder, has_kept_change)?;
+    let second = fleet.survey.clone();
 
     let is_confirmed = |node| has_kept_change(&second, node);
+    let unconfirmed_shards = unconfirmed_shards(&second, &Ledgers::read(folder)?, is_confirmed);
+    if unconfirmed_shards.is_empty() {
+        await_disks(&mut fleet, &has_change)?;
+    }
     Ok(Confirmation {
-        unconfirmed_shards: unconfirmed_shards(&second, &Ledgers::read(folder)?, is_confirmed),
+        unconfirmed_shards,
         unconfirmed_nodes: folder
             .manifest
             .active_node_ids()
@@ -78,12 +84,35 @@ pub(crate) fn confirm(
     })
 }
 
+/// The change must also be on as many disks as a write is. Otherwise a power cut, and a salvage from another copy
+/// of the operator's folder, would undo it.
+fn await_disks(fleet: &mut Fleet, has_change: impl Fn(&Status) -> bool) -> anyhow::Result<()> {
+    let is_saved = |survey: &Survey, shard| {
+        let membership = survey.membership(shard);
+        membership.is_write_quorum(|node| {
+            let status = survey.status(node).ok().filter(|it| has_change(it));
+            status.is_some_and(|it| it.has_saved_both) || membership.is_notary(node)
+        })
+    };
+    let are_all_saved =
+        |it: &Survey| it.roster.manifest.shard_ids().all(|shard| is_saved(it, shard));
+    if fleet.wait_until(2 * PATIENCE, are_all_saved) {
+        return Ok(());
+    }
+    let survey = &fleet.survey;
+    let unsaved = survey.present().filter(|(_, it)| !it.has_saved_both).map(|(node, _)| node);
+    bail!(
+        "too few disks have the change, so a power cut could undo it: free or mend those of {}",
+        words::list("node", BTreeSet::from_iter(unsaved.chain(survey.absent())))
+    )
+}
+
 /// Surveys until the nodes that count make a write quorum of every shard, or the time is up.
 /// Each round has connections of its own, so none of its replies answers an earlier request.
 fn round(
     folder: &OperatorFolder,
     counts: impl Fn(&Survey, NodeId) -> bool,
-) -> anyhow::Result<Survey> {
+) -> anyhow::Result<Fleet> {
     let (mut fleet, ledgers) = (Fleet::connect_to_confirm(&folder.dir)?, Ledgers::read(folder)?);
     fleet.wait_until(PATIENCE, |survey| {
         unconfirmed_shards(survey, &ledgers, |node| counts(survey, node)).is_empty()
@@ -94,7 +123,7 @@ fn round(
         fleet.folder().keeps_out_all_that(folder),
         "another copy of the operator's folder has made a change without this one: run this again"
     );
-    Ok(fleet.survey)
+    Ok(fleet)
 }
 
 /// A process may be a decoy beside the life that answers clients, unless its lease or the rolls say otherwise.

@@ -69,7 +69,14 @@ pub fn remove(access: &mut Access, name: &str) -> Result<(), Error> {
 
 fn index_of(access: &Access, name: &str) -> Result<usize, Error> {
     let index = access.users.iter().position(|user| user.name == name);
-    index.ok_or_else(|| Error::Request(format!("there is no user {name}: see `pawl user list`")))
+    index.ok_or_else(|| {
+        let hint = if access.revoked.iter().any(|(user, _)| user == name) {
+            "all its passwords have been revoked, and `pawl user add` makes it again"
+        } else {
+            "see `pawl user list`"
+        };
+        Error::Request(format!("there is no user {name}: {hint}"))
+    })
 }
 
 fn generate_password(access: &Access) -> Result<(String, PasswordHash), Error> {

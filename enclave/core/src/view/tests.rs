@@ -62,6 +62,7 @@ fn status(incarnation: Incarnation, reports: Vec<Report>) -> Status {
         reports,
         alarms: Vec::new(),
         access_serial: 0,
+        has_saved_both: true,
         revoked_passwords: 0,
         manifest_serial: 0,
         release: String::new(),

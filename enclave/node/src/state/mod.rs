@@ -97,6 +97,9 @@ pub(crate) struct Node {
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
     pub started_unix: Micros,
+    /// Of the last manifest and list of users that have reached its disk.
+    pub saved_manifest_serial: AtomicU64,
+    pub saved_access_version: AtomicU64,
     pub key_report: Mutex<Option<KeyReport>>,
     access: RwLock<Arc<VerifiedAccess>>,
     access_version: AtomicU64,
@@ -148,6 +151,8 @@ impl Node {
             reach: Reach::new(layout.settings.memberships.len()),
             manifest_serial: AtomicU64::new(layout.serial()),
             layout_edition: AtomicU64::new(layout.edition),
+            saved_manifest_serial: AtomicU64::new(layout.serial()),
+            saved_access_version: AtomicU64::new(folder.access.version),
             key_report: Mutex::default(),
             layout: RwLock::new(Arc::new(layout)),
             adopting: Mutex::new(adopted),

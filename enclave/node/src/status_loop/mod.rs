@@ -565,13 +565,16 @@ impl StatusLoop {
         if node.key_report.lock().as_ref().is_some_and(|it| it.refusal.is_some()) {
             alarms.push(Alarm::RefusedFiles(node.id));
         }
+        let access = node.access();
         Status {
             incarnation: node.incarnation,
             reports,
             alarms,
-            access_serial: node.access().serial,
-            revoked_passwords: node.access().revoked.count() as u64,
+            access_serial: access.serial,
+            revoked_passwords: access.revoked.count() as u64,
             manifest_serial: self.exchange.layout.serial(),
+            has_saved_both: node.saved_access_version.load(Relaxed) >= access.version
+                && node.saved_manifest_serial.load(Relaxed) >= self.exchange.layout.serial(),
             release: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT_VERSION,
             quota_bytes: self.quota_bytes,

@@ -223,8 +223,9 @@ impl Transfer {
             // A bare tag may have the checksum that was sent for another register.
             held.contains(&checksum) && !lacked.contains(&checksum) && !register.has_bare_tag()
         });
-        // Checksums may have collided, or the table may have changed since it was asked.
-        if table.part_fingerprint(range, &shared, &others) != rest {
+        // Checksums may have collided, or the table may have changed since it was asked. Nothing is left out of
+        // a whole range, so that is taken even from a peer which has another digest key.
+        if !held.is_empty() && table.part_fingerprint(range, &shared, &others) != rest {
             self.differing.insert(range, true);
             return;
         }

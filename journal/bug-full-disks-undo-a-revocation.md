@@ -13,3 +13,8 @@ We did not wait for every disk, since one that has failed would then keep a leak
 **What that cost.** A flush at the nodes. While a shard cannot take writes for lack of disks, `user remove`, `observer`, `retire` and `require-format` exit with 1.
 
 **Which test shows it.** [`full_disks_undo_a_revocation`](../testing/bugs/mended/full_disks_undo_a_revocation.py).
+
+## What is still open
+
+After a power cut, a host can put back every node's old `state/access.json`. If the salvage is then given from a copy of the folder that is as old, nothing in sight knows of the revocation. A revocation changes no other file, so unless something was written since, that is the very state from before it.
+If something was, the log could tell, had it named the list that it was written under, as it names the manifest. That was not built. [`old_lists_undo_a_revocation`](../testing/bugs/old_lists_undo_a_revocation.py) is expected to show it.

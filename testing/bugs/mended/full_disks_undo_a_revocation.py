@@ -1,13 +1,13 @@
 """`user remove` says "revoked for good" though no node could save the list. After a power cut, a colleague's
 salvage of the five honest disks lets the password write again.
 
-If the command fails, the disks are freed and it is run again. In the control the disks have room. With --old-lists they have too, but the host puts back only `state/access.json`.
+If the command fails, the disks are freed and it is run again. In the control the disks have room.
 """
 
 import shutil
 import time
 
-from rig import CONTROL, flag, main, say, until
+from rig import CONTROL, main, say, until
 
 
 def scenario(rig):
@@ -19,8 +19,7 @@ def scenario(rig):
     password = (rig.dir / "clients/leaked.password").read_text().strip()
     colleague = shutil.copytree(rig.dir, rig.root / "colleague")
     time.sleep(1)
-    lists = {path: path.read_bytes() for path in (rig.state(node) / "access.json" for node in rig.nodes)}
-    for node in [] if CONTROL or flag("old-lists") else rig.nodes:
+    for node in [] if CONTROL else rig.nodes:
         rig.fill_disk(node)
     if rig.tell("user", "remove", "leaked") != 0:
         assert not CONTROL
@@ -31,8 +30,6 @@ def scenario(rig):
     rig.kill(*rig.nodes)
     for node in rig.nodes:
         (rig.state(node) / "filler").unlink(missing_ok=True)
-    for path in lists if flag("old-lists") and not CONTROL else []:
-        path.write_bytes(lists[path])
     rig.power_cut()
     assert rig.tell("salvage", "--yes", dir=colleague) == 0
     try:

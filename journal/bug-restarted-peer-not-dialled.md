@@ -12,10 +12,16 @@
 
 **The test.** The script [`restarted_peer_not_dialled`](../testing/bugs/mended/restarted_peer_not_dialled.py).
 
+## Between distant nodes
+
+With 90 ms between the writer's node and its peers, 275 of 800 writes still failed. We had guessed at late handshakes, but a trace showed another cause.
+A member that has recovered refuses every record below the shard's limit. It is needed as soon as the next node stops, so the write must raise the limit, query and store again. By then the next node has recovered, with that limit.
+
+A node that is told to stop now sends its clients away and lets its members serve on for 24 round trips to its farthest peer, up to a request's deadline. That is what each such restart costs.
+The test is [`distant_restarts_fail_a_write`](../testing/bugs/mended/distant_restarts_fail_a_write.py).
+
 ## What is still open
 
-In eight runs of 300 restarts, 48 to 80 ms apart, seven writes of 138,000 still ended `UNCERTAIN`, all in one run. We have not traced those. A write's store counts only until that member restarts, and its retries slow to one in 100 ms,
-so we think that it can chase the restarts until it is given up. [`fast_restarts_fail_a_write`](../testing/bugs/fast_restarts_fail_a_write.py) is expected to show it.
+A node goes by the quickest round trip that it has timed in the last 10 to 20 s. So it leaves too soon if the delay is newer, or is only on the connections that its peer dials. [`fast_restarts_fail_a_write`](../testing/bugs/fast_restarts_fail_a_write.py) has both, and is expected to show it.
 
-With 90 ms between the writer's node and its peers, 275 of 800 writes failed, against none of 25,765 without. So the script has that delay.
-It fits the chase, and also a second cause: `--can-stop` may say yes before the write loop has finished its handshake with the node that came back. We have not told the two apart.
+With no delay, seven writes of 138,000 once ended `UNCERTAIN` in restarts that were 48 to 80 ms apart. A busy machine may slow a write as distance does.

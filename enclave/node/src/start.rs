@@ -35,6 +35,7 @@ use crate::write_loop::WriteLoop;
 use crate::{adoption, clients, http, loading, peers, rekeying};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
+const ROUND_TRIPS_OF_AN_OUTBID_WRITE: u64 = 24;
 
 /// What `--version` shows.
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {
@@ -265,8 +266,18 @@ fn drain(node: &Node) {
         // Its peers hand it writes until their next survey shows that it is stopping. It refuses those.
         thread::sleep(Duration::from_micros(2 * CALM_TICK));
     }
+    thread::sleep(time_for_peers_writes(node).saturating_sub(began.elapsed()));
     let is_flushed = node.shards.log.0.get().is_none_or(|log| log.flush(DRAIN_TIMEOUT));
     tracing::info!(is_drained, is_flushed, "stopped");
+}
+
+/// A member that has just recovered outbids every write under way. If the next left at once, and so on, a distant
+/// node's write would be outbid until it ran out of time. So this node's members serve for as long as a write takes.
+fn time_for_peers_writes(node: &Node) -> Duration {
+    let layout = node.layout();
+    let present = layout.manifest().node_ids().filter(|&peer| !node.reach.is_absent(peer));
+    let farthest = present.map(|peer| node.reach.distance_to(peer)).max().unwrap_or(0);
+    Duration::from_micros((ROUND_TRIPS_OF_AN_OUTBID_WRITE * farthest).min(layout.settings.deadline))
 }
 
 fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {

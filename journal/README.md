@@ -417,6 +417,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [A write that had waited behind successful commands replaced a later one](bug-write-behind-successes.md).
 - [A redone salvage took a lock that had been released](bug-redo-takes-released-lock.md).
+- [An import on busy cores left plain lines uncertain](bug-slow-import-leaves-doubt.md).
+- [With no fault, a SET left a racing DEL uncertain](bug-set-hides-racing-del.md).
+- [Writes that change nothing got OOM at the quota](bug-idle-writes-get-oom.md).
+- [A write that had begun outlived its caller, and replaced a later one](bug-begun-write-outlives-its-caller.md).
 - [A brief fault made the proxy refuse a bulk load long afterwards](bug-brief-fault-refuses-a-load.md).
 - [A cluster client got a multiple of `DBSIZE`](bug-cluster-client-sums-dbsize.md).
 - [Two cluster clients still sent refused commands again, out of order](bug-lone-refusal-sent-again.md).
@@ -460,7 +464,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A proxy's held HSET replaced a later, acknowledged one](bug-held-change.md).
 - [A distant proxy could not change a key that a near client wrote often](bug-distant-proxy-starves.md).
 - [A refused DEL was named as a key's last write](bug-refused-del-takes-the-blame.md).
-- [With leases, lone writes between distant machines run out of time](bug-distant-leases-fail-lone-writes.md). Open.
+- [With leases, lone writes between distant machines run out of time](bug-distant-leases-fail-lone-writes.md).
 - [A held SET NX took a lock after its client had released it](bug-held-write-undoes-release.md).
 - [A forwarded HSET replaced its client's next one](bug-forwarded-write-lands-late.md).
 - [DEL said 0 and removed an acknowledged write](bug-del-miscounts.md).

@@ -63,6 +63,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - Seed 12745 failed the judge of watches at `e6327318`. It may be a lawful partial answer.
 - Four mutations of horizons were not caught in one run: "a horizon is no blind write", "a member promises up to its own horizon", "a horizon is below a complete limit" and "a horizon covers no unsettled tombstone". Their scripted runs have been repaired since, and the whole set must be run again.
 - On busy cores, a salvage of 16,384 shards with 10,000 commands on record took 120 s, and one `stop` lost sight of four nodes.
-- `del_miscounts_in_a_race.py` passes with nearly half of its races uncertain. `no_counter_that_a_client_names_is_proposed_or_stored` has no real replica, second key or held write. The node's holding of peeks has a script, and no mutation.
+- The node's holding of peeks has a script, and no mutation.
 - The quota's unit test has lost its lower bound, which should be put back.
-- On starved cores, an import of 600,000 plain lines left 56 uncertain, and one plain write of a hot key ran out of time in `move-in-outage`.
+- On starved cores, one plain write of a hot key ran out of time in `move-in-outage`.

@@ -5,7 +5,7 @@
 //! node does what the library would. It has that peer coordinate the write, and accepts its [offers](crate::offer).
 //! One copy is out at a time, and the peer never forwards it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::known_epochs::KnownEpochs;
 use crate::offer::Accepted;
@@ -41,6 +41,7 @@ struct Pending {
     ticket: Ticket,
     peer: NodeId,
     began: Micros,
+    is_called_off: bool,
     origin: Origin,
     sent: Forward,
 }
@@ -84,7 +85,8 @@ impl Forwarder {
         };
         self.count += 1;
         let sent = Forward { number: self.count, shard, access_version, write };
-        let pending = Pending { ticket, peer, began: now, origin, sent: sent.clone() };
+        let pending =
+            Pending { ticket, peer, began: now, is_called_off: false, origin, sent: sent.clone() };
         self.pending.insert(self.count, pending);
         Some(sent)
     }
@@ -97,7 +99,7 @@ impl Forwarder {
         outcome: Outcome,
         now: Micros,
     ) -> Option<Forward> {
-        let Pending { began, origin, sent, .. } =
+        let Pending { began, is_called_off, origin, sent, .. } =
             self.pending.get_mut(&number).filter(|it| it.peer == from)?;
         let mut outcome = match outcome {
             Outcome::Read(_) | Outcome::Listed(_) | Outcome::Followed(_) => {
@@ -110,6 +112,7 @@ impl Forwarder {
             outcome = accepted.on_outcome(&write, outcome, write.accepts().is_some());
             let mut admit = |epoch| self.epochs.admit(sent.shard, *bound, epoch);
             let next = match &outcome {
+                _ if *is_called_off => None,
                 // A copy that left late would still be out at the deadline.
                 _ if now.abs_diff(*began) >= self.deadline / 2 => None,
                 Outcome::Offer(offer) => admit(offer.period)
@@ -133,6 +136,11 @@ impl Forwarder {
         }
         self.outcomes.push((self.pending.remove(&number)?.ticket, outcome));
         None
+    }
+
+    /// The client of these writes has given up, so no more offers are accepted for them.
+    pub fn call_off(&mut self, tickets: &BTreeSet<Ticket>) {
+        self.pending.values_mut().for_each(|it| it.is_called_off |= tickets.contains(&it.ticket));
     }
 
     pub fn on_link_failed(&mut self, peer: NodeId) {

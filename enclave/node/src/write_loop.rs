@@ -21,7 +21,7 @@ use pawl_core::{Failure, LONGEST_UNREAD, Micros, Outcome, Ticket};
 use pawl_wire::Lane;
 
 use crate::peers::Exchange;
-use crate::state::{Node, WorkerLoad, WorkerMail, Write};
+use crate::state::{Node, WorkerLoad, WorkerMail, Write, WriteMail};
 
 /// When busy, the thread takes a turn only if none has begun for this long, and is not woken in
 /// between. Its peers then pay nothing to wake it, and several messages share each packet.
@@ -99,7 +99,7 @@ impl WriteLoop {
 impl Loop {
     fn take_turn(&mut self, longest: Option<Micros>) -> io::Result<()> {
         if self.exchange.begin_turn(longest, |_, _| {})? {
-            self.node.write_loops[self.index].collect().into_iter().for_each(|it| self.begin(it));
+            self.node.write_loops[self.index].collect().into_iter().for_each(|it| self.on_mail(it));
         }
         self.exchange.receive();
         let (began, handled) = (self.exchange.links.now, self.node.now());
@@ -112,9 +112,18 @@ impl Loop {
         Ok(())
     }
 
+    fn on_mail(&mut self, mail: WriteMail) {
+        match mail {
+            WriteMail::Begin(write) => self.begin(write),
+            WriteMail::DialAhead => self.exchange.dial_ahead(),
+            WriteMail::CallOff { worker, tickets } => self
+                .exchange
+                .call_off(&tickets.into_iter().map(|it| own_ticket(worker, it)).collect()),
+        }
+    }
+
     fn begin(&mut self, write: Write) {
-        let ticket =
-            write.ticket.map(|ticket| Ticket::from(write.worker) << 32 | Ticket::from(ticket));
+        let ticket = write.ticket.map(|ticket| own_ticket(write.worker, ticket.into()));
         if self.exchange.links.now.saturating_sub(write.read_at) > LONGEST_UNREAD {
             let refusal = |ticket| (ticket, Outcome::Failed(Failure::NoQuorum));
             return self.outcomes.extend(ticket.map(refusal));
@@ -147,4 +156,8 @@ impl Loop {
         }
         self.node.workers.iter().zip(&mut self.mail).for_each(|(it, mail)| it.post_all(mail));
     }
+}
+
+fn own_ticket(worker: u16, ticket: Ticket) -> Ticket {
+    Ticket::from(worker) << 32 | ticket
 }

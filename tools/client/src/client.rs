@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use pawl_core::{
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::driver::{Driver, Request};
+use crate::driver::{Caller, Driver, Request};
 use crate::epochs::Epochs;
 use crate::watching::Order;
 use crate::{Config, ConnectError, Error};
@@ -52,7 +53,14 @@ pub struct Stats {
 }
 
 /// An operation that has begun. Dropping this does not call it off.
-pub struct Pending(Option<oneshot::Receiver<Outcome>>);
+pub struct Pending {
+    outcome: Option<oneshot::Receiver<Outcome>>,
+    /// Only a write has one.
+    is_called_off: Option<Arc<AtomicBool>>,
+}
+
+/// A write that is called off when its caller stops waiting.
+struct Awaited(Pending);
 
 impl Client {
     /// Returns once one node has let it in and the others have had a moment to. From then on it
@@ -180,8 +188,10 @@ impl Client {
     pub fn begin(&self, shard: ShardId, operation: Operation) -> Pending {
         assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
         let (reply, outcome) = oneshot::channel();
-        let request = Request { shard, operation, made_at: Instant::now(), reply };
-        Pending(self.requests.try_send(request).ok().map(|()| outcome))
+        let is_called_off = operation.is_write().then(Arc::default);
+        let caller = Caller { reply, has_given_up: is_called_off.clone() };
+        let request = Request { shard, operation, made_at: Instant::now(), caller };
+        Pending { outcome: self.requests.try_send(request).ok().map(|()| outcome), is_called_off }
     }
 
     /// The latest epoch that a shard has been seen in, or else the first. A write that is begun with it as its last
@@ -230,7 +240,7 @@ impl Client {
         version: u64,
         value: Option<Value>,
     ) -> Result<(), Error> {
-        match self.write(key, version, Command::Put(value))?.await {
+        match self.write(key, version, Command::Put(value)).await? {
             Outcome::Written { .. } => Ok(()),
             other => Err(refusal(&other)),
         }
@@ -242,15 +252,16 @@ impl Client {
         key: &[u8],
         command: Command,
     ) -> Result<(usize, Option<Box<[u8]>>), Error> {
-        match self.write(key, 0, command)?.await {
+        match self.write(key, 0, command).await? {
             Outcome::Changed { count, old } => Ok((count as usize, old)),
             other => Err(refusal(&other)),
         }
     }
 
-    fn write(&self, key: &[u8], version: u64, command: Command) -> Result<Pending, Error> {
+    async fn write(&self, key: &[u8], version: u64, command: Command) -> Result<Outcome, Error> {
         let (shard, key) = self.locate(key)?;
-        Ok(self.begin(shard, Write::of(&key, version, command).into()))
+        let mut write = Awaited(self.begin(shard, Write::of(&key, version, command).into()));
+        Ok((&mut write.0).await)
     }
 
     pub(crate) fn locate(&self, key: &[u8]) -> Result<(ShardId, Key), Error> {
@@ -271,12 +282,26 @@ impl Register {
     }
 }
 
+impl Pending {
+    /// A write with no version will replace none that begins after this, though it may still take effect.
+    /// Its outcome follows as usual.
+    pub fn call_off(&self) {
+        self.is_called_off.iter().for_each(|it| it.store(true, SeqCst));
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.0.call_off();
+    }
+}
+
 impl Future for Pending {
     type Output = Outcome;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Outcome> {
         // The sender is dropped only if the runtime shuts down under the client.
-        Poll::Ready(match &mut self.0 {
+        Poll::Ready(match &mut self.outcome {
             None => Outcome::Failed(Failure::Overloaded),
             Some(outcome) => ready!(Pin::new(outcome).poll(context))
                 .unwrap_or(Outcome::Failed(Failure::Uncertain)),

@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use pawl_core::NodeId;
+use pawl_core::{Micros, NodeId};
 use pawl_trust::Address;
 use rustls::ClientConfig;
 
@@ -20,6 +21,7 @@ pub struct Config {
     folder: Option<(PathBuf, Vec<Address>)>,
     pub(crate) credentials: Option<Credentials>,
     pub(crate) is_pinned: bool,
+    pub(crate) time_in_doubt: Micros,
 }
 
 #[derive(Clone)]
@@ -39,19 +41,32 @@ impl Config {
         let credentials = |(tls, password)| Credentials { tls, user, password, password_file };
         let credentials = tls.zip(password).map(credentials);
         let folder = Some((dir.as_ref().to_owned(), addresses.clone()));
-        Ok(Config { addresses, retired, folder, credentials, is_pinned: false })
+        Ok(Config { addresses, retired, folder, credentials, is_pinned: false, time_in_doubt: 0 })
     }
 
     /// For a cluster that was planned with `--insecure-clients`. Nothing then stops the host from
     /// posing as a node.
     pub fn insecure(addresses: Vec<Address>) -> Config {
-        Config { addresses, retired: Vec::new(), folder: None, credentials: None, is_pinned: false }
+        Config {
+            addresses,
+            retired: Vec::new(),
+            folder: None,
+            credentials: None,
+            is_pinned: false,
+            time_in_doubt: 0,
+        }
     }
 
     /// Uses no node but this one, which then coordinates every request. That gives up the reads in
     /// one round trip, and the client is down whenever the node is.
     pub fn only(self, address: Address) -> Config {
         Config { addresses: vec![address], folder: None, is_pinned: true, ..self }
+    }
+
+    /// Gives a write with no version this long in all, once it may have been stored. The client spends that on
+    /// finding out what became of it, so that fewer end as [`Uncertain`](crate::Error::Uncertain).
+    pub fn resolving_doubts_for(self, time: Duration) -> Config {
+        Config { time_in_doubt: time.as_micros().try_into().unwrap_or(Micros::MAX), ..self }
     }
 
     /// Those that the folder has gained since it was read. A client that was cut off while every node was

@@ -7,6 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -43,7 +44,12 @@ pub(crate) struct Request {
     pub shard: ShardId,
     pub operation: Operation,
     pub made_at: std::time::Instant,
+    pub caller: Caller,
+}
+
+pub(crate) struct Caller {
     pub reply: oneshot::Sender<Outcome>,
+    pub has_given_up: Option<Arc<AtomicBool>>,
 }
 
 pub(crate) struct Driver {
@@ -69,7 +75,7 @@ pub(crate) struct Driver {
     inbox: mpsc::Receiver<Request>,
     epochs_wanted: mpsc::Receiver<()>,
     /// By ticket.
-    waiting: Slab<oneshot::Sender<Outcome>>,
+    waiting: Slab<Caller>,
     timer: Pin<Box<Sleep>>,
     began: Instant,
     reviewed_at: Micros,
@@ -114,6 +120,7 @@ impl Driver {
             outcomes: Vec::new(),
         };
         driver.core.deadline = pawl_core::deadline_for(welcome.round_trip_ms);
+        driver.core.time_in_doubt = driver.config.time_in_doubt;
         driver.watching.watches.deadline = driver.core.deadline;
         learn_addresses(&mut driver.advertised, &welcome.addresses);
         driver.pinned.into_iter().for_each(|node| driver.core.pin(node));
@@ -162,6 +169,10 @@ impl Driver {
         while let Some((node, id, reply)) = self.links.next_reply(&mut failed) {
             self.heard_at = now;
             match &reply {
+                CallReply::Ran(Outcome::Offer(_)) => self.core.call_off_if(id, |ticket| {
+                    let caller = self.waiting.get(ticket as usize);
+                    caller.and_then(|it| it.has_given_up.as_ref()).is_some_and(|it| it.load(SeqCst))
+                }),
                 CallReply::Moved(..) => has_moved = true,
                 CallReply::Hint(shard, keys) => self.watching.watches.on_hint(*shard, keys),
                 CallReply::Revoked => self.links.on_revoked(self.links.password(node)),
@@ -222,16 +233,16 @@ impl Driver {
                 Poll::Ready(count) => room -= count,
             }
             let is_refused = self.is_refused_everywhere();
-            for Request { shard, operation, made_at, reply } in self.requests.drain(..) {
+            for Request { shard, operation, made_at, caller } in self.requests.drain(..) {
                 if is_refused {
-                    reply.send(Outcome::Failed(Failure::Forbidden)).ok();
+                    caller.reply.send(Outcome::Failed(Failure::Forbidden)).ok();
                 } else if operation.is_write()
                     && made_at.elapsed().as_micros() > self.core.deadline.into()
                 {
                     // This process has been paused, and the write would be ranked as a new one.
-                    reply.send(Outcome::Failed(Failure::NoQuorum)).ok();
+                    caller.reply.send(Outcome::Failed(Failure::NoQuorum)).ok();
                 } else {
-                    let ticket = self.waiting.insert(reply) as Ticket;
+                    let ticket = self.waiting.insert(caller) as Ticket;
                     self.core.submit(ticket, shard, operation, now, &mut self.links);
                 }
             }
@@ -313,7 +324,7 @@ impl Driver {
             }
             match ticket.checked_sub(FIRST_WATCH_TICKET) {
                 Some(ticket) => self.watching.watches.on_outcome(ticket, outcome, now),
-                None => _ = self.waiting.remove(ticket as usize).send(outcome),
+                None => _ = self.waiting.remove(ticket as usize).reply.send(outcome),
             }
         }
         self.watching.return_answers(explain);

@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending, Watcher};
-use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
+use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGET};
 use pawl_resp::{
     Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
 };
@@ -123,11 +123,8 @@ impl Connection {
                 });
                 // No event says that a reply has left.
                 let look_at = (is_stopping && connection.activity.is_busy()).then(|| now() + BEAT);
-                // Nor that a client has hung up, if its next command waits behind a watch.
-                let is_blocked =
-                    connection.operations.watcher.is_some() && !connection.session.wants_input();
-                let look_at = look_at.or(is_blocked.then(|| now() + LONGEST_UNREAD));
-                if let Some(due) = connection.withheld_until.or(look_at).or(review_at) {
+                let due = connection.withheld_until.or(look_at).or(review_at);
+                if let Some(due) = due.into_iter().chain(connection.next_look_for_hang_up()).min() {
                     timer.as_mut().reset(instant(due));
                     if timer.as_mut().poll(context).is_ready() {
                         context.waker().wake_by_ref();
@@ -159,7 +156,7 @@ impl Connection {
             && self.activity.take_silence_check(self.looked_at)
             && has_gone_silent(&stream.as_fd())
         {
-            self.session.on_held_up();
+            self.on_given_up();
         }
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
@@ -181,6 +178,8 @@ impl Connection {
             }
         }
         self.unread_since.take_if(|_| in_socket(stream) == 0);
+        // The writes that began after a pause in this turn seem new to the library, which runs next on this thread.
+        self.look_for_stall();
         let unread = || Unread { in_socket: in_socket(stream), undecrypted: 0 };
         self.withheld_until = self.session.withholds_until(unread, now());
         self.send_and_review(stream, context)?;
@@ -232,6 +231,7 @@ impl Connection {
         let is_old = self.unread_since.is_some_and(|since| now > since + LONGEST_UNREAD);
         if behind_at == now || has_waited || is_old {
             self.session.on_held_up();
+            self.operations.call_off();
         }
     }
 
@@ -243,7 +243,23 @@ impl Connection {
         let socket = &mut [PollFd::from_borrowed_fd(stream.as_fd(), PollFlags::RDHUP)];
         self.has_hung_up = poll(socket, Some(&Timespec::default())) == Ok(1);
         if self.has_hung_up {
-            self.session.on_held_up();
+            self.on_given_up();
+        }
+    }
+
+    /// No event tells of a hang-up while the next command waits.
+    fn next_look_for_hang_up(&self) -> Option<Micros> {
+        let is_urgent =
+            !self.operations.running.is_empty() && self.activity.has_long_been_busy(self.looked_at);
+        (!self.session.wants_input() && !self.has_hung_up)
+            .then_some(self.looked_at + if is_urgent { TARGET } else { LONGEST_UNREAD })
+    }
+
+    /// A client that had already closed its end may be waiting for the writes that have begun.
+    fn on_given_up(&mut self) {
+        self.session.on_held_up();
+        if !self.is_finished && self.activity.has_long_been_busy(now()) {
+            self.operations.call_off();
         }
     }
 
@@ -326,12 +342,17 @@ impl Laggard for Box<Connection> {
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        self.on_given_up();
         self.set_busy(false);
         self.operations.worker.connections.fetch_sub(1, Relaxed);
     }
 }
 
 impl Operations {
+    fn call_off(&self) {
+        self.running.iter().for_each(|(.., pending)| pending.call_off());
+    }
+
     /// `passed` counts those at the front that this turn has found to be still running.
     fn next_outcome(
         &mut self,

@@ -16,6 +16,7 @@ mod sharing;
 mod work;
 mod write;
 
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -114,6 +115,8 @@ struct Task {
     /// What its replies have shown of their senders' lives, if the shard is safe against clones.
     roll: Option<Roll>,
     is_marked: bool,
+    /// See [`Coordinator::call_off`].
+    is_called_off: bool,
     work: Work,
 }
 
@@ -275,7 +278,9 @@ impl Coordinator {
         let is_halted = reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership);
         let outcome = if is_halted {
             Some(task.work.failure(Failure::Halted))
-        } else if task.work.is_querying() && now.abs_diff(task.started) >= deadline {
+        } else if task.work.is_querying()
+            && (task.is_called_off || now.abs_diff(task.started) >= deadline)
+        {
             // After a pause, replies come ahead of the tick. They may show writes that were made
             // since this one's client gave up, and it must not be ranked above those.
             Some(task.work.failure(Failure::NoQuorum))
@@ -352,7 +357,7 @@ impl Coordinator {
         let chosen: Vec<bool> =
             (0..self.operations_per_shard.len() as ShardId).map(is_chosen).collect();
         let is_chosen = |shard: ShardId| chosen[usize::from(shard)];
-        self.refuse_queued(is_chosen, Failure::NoQuorum);
+        self.refuse_queued(|shard, _| is_chosen(shard), Failure::NoQuorum);
         self.refuse_listings(|shard, _| is_chosen(shard));
         let is_refused = |task: &Task| is_chosen(task.shard) && !task.work.may_take_effect();
         let slots: Vec<usize> =
@@ -362,7 +367,7 @@ impl Coordinator {
 
     /// Refuses every write that has stored nothing yet.
     pub fn withdraw_writes(&mut self) {
-        self.refuse_queued(|_| true, Failure::Withdrawn);
+        self.refuse_queued(|_, _| true, Failure::Withdrawn);
         Vec::from_iter(self.prepared.values().copied())
             .into_iter()
             .for_each(|slot| self.forget(slot));
@@ -372,6 +377,15 @@ impl Coordinator {
         for slot in slots {
             self.end(slot, Outcome::Failed(Failure::Withdrawn));
         }
+    }
+
+    /// The client of these writes has given up, so they are ranked no more. Nor are those that share their rounds.
+    pub fn call_off(&mut self, tickets: &BTreeSet<Ticket>) {
+        for (_, task) in &mut self.tasks {
+            task.is_called_off |=
+                task.riders.iter().chain([&task.ticket]).flatten().any(|it| tickets.contains(it));
+        }
+        self.refuse_queued(|_, ticket| tickets.contains(&ticket), Failure::NoQuorum);
     }
 
     /// Marks all that is under way, since a read too may go on to store a record that it has heard of.
@@ -516,11 +530,9 @@ impl Coordinator {
         self.outcomes.extend(self.listings.take_waiting(is_chosen).into_iter().map(refusal));
     }
 
-    fn refuse_queued(&mut self, is_chosen: impl Fn(ShardId) -> bool, failure: Failure) {
-        for shard in
-            (0..self.operations_per_shard.len() as ShardId).filter(|&shard| is_chosen(shard))
-        {
-            for (ticket, _) in self.admission.take_waiting(shard) {
+    fn refuse_queued(&mut self, is_chosen: impl Fn(ShardId, Ticket) -> bool, failure: Failure) {
+        for shard in 0..self.operations_per_shard.len() as ShardId {
+            for (ticket, _) in self.admission.take_waiting(shard, |it| is_chosen(shard, it.0)) {
                 self.conclude(Some(ticket), shard, Outcome::Failed(failure));
             }
         }
@@ -551,6 +563,7 @@ impl Coordinator {
             stranded,
             roll,
             is_marked,
+            is_called_off: false,
             work,
         });
         self.wake_for(slot);

@@ -17,6 +17,8 @@ pub(super) struct Query {
     pub seen: Seen,
     /// Members that are not asked, since they are ready for a store and the tag is known without them.
     presumed: Voters,
+    /// Those that were presumed at first. They count as ready again if the others turn out only to have been slow.
+    spared: Voters,
     /// Those that have been asked and have not replied.
     awaited: Voters,
 }
@@ -56,7 +58,8 @@ impl Query {
         let reserves = matches!(&request, Request::Query { prepare: Some(it), .. } if it.reserves);
         let (round, presumed, awaited) =
             (context.new_round(), presume(reserves, context), Voters::default());
-        let mut query = Query { request, highest_version, round, seen, presumed, awaited };
+        let spared = presumed.clone();
+        let mut query = Query { request, highest_version, round, seen, presumed, spared, awaited };
         query.send(|query, node| !query.presumed.contains(node), context);
         query.set_retry(context);
         query
@@ -72,8 +75,11 @@ impl Query {
         context.retry_in(patience.filter(|_| has_spare_replicas).unwrap_or(SLOW_ROUND));
     }
 
-    pub fn is_up(&self, node: NodeId) -> bool {
-        self.seen.heard.contains(node) || self.presumed.contains(node)
+    pub fn is_up(&self, node: NodeId, membership: &Membership) -> bool {
+        let is_heard_or_spared = |&it| self.seen.heard.contains(it) || self.spared.contains(it);
+        self.seen.heard.contains(node)
+            || self.presumed.contains(node)
+            || (self.awaited.contains(node) && membership.members().iter().all(is_heard_or_spared))
     }
 
     pub fn has_heard_all(&self, membership: &Membership) -> bool {

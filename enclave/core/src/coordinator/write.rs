@@ -410,7 +410,8 @@ impl Writing {
             return Step::Answer(self.attempts[0].1.outcomes.clone());
         } else if !membership.is_read_quorum(|node| seen.told.contains(node)) {
             // This node's own replica answers at once, so a quiet spell costs only the limit's two rounds.
-            let is_ahead = seen.is_over_limit && seen.newest.version < self.version;
+            let is_ahead = seen.is_over_limit
+                && seen.newest.version < self.version.max(self.reserves().into());
             return if is_ahead {
                 Step::RaiseLimit
             } else {
@@ -475,7 +476,7 @@ impl Writing {
             }
             (choice, _) => return choice.err().unwrap_or(Step::Wait),
         };
-        once_members_are_ready(step, query, membership)
+        once_members_are_ready(step, authorship.is_some(), query, membership)
     }
 
     /// Whether a write that was given up may outrank the newest record. No reservation outlives its epoch, but this
@@ -524,7 +525,7 @@ impl Writing {
             return Err(Step::Propose(version));
         }
         let Some(proposal) = self.proposal else {
-            let counter = (seen.highest_counter(0) + 1).max(self.began.min(HIGHEST_CLOCK));
+            let counter = (seen.highest_counter(0) + 1).max(self.counter_at(self.began));
             return Ok((Proposal { counter, writer: context.shared.unique.draw() }, Parent::None));
         };
         let tag = proposal.tag(seen.epoch, version);
@@ -580,7 +581,7 @@ impl Writing {
     /// A change that has lost bids ahead of the clock by more than its age, so that newer ones give way to it.
     fn bid(&mut self, context: &mut Context) {
         let age = if self.losses > 0 { context.now.abs_diff(self.began) } else { 0 };
-        let clock = context.now.min(HIGHEST_CLOCK) + age.min(context.settings.deadline / 4) * 2;
+        let clock = self.counter_at(context.now) + age.min(context.settings.deadline / 4) * 2;
         self.above = self.above.max(context.minimum(self.version));
         self.above = clock.max(self.above + 1 + u64::from(self.losses));
         let (counter, writer) = (self.above, context.shared.unique.draw());
@@ -591,6 +592,12 @@ impl Writing {
         });
         self.proposed_at = context.now;
         self.query(context);
+    }
+
+    /// A blind write bids behind the clock. It is then outbid by any change that its query came too early to find,
+    /// and does not hide from that change what became of its attempt.
+    fn counter_at(&self, time: Micros) -> u64 {
+        time.min(HIGHEST_CLOCK).saturating_sub(if self.is_a_change { 0 } else { INTERVAL })
     }
 
     fn query(&mut self, context: &mut Context) {
@@ -649,14 +656,20 @@ impl Writing {
 }
 
 /// Nothing is stored until a write quorum seems to be up, so that an outage gives a clean refusal and not an
-/// uncertain write.
-fn once_members_are_ready(step: Step, query: &Query, membership: &Membership) -> Step {
+/// uncertain write. A record that holds no write only buries others, and may use the margin above a quota.
+fn once_members_are_ready(
+    step: Step,
+    has_written: bool,
+    query: &Query,
+    membership: &Membership,
+) -> Step {
     let held_bytes = query.seen.record.as_ref().map(Record::size_bytes);
-    let grows = matches!(&step, Step::Store(it, ..) if Some(it.size_bytes()) > held_bytes);
+    let grows =
+        has_written && matches!(&step, Step::Store(it, ..) if Some(it.size_bytes()) > held_bytes);
     let has_room = |node| !(grows && query.seen.without_room.contains(node));
     if !membership.is_write_quorum(has_room) {
         Step::Fail(Failure::OutOfMemory)
-    } else if membership.is_write_quorum(|node| query.is_up(node) && has_room(node)) {
+    } else if membership.is_write_quorum(|node| query.is_up(node, membership) && has_room(node)) {
         step
     } else {
         Step::Wait

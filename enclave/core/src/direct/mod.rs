@@ -50,6 +50,8 @@ pub struct DirectClient {
     memberships: ShardMap,
     /// The time that each request has. It is for the nodes to say.
     pub deadline: Micros,
+    /// The time that a plain write has once it may have been stored, if that is longer.
+    pub time_in_doubt: Micros,
     nodes: Nodes,
     dials: Dials,
     epochs: KnownEpochs,
@@ -155,6 +157,7 @@ impl DirectClient {
             tasks_per_shard: HashMap::new(),
             memberships,
             deadline: crate::DEADLINE,
+            time_in_doubt: 0,
             dials: Dials::new(nodes.draw_below(u64::MAX)),
             nodes,
             epochs: KnownEpochs::default(),
@@ -228,6 +231,7 @@ impl DirectClient {
         }
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
         let mut task = Task::new(id, ticket, shard, operation, self.deadline, now);
+        task.time_in_doubt = self.time_in_doubt;
         if let (Place::Hold, Some(key)) = (place, task.read_key()) {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
@@ -275,6 +279,14 @@ impl DirectClient {
         self.nodes.on_reply(from, id, peeked_at, now);
         if let Some(slot) = self.slot_of(id) {
             self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
+        }
+    }
+
+    /// To be called before an offer is handed over. It is not accepted if its write's caller has given up.
+    pub fn call_off_if(&mut self, id: CallId, has_given_up: impl FnOnce(Ticket) -> bool) {
+        if let Some(slot) = self.slot_of(id).filter(|&it| has_given_up(self.tasks[it].0.tickets[0]))
+        {
+            self.tasks[slot].0.call_off();
         }
     }
 

@@ -15,6 +15,9 @@ use crate::{Command, Failure, Micros, NodeId, Offer, Operation, Outcome, Record,
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
 
+/// A copy of a versioned write takes up to six rounds in a quiet shard, none of them longer than a peek.
+const PEEKS_PER_WRITE: Micros = 6;
+
 #[derive(Clone)]
 pub(super) struct Relay {
     operation: Operation,
@@ -31,6 +34,8 @@ pub(super) struct Relay {
     /// A versioned write has been sent with its epoch.
     has_left: bool,
     copies: u32,
+    /// When the last of them should have ended, if its node is well.
+    expected_at: Micros,
     /// The node that was first given a listing, until it replies. It ends that itself unless pages are coming.
     lister: Option<NodeId>,
     /// A copy has ended with its outcome unknown.
@@ -53,6 +58,7 @@ impl Relay {
             is_over: false,
             has_left: false,
             copies: 0,
+            expected_at: 0,
             lister: None,
             is_in_doubt: false,
             verdict: None,
@@ -141,6 +147,10 @@ impl Relay {
             }
             self.due_at = Some(context.now.saturating_add(INTERVAL));
         }
+    }
+
+    pub fn has_accepted(&self) -> bool {
+        !self.accepted.is_empty()
     }
 
     pub fn lister(&self) -> Option<NodeId> {
@@ -232,13 +242,15 @@ impl Relay {
 
     /// A dead node would never answer its copy, which would make a clean refusal by the others uncertain.
     /// And a second copy of a plain write would outbid the first, so it only replaces dead ones.
+    /// A versioned write's would too, so the first is given the time that its rounds take.
     fn would_hedge_in_vain(&self, context: &Context) -> bool {
         let seems_dead = |node| context.nodes.seems_dead(node, context.now);
         let would_raise_doubt = || {
             !self.is_in_doubt && choose_coordinator(&self.taken(), context).is_some_and(seems_dead)
         };
+        let is_early = context.now < self.expected_at;
         !self.awaited.iter().all(seems_dead)
-            && (self.is_a_plain_write() || (self.has_left && would_raise_doubt()))
+            && (self.is_a_plain_write() || (self.has_left && (is_early || would_raise_doubt())))
     }
 
     fn is_a_plain_write(&self) -> bool {
@@ -298,6 +310,8 @@ impl Relay {
         let wait = (patience << self.awaited.iter().count().min(3))
             + for_distance
             + 2 * context.nodes.pace(context.now);
+        self.expected_at =
+            context.now.saturating_add(PEEKS_PER_WRITE * context.nodes.peers.newest_took());
         self.awaited.insert(node);
         self.copies += 1;
         context.call(node, Ask::Run(copy));

@@ -12,7 +12,7 @@ use super::nodes::Way;
 use super::peek::Peek;
 use super::relay::{Relay, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
-use crate::timing::{DEAD_CONNECTION, DEADLINE, INTERVAL};
+use crate::timing::{BRIEF_WAIT, DEAD_CONNECTION, DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{
     Contents, Failure, Key, Micros, NodeId, Operation, Outcome, Period, Relayed, ShardId, Ticket,
@@ -22,6 +22,9 @@ use crate::{
 /// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
 const PLAIN_WRITE_OVERTIME: Micros = 2 * INTERVAL;
+
+/// A plain write waits no longer for its peek. That is time enough to get past a dead rack.
+const LONGEST_PEEK: Micros = BRIEF_WAIT / 2 + INTERVAL;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -45,6 +48,7 @@ pub(super) struct Task {
     /// When its first calls left, if it is a read.
     pub sent_at: Option<Micros>,
     longest_wait: Micros,
+    pub time_in_doubt: Micros,
     /// When to look whether the node that has its listing is still alive.
     watch_at: Micros,
     operation: Operation,
@@ -82,6 +86,7 @@ impl Task {
             is_batched: false,
             sent_at: None,
             longest_wait: deadline + if is_plain_write { PLAIN_WRITE_OVERTIME } else { 0 },
+            time_in_doubt: 0,
             watch_at: now.saturating_add(DEADLINE / 2),
             operation,
             last_epoch,
@@ -167,10 +172,17 @@ impl Task {
             (CallReply::Ran(outcome), _, Some(relay)) => {
                 // After a pause, replies come ahead of the tick. By then the caller may have given up.
                 relay.is_over = is_over;
-                relay.on_reply(from, Some(outcome), context)
+                relay.on_reply(from, Some(outcome), context);
+                if relay.has_accepted() {
+                    self.longest_wait = self.longest_wait.max(self.time_in_doubt);
+                }
             }
             _ => {}
         }
+    }
+
+    pub fn call_off(&mut self) {
+        (self.longest_wait, self.time_in_doubt) = (0, 0);
     }
 
     pub fn on_new_membership(&mut self, context: &mut Context) {
@@ -218,7 +230,7 @@ impl Task {
         } else if self.relay.is_none() && context.is_outdated() {
             return Some(Outcome::Failed(Failure::NoQuorum));
         }
-        let mut may_leave = false;
+        let mut may_leave = self.peeks_until().is_some_and(|at| at <= context.now);
         match (&self.operation, &mut self.peek) {
             (Operation::Read { .. }, Some(peek)) => {
                 if let Verdict::Current(record) = peek.readings.verdict(context.membership) {
@@ -235,7 +247,7 @@ impl Task {
                 {
                     return Some(Contents::of(Some(record)).apply(version, command).outcome);
                 }
-                may_leave = is_placed(version, peek, context)
+                may_leave |= is_placed(version, peek, context)
             }
             _ => {}
         }
@@ -297,8 +309,17 @@ impl Task {
         match watch {
             // It has outlasted its deadline, and sends no more copies.
             Some(at) if now >= deadline => at,
-            _ => [peek, relay, watch].into_iter().flatten().fold(deadline, Micros::min),
+            _ => [peek, relay, watch, self.peeks_until()]
+                .into_iter()
+                .flatten()
+                .fold(deadline, Micros::min),
         }
+    }
+
+    fn peeks_until(&self) -> Option<Micros> {
+        (self.peek.is_some()
+            && matches!(self.operation, Operation::Write(Write { version: 0, .. })))
+        .then(|| self.started.saturating_add(LONGEST_PEEK))
     }
 
     fn lister(&self) -> Option<NodeId> {

@@ -157,8 +157,10 @@ impl Promises {
         }
         let entry = self.entry(key, tag.version);
         let is_high_enough = proposal >= entry.promised;
-        if is_high_enough && tag.version > 0 {
-            (entry.promised, entry.accepted) = (proposal, Some(record.clone()));
+        // So a blind write finds a change even at a replica that was not asked for its promise.
+        if is_high_enough && is_a_change {
+            (entry.promised, entry.accepted) =
+                (proposal, (tag.version > 0).then(|| record.clone()));
         }
         let sent = entry.note(proposal, parent);
         sent.is_accepted |= is_high_enough;

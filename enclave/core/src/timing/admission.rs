@@ -77,9 +77,11 @@ impl<T> Admission<T> {
         Some(waiting.pop_front_if(|(_, came_at)| now.abs_diff(*came_at) >= LONGEST_QUEUE)?.0)
     }
 
-    pub fn take_waiting(&mut self, shard: ShardId) -> impl Iterator<Item = T> + use<T> {
-        let waiting = self.queues.get_mut(&shard).map(|it| std::mem::take(&mut it.waiting));
-        waiting.into_iter().flatten().map(|(request, _)| request)
+    pub fn take_waiting(&mut self, shard: ShardId, is_chosen: impl Fn(&T) -> bool) -> Vec<T> {
+        let Some(Queue { waiting, .. }) = self.queues.get_mut(&shard) else { return Vec::new() };
+        let chosen: VecDeque<_>;
+        (chosen, *waiting) = waiting.drain(..).partition(|(request, _)| is_chosen(request));
+        chosen.into_iter().map(|(request, _)| request).collect()
     }
 
     pub fn on_ended(&mut self, shard: ShardId) {

@@ -1,5 +1,7 @@
 use pawl_core::{Content, Descent, Failure, Newest, Promise};
 
+use pawl_core::INTERVAL;
+
 use super::*;
 
 #[test]
@@ -11,7 +13,7 @@ fn the_counter_follows_the_clock_but_a_hostile_clock_cannot_use_it_up() {
         rig.answer(&[0, 1, 2, 3], &unwritten(false));
 
         let Some((_, _, Request::Store { record, .. })) = rig.asked.last() else { panic!() };
-        assert_eq!(record.tag().counter, counter);
+        assert_eq!(record.tag().counter, counter - INTERVAL);
         assert_eq!(record.size_bytes(), size_bytes as usize);
     }
 }
@@ -290,14 +292,15 @@ fn stored_counter(rig: &Rig) -> Option<u64> {
 }
 
 #[test]
-fn no_counter_that_a_client_names_is_proposed_or_stored() {
-    let proposal = pawl_core::Proposal { counter: 1 << 63, writer: 1 };
-    let accepts = Some(Box::new(pawl_core::OfferId { proposal, slot: 0, place: 0 }));
-    let (mut rig, relayed) =
-        (Rig::new(OUTSIDER), Some(Relayed { accepts, attempts: vec![proposal] }));
-    rig.submit(Write { relayed, ..Write::new(b"key", 0, Some(b"value")) }.into());
-    rig.answer(&rig.waiting(), &unwritten(false));
-    assert_eq!(stored_counter(&rig), Some(START));
+fn only_a_write_that_is_called_off_is_ranked_no_more() {
+    for (ticket, is_stored) in [(0, false), (1, true)] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(write());
+        rig.coordinator.call_off(&[ticket].into());
+        rig.answer(&rig.waiting(), &unwritten(false));
+        assert_eq!(stored_counter(&rig).is_some(), is_stored);
+        assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Failed(Failure::NoQuorum)));
+    }
 }
 
 /// Its tombstone would take memory.
@@ -321,7 +324,9 @@ fn a_relayed_versioned_write_that_does_not_name_the_epoch_is_only_told_it() {
 
 #[test]
 fn a_pause_during_its_query_does_not_raise_the_rank_of_a_write() {
-    for (pause, counter) in [(1_000 * MILLISECOND, Some(START)), (3_000 * MILLISECOND, None)] {
+    for (pause, counter) in
+        [(1_000 * MILLISECOND, Some(START - INTERVAL)), (3_000 * MILLISECOND, None)]
+    {
         let mut rig = Rig::new(OUTSIDER);
         rig.submit(write());
         rig.now += pause;

@@ -33,6 +33,14 @@ fn no_offer_is_accepted_once_the_link_has_broken_or_the_time_has_gone() {
 }
 
 #[test]
+fn nor_is_one_once_the_write_has_been_called_off() {
+    let (mut forwarder, sent) = forwarding();
+    forwarder.call_off(&[7].into());
+    assert_eq!(forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 1), None);
+    assert_eq!(failure(&mut forwarder), Failure::NoQuorum);
+}
+
+#[test]
 fn a_forwarded_write_is_uncertain_while_an_offer_that_it_accepted_may_take_effect() {
     for (answer, expected) in [
         (None, Failure::Uncertain),

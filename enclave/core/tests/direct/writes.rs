@@ -84,6 +84,33 @@ fn a_write_whose_node_fails_after_the_acceptance_begins_again_only_if_an_inquiry
 }
 
 #[test]
+fn no_offer_is_accepted_for_a_caller_that_has_given_up() {
+    for (stored, outcome) in [(vec![], NO_QUORUM), (vec![40], UNCERTAIN)] {
+        let mut rig = accepting(40);
+        rig.client.call_off_if(rig.asked[0].1.id, |_| true);
+        rig.end(0, offer(1, 50, &stored));
+        assert_eq!((counters(&rig), rig.outcomes()), (vec![], vec![outcome]));
+    }
+}
+
+#[test]
+fn a_write_in_doubt_is_inquired_after_for_as_long_as_its_client_allows() {
+    for (time, outcome) in [(0, UNCERTAIN), (10 * SECOND, WRITTEN)] {
+        let mut rig = advised();
+        rig.client.time_in_doubt = time;
+        rig.submit(write(0));
+        rig.end(0, offer(1, 40, &[]));
+        answer_peeks(&mut rig, 5_000);
+        rig.end(0, UNCERTAIN);
+        rig.pass(MILLISECOND);
+        for node in rig.coordinators() {
+            rig.end(node, Outcome::Resolved(Some(proposal(40))));
+        }
+        assert_eq!(rig.outcomes(), [outcome]);
+    }
+}
+
+#[test]
 fn a_plain_write_stays_with_a_slow_node_that_is_alive() {
     let mut rig = advised();
     rig.submit(write(0));

@@ -169,6 +169,7 @@ impl Clients {
             client.is_ready = false;
             // Not by the time of this turn, since the process may have been paused after it began.
             client.on_turn(since, self.node.now());
+            self.requests.call_off_if_given_up(slot, client, exchange);
             let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
             let coordinated = self.requests.coordinated;
             self.buffers.lend(&mut client.output);
@@ -203,6 +204,7 @@ impl Clients {
                         // No event tells of the end of TLS, and its client may keep the socket open.
                         if stream.tls().is_some() {
                             client.on_hang_up(since);
+                            self.requests.call_off_if_given_up(slot, client, exchange);
                         }
                         client.is_finished = true;
                     }
@@ -253,6 +255,7 @@ impl Clients {
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
             client.look_for_silence(exchange.links.now);
+            self.requests.call_off_if_given_up(slot, client, exchange);
             self.requests.shedder.on_outcome(&client.backlog, &outcome, exchange.links.now);
             let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
             let unsent = client.output.len();

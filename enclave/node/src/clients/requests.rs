@@ -1,6 +1,7 @@
 //! The requests that one worker's clients have under way, and the node as their sessions see it.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -16,15 +17,16 @@ use super::follow_ups::{Caller, FollowUps};
 use super::held_peeks::HeldPeeks;
 use super::watching::Watching;
 use crate::audit::Trail;
+use crate::connection::Client;
 use crate::connection::{Backlog, Shedder};
 use crate::peers::Exchange;
-use crate::state::{Meter, Node, Write};
+use crate::state::{Meter, Node, Write, WriteMail};
 
 pub(super) struct Requests {
     node: Arc<Node>,
     worker: u16,
     /// This turn's, for each write loop.
-    writes: Vec<Vec<Write>>,
+    writes: Vec<Vec<WriteMail>>,
     pending: Slab<Pending>,
     /// Counts operations and peeks.
     pub taken_on: u64,
@@ -99,6 +101,27 @@ impl Requests {
     pub fn send_writes(&mut self) {
         for (queue, writes) in self.node.write_loops.iter().zip(&mut self.writes) {
             queue.post_all(writes);
+        }
+    }
+
+    /// Each write loop hears of it ahead of any later write that takes over one of the tickets.
+    pub fn call_off_if_given_up(
+        &mut self,
+        slot: usize,
+        client: &mut Client,
+        exchange: &mut Exchange,
+    ) {
+        if !std::mem::take(&mut client.has_given_up) {
+            return;
+        }
+        let begun = self
+            .pending
+            .iter()
+            .filter(|(_, it)| matches!(it.purpose, Purpose::Client((of, _)) if of == slot));
+        let tickets = BTreeSet::from_iter(begun.map(|(ticket, _)| ticket as Ticket));
+        exchange.call_off(&tickets);
+        for mail in &mut self.writes {
+            mail.push(WriteMail::CallOff { worker: self.worker, tickets: tickets.clone() });
         }
     }
 
@@ -214,7 +237,7 @@ impl Serving<'_> {
         let (worker, access_version) = (self.requests.worker, self.requests.access.version);
         if operation.is_write() && self.requests.node.write_loop_count.is_worth_a_thread() {
             let write_loop = self.requests.node.write_loop_count.place_of(shard);
-            self.requests.writes[write_loop].push(Write {
+            self.requests.writes[write_loop].push(WriteMail::Begin(Write {
                 worker,
                 ticket,
                 name,
@@ -222,7 +245,7 @@ impl Serving<'_> {
                 read_at: self.exchange.links.now,
                 shard,
                 operation,
-            });
+            }));
         } else {
             self.exchange.submit(ticket.map(Ticket::from), name, shard, operation, access_version);
         }
@@ -310,7 +333,14 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn count_login(&mut self) -> u64 {
-        self.requests.node.logins.count()
+        let login = self.requests.node.logins.count();
+        if login == 1 {
+            self.exchange.dial_ahead();
+            if self.requests.node.write_loop_count.is_worth_a_thread() {
+                self.requests.writes[0].push(WriteMail::DialAhead);
+            }
+        }
+        login
     }
 
     fn has_checked(&self, login: u64) -> bool {

@@ -22,6 +22,8 @@ pub(crate) struct Client {
     pub is_finished: bool,
     /// Its socket has shown that, though its last input may be unread.
     pub has_hung_up: bool,
+    /// The writes that it has begun have yet to be called off.
+    pub has_given_up: bool,
     /// The earliest that it can have sent a command, as far as the listener can tell.
     pub connected_at: Micros,
     pub activity: Activity,
@@ -46,6 +48,7 @@ impl Client {
             backlog: Backlog::default(),
             is_finished: false,
             has_hung_up: false,
+            has_given_up: false,
             connected_at,
             activity: Activity::default(),
             unread_since: None,
@@ -82,15 +85,23 @@ impl Client {
         self.has_hung_up |= event.is_error() || event.is_read_closed();
         if event.is_error() {
             self.session.on_held_up();
-        } else if event.is_read_closed() {
+        }
+        if event.is_error() || event.is_read_closed() {
             self.on_hang_up(now);
         }
     }
 
     pub fn on_hang_up(&mut self, now: Micros) {
         if self.activity.has_long_been_busy(now) {
-            self.session.on_held_up();
+            self.on_given_up();
         }
+    }
+
+    /// A client that had already closed its end may be waiting for the writes that have begun. A direct client's
+    /// need its acceptance anyway.
+    fn on_given_up(&mut self) {
+        self.session.on_held_up();
+        self.has_given_up |= !(self.is_finished || self.session.is_direct());
     }
 
     /// A direct client's calls do not wait for one another.
@@ -99,7 +110,7 @@ impl Client {
             && self.activity.take_silence_check(now)
             && self.stream.as_ref().is_some_and(Stream::has_gone_silent)
         {
-            self.session.on_held_up();
+            self.on_given_up();
         }
     }
 

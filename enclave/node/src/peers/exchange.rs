@@ -1,6 +1,7 @@
 //! Carries messages between one event loop's links, its coordinator and the node's replicas.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -175,6 +176,22 @@ impl Exchange {
             (None, Some(name)) => coordinator.prepare(name, shard, operation, now, out),
             (None, None) => {}
         }
+    }
+
+    /// Dials the other members of this node's shards. A distant write has no time left for handshakes.
+    pub fn dial_ahead(&mut self) {
+        let me = self.node.id;
+        let own = self.layout.settings.memberships.iter().filter(|it| it.contains(me));
+        for &peer in BTreeSet::from_iter(own.flat_map(|it| it.members())) {
+            if peer != me && !self.links.has_link(peer) {
+                self.links.dial(peer);
+            }
+        }
+    }
+
+    pub fn call_off(&mut self, tickets: &BTreeSet<Ticket>) {
+        self.coordinator.call_off(tickets);
+        self.forwarder.call_off(tickets);
     }
 
     /// An operation is refused at once if this node is cut off from its shard, or if it is a write and

@@ -1,12 +1,15 @@
 //! How other threads reach an event loop.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst, fence};
 use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{Check, Gate, Micros, NodeId, Operation, Outcome, Position, ShardId, WriteName};
+use pawl_core::{
+    Check, Gate, Micros, NodeId, Operation, Outcome, Position, ShardId, Ticket, WriteName,
+};
 
 use crate::connection::{Client, Link};
 
@@ -46,6 +49,13 @@ pub(crate) enum WorkerMail {
     Written(u32, Outcome),
     /// Take no more requests, and drop this once those under way have been answered.
     Drain(Sender<()>),
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly all are writes")]
+pub(crate) enum WriteMail {
+    Begin(Write),
+    DialAhead,
+    CallOff { worker: u16, tickets: BTreeSet<Ticket> },
 }
 
 /// A client's write, on its way from a worker.

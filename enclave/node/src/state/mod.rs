@@ -35,7 +35,7 @@ use pawl_wire::{Hello, Lane};
 
 use self::copy_turns::CopyTurns;
 use self::leasing::Leasing;
-pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
+pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write, WriteMail};
 pub(crate) use self::meter::Meter;
 pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};
 use self::peer_restarts::PeerRestarts;
@@ -55,7 +55,7 @@ pub(crate) struct Node {
     pub shards: Arc<Shards>,
     pub workers: Vec<WorkQueue<WorkerMail>>,
     pub worker_count: WorkerCount,
-    pub write_loops: Vec<WorkQueue<Write>>,
+    pub write_loops: Vec<WorkQueue<WriteMail>>,
     pub write_loop_count: WorkerCount,
     pub status_loop: Mailbox,
     pub recovery_loops: Vec<Mailbox>,
@@ -130,7 +130,7 @@ impl Node {
     pub fn new(
         folder: NodeFolder,
         (workers, worker_count): (Vec<WorkQueue<WorkerMail>>, WorkerCount),
-        (write_loops, write_loop_count): (Vec<WorkQueue<Write>>, WorkerCount),
+        (write_loops, write_loop_count): (Vec<WorkQueue<WriteMail>>, WorkerCount),
         [status_loop, lease_loop]: [Mailbox; 2],
         recovery_loops: Vec<Mailbox>,
         handshakes: tokio::runtime::Runtime,

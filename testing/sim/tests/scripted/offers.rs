@@ -1,12 +1,14 @@
 //! Writes that their senders have given up on, or have sent to a second node.
 
 use pawl_core::{
-    Authorship, Command, Failure, Goal, NodeId, Offer, Outcome, Relayed, Step, Test, Write,
+    Authorship, Command, Contents, Failure, Goal, NodeId, Offer, OfferId, Outcome, Proposal,
+    Relayed, Step, Test, Value, Write,
 };
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
 
 use crate::changes::{NO, UNCERTAIN, YES, forget, put_if, run, set, swap, with_a_limit};
+use crate::moves::{COMMITTED, JOINT, NEW, NODES, PREPARING, X, Y, Z, moving};
 use crate::{WRITTEN, redo_salvage, value};
 
 const ALL_BUT_E: [NodeId; 4] = [A, B, C, D];
@@ -211,6 +213,104 @@ fn a_delete_counts_what_it_removes_whichever_write_it_races() {
         jobs.map(|job| shard.finish(job, &ALL)),
         [WRITTEN, Outcome::Written { existed: false }]
     );
+}
+
+/// The first query meets both sides, and the second meets each at only one of the same replicas.
+#[test]
+fn a_delete_counts_what_it_removes_under_a_joint_membership() {
+    let delete = Write::new(KEY, 0, None);
+    for rival in [set(0, "new"), swap("old", "new"), delete.clone()] {
+        for order in [[0, 1], [1, 0]] {
+            let mut shard = moving(&NEW, &[], JOINT);
+            shard.announce(&NODES);
+            let jobs = [
+                shard.begin_change(rival.clone(), &[A, B, X, Y]),
+                shard.at_time(1000).begin_change(delete.clone(), &[B, C, Y, Z]),
+            ];
+            order.into_iter().for_each(|it| _ = shard.finish(jobs[it], &NODES));
+            let [first, second] = jobs.map(|job| shard.outcome(job).cloned().unwrap());
+            shard.finish_move(&NODES);
+            let found = (first, second, shard.read(&NEW) != value("nil"));
+
+            let in_turn = |writes: [&Write; 2]| {
+                let mut contents =
+                    Contents { version: 0, value: Some(Value::String(b"old"[..].into())) };
+                let [first, second] = writes.map(|it| contents.apply(0, &it.command).outcome);
+                (first, second, contents.value.is_some())
+            };
+            let (second, first, is_left) = in_turn([&delete, &rival]);
+            assert!(
+                [in_turn([&rival, &delete]), (first, second, is_left)].contains(&found),
+                "{found:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_acceptance_that_was_held_up_through_a_move_replaces_no_later_write() {
+    for number in [PREPARING, JOINT, COMMITTED] {
+        let (mut shard, write) = (moving(&NEW, &[], number), set(0, "held"));
+        shard.announce(&NODES);
+        let (job, offer) = offered(shard.at_time(1 << 50), &write, &NODES);
+        shard.finish_move(&NODES);
+        assert_eq!(run(&mut shard, set(0, "later"), &[Z, Y]), WRITTEN);
+
+        shard.update(job);
+        shard.submit_to(job, acceptance(&write, &offer).into());
+        shard.finish(job, &NEW);
+        assert_eq!(shard.read(&NEW), value("later"));
+    }
+}
+
+/// The `SET` begins just after the first `DEL`, and its query meets no promise.
+#[test]
+fn a_blind_write_does_not_hide_what_became_of_a_delete_that_it_raced() {
+    let (mut shard, now) = (Script::serving(5, 4), 1 << 30);
+    let blind = shard.at_time(now + 1000).begin_write(0, "new", &ALL);
+    let delete = shard.at_time(now).begin_change(Write::new(KEY, 0, None), &ALL);
+    assert!(shard.finish(blind, &ALL).is_success());
+    assert_eq!(run(shard.at_time(now + 2000), Write::new(KEY, 0, None), &ALL), WRITTEN);
+    assert_eq!(shard.finish(delete, &ALL), Outcome::Written { existed: false });
+}
+
+/// It names that counter as an attempt, and as an offer that it accepts.
+#[test]
+fn a_clients_wild_counter_reaches_no_replica_and_frees_no_held_write() {
+    let (mut shard, write) = (Script::serving(5, 4), set(0, "held"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    let proposal = Proposal { counter: 1 << 61, ..offer.id.proposal };
+    let forged = Offer { id: OfferId { proposal, ..offer.id }, ..offer.clone() };
+    let other = Write::new(b"other", 0, None);
+    for wild in [inquiry(&other, &forged), acceptance(&other, &forged)] {
+        run(&mut shard, wild, &ALL);
+    }
+    forget(&mut shard);
+    shard.restart(A, shard.disk(A));
+    shard.recover(A, &[B, C]);
+    assert_eq!(run(&mut shard, set(0, "later"), &ALL), WRITTEN);
+
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    shard.finish(job, &ALL);
+    assert_eq!(shard.read(&ALL), value("later"));
+    for key in [KEY, b"other"] {
+        let (_, next) = offered(&mut shard, &Write::new(key, 0, Some(b"next")), &ALL);
+        assert!(next.id.proposal.counter < 1 << 30);
+    }
+}
+
+#[test]
+fn a_full_shard_answers_a_write_that_changes_nothing_and_still_shuts_out_a_late_one() {
+    let mut shard = Script::serving(5, 4);
+    let on_other = |write: Write| Write::of(b"other", 0, write.command);
+    let lock = on_other(put_if(Test::Absent, "mine"));
+    let (job, offer) = offered(&mut shard, &lock, &ALL);
+    ALL.into_iter().for_each(|node| shard.fill_memory(node));
+    assert_eq!(run(&mut shard, on_other(swap("mine", "free")), &ALL_BUT_E), NO);
+
+    shard.submit_to(job, acceptance(&lock, &offer).into());
+    shard.deliver_for(job, Store, &[E]);
+    assert_eq!(run(&mut shard, on_other(swap("mine", "seen")), &[E, A, B, C]), NO);
 }
 
 fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Offer) {

@@ -23,7 +23,7 @@ use super::lines::each_register;
 use super::restore::{Keys, Restore};
 use super::runs::{Prompt, Runs};
 use super::target::{Target, locate};
-use super::window::{REGISTERS_AT_ONCE, Window};
+use super::window::{PATIENCE, REGISTERS_AT_ONCE, Window};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -58,7 +58,8 @@ struct Counts {
     uncertain: u64,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    args.target.time_in_doubt = PATIENCE;
     let started = Instant::now();
     let file = match &args.file {
         None => stdin().as_fd().try_clone_to_owned()?.into(),

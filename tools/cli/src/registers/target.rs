@@ -23,6 +23,9 @@ pub struct Target {
     /// Log in as this user, with the password in D/clients/USER.password
     #[arg(long, default_value = "writer")]
     user: String,
+    /// See [`Config::resolving_doubts_for`].
+    #[arg(skip)]
+    pub time_in_doubt: Duration,
 }
 
 impl Target {
@@ -69,7 +72,12 @@ impl Target {
             Config::from_folder(dir, &self.user)
                 .context("name a cluster with --dir or --address, or start one with `pawl dev`")?
         };
-        Ok(self.address.iter().cloned().fold(config, Config::only))
+        Ok(self
+            .address
+            .iter()
+            .cloned()
+            .fold(config, Config::only)
+            .resolving_doubts_for(self.time_in_doubt))
     }
 }
 

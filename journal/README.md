@@ -115,6 +115,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Testing transfers and covers](testing-transfers-and-covers.md): a checksum that hid a value, and a slow second salvage.
 - [Fault runs](fault-runs.md): the scenarios of `pawl chaos`, and their runs at full size.
 - [Checkers that see counts and late writes](stricter-checkers.md): how they convict 0.4.1.
+- [What was suspected of 0.4.1, settled](suspects-of-0.4.1.md).
 - [The loosened tests, judged](loosened-tests.md), and those that failed now and then.
 - [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
 - Release 0.4.0: [the check of its promises](release-check.md), [its slow suites](release-suites.md) and [its timing](release-figures.md).

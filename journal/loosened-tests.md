@@ -17,8 +17,45 @@ Each of these changes made a test demand less, and none had had an independent c
 | `9fb111e3` | A node's processes need not act in the order of their numbers | **Stands.** A readmission may reuse lower numbers. What safety needs is that none answers after its successor, and that is asserted |
 | `e0de40e5` | A salvage may revive an attempt that lost | **Stands.** It applies only past the static bound, where nothing is promised, and only to a write whose record was sent |
 | Older | The audit's `serves` ignored plain writes through a proxy or a cluster client | **Put back.** Only [a change that a plain `SET` hid](offers.md#what-is-left) is excused. That now includes `DEL`, but at a node it needs a third write too |
-| Older | The seeded runs allow nine undecided registers | **Too loose, and not mended.** The search gives up on eight registers in 1,400 runs. The oracle's other checks cover them, but nothing shows that they are linearizable |
+| Older | The seeded runs allow nine undecided registers | **Put back** to none, by [a better search](#the-undecided-registers) |
 | `75a8efea` | The seeded runs with held writes allowed four more | **Put back** to none, which passes |
+
+## Changed since 0.4.1
+
+These were judged by another review, which had no part in them either. It also read the verdicts above, and agrees.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The checker's search | It tries ten million steps, and not one | **Stands.** More steps only decide more histories, either way |
+| `buried_versions.rs` | It leaves out the disks that the real salvage would ask about | **Stands.** It asks the code under test, so a salvage that objected to everything would blind it. But it left out one disk in 2 of 5,012 salvages, and the check of histories has no such excuse |
+| The audit's `serves` | A `DEL` may be `UNCERTAIN` if a plain `SET` overlapped it | **Stands, as an open bug.** `DEL` now promises its count. Before, every plain write through a proxy was excused, and so was a condition that met any `DEL`. Through a proxy it is wider than the bug, since a history does not show whether the node failed |
+| The two tests of a revoked direct client | They no longer demand that the connection closes | **Replaced.** It must stay open to refuse the writes on their way, and their replies are asserted as before. But nothing showed that it ever closes. `a_direct_client_whose_password_is_revoked_is_dropped` now does. One that sends nothing stays open |
+| `slow_disks_heal_late` | The same 40 MB are in 64 shards, and not one | **Stands, and is stricter.** With one shard, 0.4.1 healed in 3.3 s, so the script showed nothing. With 64 it had not healed after 30 s, and this build took 6.2 |
+| `DEL` of an absent key in a full cluster | It demands `OOM`, and no longer an answer | **Stands.** That is what 0.4.1 does. The earlier demand came with [a bug](bug-deletes-pass-the-quota.md) |
+| The crowd's round trips | Two thirds of the writes took four. Now 2/9 must take four, 5/9 five and 7/9 seven | **Stands,** as the cost of [offers](offers.md). The first is the old bar for the versioned third. Of 377 writes, 118, 254 and 321 do. The bar for the rest is lower than two thirds, but `library.rs` holds a plain write to five |
+| `delegation.rs` | A write with no epoch may be told the epoch, in place of a refusal | **Stands.** Neither stores anything, and the read that follows shows that |
+| The rack in `cuts.rs` | It reads while cut off only if it is clone-safe | **Stands.** With leases, that read [could be stale](bug-thawed-clones-read-stale.md). A second test demands the refusal |
+| `pawl chaos unreachable` | Each period knows of every fault | **Stands.** The write must still overlap a fault and be overtaken, as the judgement of the whole run always asked |
+| The audit's `duel` | If no clone has had its turn in 10 s, the old copies are paused until one has | **Changed by this review.** Each copy's dials end the other's links, about 200 times in a trial, so a turn came by luck. It is still demanded |
+
+## The undecided registers
+
+Two histories of 1,400 seeds outlasted ten million steps. Each has dozens of writes that wait together through an outage. No weight for uncertain calls, from 0 to 1,000, decided either in a million steps.
+The search now drops an order that replaces a value before every call that saw it, if only one call wrote that value. Both are linearizable, which takes 0.7 and 10 ms to find.
+
+## The mutations
+
+The whole set was run, for the first time since offers and the checks of leases. Five survived, most because a later rule had come to guard the same run.
+
+| Survivor | Why | Now |
+|---|---|---|
+| A replaced asker gets no answer | The other nodes' checks told the replica of the successor beforehand | They do not reach it, and without the rule the read is stale |
+| A command vouches at most once | Members that have restarted are also refused as not those that were shown | The run also has members that were only fenced |
+| A reset that is cut short is put in force by the next vouch | The later salvage no longer brought the reset back | It names the test that reads the reset's value |
+| A member at its quota stops catching up | The test ended before the transfer had copied anything | It goes on |
+| A clearing counts only if every member has served throughout | We take it that the test's reset, which now signs a manifest, fails the second look by itself | The mutation removes that whole look. **Its comparison of epochs and processes has no test of its own** |
+
+"A partly loaded shard gets no checkpoint" is caught only because the checkpointer then never rests, which takes two minutes to tell.
 
 ## `mistaken-salvage`
 
@@ -34,6 +71,8 @@ A bug script that ends otherwise than expected keeps its logs, histories and led
 
 - **`a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back`** had two causes. [One was the node's](hostile-reading-trust.md). The test also connected after the cut, and so raced the node's notice of it. With a pause of 2 s there, it got `disconnected` in place of `TRYAGAIN`. It now connects first.
 - **`fast_restarts_fail_a_write`** rested on a rare race, and [now forces it](bug-restarted-peer-not-dialled.md#what-is-still-open).
+- **`so_does_one_after_any_call_has_failed`** said that the log was stuck in 3 of about 30 runs. It waits for a shared checkpoint to be partly dead, and a fault had left the idle shards in a segment of their own. It now writes them again after 20 rounds. In 9,000 plays of that phase, one was stuck without this and none with it.
+  On 32 cores and with a mutation it also ran out of file descriptors, since it kept every deleted file open.
 - **The audit on busy cores** holds nodes to deadlines that are compiled in. We changed none of its limits, so it needs its four cores for each trial.
   On three cores of a busy machine, `mistaken-salvage:racks` gave no wrong answer, but failed in three runs of three. Twice it missed its 10 s. Each time, a halted shard was refused with `TRYAGAIN`.
   In the first run that came at the end of a proxy's pipeline of 1.06 s, which fits the refusal of writes that have waited a second. That is not mended.

@@ -12,4 +12,4 @@
 
 **What is left.** A server learns of a hang-up only when it arrives, so [a write that the network holds](bug-held-set.md) is no safer.
 
-**The tests.** [`begun_write_outlives_hang_up`](../testing/bugs/mended/begun_write_outlives_hang_up.py), [`paused_proxy_begins_old_writes`](../testing/bugs/mended/paused_proxy_begins_old_writes.py), and the core's tests of calling off at the library, a forwarder and a coordinator.
+**The tests.** [`begun_write_outlives_hang_up`](../testing/bugs/mended/begun_write_outlives_hang_up.py), [`paused_proxy_begins_old_writes`](../testing/bugs/mended/paused_proxy_begins_old_writes.py), [`node_ranks_write_after_hang_up`](../testing/bugs/mended/node_ranks_write_after_hang_up.py), `a_write_whose_future_was_dropped_accepts_no_offer`, and the core's tests of calling off at the library, a forwarder and a coordinator.

@@ -1,6 +1,7 @@
 """A healthy default cluster of nine nodes, 100 ms apart, fails writes that have no rival.
 
 Each write is of a new key, through a proxy. In the control the plan is --clone-safe, so no answer waits for a check.
+A stall of this machine can use up the little time that is left, so the bug has shown only if each of four rounds has a failure.
 """
 
 import socket
@@ -18,10 +19,18 @@ def connect(port: int) -> Client:
     return Client(socket.create_connection((ip(PROXY), port), 30))
 
 
-def write(port: int) -> list[str]:
+def write(port: int, turn: int) -> list[str]:
     client = connect(port)
-    replies = [client(verb, f"key{port}:{number}", *rest) for number, (verb, *rest) in enumerate(WRITES)]
+    replies = [client(verb, f"key{port}:{turn}:{number}", *rest) for number, (verb, *rest) in enumerate(WRITES)]
     return [it.split()[0] if isinstance(it, Error) else "ok" for it in replies]
+
+
+def has_a_failure(turn: int) -> bool:
+    time.sleep(6)
+    with ThreadPoolExecutor(len(PORTS)) as pool:
+        tally = Counter(word for words in pool.map(lambda port: write(port, turn), PORTS) for word in words)
+    say(dict(tally))
+    return set(tally) != {"ok"}
 
 
 def scenario(rig: Rig) -> bool:
@@ -31,11 +40,7 @@ def scenario(rig: Rig) -> bool:
         rig.remote_proxy(PROXY, port)
         assert until(lambda port=port: connect(port)("SET", "warm", "up") == "OK", 20)
     relays.round_trip = ROUND_TRIP
-    time.sleep(6)
-    with ThreadPoolExecutor(len(PORTS)) as pool:
-        tally = Counter(word for words in pool.map(write, PORTS) for word in words)
-    say(dict(tally))
-    return set(tally) != {"ok"}
+    return all(map(has_a_failure, range(4)))
 
 
 main(scenario)

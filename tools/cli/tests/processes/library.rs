@@ -30,6 +30,21 @@ fn a_reader_may_not_write_even_what_is_in_force() {
 }
 
 #[test]
+fn a_write_whose_future_was_dropped_accepts_no_offer() {
+    let cluster = launch_secure();
+    let Clients { library, .. } = &mut Clients::new(&cluster, "writer");
+    ALL.into_iter().for_each(|node| cluster.pause(node));
+    let write =
+        async { tokio::time::timeout(Duration::ZERO, library.set("dropped", Some(b"v"))).await };
+    assert!(library.wait(write).is_err());
+    ALL.into_iter().for_each(|node| cluster.unpause(node));
+    thread::sleep(library.deadline());
+    eventually("a read of no value", || {
+        library.wait(library.get("dropped")).is_ok_and(|it| it.value().is_none())
+    });
+}
+
+#[test]
 fn a_frozen_node_costs_no_read_and_no_versioned_write() {
     let cluster = launch_secure();
     Clients::new(&cluster, "writer").work_through(|carry_on| {

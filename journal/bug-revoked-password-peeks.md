@@ -19,6 +19,14 @@ A host that slows a node's clock can stretch the lease. Without a clock, a node 
 With the clock of a cut-off node stopped, the command said "for good" and an open connection went on reading. Since that node cannot know, the command must wait for it. So it now succeeds only once every node that is not retired has shown the new list, and exits with 3 until then.
 A process that has the list has logged the password out, and a later one checks each new login by a quorum. `a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek` demands that exit code.
 
-**What is still open.** The command cannot wait for a retired node, which may be gone for good, nor for a second copy, which it cannot see. Either can show what it held when it was cut off, all of which the password could have read at that time.
-A limit on the peeks in one lease would need no clock, but would only shorten the leak, and would stall busy readers on a slow network. It takes an enclave with a clock that the host cannot slow.
-[`slow_clock_keeps_peeks`](../testing/bugs/slow_clock_keeps_peeks.py) is expected to show it, with a retired node.
+## A node that is retired or replaced
+
+The command cannot wait for a retired node, which may be gone for good, nor for a second copy, which it cannot see. With its clock stopped, either went on showing what it had held. Leases ended that, since every reply waits for a check.
+
+Without leases, a reply now waits for a quorum's answer to a read that began after it, and leaves only if its password is still good. That read brings any confirmed revocation, and a retired node gets no answer. A worker begins one read for all the replies of a turn.
+
+We meant to remove the 3 s as well. But the voters' links carry no list of users, so with leases a node that the command has not reached would then answer for as long as it passed its checks.
+
+**What that cost.** In a cluster with users and no leases, a read through the library or the proxy takes a second round trip, between the nodes. A node that can read no quorum refuses peeks at once, and not after 3 s.
+
+**Tests.** [`slow_clock_keeps_peeks`](../testing/bugs/mended/slow_clock_keeps_peeks.py), and `a_node_shows_nothing_to_a_peek_that_came_after_its_peers_fell_silent`.

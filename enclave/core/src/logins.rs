@@ -2,11 +2,14 @@
 //!
 //! Any read by a quorum does that for every login from before it began, so a storm of logins costs few.
 //! The check lapses, since a node that is cut off would otherwise never learn of a revocation.
+//!
+//! A host can slow that clock, and a revocation cannot wait for a node that is retired or replaced. So where no
+//! lease's check ends such a process's answers, each reply to a peek waits for a read that began after it was made.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::{INTERVAL, Micros};
+use crate::{Check, Gate, INTERVAL, Micros};
 
 /// A node answers peeks only for this long after it began a read that a quorum answered, and a
 /// revocation waits this out. It is longer than any read takes.
@@ -50,6 +53,16 @@ impl Logins {
         self.checked.load(SeqCst) >= login
     }
 
+    /// What a reply that has just been made must wait for. A read passes that if it begins after a [`Logins::count`].
+    pub fn next_check(&self) -> Check {
+        self.latest() + 1
+    }
+
+    /// For those replies. They are given up once no read is under way that could check them.
+    pub fn gate(&self, is_reading: bool) -> Gate {
+        Gate { has_opened: true, is_leased: is_reading, passed: self.checked.load(SeqCst) }
+    }
+
     pub fn is_leased(&self, now: Micros) -> bool {
         now < self.leased_at.load(SeqCst) + LOGIN_LEASE
     }
@@ -73,6 +86,20 @@ mod tests {
         let (earlier, latest, later) = (logins.count(), logins.latest(), logins.count());
         logins.on_read(latest, START);
         assert!(logins.is_checked(earlier) && !logins.is_checked(later));
+    }
+
+    #[test]
+    fn a_reply_leaves_only_after_a_read_that_began_later() {
+        let (logins, mut held) = (Logins::default(), crate::Unchecked::default());
+        let earlier = logins.count();
+        held.hold(logins.next_check(), ());
+        let later = logins.count();
+        let verdict =
+            |is_reading| held.clone().release(logins.gate(is_reading)).map(|it| it.has_passed);
+        logins.on_read(earlier, START);
+        assert_eq!([verdict(true), verdict(false)], [None, Some(false)]);
+        logins.on_read(later, START);
+        assert_eq!(verdict(false), Some(true));
     }
 
     #[test]

@@ -83,7 +83,14 @@ pub trait Replicas {
     );
 
     /// `out` ends with what a replica has just said, from `start` on. The node may take that out, to send it later.
-    fn hold_back(&mut self, _id: CallId, _out: &mut Vec<u8>, _start: usize) {}
+    fn hold_back(
+        &mut self,
+        _id: CallId,
+        _password: pawl_core::PasswordId,
+        _out: &mut Vec<u8>,
+        _start: usize,
+    ) {
+    }
 
     fn advice(&self) -> &Arc<Advice>;
 
@@ -100,8 +107,8 @@ pub trait Replicas {
     fn count_login(&mut self) -> u64;
 
     /// Whether a read that was submitted after that login, by any client, has been answered. Its
-    /// quorum has then brought this node every revocation from before the login. That lapses unless some
-    /// such read began within the last [`pawl_core::LOGIN_LEASE`].
+    /// quorum has then brought this node every revocation from before the login. With leases, that lapses unless
+    /// some such read began within the last [`pawl_core::LOGIN_LEASE`].
     fn has_checked(&self, login: u64) -> bool;
 
     /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.
@@ -408,7 +415,7 @@ impl Direct {
         let (id, unsent) = (self.calls[ticket as usize].0, out.len());
         self.complete(ticket, peeked.map(CallReply::FollowUp), login, out);
         if out.len() > unsent {
-            replicas(server).hold_back(id, out, unsent);
+            replicas(server).hold_back(id, login.password_id(), out, unsent);
         }
     }
 
@@ -474,7 +481,7 @@ impl Direct {
         if out.len() == unsent {
             return encode_frame(out, &(id, CallReply::Peeked(None)));
         }
-        replicas(server).hold_back(id, out, unsent);
+        replicas(server).hold_back(id, login.password_id(), out, unsent);
         if let Some(tag) = settling {
             let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
             replicas(server).watch(ticket, shard, key, tag);

@@ -66,6 +66,14 @@ impl Login {
         }
     }
 
+    /// 0 if it has none.
+    pub fn password_id(&self) -> pawl_core::PasswordId {
+        match self {
+            Login::User { grant, .. } => grant.password_id(),
+            Login::Anonymous | Login::Revoked(_) | Login::Unrestricted => 0,
+        }
+    }
+
     pub fn may_write(&self) -> bool {
         self.allows(|grant| grant.role() == Role::Writer)
     }
@@ -84,10 +92,7 @@ impl Login {
     /// Names this login's password as the author of a write, whatever its client has put there.
     pub fn stamp(&self, operation: &mut Operation) {
         if let Operation::Write(write) = operation {
-            write.authorship.password = match self {
-                Login::User { grant, .. } => grant.password_id(),
-                Login::Anonymous | Login::Revoked(_) | Login::Unrestricted => 0,
-            };
+            write.authorship.password = self.password_id();
         }
     }
 

@@ -19,7 +19,7 @@ pub struct Gate {
     /// Until then none of its members serves: they obey no order and finish no recovery.
     pub has_opened: bool,
     pub is_leased: bool,
-    pub(super) passed: Check,
+    pub(crate) passed: Check,
 }
 
 impl Term {

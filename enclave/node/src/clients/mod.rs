@@ -144,7 +144,7 @@ impl Clients {
 
     pub fn are_answered(&self) -> bool {
         let mut clients = self.all.iter().map(|(_, client)| client);
-        self.requests.held_peeks.replies.awaited().is_none()
+        !self.requests.any_peeks(|it| it.replies.count() > 0)
             && clients.clone().all(|client| client.session.is_idle() && client.output.is_empty())
             && !clients.any(|client| client.stream.as_ref().is_some_and(|it| it.is_delivering()))
     }
@@ -284,9 +284,12 @@ impl Clients {
 
     /// Gives clients the replies to peeks whose check has ended. It follows all else that makes such replies.
     pub fn release_peeks(&mut self, exchange: &mut Exchange) {
-        if self.requests.held_peeks.replies.awaited().is_some() {
-            let (gate, mut frame) = (self.node.leasing.gate(), Vec::new());
-            while let Some(slot) = self.requests.held_peeks.release(gate, &mut frame) {
+        while self.requests.check_peeks(exchange) {
+            while self.complete(exchange) || self.watch(exchange) {}
+        }
+        if self.requests.any_peeks(|it| it.replies.count() > 0) {
+            let (gates, mut frame) = (self.requests.gates(), Vec::new());
+            while let Some(slot) = self.requests.release_peek(gates, &mut frame) {
                 let output = &mut self.all[slot].output;
                 self.buffers.lend(output);
                 let unsent = output.len();
@@ -358,8 +361,9 @@ impl Clients {
             if is_over || client.has_hung_up {
                 self.requests.watching.hurry(slot, now);
             }
-            let can_leave =
-                is_sent && client.session.is_idle() && !self.requests.held_peeks.has_any_for(slot);
+            let can_leave = is_sent
+                && client.session.is_idle()
+                && !self.requests.any_peeks(|it| it.has_any_for(slot));
             let is_gone = is_over && can_leave;
             let destination = client.moving_to.filter(|_| can_leave);
             let is_staying = !is_gone && destination.is_none();

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
     Advice, Failure, Gate, Held, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
-    Period, ShardId, ShardState, Tag, Ticket, View, WriteName,
+    Period, Settings, ShardId, ShardState, Tag, Ticket, View, WriteName,
 };
 use pawl_resp::{Binding, ClientMap, Isolation, check_of_logins};
 use pawl_trust::{Access, VerifiedAccess};
@@ -35,6 +35,13 @@ pub(super) struct Requests {
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
     pub held_peeks: HeldPeeks,
+    /// The same in a cluster without leases, where they wait for a read: see [`pawl_core::Logins`].
+    pub peeks_behind_reads: HeldPeeks,
+    /// Whether some of those have come since its last read for the logins began.
+    needs_read: bool,
+    /// Such reads that are under way.
+    reads_for_logins: usize,
+    last_peeked_shard: ShardId,
     pub watching: Watching,
     pub audit: Option<Trail>,
     /// This worker's copy, so that checking a request takes no lock.
@@ -67,7 +74,7 @@ pub(super) enum Purpose {
     Client(Caller),
     /// With their own ticket for it.
     Watches(Ticket),
-    /// It only renews the lease on logins.
+    /// It only checks logins and the replies to their peeks.
     Logins,
 }
 
@@ -83,6 +90,10 @@ impl Requests {
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
             held_peeks: HeldPeeks::default(),
+            peeks_behind_reads: HeldPeeks::default(),
+            needs_read: false,
+            reads_for_logins: 0,
+            last_peeked_shard: 0,
             watching: Watching::new(
                 node.folder.enclave.random_u128() as u64,
                 pawl_core::deadline_for(node.folder.manifest.round_ms()),
@@ -152,6 +163,7 @@ impl Requests {
         if let Some(audit) = &mut self.audit {
             audit.on_outcome(ticket as u32, outcome);
         }
+        self.reads_for_logins -= usize::from(matches!(purpose, Purpose::Logins));
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);
         }
@@ -165,15 +177,57 @@ impl Requests {
         purpose
     }
 
-    pub fn begin_for_watches(
+    /// Begins an operation that is no client's.
+    pub fn begin_own(
         &mut self,
-        ticket: Ticket,
+        purpose: Purpose,
         shard: ShardId,
         operation: Operation,
         exchange: &mut Exchange,
     ) {
-        let ticket = self.begin(Purpose::Watches(ticket), shard, exchange.links.now);
+        let ticket = self.begin(purpose, shard, exchange.links.now);
         exchange.submit(Some(ticket.into()), None, shard, operation, self.access.version);
+    }
+
+    /// Begins one read for all the replies that have come to need one, and says whether there were any.
+    pub fn check_peeks(&mut self, exchange: &mut Exchange) -> bool {
+        let is_needed = std::mem::take(&mut self.needs_read);
+        if is_needed {
+            self.node.logins.count();
+            // Any read releases all earlier replies, so a shard that stalls holds up no other's for long.
+            let shard =
+                readable_shard(&self.node, &exchange.layout.settings, Some(self.last_peeked_shard));
+            self.read_for_logins(shard, exchange);
+        }
+        is_needed
+    }
+
+    fn read_for_logins(&mut self, shard: ShardId, exchange: &mut Exchange) {
+        self.reads_for_logins += 1;
+        self.begin_own(Purpose::Logins, shard, check_of_logins(), exchange);
+    }
+
+    /// What [`Requests::release_peek`] goes by.
+    pub fn gates(&mut self) -> [Gate; 2] {
+        let gates = [self.node.leasing.gate(), self.node.logins.gate(self.reads_for_logins > 0)];
+        // Only now, since the read that has opened one may have brought a revocation.
+        self.refresh_access();
+        gates
+    }
+
+    /// See [`HeldPeeks::release`].
+    pub fn release_peek(
+        &mut self,
+        [lease, reads]: [Gate; 2],
+        frame: &mut Vec<u8>,
+    ) -> Option<usize> {
+        let is_revoked = |password| self.access.is_revoked(password);
+        (self.held_peeks.release(lease, is_revoked, frame))
+            .or_else(|| self.peeks_behind_reads.release(reads, is_revoked, frame))
+    }
+
+    pub fn any_peeks(&self, test: impl Fn(&HeldPeeks) -> bool) -> bool {
+        test(&self.held_peeks) || test(&self.peeks_behind_reads)
     }
 
     pub fn access_version(&self) -> u64 {
@@ -208,13 +262,6 @@ impl Serving<'_> {
         self.requests.taken_on += 1;
         self.requests.coordinated += u64::from(self.last_shard.replace(shard) != Some(shard));
         self.requests.begin(Purpose::Client((self.slot, ticket)), shard, now)
-    }
-
-    fn is_readable(&self, shard: ShardId, view: &View) -> bool {
-        let settings = &self.exchange.layout.settings;
-        let state =
-            ShardState::of(settings.membership(shard), &view.brief_reports(shard, settings));
-        matches!(state, ShardState::Serving | ShardState::ReadOnly)
     }
 
     fn has_users(&self) -> bool {
@@ -254,12 +301,7 @@ impl Serving<'_> {
 
 impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
-        let (node, view) = (&self.requests.node, self.requests.node.view.read());
-        let settings = &self.exchange.layout.settings;
-        let is_readable = |&shard: &ShardId| self.is_readable(shard, &view);
-        let all = (0..=ShardId::MAX).take(settings.memberships.len());
-        let mut held = all.clone().filter(|&shard| node.shards.is_held(shard));
-        held.clone().chain(all).find(is_readable).or_else(|| held.next()).unwrap_or(0)
+        readable_shard(&self.requests.node, &self.exchange.layout.settings, None)
     }
 
     fn round_trip_ms(&self) -> u16 {
@@ -286,15 +328,15 @@ impl pawl_resp::Replicas for Serving<'_> {
         // peers, a client that still reaches a read quorum may have no other way to read.
         let reach = &self.requests.node.reach;
         if (reach.is_cut_off_from(shard) && reach.is_silenced())
-            || self.requests.held_peeks.is_full()
+            || self.requests.any_peeks(HeldPeeks::is_full)
         {
             return;
         }
         self.requests.meter().peeks.add(1);
+        self.requests.last_peeked_shard = shard;
         let now = self.exchange.links.now;
         if self.has_users() && self.requests.node.logins.claim_renewal(now) {
-            let ticket = self.requests.begin(Purpose::Logins, shard, now);
-            self.hand_over(Some(ticket), None, shard, check_of_logins());
+            self.requests.read_for_logins(shard, self.exchange);
         }
         let Requests { node, access, .. } = &*self.requests;
         let gate = *self.gate.get_or_init(|| node.leasing.gate());
@@ -307,11 +349,23 @@ impl pawl_resp::Replicas for Serving<'_> {
         });
     }
 
-    fn hold_back(&mut self, id: pawl_core::CallId, out: &mut Vec<u8>, start: usize) {
-        if let Some(check) = self.requests.node.leasing.next_check() {
-            self.requests.held_peeks.hold(check, self.slot, id, &out[start..]);
-            out.truncate(start);
-        }
+    fn hold_back(
+        &mut self,
+        id: pawl_core::CallId,
+        password: pawl_core::PasswordId,
+        out: &mut Vec<u8>,
+        start: usize,
+    ) {
+        let (held, check) = match self.requests.node.leasing.next_check() {
+            Some(check) => (&mut self.requests.held_peeks, check),
+            None if self.has_users() => {
+                self.requests.needs_read = true;
+                (&mut self.requests.peeks_behind_reads, self.requests.node.logins.next_check())
+            }
+            None => return,
+        };
+        held.hold(check, self.slot, id, password, &out[start..]);
+        out.truncate(start);
     }
 
     fn advice(&self) -> &Arc<Advice> {
@@ -347,7 +401,9 @@ impl pawl_resp::Replicas for Serving<'_> {
         let node = &self.requests.node;
         // Not by the time of this turn, since the process may have been paused after it began.
         let now = || *self.checked_at.get_or_init(|| node.now());
-        node.logins.is_checked(login) && (!self.has_users() || node.logins.is_leased(now()))
+        // Without leases, each reply waits for a later read anyway.
+        let can_lapse = || self.has_users() && node.leasing.next_check().is_some();
+        node.logins.is_checked(login) && (node.logins.is_leased(now()) || !can_lapse())
     }
 
     fn listen(&mut self, shard: ShardId, interest: &pawl_core::Interest) {
@@ -429,7 +485,8 @@ impl pawl_resp::Server for Serving<'_> {
     fn is_down(&self, shard: ShardId) -> bool {
         let view = self.requests.node.view.read();
         let members = self.exchange.layout.settings.membership(shard).members();
-        members.iter().all(|&member| view.has_asked(member)) && !self.is_readable(shard, &view)
+        members.iter().all(|&member| view.has_asked(member))
+            && !is_readable(shard, &view, &self.exchange.layout.settings)
     }
 
     fn map_readers(&self) -> Option<&pawl_resp::MapReaders> {
@@ -510,4 +567,17 @@ impl pawl_resp::Topology for Serving<'_> {
         let address = &self.exchange.layout.roster.addresses[usize::from(node)].client;
         (address.host.clone(), address.port)
     }
+}
+
+/// One that the node expects to be able to read: the `preferred`, or else one that it holds, if it can.
+fn readable_shard(node: &Node, settings: &Settings, preferred: Option<ShardId>) -> ShardId {
+    let (view, all) = (node.view.read(), (0..=ShardId::MAX).take(settings.memberships.len()));
+    let mut near = preferred.into_iter().chain(all.clone().filter(|&it| node.shards.is_held(it)));
+    let found = near.clone().chain(all).find(|&shard| is_readable(shard, &view, settings));
+    found.or_else(|| near.next()).unwrap_or(0)
+}
+
+fn is_readable(shard: ShardId, view: &View, settings: &Settings) -> bool {
+    let state = ShardState::of(settings.membership(shard), &view.brief_reports(shard, settings));
+    matches!(state, ShardState::Serving | ShardState::ReadOnly)
 }

@@ -77,7 +77,7 @@ impl Clients {
         self.requests.watching.watches.poll(now, &mut operations);
         self.requests.watching.watches.take_answers(&mut answers);
         for (ticket, shard, operation) in operations {
-            self.requests.begin_for_watches(ticket, shard, operation, exchange);
+            self.requests.begin_own(super::Purpose::Watches(ticket), shard, operation, exchange);
         }
         for (id, answer) in answers {
             self.end_watch(self.requests.watching.slots[&id], Ok(answer), exchange);

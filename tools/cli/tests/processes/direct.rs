@@ -37,10 +37,15 @@ impl Direct {
     }
 
     pub fn can_peek(&mut self, shards: usize) -> bool {
+        self.try_peek(shards).expect("the node hung up")
+    }
+
+    /// `None` if the node hangs up first.
+    pub fn try_peek(&mut self, shards: usize) -> Option<bool> {
         self.send_peek(shards);
         loop {
-            match self.receive(|input| decode_frame::<(CallId, _)>(input, 1 << 20).unwrap()) {
-                (_, CallReply::Peeked(peeked)) => return peeked.is_some(),
+            match self.try_receive(|input| decode_frame::<(CallId, _)>(input, 1 << 20).unwrap())? {
+                (_, CallReply::Peeked(peeked)) => return Some(peeked.is_some()),
                 (_, CallReply::Advice(_)) => {}
                 (_, other) => panic!("a peek got {other:?}"),
             }
@@ -72,14 +77,19 @@ impl Direct {
 
     /// `parse` gives a reply and its length, once it has all come.
     fn receive<T>(&mut self, parse: impl Fn(&[u8]) -> Option<(T, usize)>) -> T {
+        self.try_receive(parse).expect("the node hung up")
+    }
+
+    fn try_receive<T>(&mut self, parse: impl Fn(&[u8]) -> Option<(T, usize)>) -> Option<T> {
         let mut chunk = [0; 4096];
         loop {
             if let Some((reply, length)) = parse(&self.input) {
                 self.input.drain(..length);
-                return reply;
+                return Some(reply);
             }
-            let length = self.stream.read(&mut chunk).unwrap();
-            assert!(length > 0, "the node hung up");
+            let read = self.stream.read(&mut chunk);
+            let read = read.inspect_err(|it| assert_ne!(it.kind(), ErrorKind::WouldBlock));
+            let length = read.ok().filter(|&length| length > 0)?;
             self.input.extend(&chunk[..length]);
         }
     }

@@ -195,6 +195,32 @@ fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek()
 }
 
 #[test]
+fn a_node_shows_nothing_to_a_peek_that_came_after_its_peers_fell_silent() {
+    peek_beside_silent_peers(plan(&[]));
+}
+
+#[test]
+fn nor_does_a_node_whose_lease_still_runs() {
+    peek_beside_silent_peers(plan_with_notaries(&[]));
+}
+
+/// The peek comes at once, so no clock has run out.
+fn peek_beside_silent_peers(plan: Plan) {
+    let (shards, host) = (plan.shards, Host::of(plan));
+    let mut client = Direct::connect_with_a_digest(&host.cluster, 0, &host.old_login);
+    eventually("a peek", || client.can_peek(shards));
+    for peer in host.cluster.nodes().skip(1) {
+        host.cluster.pause(peer);
+        let tasks = format!("/proc/{}/task", host.cluster.pid(peer).unwrap());
+        let runs = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("stat")).is_ok_and(|it| !it.contains(") T "))
+        };
+        eventually("the pause", || !fs::read_dir(&tasks).unwrap().flatten().any(runs));
+    }
+    assert_ne!(client.try_peek(shards), Some(true));
+}
+
+#[test]
 fn peeks_go_on_past_the_lease_while_a_quorum_can_be_read() {
     let host = Host::of(plan(&[]));
     let mut client = Direct::connect_with_a_digest(&host.cluster, 0, &host.old_login);

@@ -142,6 +142,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A commit gave up unread files before the disk named its epoch](bug-commit-before-epoch.md).
 - [After a failed flush, a full disk took a sound segment for damaged](bug-failed-flush-wedges-full-disk.md).
 - [A recovery gave up the unread files that a second salvage needed](bug-recovery-drops-unread-files.md).
+- [One failed read at a resume let a later salvage revive deleted keys](bug-failed-read-at-resume-revives-keys.md).
+- [After a failed read at the start, a tight disk never freed itself](bug-unread-file-jams-full-disk.md).
+- [A full disk with an unreadable segment never freed itself](bug-bad-sector-jams-full-disk.md).
 - [A node was ready before its disk had the data](bug-ready-before-its-disk.md).
 - [Writes stopped for a minute after a full and slow disk was mended](bug-checkpointer-sleeps.md).
 - [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.

@@ -8,6 +8,6 @@
 
 **The fix.** When the operator rebuilds a shard in [a run that could not read every file](provisional-runs.md), the segments' headers say so, and each later such run passes that on. No recovery then gives up a file from before that run.
 
-**The cost.** When those files are mended, the disk has both histories and matches no stamp, as in release 0.4.1.
+**The cost.** When those files are mended, the disk has both histories and matches no stamp, as in release 0.4.1. That [revived deleted keys](bug-failed-read-at-resume-revives-keys.md), and the rule is now narrower.
 
 **The test** is [`recovered_checkpoint_drops_unread_files`](../testing/bugs/mended/recovered_checkpoint_drops_unread_files.py).

@@ -19,6 +19,6 @@ Four details were not in the first design.
 - A shrunken checkpoint still superseded segments for shards of which it had no entries, until it was deleted. The crash test found that, and it now forgets those shards.
 - A rebuild after a lost file holds back every flush until it ends, and a commit waits for a flush. So a rebuild passes provisional shards over, and their commit demands another.
 
-A gathering commits too, but gives up no unread file, since `salvage --redo` may need it. [Nor does any later recovery](bug-recovery-drops-unread-files.md). If such a file becomes readable later, that disk may match no stamp until its node has recovered once more.
+A gathering commits too. That of a salvage [keeps the records](bug-failed-read-at-resume-revives-keys.md) of the unread files, since `salvage --redo` may need them. [So does any later recovery](bug-recovery-drops-unread-files.md). A disk that fills in such a run [needs other ways to free itself](bug-unread-file-jams-full-disk.md).
 
 **The cost.** After a failed read the load reads the folder twice, a recovery leaves nothing to a checkpoint, and each batch of recoveries waits for one more small file. Other starts pay nothing.

@@ -85,9 +85,9 @@ pub trait Log {
     fn expect_shard(&self, _shard: ShardId, _bytes: u64) {}
 
     /// A rebuilt shard has flushed all that it holds, and must wait until this says yes. After a start that could not
-    /// read every file, the disk counts none of its entries until then. If it `has_recovered` from its peers, those files
-    /// then count no longer. After a gathering they may yet be the only true copy.
-    fn commit(&self, _shard: ShardId, _stamp: DiskStamp, _has_recovered: bool) -> bool {
+    /// read every file, the disk counts none of its entries until then. Those files then count no longer, except that
+    /// after a salvage their records are kept, since they may be the only true copy.
+    fn commit(&self, _shard: ShardId, _stamp: DiskStamp, _is_salvage: bool) -> bool {
         true
     }
 

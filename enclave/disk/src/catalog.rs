@@ -62,14 +62,18 @@ pub(crate) struct Catalog {
     /// Files that may hold records which are not in memory. They stay for the next start to load.
     pub aside: HashSet<PathBuf>,
     pub partial_run: Option<PartialRun>,
-    /// The shards that have recovered from their peers in this run. That takes off the disk all that the peers
+    /// The shards that have recovered or gathered in this run. That takes off the disk all that their sources
     /// lack, so it would have done the same with any segment that was not loaded.
     pub recovered: HashSet<ShardId>,
+    pub has_salvaged: bool,
+    /// See [`Provisional::kept_below`]. This is what earlier runs have left.
+    pub kept_below: u64,
     /// The shards that have had entries in a closed segment of this run's log.
     pub logged_shards: HashSet<ShardId>,
     pub limit: Option<Limit>,
     /// Woken whenever a segment is closed.
     pub checkpointer: Option<Thread>,
+    pub writer: Option<Thread>,
 }
 
 impl Closed {
@@ -166,9 +170,22 @@ impl Catalog {
         self.partial_run.as_ref().is_some_and(|it| it.is_provisional(shard))
     }
 
+    pub fn awaits_commit(&self, shard: ShardId) -> bool {
+        self.partial_run.as_ref().is_some_and(|it| it.awaits_commit(shard))
+    }
+
     /// For the header of a new segment.
-    pub fn provisional_mark(&self) -> Option<Provisional> {
-        self.partial_run.as_ref().map(|it| it.mark.clone())
+    pub fn provisional_mark(&self, number: Number) -> Option<Provisional> {
+        let kept_below = if self.has_salvaged { count_of(number) } else { self.kept_below };
+        match &self.partial_run {
+            Some(run) => Some(Provisional { kept_below, ..run.mark.clone() }),
+            // Segments that appear after the start make no shard provisional.
+            None => (kept_below > 0 && self.unloaded() > 0).then(|| Provisional {
+                run: 0,
+                only_shards: Some(Vec::new()),
+                kept_below,
+            }),
+        }
     }
 
     /// The paths of this node's own segments.

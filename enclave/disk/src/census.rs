@@ -25,8 +25,8 @@ pub(crate) struct Census {
     /// The same by shard. `None` where the node has no replica.
     shard_bytes: Vec<Option<u64>>,
     pub registers: u64,
-    superseded: Superseded,
-    provisional: HashSet<ShardId>,
+    pub superseded: Superseded,
+    pub provisional: HashSet<ShardId>,
 }
 
 impl Census {

@@ -177,7 +177,8 @@ impl Task {
         let census = self.census();
         let sizes = Sizes::measure(&shared, &census);
         let limit = sizes.limit(shared.catalog.lock().limit);
-        shared.edit_catalog(|catalog| catalog.limit = Some(limit));
+        // No checkpoint shortens a provisional shard's log, so a limit would hold its recovery back for ever.
+        shared.edit_catalog(|it| it.limit = census.provisional.is_empty().then_some(limit));
         if std::mem::replace(&mut self.losses, losses) != losses {
             tracing::warn!("writing the log afresh from memory");
             let shards = census.held().filter(|&it| !self.is_provisional(it));
@@ -190,6 +191,8 @@ impl Task {
             return shared.with_reserve(|| shared.renew(segment)).map(|()| Duration::ZERO);
         }
         if shared.write_commit(|| self.wait_for_flush())? {
+            // An earlier round would supersede the commit, and leave out no segment.
+            self.round = None;
             return Ok(Duration::ZERO);
         }
         let (is_full, elapsed) = (shared.health.is_full(), self.last_part.began.elapsed());
@@ -256,12 +259,7 @@ impl Task {
         if self.shared.is_partly_loaded() {
             self.spare_unchanged(census, &mut shards);
         }
-        let mut bytes = 0;
-        shards.retain(|&shard| {
-            let has_room = bytes < sizes.round_bytes();
-            bytes += census.bytes_of(shard).unwrap_or(0);
-            has_room
-        });
+        shards.truncate(sizes.round_length(census, &shards));
         // Otherwise the next start would take forgotten keys from a segment that this one could not read.
         let catalog = self.shared.catalog.lock();
         let is_complete = |shard| self.makes_good || !self.shared.behind.has(shard);
@@ -323,7 +321,10 @@ impl Task {
             io::Result::Ok(has_written || shared.catalog.lock().closed_bytes() < before_bytes)
         })?;
         let is_waiting = shared.queue.backlog_bytes() > 0 || !self.lacking().is_empty();
-        if has_gained || (is_waiting && shared.remove_foreign(true)) {
+        if has_gained
+            || (is_waiting && shared.remove_foreign(true))
+            || (shared.health.is_full() && shared.unjam(&self.census(), sizes, &self.must_stop)?)
+        {
             return Ok(());
         }
         self.round = None;
@@ -373,6 +374,11 @@ impl Task {
                 return Err(log_is_stuck());
             }
             if let Some(segments) = self.shared.segments_at_rest() {
+                if self.shared.queue.backlog_bytes() == 0
+                    && !round.shards().any(|it| self.shared.behind.has(it))
+                {
+                    return self.shared.flush_removals(&segments);
+                }
                 return round.rewind(&self.shared, &*self.live, part, &segments);
             }
         }

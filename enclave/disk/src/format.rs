@@ -90,15 +90,15 @@ pub(crate) struct Header {
     pub provisional: Option<Provisional>,
 }
 
-/// Marks the segments of a run whose start [could not read](crate::provisional) the whole folder.
+/// Marks the segments of a run that [has not loaded](crate::provisional) the whole folder.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Provisional {
     /// The run's first count.
     pub run: u64,
     /// In order. There is a list if each unread segment is known to have only one shard.
     pub only_shards: Option<Vec<ShardId>>,
-    /// The first count of the last such run in which the operator rebuilt a shard. A salvage may have done without
-    /// the only true copy, so no later recovery gives up a segment below this.
+    /// A salvage may have done without the only true copy, so a segment that is left out is still
+    /// [kept](crate::kept) if its count is below this.
     pub kept_below: u64,
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,8 @@ pub(crate) struct Health {
     is_full: AtomicBool,
     /// The disk has been full since the last write, and has no garbage that can be dropped.
     pub has_nothing_to_free: AtomicBool,
+    /// How many attempts to write have ended.
+    pub attempts: AtomicU64,
     attempt: Stopwatch,
     /// Runs from each step that the checkpointer completes, and stands while it chooses to wait.
     pub checkpoint: Stopwatch,
@@ -57,6 +59,7 @@ impl Health {
         let (had_failed, had_hung) =
             (self.has_failed.swap(outcome.is_err(), Relaxed), self.hangs());
         self.attempt.stop();
+        self.attempts.fetch_add(1, SeqCst);
         match &outcome {
             Err(error) if !had_failed => {
                 let folder = folder.display();

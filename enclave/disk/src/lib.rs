@@ -34,6 +34,7 @@ mod folder;
 mod format;
 mod health;
 mod inspect;
+mod kept;
 mod keys;
 mod legacy;
 mod load;
@@ -53,6 +54,7 @@ mod summary;
 mod superseded;
 mod throttle;
 mod uncached;
+mod unjam;
 mod upkeep;
 mod writer;
 

@@ -17,6 +17,7 @@ use crate::calls::Call;
 use crate::catalog::{Catalog, Closed, Contents};
 use crate::folder::{FileId, number_in_name, open_segment, remove};
 use crate::format::{BadHeader, Number, advance, manifest_serial};
+use crate::kept::Kept;
 use crate::load_queue::{LoadQueue, Sorted, Source, Task, total_bytes};
 use crate::log::Shared;
 use crate::provisional::PartialRun;
@@ -39,6 +40,7 @@ pub struct Loader {
     first_number: Number,
     /// The segments that this pass has failed to read.
     failed: Mutex<Vec<Closed>>,
+    kept: Mutex<HashMap<ShardId, Kept>>,
     /// In an earlier pass.
     finished: BTreeSet<ShardId>,
     summary: Mutex<Summary>,
@@ -106,8 +108,9 @@ impl Folder {
         let log =
             DiskLog::start(self, catalog, next_number + Number::from(next_number > 0), on_flush)?;
         let (shared, superseded) = (Arc::clone(&log.shared), Superseded::by(&segments));
+        shared.catalog.lock().kept_below = superseded.kept_below;
         let (summary, urgency) = (summary.into(), Box::new(|_| 0));
-        let (first_number, (failed, finished)) = (next_number, Default::default());
+        let (first_number, (failed, kept, finished)) = (next_number, Default::default());
         Ok((
             log,
             Loader {
@@ -116,6 +119,7 @@ impl Folder {
                 superseded,
                 first_number,
                 failed,
+                kept,
                 finished,
                 summary,
                 urgency,
@@ -235,7 +239,7 @@ impl Loader {
 
     fn begin_partial_run(&self, only_shards: Option<BTreeSet<ShardId>>) {
         let only_shards = only_shards.map(Vec::from_iter);
-        let new = PartialRun::new(self.first_number, only_shards, self.superseded.kept_below);
+        let new = PartialRun::new(self.first_number, only_shards);
         let loaded = self.segments.iter().map(|it| it.header.name).collect();
         self.shared.catalog.lock().partial_run.get_or_insert(new).loaded = loaded;
         // Other shards may have begun a segment that is not marked.
@@ -243,14 +247,20 @@ impl Loader {
     }
 
     fn pass(&self, deliver: impl Fn(ShardId, Entries) + Sync, finish: impl Fn(ShardId) + Sync) {
+        let shards = self.segments.iter().flat_map(|it| self.superseded.kept_for(it));
+        *self.kept.lock() = shards.map(|it| (it, Kept::default())).collect();
+        let take = |shard, sections: &[u8]| {
+            if let Some(kept) = self.kept.lock().get_mut(&shard) {
+                kept.note_horizon(Entries::of(sections));
+            }
+            deliver(shard, Entries::of(sections));
+        };
         let replay = |shard, sources: Vec<Source>| {
             for source in sources {
                 match source {
-                    Source::Sections(sections) => deliver(shard, Entries::of(&sections)),
+                    Source::Sections(sections) => take(shard, &sections),
                     Source::Own(segment) => {
-                        self.read(segment, |shard, section, _| {
-                            deliver(shard, Entries::of(section))
-                        });
+                        self.read(segment, |shard, section, _| take(shard, section));
                     }
                 }
                 self.shared.folder.note_progress();
@@ -283,6 +293,7 @@ impl Loader {
                     }
                     Task::Finish(shard, sources) => MutexGuard::unlocked(queue, || {
                         replay(shard, sources);
+                        self.deliver_kept(shard, &deliver);
                         finish(shard);
                     }),
                 }
@@ -290,6 +301,15 @@ impl Loader {
             changed.notify_all();
         });
         self.shared.folder.watch.0.stop();
+    }
+
+    fn deliver_kept(&self, shard: ShardId, deliver: impl Fn(ShardId, Entries)) {
+        let kept = self.kept.lock().remove(&shard);
+        if let Some(kept) = kept.filter(|it| !it.sections.is_empty()) {
+            kept.deliver(shard, deliver);
+            // No later entry could drop these records, and a later horizon would, until a checkpoint has them.
+            self.shared.demand_rebuild();
+        }
     }
 
     /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.
@@ -304,18 +324,24 @@ impl Loader {
         let mut shards = HashMap::new();
         while let Some(frame) = reader.as_mut().and_then(|it| it.next_frame()) {
             for (shard, section) in sections(frame) {
-                let new = || (0, self.superseded.counts(segment, shard).then(Vec::new));
-                let (bytes, live) = shards.entry(shard).or_insert_with(new);
+                let (bytes, live, kept) = shards.entry(shard).or_insert_with(|| {
+                    let kept = self.superseded.keeps(segment, shard).then(Vec::new);
+                    (0, self.superseded.counts(segment, shard).then(Vec::new), kept)
+                });
                 *bytes += section.len() as u64;
-                live.iter_mut().for_each(|kept| take(shard, section, kept));
+                live.iter_mut().for_each(|buffer| take(shard, section, buffer));
+                kept.iter_mut().for_each(|it| it.extend_from_slice(section));
             }
             contents.frames += 1;
             folder.note_progress();
         }
-        contents.shard_bytes.extend(shards.iter().map(|(&shard, &(bytes, _))| (shard, bytes)));
+        contents.shard_bytes.extend(shards.iter().map(|(&shard, &(bytes, ..))| (shard, bytes)));
+        for (shard, kept) in shards.iter_mut().filter_map(|(&of, it)| Some((of, it.2.take()?))) {
+            self.kept.lock().entry(shard).or_default().sections.push((segment.clone(), kept));
+        }
         self.note_found(segment, reader, contents);
-        let used = |(shard, (_, kept)): (_, (_, Option<Vec<_>>))| {
-            Some((shard, kept.filter(|it| !it.is_empty())?))
+        let used = |(shard, (_, live, _)): (_, (_, Option<Vec<_>>, _))| {
+            Some((shard, live.filter(|it| !it.is_empty())?))
         };
         shards.into_iter().filter_map(used).collect()
     }

@@ -42,6 +42,8 @@ pub(crate) struct Shared {
     pub writing: Mutex<()>,
     pub reserve_in_use: Mutex<()>,
     pub reserve_lacks_bytes: AtomicU64,
+    /// The log may take the reserve's room for the entries up to this position.
+    pub lent_until: AtomicU64,
     pub behind: Behind,
     pub next_number: Mutex<Number>,
     /// The open segment is to take no more entries.
@@ -144,6 +146,7 @@ impl DiskLog {
             writing: Mutex::default(),
             reserve_in_use: Mutex::default(),
             reserve_lacks_bytes: 0.into(),
+            lent_until: 0.into(),
             behind: Behind::default(),
             next_number: next_number.into(),
             must_begin_segment: false.into(),
@@ -160,8 +163,9 @@ impl DiskLog {
         let writer = Writer::new(Arc::clone(&shared));
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_flush));
-        let writer = Some(writer.map_err(Error::Thread)?);
-        Ok(DiskLog { shared, loaded_position, writer })
+        let writer = writer.map_err(Error::Thread)?;
+        shared.catalog.lock().writer = Some(writer.thread().clone());
+        Ok(DiskLog { shared, loaded_position, writer: Some(writer) })
     }
 
     /// What was loaded is on the disk once the log is durable up to here. That takes a
@@ -278,8 +282,7 @@ impl DiskLog {
     /// A commit gives up the segments that were not loaded, so by then the log must have all that they did.
     fn defer_if(&self, shard: ShardId, is_wanted: bool) -> bool {
         let Shared { behind, catalog, .. } = &*self.shared;
-        behind
-            .defer(shard, is_wanted && !behind.has(shard) && !catalog.lock().is_provisional(shard))
+        behind.defer(shard, is_wanted && !behind.has(shard) && !catalog.lock().awaits_commit(shard))
     }
 }
 
@@ -313,8 +316,8 @@ impl Log for DiskLog {
         self.defer_if(shard, bytes >= OWN_SEGMENT_BYTES && !self.is_failing());
     }
 
-    fn commit(&self, shard: ShardId, stamp: DiskStamp, has_recovered: bool) -> bool {
-        self.shared.commit(shard, stamp, has_recovered)
+    fn commit(&self, shard: ShardId, stamp: DiskStamp, is_salvage: bool) -> bool {
+        self.shared.commit(shard, stamp, is_salvage)
     }
 
     fn is_behind(&self, shard: ShardId) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Such a run's entries are changes to the part that it loaded. Replayed over all the segments they would match
 //! no stamp, so the shard would lose its horizon and a salvage could revive deleted keys. They therefore count only
-//! once the shard is complete again, and a commit says so. After a recovery, the same commit leaves out the
+//! once the shard is complete again, and a commit says so. The same commit leaves out the
 //! segments that were not loaded. A power cut thus leaves the shard either as it was, or as it has been rebuilt.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,7 @@ use pawl_core::{DiskStamp, Entry, ShardId};
 use crate::format::{Checkpoint, Name, Number, Provisional, count_of};
 use crate::log::Shared;
 use crate::pace::Pace;
+use crate::section::Item;
 
 /// A run whose start could not read every segment.
 pub(crate) struct PartialRun {
@@ -23,36 +24,41 @@ pub(crate) struct PartialRun {
     /// The shards that wait for a commit.
     complete: BTreeMap<ShardId, DiskStamp>,
     committed: BTreeSet<ShardId>,
+    /// See [`Shared::commit_early`].
+    committed_early: BTreeSet<ShardId>,
 }
 
 impl PartialRun {
-    pub fn new(number: Number, only_shards: Option<Vec<ShardId>>, kept_below: u64) -> PartialRun {
-        let mark = Provisional { run: count_of(number), only_shards, kept_below };
-        let (loaded, complete, committed) = Default::default();
-        PartialRun { number, mark, loaded, complete, committed }
+    pub fn new(number: Number, only_shards: Option<Vec<ShardId>>) -> PartialRun {
+        let mark = Provisional { run: count_of(number), only_shards, kept_below: 0 };
+        let (loaded, complete, committed, committed_early) = Default::default();
+        PartialRun { number, mark, loaded, complete, committed, committed_early }
     }
 
     /// A shard's commit is deleted once it has left the node.
     pub fn on_return(&mut self, shard: ShardId) {
         self.committed.remove(&shard);
+        self.committed_early.remove(&shard);
     }
 
     pub fn is_provisional(&self, shard: ShardId) -> bool {
+        self.awaits_commit(shard) && !self.committed_early.contains(&shard)
+    }
+
+    pub fn awaits_commit(&self, shard: ShardId) -> bool {
         self.mark.covers(shard) && !self.committed.contains(&shard)
     }
 }
 
 impl Shared {
     /// See [`Log::commit`](pawl_core::Log::commit).
-    pub fn commit(&self, shard: ShardId, stamp: DiskStamp, has_recovered: bool) -> bool {
+    pub fn commit(&self, shard: ShardId, stamp: DiskStamp, is_salvage: bool) -> bool {
         let mut catalog = self.catalog.lock();
-        catalog.recovered.extend(has_recovered.then_some(shard));
-        let Some(run) = catalog.partial_run.as_mut().filter(|it| it.is_provisional(shard)) else {
+        catalog.recovered.insert(shard);
+        catalog.has_salvaged |= is_salvage;
+        let Some(run) = catalog.partial_run.as_mut().filter(|it| it.awaits_commit(shard)) else {
             return true;
         };
-        if !has_recovered {
-            run.mark.kept_below = run.mark.run;
-        }
         if run.complete.insert(shard, stamp).is_none() {
             catalog.wake_checkpointer();
         }
@@ -66,8 +72,7 @@ impl Shared {
             return Ok(false);
         };
         let shards = Vec::from_iter(run.complete.keys().copied());
-        let recovered = shards.iter().copied().filter(|it| catalog.recovered.contains(it));
-        let commit = Checkpoint::commit(shards.clone(), recovered.collect(), run.loaded.clone());
+        let commit = Checkpoint::commit(shards.clone(), shards.clone(), run.loaded.clone());
         // With an entry of each shard, the segment stays until all have checkpoints.
         let stamps = Vec::from_iter(run.complete.iter().map(|(&of, &it)| (of, Entry::Stamp(it))));
         let (number, has_losses) = (run.number, catalog.closed.iter().any(|it| it.is_lost));
@@ -76,11 +81,7 @@ impl Shared {
         if !flush_log() {
             return Ok(false);
         }
-        self.with_reserve(|| {
-            self.write_whole(None, number, Some(commit.into()), Pace::hurried(), |it| {
-                it.add(&stamps)
-            })
-        })?;
+        self.write_stamps(number, commit, &stamps)?;
         // The last rebuild has passed these shards over.
         if has_losses {
             self.demand_rebuild();
@@ -92,5 +93,28 @@ impl Shared {
         // Those who wait for the disk hear of it only through a flush.
         self.queue.push_nothing();
         Ok(true)
+    }
+
+    /// The last resort of a disk that has no room for the shard both as it was and as it is being rebuilt. Its entries
+    /// count from now on, so that it can have checkpoints. It leaves out no segment, and may match no stamp, until
+    /// its real commit.
+    pub fn commit_early(&self, shard: ShardId) -> io::Result<()> {
+        let Some(number) = self.catalog.lock().partial_run.as_ref().map(|it| it.number) else {
+            return Ok(());
+        };
+        let commit = Checkpoint::commit(vec![shard], Vec::new(), Vec::new());
+        self.write_stamps(number, commit, &[(shard, Entry::Stamp(DiskStamp::default()))])?;
+        if let Some(run) = &mut self.catalog.lock().partial_run {
+            run.committed_early.insert(shard);
+        }
+        Ok(())
+    }
+
+    fn write_stamps(&self, number: Number, commit: Checkpoint, stamps: &[Item]) -> io::Result<()> {
+        self.with_reserve(|| {
+            self.write_whole(None, number, Some(commit.into()), Pace::hurried(), |it| {
+                it.add(stamps)
+            })
+        })
     }
 }

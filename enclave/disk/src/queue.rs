@@ -148,6 +148,10 @@ impl Queue {
         self.waiting.lock().appended
     }
 
+    pub fn written(&self) -> Position {
+        self.waiting.lock().written
+    }
+
     pub fn durable(&self) -> Position {
         self.durable.load(Acquire)
     }

@@ -38,6 +38,12 @@ impl Shared {
         self.catalog.lock().largest_bytes().min(LARGEST_SEGMENT_BYTES) / 8 * 9
     }
 
+    /// How much it could lose, and still have room to shrink any segment.
+    pub fn spare_reserve_bytes(&self) -> u64 {
+        let reserve_bytes = self.reserve_bytes();
+        reserve_bytes.saturating_sub(self.catalog.lock().largest_bytes())
+    }
+
     /// Whether so many more bytes would take room that the reserve lacks. The disk then counts as full,
     /// since without that room it could not free itself.
     pub fn would_take_reserve(&self, bytes: u64) -> bool {

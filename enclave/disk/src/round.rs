@@ -53,6 +53,10 @@ impl Round {
         Round { number, shards: shards.into(), next, recovered }
     }
 
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().copied()
+    }
+
     /// `None` once the round is over.
     pub fn shard(&self) -> Option<ShardId> {
         self.shards.front().copied()

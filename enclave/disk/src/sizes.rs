@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use pawl_core::ShardId;
+
 use crate::census::Census;
 use crate::log::Shared;
 use crate::throttle::{Limit, Milestone, Schedule};
@@ -135,8 +137,15 @@ impl Sizes {
         self.folder_bytes.saturating_add(self.free_bytes).saturating_sub(on_top)
     }
 
-    pub fn round_bytes(&self) -> u64 {
-        SMALLEST_SLACK_BYTES.max(self.needed_bytes / ROUND_PART)
+    /// How many of these shards one round takes.
+    pub fn round_length(&self, census: &Census, shards: &[ShardId]) -> usize {
+        let (full_bytes, mut bytes) = (SMALLEST_SLACK_BYTES.max(self.needed_bytes / ROUND_PART), 0);
+        let has_room = |&&shard: &&ShardId| {
+            let has_room = bytes < full_bytes;
+            bytes += census.bytes_of(shard).unwrap_or(0);
+            has_room
+        };
+        shards.iter().take_while(has_room).count()
     }
 
     pub fn part_bytes(&self) -> u64 {

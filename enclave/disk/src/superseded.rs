@@ -37,7 +37,7 @@ impl Superseded {
                 by_shard.resize_with(by_shard.len().max(usize::from(shard) + 1), OfShard::default);
                 let of_shard = &mut by_shard[usize::from(shard)];
                 // A run that could not read this segment has built on those that it would supersede.
-                if of_shard.leaves_out(header, kept_below) {
+                if of_shard.leaves_out(header) {
                     continue;
                 }
                 of_shard.committed_runs.extend(header.provisional.as_ref().map(|it| it.run));
@@ -53,9 +53,10 @@ impl Superseded {
         Superseded { by_shard, kept_below }
     }
 
+    /// Whether the segment's entries of this shard are garbage.
     pub fn has(&self, Closed { header, .. }: &Closed, shard: ShardId) -> bool {
         self.by_shard.get(usize::from(shard)).is_some_and(|of_shard| {
-            of_shard.leaves_out(header, self.kept_below)
+            (of_shard.leaves_out(header) && count_of(header.number) >= self.kept_below)
                 || of_shard.checkpoints.iter().any(|it| it.supersedes(header.name))
         })
     }
@@ -66,15 +67,27 @@ impl Superseded {
             self.by_shard.get(usize::from(shard)).is_some_and(|it| it.committed_runs.contains(run))
         };
         let mark = segment.header.provisional.as_ref().filter(|it| it.covers(shard));
-        mark.is_none_or(|it| is_committed(&it.run)) && !self.has(segment, shard)
+        mark.is_none_or(|it| is_committed(&it.run))
+            && !self.has(segment, shard)
+            && !self.keeps(segment, shard)
+    }
+
+    pub fn kept_for(&self, segment: &Closed) -> impl Iterator<Item = ShardId> {
+        let may_be_kept = count_of(segment.header.number) < self.kept_below;
+        let shards = (0..=ShardId::MAX).take(if may_be_kept { self.by_shard.len() } else { 0 });
+        shards.filter(|&shard| self.keeps(segment, shard))
+    }
+
+    /// Whether the segment is left out of this shard, but [kept](crate::kept).
+    pub fn keeps(&self, segment: &Closed, shard: ShardId) -> bool {
+        self.by_shard.get(usize::from(shard)).is_some_and(|it| it.leaves_out(&segment.header))
+            && !self.has(segment, shard)
     }
 }
 
 impl OfShard {
-    fn leaves_out(&self, header: &Header, kept_below: u64) -> bool {
+    fn leaves_out(&self, header: &Header) -> bool {
         let count = count_of(header.number);
-        self.recoveries
-            .iter()
-            .any(|(it, below)| (kept_below..*below).contains(&count) && !it.builds_on(header.name))
+        self.recoveries.iter().any(|(it, below)| count < *below && !it.builds_on(header.name))
     }
 }

@@ -48,7 +48,7 @@ impl Shared {
         let mut header = Header::new(folder.keys.current(), &salt, number, checkpoint);
         header.provisional = match replaces {
             Some(segment) => segment.header.provisional.clone(),
-            None => self.catalog.lock().provisional_mark(),
+            None => self.catalog.lock().provisional_mark(number),
         };
         let (cipher, start) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let path = replaces.map_or_else(|| folder.segment_path(&header), |it| it.path.clone());
@@ -175,7 +175,7 @@ impl Shared {
         self.demand_rebuild();
     }
 
-    fn replace(&self, segment: &Closed, items: &[Item]) -> io::Result<()> {
+    pub fn replace(&self, segment: &Closed, items: &[Item]) -> io::Result<()> {
         let Header { number, checkpoint, .. } = segment.header.clone();
         // A segment is kept only for its entries, so it must have no say in a shard of which it has none.
         let shards = HashSet::<_>::from_iter(items.iter().map(|it| it.0));
@@ -184,7 +184,7 @@ impl Shared {
     }
 
     /// The segment's entries, unless it is no longer as the catalog has it.
-    fn read_whole(&self, segment: &Closed) -> Option<Vec<Item>> {
+    pub fn read_whole(&self, segment: &Closed) -> Option<Vec<Item>> {
         // A segment whose first write has failed may lack even its header.
         if segment.contents.frames == 0 && !segment.may_hold_more {
             return Some(Vec::new());

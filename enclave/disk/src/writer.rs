@@ -157,9 +157,14 @@ impl Writer {
     ) -> bool {
         let (shared, mut pause) = (Arc::clone(&self.shared), FIRST_RETRY);
         loop {
+            if shared.queue.written() < shared.lent_until.load(SeqCst)
+                && self.write_in_reserve(batch)
+            {
+                return true;
+            }
             // The room that the checkpointer has taken from the reserve is not for this batch.
             let turn = shared.health.is_full().then(|| shared.reserve_in_use.lock());
-            if shared.attempt(|| self.write(batch).inspect_err(|_| self.close_segment())) {
+            if shared.attempt(|| self.write(batch, false).inspect_err(|_| self.close_segment())) {
                 return true;
             }
             drop(turn);
@@ -172,7 +177,19 @@ impl Writer {
         }
     }
 
-    fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
+    /// The disk goes on counting as full, so that replicas add nothing to the queue.
+    fn write_in_reserve(&mut self, batch: &mut Batch) -> bool {
+        let shared = Arc::clone(&self.shared);
+        let outcome = shared.with_reserve(|| {
+            let _writing = shared.writing.lock();
+            let outcome = self.write(batch, true);
+            self.close_segment();
+            outcome
+        });
+        outcome.inspect_err(|_| shared.lent_until.store(0, SeqCst)).is_ok()
+    }
+
+    fn write(&mut self, batch: &mut Batch, may_take_reserve: bool) -> io::Result<()> {
         let overflows = |it: &OpenSegment| it.used_bytes() + batch.bytes > LARGEST_BATCH_BYTES;
         if self.shared.must_begin_segment.swap(false, SeqCst)
             || self.segment.as_ref().is_some_and(overflows)
@@ -184,7 +201,9 @@ impl Writer {
             None => self.segment.insert(begin_segment(&self.shared)?),
         };
         // Only now, since a volume that has been swapped in must be locked even if it is full.
-        if self.shared.would_take_reserve(batch.bytes + ZEROS_AHEAD_BYTES as u64) {
+        if !may_take_reserve
+            && self.shared.would_take_reserve(batch.bytes + ZEROS_AHEAD_BYTES as u64)
+        {
             return Err(io::ErrorKind::StorageFull.into());
         }
         // A shard that seems new may have its records in a segment that was not loaded. Without the
@@ -246,7 +265,7 @@ fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
     let number = shared.take_number();
     let salt = (folder.draw_salt)();
     let mut header = Header::new(folder.keys.current(), &salt, number, None);
-    header.provisional = shared.catalog.lock().provisional_mark();
+    header.provisional = shared.catalog.lock().provisional_mark(number);
     let path = folder.segment_path(&header);
     shared.catalog.lock().open_key = header.key;
     shared.catalog.lock().open = Some((path.clone(), None));

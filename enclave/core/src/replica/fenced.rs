@@ -71,7 +71,9 @@ enum Stage {
     Erasing(Vec<(Epoch, Prefixes)>, u64, Option<Epoch>),
     /// The records of the epochs below this, from this position on.
     Lifting(Epoch, u64),
-    Flushing,
+    Flushing {
+        is_salvage: bool,
+    },
     Gathered,
 }
 
@@ -131,7 +133,7 @@ impl Fenced {
         match &self.stage {
             Stage::Lowering(..) | Stage::Erasing(..) | Stage::Lifting(..) => true,
             Stage::Gathering { sources, .. } => sources.is_empty(),
-            Stage::Idle | Stage::Flushing | Stage::Gathered => false,
+            Stage::Idle | Stage::Flushing { .. } | Stage::Gathered => false,
         }
     }
 
@@ -353,19 +355,19 @@ impl Fenced {
             match (self.rebuild.erase(erased, *from, shard, log), *lift_below) {
                 (Some(next), _) => (*from, self.progress) = (next, self.progress.saturating_add(1)),
                 (None, Some(below)) => self.stage = Stage::Lifting(below, 0),
-                (None, None) => self.stage = self.begin_flush(shard, log),
+                (None, None) => self.stage = self.begin_flush(false, shard, log),
             }
         }
         if let (&Stage::Lifting(below, next), false) = (&self.stage, context.must_wait) {
             self.stage = match self.rebuild.lift_versions(below, self.ballot, next, shard, log) {
                 Some(next) => Stage::Lifting(below, next),
-                None => self.begin_flush(shard, log),
+                None => self.begin_flush(true, shard, log),
             };
             self.progress = self.progress.saturating_add(1);
         }
-        if matches!(self.stage, Stage::Flushing)
+        if let Stage::Flushing { is_salvage } = self.stage
             && self.rebuild.is_flushed(context.log)
-            && log.commit(shard, self.rebuild.logged.stamp, false)
+            && log.commit(shard, self.rebuild.logged.stamp, is_salvage)
         {
             self.stage = Stage::Gathered;
         }
@@ -380,12 +382,12 @@ impl Fenced {
         tables
     }
 
-    fn begin_flush(&mut self, shard: ShardId, log: &dyn Log) -> Stage {
+    fn begin_flush(&mut self, is_salvage: bool, shard: ShardId, log: &dyn Log) -> Stage {
         self.was_unmixed = self.rebuild.logged.is_unmixed();
         if self.may_open {
             self.rebuild.logged.on_gathered(self.ballot, shard, log);
         }
-        Stage::Flushing
+        Stage::Flushing { is_salvage }
     }
 
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every

@@ -132,7 +132,7 @@ impl Recovering {
         }
         // First, since a salvage believes no horizon of a disk that names no epoch.
         self.rebuild.logged.serve_in(self.epoch, context.me.shard, context.log);
-        if !context.log.commit(context.me.shard, self.rebuild.logged.stamp, true) {
+        if !context.log.commit(context.me.shard, self.rebuild.logged.stamp, false) {
             return None;
         }
         let mut table = self.rebuild.take_proven();

@@ -126,3 +126,16 @@ fn a_recovery_names_its_epoch_before_it_commits() {
     rig.catch_up(&mut [1, 2].map(|node| (node, Rig::serving(node, &[record(1)]))));
     assert_eq!(rig.disk.committed_epoch.get(), EPOCH);
 }
+
+#[test]
+fn only_a_salvage_has_the_disk_keep_its_unread_files() {
+    assert_eq!(Rig::serving(ME, &[record(1)]).disk.committed_salvage.get(), Some(false));
+
+    let mut rig = Rig::recovering(ME, &[record(1)]);
+    rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Default::default() });
+    let (sources, (resets, erased, outdated)) = (vec![ME], Default::default());
+    let (lift_below, may_open) = (Some(1), true);
+    rig.obey(EPOCH, Action::Gather { sources, lift_below, resets, erased, outdated, may_open });
+    (0..10).for_each(|_| rig.poll(&[]));
+    assert_eq!(rig.disk.committed_salvage.get(), Some(true));
+}

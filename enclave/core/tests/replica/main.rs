@@ -38,6 +38,7 @@ struct Rig {
 struct Disk {
     appended: Cell<Position>,
     committed_epoch: Cell<Epoch>,
+    committed_salvage: Cell<Option<bool>>,
     is_backlogged: bool,
     may_lack_records: bool,
     is_behind: bool,
@@ -49,7 +50,8 @@ impl Log for Disk {
         self.appended.get()
     }
 
-    fn commit(&self, _: ShardId, stamp: pawl_core::DiskStamp, _: bool) -> bool {
+    fn commit(&self, _: ShardId, stamp: pawl_core::DiskStamp, is_salvage: bool) -> bool {
+        self.committed_salvage.set(Some(is_salvage));
         self.committed_epoch.set(stamp.epoch);
         true
     }

@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
 
@@ -17,6 +18,7 @@ use tempfile::TempDir;
 
 use super::history::{History, KEYS, SHARDS, load};
 use crate::calls::Call;
+use crate::log::Shared;
 
 const SECTOR_BYTES: usize = 512;
 /// After a fault the power is cut at each of so many steps, and then only between the parts of the work.
@@ -37,6 +39,8 @@ pub struct Drive {
     pub histories: [History; SHARDS],
     /// Only a draft, which is lent the reserve's room, can be written.
     pub is_full: bool,
+    /// While this log's reserve is lent, even a full disk takes its writes.
+    pub lender: Weak<Shared>,
     /// Each segment of the log refuses its first write as invalid.
     pub refuses_direct_writes: bool,
     /// The process is killed as it begins its next flush, and no later call has any effect.
@@ -87,6 +91,7 @@ impl Drive {
             folder,
             histories: Default::default(),
             is_full: false,
+            lender: Weak::new(),
             refuses_direct_writes: false,
             dies_at_flush: false,
             is_dead: false,
@@ -149,6 +154,10 @@ impl Drive {
         }
     }
 
+    pub fn spoil(&mut self, path: PathBuf) {
+        self.reads_left.insert(path, 0);
+    }
+
     fn make<T>(
         &mut self,
         call: Call,
@@ -197,7 +206,9 @@ impl Drive {
         } else if writes_log && self.refuses_direct_writes && self.cached.insert(path.to_owned()) {
             Some(ErrorKind::InvalidInput)
         } else {
-            (writes_log && self.is_full).then_some(ErrorKind::StorageFull)
+            let is_lent =
+                self.lender.upgrade().is_some_and(|it| it.reserve_lacks_bytes.load(SeqCst) > 0);
+            (writes_log && self.is_full && !is_lent).then_some(ErrorKind::StorageFull)
         }
     }
 

@@ -69,16 +69,71 @@ fn so_does_one_after_any_call_has_failed() {
 
 #[test]
 fn so_do_starts_that_each_fail_to_read_other_files() {
+    restart_with_unreadable_files(|_| false);
+}
+
+#[test]
+fn so_do_salvages_among_those_starts() {
+    restart_with_unreadable_files(|start| start % 3 == 0);
+}
+
+fn restart_with_unreadable_files(is_salvaged: fn(usize) -> bool) {
     in_parallel(Vec::from_iter(seeds(12)).into_iter(), |seed| {
         let mut node = Node::new(seed, None);
         node.fill();
         node.overwrite_until_a_shared_checkpoint_is_partly_dead();
         let mut peers = node.shards();
-        for _ in 0..6 {
-            node = node.restart_with_unreadable_files(&mut peers);
+        for start in 0..6 {
+            node = node.restart_with_unreadable_files(&mut peers, is_salvaged(start));
         }
         node.finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
     });
+}
+
+#[test]
+fn a_full_disk_frees_itself_though_a_segment_cannot_be_read() {
+    free_a_spoilt_disk(true, |mut node| {
+        node.write_once_records_are_freed(20);
+        node
+    });
+}
+
+#[test]
+fn so_does_one_whose_start_could_not_read_it() {
+    free_a_spoilt_disk(false, Node::recover_on_a_full_disk);
+}
+
+#[test]
+fn so_does_one_that_has_no_room_for_a_shard_twice() {
+    free_a_spoilt_disk(false, |node| node.recover_with_no_room_for_both_states(true));
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "does not match its stamp"]
+fn a_power_cut_leaves_even_that_shard_whole() {
+    free_a_spoilt_disk(false, |node| node.recover_with_no_room_for_both_states(false));
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "it stays full"]
+fn a_spoilt_disk_frees_itself_with_more_in_its_queue_than_in_its_reserve() {
+    free_a_spoilt_disk(true, |mut node| {
+        node.write_once_records_are_freed(1000);
+        node
+    });
+}
+
+fn free_a_spoilt_disk(spoils_both: bool, free: fn(Node) -> Node) {
+    for seed in seeds(4) {
+        let mut node = Node::new(seed, None);
+        node.fill();
+        node.overwrite_and_spoil(spoils_both);
+        node = free(node);
+        node.write_to_a_full_disk();
+        node.finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
+    }
 }
 
 #[test]

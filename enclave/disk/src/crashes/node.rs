@@ -12,6 +12,7 @@ use rand::prelude::*;
 
 use super::drive::{Drive, Fault};
 use super::history::{KEYS, SHARDS, State, load};
+use crate::catalog::Closed;
 use crate::census::Census;
 use crate::checkpointer::Task;
 use crate::{Checkpointer, DiskLog, Live};
@@ -27,6 +28,8 @@ pub struct Node {
     memory: Arc<Memory>,
     appended: Position,
     random: StdRng,
+    /// Its shards are rebuilt by a salvage, and not by a recovery.
+    is_salvaged: bool,
 }
 
 struct Memory {
@@ -44,7 +47,13 @@ impl Node {
     }
 
     pub fn overwrite_until_a_shared_checkpoint_is_partly_dead(&mut self) {
+        let mut rounds = 0;
         self.until(|node| {
+            rounds += 1;
+            // A fault may have left the idle shards in a segment of their own, where nothing would ever die.
+            if rounds % 20 == 0 {
+                node.fill();
+            }
             node.burst(60);
             node.acknowledge();
             // So that some fall between the segments of one checkpoint.
@@ -97,6 +106,74 @@ impl Node {
         self.settle();
     }
 
+    /// Makes garbage twice. The segments of the first time cannot be read, and if `spoils_both` nor can the later ones.
+    pub fn overwrite_and_spoil(&mut self, spoils_both: bool) {
+        for spoils in [true, spoils_both] {
+            let before = self.close_segment().len();
+            self.burst(80);
+            let segments = self.close_segment();
+            for segment in segments.into_iter().skip(before).filter(|_| spoils) {
+                self.drive.lock().spoil(segment.path);
+            }
+        }
+    }
+
+    /// The disk stays full until it has freed more than the zeros at the ends of its segments.
+    pub fn write_once_records_are_freed(&mut self, writes: usize) {
+        let before = self.record_bytes();
+        self.drive.lock().lender = Arc::downgrade(&self.log.shared);
+        self.drive.lock().is_full = true;
+        self.burst(writes);
+        self.log.shared.cut();
+        self.until(|node| node.log.shared.health.is_full());
+        let has_freed = |node: &Node| node.record_bytes() + 20 * (VALUE.len() as u64) < before;
+        assert!((0..20).any(|_| self.step_unless(has_freed(self))), "it stays full");
+        self.drive.lock().try_power_cut();
+        self.drive.lock().is_full = false;
+        self.until(|node| !node.log.shared.health.is_full());
+    }
+
+    pub fn recover_on_a_full_disk(self) -> Node {
+        let peers = self.shards();
+        let mut node = self.cut_power();
+        let first = node.drive.lock().histories[1].states.len();
+        (0..REGISTERS[1]).for_each(|key| node.set(1, key));
+        node.drive.lock().histories[1].partial.extend(first..first + usize::from(REGISTERS[1]));
+        node.until(|node| node.log.flush(Duration::ZERO));
+        node.write_once_records_are_freed(0);
+        node.recover(&peers, SHARDS);
+        node.settle();
+        node
+    }
+
+    /// The disk is full until the first shard has had a checkpoint.
+    pub fn recover_with_no_room_for_both_states(self, may_mismatch: bool) -> Node {
+        let peers = self.shards();
+        let mut node = self.cut_power();
+        node.drive.lock().histories[0].is_catching_up = may_mismatch;
+        (0..REGISTERS[0] / 2).for_each(|key| node.set(0, key));
+        node.until(|node| node.log.flush(Duration::ZERO));
+        node.drive.lock().is_full = true;
+        node.set(0, 0);
+        node.until(|node| {
+            let segments = node.log.shared.catalog.lock().closed.clone();
+            let mut checkpoints = segments.iter().filter_map(|it| it.header.checkpoint.as_ref());
+            node.step_unless(checkpoints.any(|it| it.completes.contains(&0)))
+        });
+        node.drive.lock().is_full = false;
+        node.recover(&peers, SHARDS);
+        node.drive.lock().histories[0].is_catching_up = false;
+        node.settle();
+        node
+    }
+
+    fn cut_power(self) -> Node {
+        let Node { drive, random, log, checkpointer, .. } = self;
+        drop((log, checkpointer));
+        drive.lock().revive(true);
+        Node::start(drive, random)
+    }
+
     /// In a segment that has had another.
     pub fn fail_a_flush(&mut self) {
         for fails in [false, true] {
@@ -114,12 +191,17 @@ impl Node {
     }
 
     /// The power fails before the log has been written afresh, and the next start cannot read some files.
-    pub fn restart_with_unreadable_files(self, peers: &mut [State; SHARDS]) -> Node {
+    pub fn restart_with_unreadable_files(
+        self,
+        peers: &mut [State; SHARDS],
+        is_salvaged: bool,
+    ) -> Node {
         let Node { drive, random, log, checkpointer, .. } = self;
         drop((log, checkpointer));
         drive.lock().revive(true);
         drive.lock().spoil_some_files();
         let mut node = Node::start(drive, random);
+        node.is_salvaged = is_salvaged;
         let recovered = node.random.random_range(0..=SHARDS);
         node.recover(peers, recovered);
         for (shard, peer) in peers.iter_mut().enumerate().take(recovered) {
@@ -182,7 +264,7 @@ impl Node {
         let (log, shards) = (0..10).find_map(|_| load(&path, KEYS[0]).ok()).unwrap();
         let memory = Arc::new(Memory { shards: shards.into() });
         let (checkpointer, appended) = (Task::new(&log, memory.clone()), log.loaded_position());
-        Node { drive, log, checkpointer, memory, appended, random }
+        Node { drive, log, checkpointer, memory, appended, random, is_salvaged: false }
     }
 
     /// From peers that have this, and have since forgotten some keys. Only so many shards get to the end.
@@ -222,8 +304,23 @@ impl Node {
             // As the one that names the epoch.
             self.append(shard, Entry::Stamp(DiskStamp::default()));
             let stamp = self.memory.shards.lock()[shard].stamp;
-            self.until(|node| node.step_unless(node.log.commit(shard as ShardId, stamp, true)));
+            self.until(|node| {
+                node.step_unless(node.log.commit(shard as ShardId, stamp, node.is_salvaged))
+            });
         }
+    }
+
+    /// Gives all those that are closed.
+    fn close_segment(&mut self) -> Vec<Closed> {
+        self.acknowledge();
+        self.log.shared.cut();
+        self.until(|node| node.log.flush(Duration::ZERO));
+        self.log.shared.catalog.lock().closed.clone()
+    }
+
+    fn record_bytes(&self) -> u64 {
+        let catalog = self.log.shared.catalog.lock();
+        catalog.closed.iter().flat_map(|it| it.contents.shard_bytes.values()).sum()
     }
 
     fn burst(&mut self, writes: usize) {
@@ -256,6 +353,9 @@ impl Node {
         let (state, states) = (&mut shards[shard], &mut drive.histories[shard].states);
         state.apply(entry);
         state.stamp.digest = states.len() as u64;
+        if matches!(entry, Entry::Replace(..) | Entry::Stamp(_)) {
+            state.stamp.horizon = Tag { counter: state.stamp.digest, ..Tag::NONE };
+        }
         states.push(state.clone());
         state.stamp
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use pawl_core::{DiskStamp, Entry, Key, Log};
+use pawl_core::{DiskStamp, Entry, Key, Log, Tag};
 use pawl_disk::Folder;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tempfile::tempdir;
@@ -42,6 +42,46 @@ fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since()
         wait_until(|| store.log.is_whole());
         drop((checkpointer, store));
         assert_eq!(Store::open(state.path()).records().len(), usize::from(has_served));
+    }
+}
+
+#[test]
+fn a_segment_that_a_salvage_did_without_adds_its_records_unless_the_horizon_is_above_them() {
+    for (horizon, records) in [(Tag::NONE, 1), (record(0, 1).tag(), 0)] {
+        for appears_late in [false, true] {
+            let state = tempdir().unwrap();
+            Store::open(state.path()).write([0], 1);
+            let (segment, stray) = (&files(state.path())[0], state.path().join("stray"));
+            let store = if appears_late {
+                fs::rename(segment, &stray).unwrap();
+                let store = Store::open(state.path());
+                fs::rename(stray, segment).unwrap();
+                store
+            } else {
+                open_without(state.path(), segment)
+            };
+            commit(&store);
+            let checkpointer = store.checkpoint();
+            wait_until(|| store.log.unloaded_segments() > 0);
+            wait_until(|| !store.log.lacks_records(|| true) && store.log.is_whole());
+            drop(checkpointer);
+            store.log.append(0, Entry::Stamp(DiskStamp { horizon, ..DiskStamp::default() }));
+            assert!(store.log.flush(PATIENCE));
+            drop(store);
+            assert_eq!(Store::open(state.path()).records().len(), records);
+        }
+    }
+}
+
+#[test]
+fn a_recovery_that_can_have_no_checkpoint_is_not_held_back_for_one() {
+    let state = tempdir().unwrap();
+    Store::open(state.path()).write([0], 1);
+    let store = open_without(state.path(), &files(state.path())[0]);
+    let _checkpointer = store.checkpoint();
+    for counter in (2..).take_while(|_| store.log.disk_bytes() < 48 << 20) {
+        store.write(0..100, counter);
+        assert!(!store.log.is_backlogged());
     }
 }
 
@@ -121,10 +161,10 @@ fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store
     store.assert_survives_restart(state.path());
 }
 
-/// As after a gathering, which gives up no segment.
+/// As after a salvage, which gives up no segment.
 fn commit(store: &Arc<Store>) {
     let _checkpointer = store.checkpoint();
-    (0..4).for_each(|shard| wait_until(|| store.log.commit(shard, DiskStamp::default(), false)));
+    (0..4).for_each(|shard| wait_until(|| store.log.commit(shard, DiskStamp::default(), true)));
 }
 
 /// Puts the entry in a segment of its own.

@@ -517,8 +517,8 @@ impl Log for LateLog {
         self.started().expect_shard(shard, bytes);
     }
 
-    fn commit(&self, shard: ShardId, stamp: DiskStamp, has_recovered: bool) -> bool {
-        self.started().commit(shard, stamp, has_recovered)
+    fn commit(&self, shard: ShardId, stamp: DiskStamp, is_salvage: bool) -> bool {
+        self.started().commit(shard, stamp, is_salvage)
     }
 
     fn is_behind(&self, shard: ShardId) -> bool {

@@ -1,0 +1,20 @@
+# A full disk with an unreadable segment never freed itself
+
+**Found by** independent testing. No release had it.
+
+**How it showed.** A running node's disk filled, and one segment gave `EIO`. The node took no more writes, though a fifth of its files was garbage.
+
+**The cause.** Memory is ahead of a full disk's log, so its checkpoints are made from the segments. That failed at every try.
+
+| Option | Verdict |
+|---|---|
+| Take the segment for damaged | If the error passed and the power failed, its records would be lost |
+| [Prune](bug-unread-file-jams-full-disk.md) the other segments | Kept, but the script still failed: the outranking records were in the bad segment |
+| Also prune by the records in memory that are not in the queue | Built, and taken out. The script still failed when the bad segment was itself the garbage |
+| Flush the queue into the reserve's room | Chosen, for when pruning frees nothing |
+
+**The fix.** The disk goes on counting as full during that flush, so the queue stays empty. Memory then equals the log, and a checkpoint reads no segment.
+
+**What is left.** If nothing can be pruned and the queue is larger than the reserve can spare, the disk stays full until a read succeeds or some room is freed.
+
+**The test** is `a_full_disk_frees_itself_though_a_segment_cannot_be_read` in [the crash test](crash-test.md).

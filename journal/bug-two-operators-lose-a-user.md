@@ -1,6 +1,6 @@
 # Two operators both succeeded, and one change was lost
 
-**Found by** independent testing. It is mended for all but rebuilds.
+**Found by** independent testing.
 
 **How it showed.** Operators on opposite sides of a partition each added a user. Both commands succeeded, and afterwards no node knew the first user.
 
@@ -10,6 +10,8 @@
 
 A revocation still needs only read quorums, since revocations merge.
 
-**What is left.** A rebuild on another host must work while shards only read, and so may be made on both sides. The later manifest then replaces the other, and one new address must be given again. Addresses that were signed apart from the manifest would merge, as revocations do. That has not been tried.
+**Rebuilds.** A rebuild on another host must work while shards only read, and so may be made on both sides. The later manifest replaced the other, and one new address was lost.
+The manifest now counts each node's changes of host. A node keeps the highest count that it has seen in its history, with its address, and tells every caller. The next command from any folder signs those that the manifest lacks.
+To sign them apart, as revocations are, would have needed a format, a file and a step of each rotation. An address proves nothing, so it needs none of those. If both operators give the same node a host, only one can stand.
 
-**The test.** [`two_operators_lose_a_user`](../testing/bugs/mended/two_operators_lose_a_user.py). [`two_rebuilds_lose_an_address`](../testing/bugs/two_rebuilds_lose_an_address.py) is expected to show what is left.
+**The test.** [`two_operators_lose_a_user`](../testing/bugs/mended/two_operators_lose_a_user.py) and [`two_rebuilds_lose_an_address`](../testing/bugs/mended/two_rebuilds_lose_an_address.py).

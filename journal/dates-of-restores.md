@@ -27,8 +27,21 @@ We found no rule that closes this by itself. To a node, it looks like a sound re
 Such a restore lost to a recent resume or salvage, whose date came from the same clocks. The operator's machine now keeps the date of its last signature outside the folder, and a restore is dated above that too.
 So on the machine that signed the lost history, no clock matters. [`restore_with_clocks_set_back`](../testing/bugs/mended/restore_with_clocks_set_back.py) shows it.
 
-On another machine the bug remains, and [`restore_elsewhere_with_clocks_set_back`](../testing/bugs/restore_elsewhere_with_clocks_set_back.py) is expected to show it.
-Nodes could refuse a manifest whose log lacks the epoch in which they serve. A paused node of the lost history would then refuse the restored manifest too, and go on serving, where it now gives way. Lists of users and clients' maps would need the same rule. That was not built.
+On another machine no date will do. One that goes by the operator's clock fails `restore_by_a_nearly_right_clock`, and one that goes by the nodes' fails here. So nodes now refuse a *fork*: a manifest of another history whose log lacks their last epoch.
+
+| Rule | Outcome |
+|---|---|
+| Refuse every fork | After a sound restore the restored manifest is the fork, so no other node could join |
+| Refuse it while this node serves | A paused node of the lost history would go on serving, and a power cut would end the protection |
+| Refuse it unless its sender serves, and this node sees some shard that does not | Chosen. A node that was turned off serves nothing, and a paused one meets a cluster that serves |
+
+A command hands no fork to a node that serves, and takes none from a node that does not. A node that is left behind with the higher serial has to be installed afresh. To sign above it was the alternative, but its disk has later epochs too, which the ledger would take for its own.
+[`restore_elsewhere_with_clocks_set_back`](../testing/bugs/mended/restore_elsewhere_with_clocks_set_back.py) brings back a node and a folder, and the node again in a power cut.
+
+**What is left** takes the wrong clocks, another machine, and one of two further faults.
+
+- *A node of the lost history was never turned off, and meets restored nodes while some shard of theirs does not serve.* With the two histories exchanged, that is a sound restore which meets paused nodes. Each side sees the same in both, and there the lower must give way.
+- *A copy of the lost folder gives a command while restored nodes serve nothing.* That is also how a later backup is restored after an earlier one. Its salvage asks before it drops any register, but its list of users is in force by then.
 
 ## A step that was never sent
 

@@ -38,6 +38,7 @@ mod horizon;
 mod known_epochs;
 mod lease;
 pub mod legacy;
+mod lineage;
 mod listing;
 mod log;
 mod logins;
@@ -87,6 +88,7 @@ pub use lease::{
     Check, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
     LeaseState, ProcessId, Released, Term, Unchecked, Voter,
 };
+pub use lineage::{Lineage, fork_may_spread};
 pub use listing::{Listing, NO_BUCKET, Presence, Size};
 pub use log::{DiskStamp, Entry, Log, Position};
 pub use logins::{LOGIN_LEASE, Logins};

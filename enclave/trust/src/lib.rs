@@ -37,7 +37,7 @@ pub use knock::Knock;
 pub use manifest::{Amendment, ClientKey, Manifest, Member, SpareKeys};
 pub use rekeying::{KeyProof, KeyReport};
 pub use revocations::{MAX_REVOCATION_BYTES, Revocations};
-pub use roster::Roster;
+pub use roster::{Relocations, Roster};
 pub use sealed::Sealed;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use signed_access::{SignedAccess, UserList, VerifiedAccess};

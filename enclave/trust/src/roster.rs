@@ -1,10 +1,12 @@
 //! A manifest, with all that it takes to reach the nodes that it names.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{ListedKeys, NodeId};
 use rustls::{crypto::CryptoProvider, sign::SigningKey};
 
@@ -24,9 +26,17 @@ pub struct Roster {
     pub peer_tls: PeerTls,
     /// From `addresses.toml`, which may list nodes that this manifest has yet to hear of.
     listed: Vec<NodeAddresses>,
+    /// Those that were signed into a manifest which this one has outranked, and so lacks.
+    outranked: Relocations,
     own_keys: Vec<Arc<dyn SigningKey>>,
     pub(crate) provider: Arc<CryptoProvider>,
 }
+
+/// The nodes that have been given other hosts, each with how often, and its latest addresses.
+///
+/// Operators on both sides of a partition may each sign one, so nodes keep and pass on those of every manifest.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Relocations(pub BTreeMap<NodeId, (u32, NodeAddresses)>);
 
 impl Roster {
     /// `listed` is from the `addresses.toml` in `dir`.
@@ -78,6 +88,7 @@ impl Roster {
             obeyed,
             manifest,
             listed,
+            outranked: Relocations::default(),
             own_keys,
             provider,
         })
@@ -101,7 +112,7 @@ impl Roster {
         if !self.manifest.nodes.iter().any(|it| Some(it.key) == rekeyed.peer_tls.shown) {
             return Err(refuse("they lack the key that its manifest has in use"));
         }
-        Ok(rekeyed)
+        Ok(rekeyed.with_relocations(self.manifest.history, &self.outranked).unwrap_or(rekeyed))
     }
 
     /// With the node where the manifest has it, if that is another host than `addresses.toml` has. Either may
@@ -115,6 +126,34 @@ impl Roster {
         *roster.listed.get_mut(place)? = signed.clone();
         roster.addresses[place] = signed.clone();
         Some(roster)
+    }
+
+    pub fn relocations(&self) -> Relocations {
+        let signed = self.manifest.relocations.iter().filter_map(|(&node, &count)| {
+            Some((node, (count, self.manifest.nodes.get(usize::from(node))?.addresses.clone()?)))
+        });
+        Relocations(signed.chain(self.outranked.0.clone()).collect())
+    }
+
+    /// Those that the operator has yet to sign into this manifest.
+    pub fn outranked_relocations(&self) -> &Relocations {
+        &self.outranked
+    }
+
+    /// `None` unless some of these are news. Those of another history are not, since a restore undoes them.
+    pub fn with_relocations(&self, history: u64, offered: &Relocations) -> Option<Roster> {
+        let (known, mut roster) = (self.relocations(), None);
+        for (&node, (count, addresses)) in &offered.0 {
+            if history == self.manifest.history
+                && !self.manifest.is_retired(node)
+                && known.0.get(&node).is_none_or(|it| it.0 < *count)
+            {
+                let roster = roster.get_or_insert_with(|| self.clone());
+                roster.addresses[usize::from(node)] = addresses.clone();
+                roster.outranked.0.insert(node, (*count, addresses.clone()));
+            }
+        }
+        roster
     }
 
     /// `None` unless the offer is newer and genuine. Only a newer one costs a signature check.
@@ -136,7 +175,15 @@ impl Roster {
                 *listed = moved.clone();
             }
         }
-        Roster::with_keys(&self.dir, self.authority, later, listed, keys, self.provider.clone())
+        let next = Roster::with_keys(
+            &self.dir,
+            self.authority,
+            later,
+            listed,
+            keys,
+            self.provider.clone(),
+        )?;
+        Ok(next.with_relocations(self.manifest.history, &self.relocations()).unwrap_or(next))
     }
 }
 

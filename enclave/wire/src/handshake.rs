@@ -25,6 +25,20 @@ pub struct Hello {
     /// Sent first, so that a node cannot be served by a peer without learning what that peer knows
     /// of revoked credentials. The observer neither has one nor is sent one.
     pub access: Option<SignedAccess>,
+    /// Only a node's counts.
+    pub outlook: Outlook,
+}
+
+/// What a node knows that its manifest's serial does not show.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Outlook {
+    pub lineage: pawl_core::Lineage,
+    /// Of its manifest's leases.
+    pub generation: Option<pawl_core::Epoch>,
+    /// Some shard, at least.
+    pub serves: bool,
+    pub sees_all_serve: bool,
+    pub relocations: pawl_trust::Relocations,
 }
 
 /// Which thread a connection is for. Reads have their own, so that none ever queues behind a
@@ -58,6 +72,10 @@ pub enum Error {
     TooNew(u32),
     #[error("it obeys an operator's key that a rotation has replaced; give it its newest files")]
     OldOperator,
+    #[error(
+        "it is of another history. If a restore has left this node's behind, install this node afresh from the restored operator's folder"
+    )]
+    OtherHistory,
 }
 
 impl Error {

@@ -15,6 +15,6 @@ pub use frame::{
     Dismissal, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES, decode,
     encode,
 };
-pub use handshake::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane};
+pub use handshake::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Outlook};
 pub use opening::Opening;
 pub use pawl_core::{Alarm, Status};

@@ -37,7 +37,7 @@ enum Stage {
     Newest(Identity),
     Oldest(Identity, u32),
     Hello(Identity, u32),
-    Nothing(Identity, u32, Hello),
+    Nothing(Identity, u32, Box<Hello>),
 }
 
 impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
@@ -91,7 +91,7 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
     pub fn finish(self, socket: TcpStream) -> (Channel, Hello) {
         let Stage::Nothing(peer, format, hello) = self.stage else { panic!("it is not open") };
         let shown = self.roster.peer_tls.shown;
-        (Channel { socket, tls: self.tls, peer, shown, format }, hello)
+        (Channel { socket, tls: self.tls, peer, shown, format }, *hello)
     }
 
     fn new(roster: &'a Roster, mut tls: Connection, hello: H) -> Self {
@@ -135,7 +135,7 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
                 Some((_, obeyed)) if self.must_shun(peer, obeyed) => {
                     return Err(Error::OldOperator);
                 }
-                Some((hello, _)) => Stage::Nothing(peer, format, hello),
+                Some((hello, _)) => Stage::Nothing(peer, format, Box::new(hello)),
             },
         };
         Ok(true)

@@ -91,7 +91,17 @@ fn name(frame: &Frame) -> &'static str {
 fn hellos() -> [Hello; 5] {
     [Lane::Worker(3), Lane::Writes(2), Lane::Status, Lane::Recovery(4), Lane::Lease].map(|lane| {
         let access = (lane == Lane::Status).then(access);
-        Hello { manifest_serial: 1, incarnation: 2, lane, access }
+        let [client, peer, http] =
+            [6, 7, 8].map(|port| pawl_trust::Address { host: "h".into(), port });
+        let moved = (4, (5, pawl_trust::NodeAddresses { client, peer, http }));
+        let outlook = pawl_wire::Outlook {
+            lineage: pawl_core::Lineage { history: 9, last_epoch: 3 },
+            generation: Some(10),
+            serves: true,
+            sees_all_serve: false,
+            relocations: pawl_trust::Relocations([moved].into()),
+        };
+        Hello { manifest_serial: 1, incarnation: 2, lane, access, outlook }
     })
 }
 

@@ -9,7 +9,7 @@ import shutil
 from rig import CONTROL, main, say, until
 
 
-def scenario(rig):
+def scenario(rig, one_is_late=False):
     rig.form(racks="abcdefg", shards=4)
     rig.snapshot("backup", *rig.nodes)
     backup = shutil.copytree(rig.dir, rig.root / "backup")
@@ -22,10 +22,14 @@ def scenario(rig):
     rig.kill(*rig.nodes)
     rig.restore("backup", *rig.nodes[:6])
     rig.dir = backup
-    rig.start(*rig.nodes[:6])
+    rig.start(*rig.nodes[:5])
+    if one_is_late and not CONTROL:
+        rig.await_listening(*rig.nodes[:5])
+        rig.tell("salvage", "--yes")
+    rig.start(5)
     rig.await_listening(*rig.nodes[:6])
-    rig.tell("resume")
-    if not CONTROL:
+    if not one_is_late and not CONTROL:
+        rig.tell("resume")
         rig.tell("readmit", "--yes")
     assert until(lambda: rig.tell("salvage", "--yes") == 0 == rig.pawl("status")[0], 30)
     rig.put(0, "key", 2, "current")
@@ -36,4 +40,5 @@ def scenario(rig):
     return not is_ready or seen != [[2, "current"]] * 2
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

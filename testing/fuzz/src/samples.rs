@@ -60,7 +60,7 @@ pub fn orders() -> Orders {
 
 pub fn hello() -> Hello {
     let access = Some(PLAN.access.signed().clone());
-    Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access }
+    Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access, outlook: Default::default() }
 }
 
 pub fn follow() -> pawl_core::Follow {

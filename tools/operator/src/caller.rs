@@ -8,11 +8,14 @@ use pawl_core::{Claim, Dates, Finding, Incarnation, Inquiry, Key, NodeId, ShardI
 use pawl_plan::OperatorFolder;
 use pawl_trust::{KeyReport, Manifest, Roster, Signed, SignedAccess};
 use pawl_wire::{
-    Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status, introduction,
+    Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Outlook, Status,
+    introduction,
 };
 
 use crate::survey::Contact;
 use crate::turn::{Vote, unix_time};
+
+const FOLDER_LEFT_BEHIND: &str = "it serves another history than this folder's. Use a copy of the folder that made the last restore, or restart the node if this is that folder";
 
 /// Who is calling, and the newest manifest that they know.
 #[derive(Clone)]
@@ -32,6 +35,8 @@ pub(crate) struct News {
     pub manifest: Option<Signed<Manifest>>,
     pub access: Option<SignedAccess>,
     pub vote: Option<Vote>,
+    /// From its hello, if the link is new.
+    pub outlook: Option<Outlook>,
 }
 
 /// What a poll may bring a node, once it has been signed.
@@ -220,13 +225,25 @@ impl Caller {
                     manifest_serial: roster.manifest.serial,
                     incarnation: 0,
                     lane: Lane::Status,
-                    access: folder.map(|folder| folder.access.signed().clone()),
+                    access: None,
+                    outlook: Outlook::default(),
                 };
-                let (channel, theirs) = Channel::dial_with(roster, self.node, || {
+                let (mut channel, theirs) = Channel::dial_with(roster, self.node, || {
                     self.has_spoken.store(true, Relaxed);
                     hello
                 })?;
+                if let Some(folder) = folder {
+                    // If this is the restored history, its nodes will pass it on.
+                    if theirs.manifest_serial < roster.manifest.serial
+                        && roster.manifest.forks_from(theirs.outlook.lineage)
+                        && theirs.outlook.serves
+                    {
+                        return Err(io::Error::other(FOLDER_LEFT_BEHIND).into());
+                    }
+                    channel.send(&Frame::Access(Box::new(folder.access.signed().clone())))?;
+                }
                 (self.known_serial, self.news.access) = (theirs.manifest_serial, theirs.access);
+                self.news.outlook = Some(theirs.outlook);
                 channel
             }
         };

@@ -25,7 +25,7 @@ pub struct Electorate {
     /// It rises with every change.
     pub(super) number: u64,
     /// Each `init` and each `resume` of a stopped cluster begins one, which ends every earlier life.
-    pub(super) generation: Epoch,
+    pub generation: Epoch,
     pub(super) voters: Vec<Voter>,
     /// While the voters change, the list that is to follow. Otherwise it is empty.
     pub(super) next_voters: Vec<Voter>,

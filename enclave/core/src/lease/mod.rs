@@ -51,6 +51,8 @@ pub struct Lease {
     stage: Stage,
     term: Term,
     electorate: Electorate,
+    /// A generation that this process knew of before it heard of a restore. Its peers may not have heard yet.
+    left_behind: Option<Epoch>,
     roll: VersionedRoll,
     voters: BTreeMap<NodeId, Contact>,
     /// The process of each node that last asked for this one's vote, and when.
@@ -162,6 +164,7 @@ impl Lease {
             started_at: unix_time,
             stage: Stage::Asking,
             term: Term::NOT_BEGUN,
+            left_behind: None,
             electorate: Electorate::default(),
             roll: VersionedRoll::default(),
             voters: BTreeMap::new(),
@@ -224,12 +227,23 @@ impl Lease {
         LeaseReport { state, life: self.own, electorate: self.electorate.number, roll }
     }
 
+    /// Whether it can [adopt](Self::adopt) this one. A restore may have gone back to an earlier generation.
+    pub fn can_follow(&self, electorate: &Electorate) -> bool {
+        electorate.generation >= self.electorate.generation
+    }
+
+    /// For a new one, in the place of one that has not begun and could not follow.
+    pub fn replacing(self, before: Option<&Lease>) -> Lease {
+        Lease { left_behind: before.map(|it| it.electorate.generation), ..self }
+    }
+
     /// Takes up the electorate of a newer manifest.
     pub fn adopt(&mut self, electorate: &Electorate) {
         if *electorate == self.electorate {
             return;
         }
         self.electorate = electorate.clone();
+        self.left_behind.take_if(|it| *it <= electorate.generation);
         let contact = |node| (node, self.voters.get(&node).copied().unwrap_or_default());
         self.voters = electorate.nodes().filter(|&node| node != self.me).map(contact).collect();
         self.ask_everyone();
@@ -436,7 +450,8 @@ impl Lease {
     }
 
     fn merge(&mut self, lives: impl IntoIterator<Item = (NodeId, Life)>) {
-        for (node, life) in lives {
+        let left_behind = self.left_behind;
+        for (node, life) in lives.into_iter().filter(|it| Some(it.1.epoch) != left_behind) {
             self.roll.enrol(node, life);
             self.enter(life.epoch);
         }

@@ -9,8 +9,8 @@ use self::changes::{Brief, Revisions};
 pub use self::changes::{Changes, Outline, Revision, StatusPoll};
 pub use self::polls::Polls;
 use crate::{
-    Alarm, Epochs, Era, Membership, Micros, NodeId, Report, Settings, ShardId, Standing, Status,
-    Usage, serving_peers,
+    Alarm, Epochs, Era, Membership, Micros, NodeId, Report, Settings, ShardId, ShardState,
+    Standing, Status, Usage, serving_peers,
 };
 
 #[derive(Clone)]
@@ -99,6 +99,17 @@ impl View {
             self.status(node).is_some_and(|it| it.alarms.contains(&Alarm::DiskFailing(node)))
         };
         membership.replicas().iter().copied().filter(says_so).collect()
+    }
+
+    pub fn serves(&self) -> bool {
+        self.reachable(self.me).is_some_and(|it| it.outline.serves())
+    }
+
+    pub fn sees_all_serve(&self, settings: &Settings) -> bool {
+        let mut shards = (0..).zip(&settings.memberships);
+        shards.all(|(shard, it)| {
+            ShardState::of(it, &self.brief_reports(shard, settings)) == ShardState::Serving
+        })
     }
 
     /// The newest manifest of any node on which something serves.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pawl_core::{Clearable, NodeId, ProcessId};
+use pawl_core::{Clearable, NodeId, ProcessId, fork_may_spread};
 use pawl_trust::{Address, Identity, Roster};
-use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
+use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Frame, Hello, Lane, Opening, introduction};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Runtime};
@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 use super::pending_handshakes::PendingHandshakes;
 use super::porch::{Caller, Porch};
 use crate::connection::Link;
+use crate::layout::Layout;
 use crate::state::{Mail, Node};
 
 /// Name lookups and introductions block, so each has a thread while it lasts.
@@ -76,6 +77,10 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
         let receive = move || {
             caller.socket.set_nonblocking(false)?;
             let manifest = introduction::receive(&caller.socket, &layout.roster)?;
+            let may_spread =
+                || fork_may_spread(true, node.view.read().sees_all_serve(&layout.settings));
+            let manifest = manifest
+                .filter(|it| !it.claims_to_fork_from(layout.manifest().lineage()) || may_spread());
             manifest.into_iter().for_each(|manifest| node.offer_manifest(manifest));
             Ok(None)
         };
@@ -83,7 +88,7 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
     }
     let opening = Opening::accept(&layout.roster, || node.hello(Lane::Status, &layout))?;
     let (channel, hello) = open(TcpStream::from_std(caller.socket)?, opening).await?;
-    admit(node, channel, hello, clearings).map(Some)
+    admit(node, &layout, channel, hello, clearings).map(Some)
 }
 
 /// The result comes to `lane`'s mailbox.
@@ -112,7 +117,7 @@ async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
         let roster = Arc::clone(&layout.roster);
         spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
     }
-    let link = opened.and_then(|(channel, hello)| admit(node, channel, hello, clearings));
+    let link = opened.and_then(|(channel, hello)| admit(node, &layout, channel, hello, clearings));
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
 }
 
@@ -214,22 +219,45 @@ impl Write for Unwaiting<'_> {
     }
 }
 
-fn admit(node: &Node, channel: Channel, hello: Hello, clearings: u64) -> Result<Box<Link>, Error> {
-    if let Some(access) = hello.access.filter(|_| channel.peer != Identity::Observer) {
-        node.offer_access(access);
-    }
-    let mut lane = Lane::Status;
+/// `layout` is the one that this node's hello told of.
+fn admit(
+    node: &Node,
+    layout: &Layout,
+    channel: Channel,
+    hello: Hello,
+    clearings: u64,
+) -> Result<Box<Link>, Error> {
+    let (mut lane, theirs) = (Lane::Status, &hello.outlook);
+    // Only the end with the higher manifest can tell a fork, so its list of users counts only once it has.
+    let (mut may_be_fork, is_ahead) = (false, layout.serial() > hello.manifest_serial);
     if let Identity::Node(peer) = channel.peer {
+        if is_ahead
+            && layout.manifest().forks_from(theirs.lineage)
+            && !fork_may_spread(node.view.read().serves(), theirs.sees_all_serve)
+        {
+            return Err(Error::OtherHistory);
+        }
+        // Its lives would end all of these. Another link brings it the manifest.
+        let is_later =
+            layout.manifest().generation().is_some_and(|own| theirs.generation > Some(own));
+        if is_ahead && is_later && hello.lane == Lane::Lease {
+            return Err(io::Error::other("it has yet to hear of a restore").into());
+        }
+        may_be_fork = layout.manifest().lineage().may_fork_from(theirs.lineage);
+        node.take_up_relocations(theirs);
         node.peer_restarts.lock().record(peer, hello.incarnation, node.now());
         lane = hello.lane;
     }
-    Ok(Box::new(Link::new(
-        channel,
-        lane,
-        hello.incarnation as ProcessId,
-        hello.manifest_serial,
-        clearings,
-    )?))
+    let counts = channel.peer != Identity::Observer && (is_ahead || !may_be_fork);
+    if let Some(access) = hello.access.filter(|_| counts) {
+        node.offer_access(access);
+    }
+    let process = hello.incarnation as ProcessId;
+    let mut link = Box::new(Link::new(channel, lane, process, hello.manifest_serial, clearings)?);
+    if is_ahead && may_be_fork {
+        link.queue(&Frame::Access(Box::new(node.access().signed().clone())));
+    }
+    Ok(link)
 }
 
 /// A peer that is down is reported once, by the status loop. One that answers wrongly needs a

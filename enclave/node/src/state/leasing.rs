@@ -104,11 +104,15 @@ impl Leasing {
     pub fn adopt(&self, electorate: Option<&Electorate>, unix_time: Micros) {
         let held = &mut *self.held.lock();
         match (&mut held.lease, electorate) {
-            (Some(lease), Some(electorate)) => lease.adopt(electorate),
+            (Some(lease), Some(electorate)) if lease.can_follow(electorate) => {
+                lease.adopt(electorate)
+            }
             // It may have been replaced, and without a lease nothing would tell it so.
-            (Some(lease), None) if lease.has_begun() => lease.end(),
+            (Some(lease), _) if lease.has_begun() => lease.end(),
             (lease, _) => {
-                *lease = electorate.map(|it| Lease::new(self.me, self.process, it, unix_time));
+                *lease = electorate.map(|it| {
+                    Lease::new(self.me, self.process, it, unix_time).replacing(lease.as_ref())
+                });
                 if std::mem::take(&mut held.version) > 0 {
                     self.latest.iter().for_each(|process| process.store(0, SeqCst));
                 }

@@ -31,7 +31,7 @@ use pawl_resp::Isolation;
 use pawl_trust::{
     Amendment, KeyReport, Manifest, NodeFolder, Signed, SignedAccess, VerifiedAccess,
 };
-use pawl_wire::{Hello, Lane};
+use pawl_wire::{Hello, Lane, Outlook};
 
 use self::copy_turns::CopyTurns;
 use self::leasing::Leasing;
@@ -235,7 +235,15 @@ impl Node {
     /// `layout` is the one whose keys the handshake uses.
     pub fn hello(&self, lane: Lane, layout: &Layout) -> Hello {
         let (manifest_serial, access) = (layout.serial(), Some(self.access().signed().clone()));
-        Hello { manifest_serial, incarnation: self.incarnation, lane, access }
+        let view = self.view.read();
+        let outlook = Outlook {
+            lineage: layout.manifest().lineage(),
+            generation: layout.manifest().generation(),
+            serves: view.serves(),
+            sees_all_serve: view.sees_all_serve(&layout.settings),
+            relocations: layout.roster.relocations(),
+        };
+        Hello { manifest_serial, incarnation: self.incarnation, lane, access, outlook }
     }
 
     /// The newest, which the replicas may still be taking up. No replica has a newer one.
@@ -282,6 +290,17 @@ impl Node {
         if let Some(roster) = before.roster.with_other_addresses(peer) {
             tracing::info!(peer, "found a peer where the manifest has it, and not addresses.toml");
             self.publish(Arc::new(before.rekeyed(roster)));
+        }
+    }
+
+    pub fn take_up_relocations(&self, peer: &Outlook) {
+        let relocated =
+            || self.layout().roster.with_relocations(peer.lineage.history, &peer.relocations);
+        // Every handshake comes here, and hardly any need wait for an adoption.
+        let Some(_manifest) = relocated().map(|_| self.adopting.lock()) else { return };
+        if let Some(roster) = relocated() {
+            tracing::info!("learnt of a node's new host that the manifest lacks");
+            self.publish(Arc::new(self.layout().rekeyed(roster)));
         }
     }
 

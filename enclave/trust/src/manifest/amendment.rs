@@ -39,6 +39,7 @@ impl Amendment {
             && after.nodes.len() >= before.nodes.len()
             && after.skipped_epochs == before.skipped_epochs
             && after.trusts_single_copies == before.trusts_single_copies
+            && after.relocations == before.relocations
             && after.spare_keys == before.spare_keys
             && after.client_keys.is_superset(&before.client_keys)
             && settings(after) == settings(before);

@@ -6,7 +6,7 @@ pub(crate) mod written;
 
 use std::{
     borrow::Cow,
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::Range,
     path::Path,
 };
@@ -14,7 +14,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::legacy::log_of_manifest;
 use pawl_core::{
-    Electorate, Epoch, EpochLog, Membership, NodeId, QuorumRule, RackId, ShardId, Side,
+    Electorate, Epoch, EpochLog, Lineage, Membership, NodeId, QuorumRule, RackId, ShardId, Side,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -67,6 +67,8 @@ pub struct Manifest {
     /// Those of the nodes that were added or retired, so that every copy of the operator's folder can tell
     /// clients to refuse a retired one.
     pub client_keys: BTreeSet<ClientKey>,
+    /// How often each node has been given another host, if ever.
+    pub relocations: BTreeMap<NodeId, u32>,
     /// Indexed by [`NodeId`]. A retired node keeps its place, so no number is used twice.
     pub nodes: Vec<Member>,
     memberships: Vec<Membership>,
@@ -146,6 +148,11 @@ impl Signed<Manifest> {
     pub fn claimed_serial(&self) -> u64 {
         self.claimed().serial
     }
+
+    /// Unverified. It serves only to refuse a manifest.
+    pub fn claims_to_fork_from(&self, other: Lineage) -> bool {
+        self.claimed().forks_from(other)
+    }
 }
 
 impl Manifest {
@@ -175,6 +182,7 @@ impl Manifest {
             electorate: None,
             spare_keys: None,
             client_keys: BTreeSet::new(),
+            relocations: BTreeMap::new(),
             memberships: memberships(shards, &positions_of(&nodes))?,
             nodes,
         })
@@ -185,6 +193,19 @@ impl Manifest {
             [] => Cow::Borrowed(&self.epochs),
             skipped => Cow::Owned(log_of_manifest(skipped, self.memberships.len())),
         }
+    }
+
+    pub fn generation(&self) -> Option<Epoch> {
+        self.electorate.as_ref().map(|it| it.generation)
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        let last_epoch = self.skipped_epochs.last().map_or(self.epochs.last_epoch(), |it| it.end);
+        Lineage { history: self.history, last_epoch }
+    }
+
+    pub fn forks_from(&self, other: Lineage) -> bool {
+        self.lineage().may_fork_from(other) && self.lineage().forks_from(&self.epochs(), other)
     }
 
     pub fn set_epochs(&mut self, epochs: EpochLog) {

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Electorate, Epoch, EpochLog, Membership, MembershipNumber, MoveStage, RackId, Side,
+    Electorate, Epoch, EpochLog, Membership, MembershipNumber, MoveStage, NodeId, RackId, Side,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,7 @@ pub(crate) struct Format4 {
     trusts_single_copies: bool,
     client_keys: BTreeSet<ClientKey>,
     removals: Option<Sealed>,
+    relocations: Vec<(NodeId, u32)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -140,6 +141,7 @@ impl From<Manifest> for Written {
                 trusts_single_copies: manifest.trusts_single_copies,
                 client_keys: manifest.client_keys,
                 removals: manifest.removals,
+                relocations: manifest.relocations.into_iter().collect(),
             },
             skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
@@ -167,6 +169,7 @@ impl TryFrom<Written> for Manifest {
             trusts_single_copies: written.format_4.trusts_single_copies,
             client_keys: written.format_4.client_keys,
             removals: written.format_4.removals,
+            relocations: written.format_4.relocations.into_iter().collect(),
             skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
             round_trip_ms: written.round_trip_ms,

@@ -112,8 +112,13 @@ impl Drop for Tap<'_> {
 impl Relay {
     /// It claims to have the newest manifest, so the node speaks only when it is asked.
     fn dial(&self) -> Result<(Channel, Hello), pawl_wire::Error> {
-        let hello =
-            Hello { manifest_serial: u64::MAX, incarnation: 0, lane: Lane::Status, access: None };
+        let hello = Hello {
+            manifest_serial: u64::MAX,
+            incarnation: 0,
+            lane: Lane::Status,
+            access: None,
+            outlook: Default::default(),
+        };
         Channel::dial(&self.as_operator, self.node, &hello)
     }
 

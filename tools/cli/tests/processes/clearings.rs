@@ -127,7 +127,13 @@ fn a_store_that_waits_for_a_dial_does_not_outlast_a_clearing() {
     eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
 
     let node = NodeFolder::open(&cluster.node_dir(4)).unwrap();
-    let hello = || Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access: None };
+    let hello = || Hello {
+        manifest_serial: 0,
+        incarnation: 1,
+        lane: Lane::Status,
+        access: None,
+        outlook: Default::default(),
+    };
     listener.set_nonblocking(true).unwrap();
     for socket in Vec::from_iter(listener.incoming().map_while(Result::ok)) {
         socket.set_nonblocking(false).unwrap();
@@ -178,7 +184,13 @@ fn link_from(
     let node = NodeFolder::open(&cluster.node_dir(node)).unwrap();
     let hello = || {
         in_mid_handshake();
-        Hello { manifest_serial: 0, incarnation: 1, lane, access: None }
+        Hello {
+            manifest_serial: 0,
+            incarnation: 1,
+            lane,
+            access: None,
+            outlook: Default::default(),
+        }
     };
     let mut link = Channel::dial_with(&node, 0, hello).unwrap().0;
     // Any reply, or the end of the link, shows that a loop has taken it up.

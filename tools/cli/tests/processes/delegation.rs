@@ -60,7 +60,13 @@ fn a_peers_write_is_made_only_if_it_is_marked_as_relayed_and_its_list_of_users_i
     succeeds(&cluster, "user remove writer");
     let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
     let serial = peer.access.version;
-    let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
+    let hello = Hello {
+        manifest_serial: 0,
+        incarnation: 1,
+        lane: Lane::Worker(99),
+        access: None,
+        outlook: Default::default(),
+    };
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     let mut delegate = |shard: ShardId, access_version, write: Write| {
@@ -93,7 +99,13 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
     let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
     let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
     let access_version = peer.access.version;
-    let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
+    let hello = Hello {
+        manifest_serial: 0,
+        incarnation: 1,
+        lane: Lane::Worker(99),
+        access: None,
+        outlook: Default::default(),
+    };
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     cluster.pause_all(&[3, 4]);

@@ -59,7 +59,13 @@ fn a_host_can_hand_over_only_a_manifest_that_the_operator_signed() {
         let mut reply = Vec::new();
         socket.read_to_end(&mut reply).unwrap();
         assert_eq!(reply, b"", "a stranger is told nothing");
-        let hello = Hello { manifest_serial: 0, incarnation: 0, lane: Lane::Status, access: None };
+        let hello = Hello {
+            manifest_serial: 0,
+            incarnation: 0,
+            lane: Lane::Status,
+            access: None,
+            outlook: Default::default(),
+        };
         Channel::dial(&operator, 0, &hello).unwrap().1.manifest_serial > 0
     };
     let mut next = Manifest::clone(&operator.manifest);

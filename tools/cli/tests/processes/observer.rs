@@ -89,7 +89,13 @@ fn the_observer_may_not_open_with_a_long_hello() {
     let mut operator = OperatorFolder::open(&cluster.dir()).unwrap();
     operator.add_user("long", Role::Reader, vec!["p".repeat(SHORT_FRAME_BYTES)]).unwrap();
     let access = Some(operator.access.signed().clone());
-    let hello = Hello { manifest_serial: 0, incarnation: 0, lane: Lane::Status, access };
+    let hello = Hello {
+        manifest_serial: 0,
+        incarnation: 0,
+        lane: Lane::Status,
+        access,
+        outlook: Default::default(),
+    };
     if let Ok((mut channel, _)) = Channel::dial(&observer(&cluster), 0, &hello) {
         await_closing(&mut channel);
     }

@@ -166,7 +166,8 @@ fn old_keys_stay_shut_out_after_a_rollback() {
     assert!(link_to(&thieves[0], 0).is_ok());
     // On a lane that the true node does not use, or its next call would replace this link.
     let (manifest_serial, lane) = (thieves[1].manifest.serial, Lane::Recovery(999));
-    let hello = Hello { manifest_serial, incarnation: 0, lane, access: None };
+    let hello =
+        Hello { manifest_serial, incarnation: 0, lane, access: None, outlook: Default::default() };
     let mut stolen_link = Channel::dial(&thieves[1], 1, &hello).unwrap().0;
     stolen_link.send(&Frame::Mark).unwrap();
     while !matches!(stolen_link.receive().unwrap(), Frame::Marked) {}

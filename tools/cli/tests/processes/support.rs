@@ -191,7 +191,13 @@ pub fn write_until_out_of_memory(client: &mut Connection, value: &str) -> usize 
 /// Dials a node's peer port with the roster's key.
 pub fn link_to(roster: &Roster, node: u16) -> Result<Channel, pawl_wire::Error> {
     let manifest_serial = roster.manifest.serial;
-    let hello = Hello { manifest_serial, incarnation: 0, lane: Lane::Status, access: None };
+    let hello = Hello {
+        manifest_serial,
+        incarnation: 0,
+        lane: Lane::Status,
+        access: None,
+        outlook: Default::default(),
+    };
     Ok(Channel::dial(roster, node, &hello)?.0)
 }
 

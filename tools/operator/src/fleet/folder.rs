@@ -71,7 +71,7 @@ impl Fleet {
 
     /// For the command that brings old ledgers up to date on the operator's word.
     pub fn connect_despite_ledgers(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::take_turn(dir, Some(Subject::Cluster), true)
+        Fleet::take_turn(dir, Some(Subject::Cluster), true, true)
     }
 
     /// Makes a change in the folder, and succeeds only once any later command is sure to learn of it.
@@ -168,7 +168,9 @@ impl Fleet {
     pub fn learn_from_nodes(&mut self) -> anyhow::Result<()> {
         self.check_turn()?;
         loop {
-            let offered = mem::take(&mut self.manifests).into_values();
+            let shunned = self.shun_forks();
+            self.refuse_idle_forks(&shunned)?;
+            let offered = self.take_manifests(&shunned);
             let Some(newer) = self.folder().adopt_manifest(offered)? else { break };
             eprintln!(
                 "This folder's manifest was behind, and has been brought up to date from the nodes."
@@ -258,19 +260,28 @@ impl Fleet {
     }
 
     fn connect_for(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::take_turn(dir, subject, hands_out)?;
+        let mut fleet = Fleet::take_turn(dir, subject, hands_out, false)?;
         fleet.catch_up()?;
+        if fleet.gives_orders() {
+            fleet.sign_outranked_relocations()?;
+        }
         Ok(fleet)
     }
 
     /// Two commands that each get some of the nodes both hang up, and try again at different times.
-    fn take_turn(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
+    fn take_turn(
+        dir: &Path,
+        subject: Option<Subject>,
+        hands_out: bool,
+        accepts_old_folder: bool,
+    ) -> anyhow::Result<Fleet> {
         let mut refused_at = None;
         loop {
             let folder = OperatorFolder::open(dir)?;
             let claim = subject.map(|subject| turn::claim(&folder, subject)).transpose()?;
             let mut fleet = Fleet::open(Credential::operator(folder, hands_out), false, claim)?;
             if fleet.votes.may_begin() {
+                fleet.accepts_old_folder = accepts_old_folder;
                 fleet.learn_from_nodes()?;
                 // The rest may yet be started, and some commands wait for that.
                 fleet.refuse_if_shut_out(|it| it.roster.manifest.active_node_ids().count() / 2)?;
@@ -309,6 +320,8 @@ impl Fleet {
 
     fn open_with_latest_users(&mut self) -> anyhow::Result<OperatorFolder> {
         let mut folder = OperatorFolder::open(&self.folder().dir)?;
+        let shunned = self.shun_forks();
+        self.refuse_idle_forks(&shunned)?;
         if !self.access_lists.is_empty()
             && folder.take_up_access(mem::take(&mut self.access_lists).into_values())?
         {

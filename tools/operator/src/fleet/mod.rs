@@ -1,6 +1,7 @@
 //! The operator's connections. Each node has a thread, so a dead or frozen one holds up no other.
 
 mod folder;
+mod rivals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -12,7 +13,7 @@ use std::{io, thread};
 use pawl_core::{Claim, Dates, Incarnation, Issuer, Micros, NodeId, ShardId, Standing};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Address, Manifest, Roster, Signed, SignedAccess, files};
-use pawl_wire::Orders;
+use pawl_wire::{Orders, Outlook};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::caller::{Caller, Credential, Errand, News};
@@ -45,6 +46,10 @@ pub(crate) struct Fleet {
     /// What each node has offered since the folder last learnt from them. Unverified.
     manifests: BTreeMap<NodeId, Signed<Manifest>>,
     access_lists: BTreeMap<NodeId, SignedAccess>,
+    /// From each node's last hello.
+    outlooks: BTreeMap<NodeId, Outlook>,
+    /// The operator says that any later manifest is to replace this folder's.
+    accepts_old_folder: bool,
     /// Indexed by node.
     lines: Vec<Line>,
     answer: mpsc::Sender<Answer>,
@@ -99,6 +104,8 @@ impl Fleet {
             date_lead: 0,
             manifests: BTreeMap::new(),
             access_lists: BTreeMap::new(),
+            outlooks: BTreeMap::new(),
+            accepts_old_folder: false,
             lines: Vec::new(),
             answer,
             answers,
@@ -113,6 +120,7 @@ impl Fleet {
             let serial = fleet.credential.roster.manifest.serial;
             if fleet.take_answer(PACE).is_some() {
                 quiet_at = Instant::now() + QUIET;
+                fleet.review_offers();
             }
             // It may name nodes that have not been asked.
             if fleet.credential.roster.manifest.serial > serial {
@@ -214,6 +222,7 @@ impl Fleet {
         while self.expects_first_answers() {
             self.take_answer(PACE);
         }
+        self.review_offers();
     }
 
     /// The same, for a command whose first step must act on the survey that the operator agreed to.
@@ -250,8 +259,9 @@ impl Fleet {
         {
             awaited.retain(|&node| node != answered);
         }
+        self.review_offers();
         // It may name nodes that have not been asked.
-        if self.credential.roster.manifest.serial > roster.manifest.serial {
+        if !Arc::ptr_eq(&self.credential.roster, &roster) {
             self.poll();
         }
     }
@@ -318,20 +328,41 @@ impl Fleet {
             self.survey.record(node, contact);
             self.votes.record(node, news.vote);
         }
+        if let Some(outlook) = news.outlook {
+            self.outlooks.insert(node, outlook);
+            self.manifests.remove(&node);
+        }
+        self.manifests.extend(news.manifest.map(|it| (node, it)));
+        self.access_lists.extend(news.access.map(|it| (node, it)));
+        Some(node)
+    }
+
+    /// A command that only looks follows the newest manifest at once.
+    fn review_offers(&mut self) {
+        let shunned = self.shun_forks();
         if !self.is_looking {
-            self.manifests.extend(news.manifest.map(|it| (node, it)));
-            self.access_lists.extend(news.access.map(|it| (node, it)));
-        } else if let Some(newer) =
-            news.manifest.and_then(|it| self.credential.roster.successor(it))
-        {
-            if self.credential.folder.is_none() {
-                // The folder may be read-only, and looking must still work.
-                pawl_plan::update_observer(&newer).ok();
+            return;
+        }
+        let before = Arc::clone(&self.credential.roster);
+        for offered in self.take_manifests(&shunned) {
+            if let Some(newer) = self.credential.roster.successor(offered) {
+                if self.credential.folder.is_none() {
+                    // The folder may be read-only, and looking must still work.
+                    pawl_plan::update_observer(&newer).ok();
+                }
+                self.credential.roster = Arc::new(newer);
             }
-            self.credential.roster = Arc::new(newer);
+        }
+        if let Some(relocated) = self.relocated_roster() {
+            self.credential.roster = Arc::new(relocated);
+        }
+        if !Arc::ptr_eq(&self.credential.roster, &before) {
             // A node that gets no line is shown as one that does not answer.
             self.open_lines().ok();
         }
-        Some(node)
+    }
+
+    fn take_manifests(&mut self, except: &BTreeSet<NodeId>) -> Vec<Signed<Manifest>> {
+        self.manifests.extract_if(.., |node, _| !except.contains(node)).map(|it| it.1).collect()
     }
 }

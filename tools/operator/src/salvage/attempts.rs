@@ -83,7 +83,10 @@ impl Attempts<'_> {
         let (copies, cuts) = self.choose_copies()?;
         let Attempts { fleet, ledgers, args, choices, left, withheld, shown, .. } = self;
         report::show_copies(shown, left);
-        if let Some(cuts) = cuts {
+        // Nodes of two histories link up only once they have been handed one manifest.
+        let lacks_manifest =
+            shown.present().any(|it| it.1.manifest_serial < shown.roster.manifest.serial);
+        if let Some(cuts) = cuts.filter(|_| !(lacks_manifest && args.consent.only_reports())) {
             return Ok(Ending::HeldUp(anyhow!(
                 "the nodes are cut off from one another: {cuts}.\n  Mend the network, and run this again. \
                  Or stop a node at one end, which leaves out what it holds.\nNothing was salvaged in {}.",

@@ -18,6 +18,7 @@ impl OperatorFolder {
         self.rename(node, &mut moved, host);
         self.change_manifest(|manifest| {
             manifest.nodes[usize::from(node)].addresses = Some(moved);
+            *manifest.relocations.entry(node).or_default() += 1;
             Ok(())
         })?;
         self.list_at(node, host)

@@ -1,11 +1,11 @@
-"""Operators on both sides of a partition each give a node a new host. Both succeed, and one address is lost.
+"""Operators on both sides of a partition each give a node a new host. Both succeeded, and one address was lost.
 
 The control has no partition.
 """
 
 import shutil
 
-from rig import CONTROL, ip, main, say
+from rig import CONTROL, ip, main, say, sh, until
 
 
 def scenario(rig):
@@ -20,7 +20,16 @@ def scenario(rig):
         rig.dir = folders[side]
         if rig.begin("certificate", "--node", lost[side], "--host", ip(50 + side), on=machines[side]).wait(60):
             return False
+        shutil.copytree(rig.dir / f"node-{lost[side]}", rig.root / f"node-{50 + side}")
     rig.mend()
+    rig.start(50, 51)
+
+    def callers(side):
+        return sh(*rig.machine(50 + side), "ss", "-tn", "state", "established", f"sport = {7001 + 3 * lost[side]}")
+
+    if not until(lambda: all(ip(node) in callers(side) for node in replicas[:4] for side in (0, 1)), 40, 0.5):
+        say("with no further command, some nodes do not call a rebuilt one")
+        return True
     for side in 0, 1, 0:
         rig.tell("resume", dir=folders[side])
     manifest = (folders[0] / "manifest.json").read_text()

@@ -8,13 +8,14 @@
 **The cause.** A folder is known to be old only by a node that remembers a later epoch, or by a disk that has a write from one. The host can hide both.
 
 **The fix.** The operator's machine keeps, outside the folder, the last epoch that each copy's ledger has had. If any is later than this folder's, `resume` says that to go on is a restore. At a terminal it asks.
-Without one it refuses, unless it has `--accept-old-folder`, or the folder has been put in the place of a later one, as the guide to a restore says. A salvage has its `--yes`.
+Without one it refuses if some node is off and the later folder is still in its place, unless it has `--accept-old-folder`. A salvage has its `--yes`.
+We first refused every copy that had not been put in a later one's place. That broke a restore into a new path, and the second use of a stored copy.
 
-**What cannot be mended.** Two cases are left, and in each the command's whole input is that of a run in which it must succeed.
+**What is left.** In two cases the command's whole input is that of a run in which it must succeed.
 
 1. *On a machine that has seen no later folder.* Take a run in which the cluster is stopped, its folder is carried to that machine, and nothing else happens. The folder, the machine's files and the nodes' disks are the same, byte for byte, and no process remembers anything. That resume must succeed, with a node off too.
-2. *With the old folder put in the later one's place, and no terminal.* Those are the files and the command of the documented restore, which scripts run. The command prints that it is a restore.
+2. *In a script, with every node running or the later folder gone.* Those are the files and the command of the documented restore. The command prints that it is a restore. A flag would close this case, at the price of every script that follows the guide, so it is a choice.
 
-To ask whenever a node is off would close neither, since the host can hand back five old disks as well as four. Only a witness that no host can roll back, and that every operator consults, could tell the runs of the first case apart. The design has none.
+Only a witness that no host can roll back, and that every operator consults, could tell the runs of the first case apart. The design has none.
 
 **The tests.** [`old_copy_resumes_old_disks`](../testing/bugs/mended/old_copy_resumes_old_disks.py), and [`old_folder_taken_for_a_restore`](../testing/bugs/mended/old_folder_taken_for_a_restore.py) at a terminal. [`old_ledger_with_old_disks`](../testing/bugs/old_ledger_with_old_disks.py) is expected to show the first case.

@@ -80,8 +80,8 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers, goal: Goal) -> any
     Ok(())
 }
 
-/// An old folder with equally old disks may be a mistake. Without a terminal, the operator's word is a salvage's
-/// `--yes`, or to have put the folder in the place of a later one.
+/// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
+/// But a node that is off may have the later disk, and a script that means it has put the later folder aside.
 fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {
     let (known, own) =
         (LastSignature::read(fleet.folder()), ledgers.saved().past.epochs.last_epoch());
@@ -94,7 +94,11 @@ fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, goal: Goal) -> anyhow:
     );
     let is_meant = match io::stdin().is_terminal() {
         true => consent::is_typed("restore")?,
-        false => goal == Goal::Salvage || known.last_epoch_at(fleet.folder()) > own,
+        false => {
+            goal == Goal::Salvage
+                || fleet.survey.is_complete()
+                || !known.has_later_folder(fleet.folder(), own)
+        }
     };
     ensure!(
         is_meant,

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::env;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use pawl_core::{Epoch, Micros};
 use pawl_plan::OperatorFolder;
@@ -38,9 +38,10 @@ impl LastSignature {
         self.epochs.values().copied().max().unwrap_or(0)
     }
 
-    /// It is above the folder's own if that has been put in the place of a later one.
-    pub fn last_epoch_at(&self, folder: &OperatorFolder) -> Epoch {
-        self.epochs.get(&place(folder)).copied().unwrap_or(0)
+    /// Whether a folder that has passed this one's last `epoch` is still there, and this one has replaced none.
+    pub fn has_later_folder(&self, folder: &OperatorFolder, epoch: Epoch) -> bool {
+        let mut later = self.epochs.iter().filter(|it| *it.1 > epoch).map(|it| it.0);
+        later.clone().all(|it| *it != place(folder)) && later.any(|it| Path::new(it).exists())
     }
 
     fn raise(

@@ -55,6 +55,8 @@ impl Cluster {
             .args(args)
             .arg("--dir")
             .arg(self.dir())
+            // Clusters from one stored fixture have the same name.
+            .env("XDG_STATE_HOME", self.dir().with_file_name("operator-state"))
             .stdin(Stdio::null())
             .stdout(stdout.reopen()?)
             .stderr(stderr.reopen()?)

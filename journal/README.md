@@ -278,6 +278,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [The past of an upgraded ledger misled `--redo`](bug-upgraded-past-misleads-redo.md).
 - [A salvage repeated an erasure in shards that it had never reached](bug-erasure-spreads-to-other-shards.md).
 - [A cluster with leases refused a resume if only some shards were stopped](bug-half-stopped-cluster-refuses-resume.md).
+- [A late node let a resume skip its new history](bug-late-node-hides-a-restore.md).
 - [A salvage of old disks undid an erasure](bug-old-disks-undo-an-erasure.md).
 - [The manifest grew at each resume, until no node would take it](bug-manifest-outgrows-a-frame.md).
 - [A colleague's `pawl status` spoilt a restore](bug-status-spoils-a-restore.md).

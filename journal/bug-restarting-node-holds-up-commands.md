@@ -8,6 +8,7 @@
 
 **The fix.** The member that was last seen unsteady is the first to be left out. A salvage tries again without a member if another has the same records, and otherwise fails and names it, whenever it left. That disk may hold the last copy of a write, so only the operator may leave it out, by stopping its node.
 That still failed if the disk merely lacked a write, as it does after most power cuts. The command now makes up to four attempts, each with its own report and yes. It compares a disk whose node has restarted, or is cut off, key by key, and does without it if the others have all of its writes and deletes.
+A cut that came after the report held the first attempt up for a minute, and now does for 5 s, as [`cut_laggard_stalls_salvage`](../testing/bugs/mended/cut_laggard_stalls_salvage.py) shows.
 
 **What is left.** A disk that has a record of its own, as one in flight may be, still needs its node for the length of an attempt. To go on without it could lose an acknowledged write within the static bound.
 

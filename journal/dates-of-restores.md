@@ -41,7 +41,9 @@ A command hands no fork to a node that serves, and takes none from a node that d
 **What is left** takes the wrong clocks, another machine, and one of two further faults.
 
 - *A node of the lost history was never turned off, and meets restored nodes while some shard of theirs does not serve.* With the two histories exchanged, that is a sound restore which meets paused nodes. Each side sees the same in both, and there the lower must give way.
-- *A copy of the lost folder gives a command while restored nodes serve nothing.* That is also how a later backup is restored after an earlier one. Its salvage asks before it drops any register, but its list of users is in force by then.
+- *A copy of the lost folder gives a command while restored nodes serve nothing.* That is also how a later backup is restored after an earlier one. Its salvage asks before it drops any register, but its list of users is in force by then. [`lost_folder_outranks_a_restore`](../testing/bugs/lost_folder_outranks_a_restore.py) is expected to show that.
+
+This shows that neither side can know which should win. Both could halt until the operator chose, at the price of halting sound restores. That was not built.
 
 ## A step that was never sent
 
@@ -56,4 +58,5 @@ While a shard is halted, a command may not sign by the clock, since it may be an
 
 An old copy gains 10 ms with each command that signs, where it gained up to one before.
 
-Nodes keep the date in memory. If all those in sight restart between the two commands, the step still wins, by our reading of the code. A salvage ended such halts in the earlier testing.
+Nodes keep the date in memory. If all those in sight restart between the two commands, the step still wins, as [`unsent_step_outlasts_restarts`](../testing/bugs/unsent_step_outlasts_restarts.py) is expected to show. A salvage ended such halts in the earlier testing.
+Nodes could save the date. But a host that kept it and rolled the manifest back would then lift an old copy over a step that was sent, which loses data.

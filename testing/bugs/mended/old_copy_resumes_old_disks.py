@@ -26,7 +26,9 @@ def scenario(rig, elsewhere=False):
     rig.await_listening(0, 1, 2, 3)
     if elsewhere:
         shutil.rmtree(os.environ["XDG_STATE_HOME"])
-    if rig.tell("resume", dir=rig.dir if CONTROL else backup) != 0:
+    code, text = rig.pawl("resume", dir=rig.dir if CONTROL else backup)
+    if code != 0:
+        assert not CONTROL and "no shard was opened" in text, text
         return False
     reply = rig.ask(0, "PAWL.GET", "key", seconds=20)
     say("after the resume:", reply)

@@ -5,10 +5,12 @@ In the control the first folder salvages.
 
 import shutil
 
-from rig import CONTROL, main, say
+from rig import CONTROL, main, say, short
+
+MENDED = "mended".ljust(4000, ".")
 
 
-def scenario(rig):
+def scenario(rig, later_resets=0):
     rig.form()
     rig.put(0, "departed:key", 6, "erased")
     rig.put(0, "raised", 9, "mistake")
@@ -17,7 +19,9 @@ def scenario(rig):
     rig.must("salvage", "--yes")
     folder = rig.dir if CONTROL else shutil.copytree(rig.dir, rig.root / "copy")
     rig.must("erase", "departed:", "--yes")
-    rig.must("reset", "raised", "mended", "--version", 4, "--yes")
+    rig.must("reset", "raised", MENDED, "--version", 4, "--yes")
+    for number in range(later_resets):
+        rig.must("reset", f"other{number}", "x" * 4000, "--version", 1, "--yes")
     rig.must("resume", dir=folder)
     manifest = (folder / "manifest.json").read_text()
     assert not any(it in manifest or it.encode().hex() in manifest for it in ("departed", "raised", "mended"))
@@ -26,8 +30,9 @@ def scenario(rig):
     is_asked = rig.tell("salvage", "--dry-run", dir=folder) != 0
     rig.power_cut("old", *rig.nodes)
     rig.must("salvage", "--yes", "--accept-loss", dir=folder)
-    say("after a salvage of old disks:", found := rig.ask(0, "MGET", "departed:key", "raised", seconds=10))
-    return is_asked or found != [None, "mended"]
+    say("after a salvage of old disks:", short(found := rig.ask(0, "MGET", "departed:key", "raised", seconds=10)))
+    return is_asked or found != [None, MENDED]
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

@@ -14,7 +14,7 @@ from rig import CONTROL, main, say, until
 OTHERS = [10, 11, 12, 13, 14]
 
 
-def scenario(rig):
+def scenario(rig, restarts=False):
     (rig.root / "placement").write_text(str([OTHERS, [0, 1, 2, 3, 4]]))
     rig.form(racks="abcde" * 3, shards=2, flags=["--placement", rig.root / "placement", "--notaries=0"])
     first, second = rig.dir, shutil.copytree(rig.dir, rig.root / "second")
@@ -22,6 +22,10 @@ def scenario(rig):
     assert until(lambda: "committed" in (first / "manifest.json").read_text().lower(), 60, 0.005), rig.log("retire")
     os.kill(int(Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text()), signal.SIGKILL)
 
+    for node in range(10 * restarts):
+        rig.kill(node)
+        rig.start(node)
+        assert rig.await_ready(node, seconds=30)
     rig.dir = second
     rig.kill(*OTHERS)
     rig.start(*OTHERS)
@@ -36,4 +40,5 @@ def scenario(rig):
     return seen != "current" or bool(rig.status()["shards"][1].get("move"))
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

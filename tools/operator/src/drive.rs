@@ -63,6 +63,7 @@ pub(crate) fn drive_procedures(
             .set_clone_safe(is_clone_safe || ledgers.shards()[usize::from(shard)].is_clone_safe());
     }
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
+    let mut held_up_at = None::<Instant>;
     let mut most_done = vec![0; ledgers.shards().len()];
     let (mut headroom, began) = (Headroom::new(&shown), Instant::now());
     loop {
@@ -121,9 +122,18 @@ pub(crate) fn drive_procedures(
             }
             return Ok(());
         }
+        // A salvage's next attempt may do without the node that is cut off.
+        let is_cut_off = |&shard: &ShardId| {
+            !fleet.survey.has_witnesses(shard) && !fleet.survey.broken_links(&[shard]).is_empty()
+        };
+        let is_held_up =
+            goal == Goal::Salvage && orders.is_empty() && running.keys().all(is_cut_off);
+        held_up_at = is_held_up.then(|| held_up_at.unwrap_or_else(Instant::now));
         if running.len() < before {
             progressed_at = Instant::now();
-        } else if progressed_at.elapsed() > MOST_TIME_WITHOUT_PROGRESS {
+        } else if progressed_at.elapsed() > MOST_TIME_WITHOUT_PROGRESS
+            || held_up_at.is_some_and(|it| it.elapsed() > LINK_PATIENCE)
+        {
             let shards = Vec::from_iter(running.into_keys());
             let advice = stall_advice(&fleet.survey, &shards);
             bail!("no progress on {}.\n  {advice}", words::list("shard", shards));

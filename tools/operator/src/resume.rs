@@ -16,7 +16,7 @@ use crate::last_signature::LastSignature;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
 use crate::survey::Survey;
-use crate::{Start, Unread, distrust, history, lost, moves, words};
+use crate::{Start, Unread, distrust, history, leases, lost, moves, words};
 
 const GRACE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
 
@@ -70,12 +70,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     unread.apply(&mut fleet);
     history::catch_up(&mut fleet, &mut ledgers)?;
     choose_guard(&mut fleet, &ledgers, args)?;
-    let mut steps = rehearse(&fleet.survey, &ledgers, Goal::Resume);
-    steps.retain(|(_, step)| matches!(step, Step::Send(_)));
-    let resumed = steps.iter().map(|&(shard, _)| &ledgers.shards()[usize::from(shard)]);
-    if let Some(time) = resumed.filter(|it| it.stopped().is_some()).map(Ledger::stopped_at).min() {
-        eprintln!("Resuming from {}.", words::planned_stop(time));
-        history::begin(&mut fleet, &mut ledgers, Goal::Resume)?;
+    if !begin_history(&mut fleet, &mut ledgers)? {
+        // More nodes may arrive meanwhile, and no shard may open outside a new history.
+        leases::establish(&mut fleet, &ledgers)?;
+        begin_history(&mut fleet, &mut ledgers)?;
     }
     let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards).map_err(|failure| {
@@ -88,6 +86,18 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
     Ok(())
+}
+
+/// Says whether any stopped shard can be resumed, and does nothing if not.
+fn begin_history(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<bool> {
+    let mut steps = rehearse(&fleet.survey, ledgers, Goal::Resume);
+    steps.retain(|(_, step)| matches!(step, Step::Send(_)));
+    let resumed = steps.iter().map(|&(shard, _)| &ledgers.shards()[usize::from(shard)]);
+    let stops = resumed.filter(|it| it.stopped().is_some()).map(Ledger::stopped_at);
+    let Some(time) = stops.min() else { return Ok(false) };
+    eprintln!("Resuming from {}.", words::planned_stop(time));
+    history::begin(fleet, ledgers, Goal::Resume)?;
+    Ok(true)
 }
 
 /// An old copy's `addresses.toml` outranks the newer manifest that it has been given. It may also have

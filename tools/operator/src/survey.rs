@@ -270,6 +270,10 @@ impl Survey {
         reports.filter(|(_, report)| report.standing == Standing::Loading).map(|it| it.0).collect()
     }
 
+    pub fn lacks_manifest(&self, node: NodeId) -> bool {
+        self.status(node).is_ok_and(|it| it.manifest_serial < self.roster.manifest.serial)
+    }
+
     pub fn is_loading(&self) -> bool {
         let mut reports = self.present().flat_map(|(_, status)| &status.reports);
         reports.any(|report| report.standing == Standing::Loading)

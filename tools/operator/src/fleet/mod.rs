@@ -308,8 +308,13 @@ impl Fleet {
 
     /// Waits for the disks of the shards that `held_up` names, unless their nodes say that they hang.
     pub fn await_loading(&mut self, held_up: impl Fn(&Survey) -> Vec<ShardId>) {
+        let hands_out = self.credential.hands_out;
         let awaited = |survey: &Survey| {
-            &survey.loading(&held_up(survey)) - &BTreeSet::from_iter(survey.failing_disks())
+            let mut nodes =
+                &survey.loading(&held_up(survey)) - &BTreeSet::from_iter(survey.failing_disks());
+            // It may be waiting for this folder's manifest.
+            nodes.retain(|&node| hands_out || !survey.lacks_manifest(node));
+            nodes
         };
         if !self.wait_until(QUIET, |survey| awaited(survey).is_empty()) {
             eprintln!(

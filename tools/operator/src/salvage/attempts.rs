@@ -84,8 +84,7 @@ impl Attempts<'_> {
         let Attempts { fleet, ledgers, args, choices, left, withheld, shown, .. } = self;
         report::show_copies(shown, left);
         // Nodes of two histories link up only once they have been handed one manifest.
-        let lacks_manifest =
-            shown.present().any(|it| it.1.manifest_serial < shown.roster.manifest.serial);
+        let lacks_manifest = shown.present().any(|it| shown.lacks_manifest(it.0));
         if let Some(cuts) = cuts.filter(|_| !(lacks_manifest && args.consent.only_reports())) {
             return Ok(Ending::HeldUp(anyhow!(
                 "the nodes are cut off from one another: {cuts}.\n  Mend the network, and run this again. \

@@ -96,6 +96,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     });
 
     history::catch_up(&mut fleet, &mut ledgers)?;
+    let mut unread = fleet.survey.loading(&Vec::from_iter(fleet.folder().manifest.shard_ids()));
+    unread.retain(|&node| fleet.survey.lacks_manifest(node));
+    if !unread.is_empty() {
+        println!(
+            "Note: {} may read no disk without this folder's manifest, which a report does not hand out. `{}` does.",
+            words::list("node", unread),
+            words::command("resume", &args.dir)
+        );
+    }
     let mut shards = choose(&fleet.survey, &args.shards)?;
     if shards.is_empty() {
         println!("There is nothing to salvage.");

@@ -114,6 +114,9 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
     }
     if !survey.is_quorate() {
         println!("Too few voters stayed up, so it also ASSUMES {}.", leases::ASSUMPTION);
+    } else if survey.electorate().is_some() {
+        // A resume may have begun a generation among second copies.
+        println!("It also ASSUMES {}.", leases::ASSUMPTION);
     }
     let has_notary_that_remembers = |&shard: &ShardId| {
         let mut notaries = survey.membership(shard).notaries().iter();

@@ -224,3 +224,16 @@ def test_a_node_is_added_and_another_retired_without_a_restart(release):
     until("the budget to allow an eviction", lambda: may_evict("pawl-5-0"))
     assert release.pods.started[before:] == [f"pawl-{new}-0"]
     assert release.pawl("get", "key") == "current"
+
+
+def test_a_running_node_must_be_listed_even_behind_a_retired_one(release):
+    listed = [{"retired": True}, *NODES[1:], {"zone": "a"}]
+    release.helm("upgrade", nodes=[*listed, {"retired": True}, {"zone": "nowhere"}])
+    with pytest.raises(AssertionError, match=f"pawl-{len(listed) + 1} is running"):
+        release.helm("upgrade", nodes=listed)
+
+
+def test_an_uninstall_leaves_the_nodes_with_their_budget(release):
+    run("helm", "uninstall", "pawl")
+    assert get("sts", "pawl-1")["spec"]["replicas"] == 1
+    assert get("pdb", "pawl")["spec"]["minAvailable"] == len(NODES)

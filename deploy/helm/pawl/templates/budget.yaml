@@ -7,6 +7,7 @@ kind: PodDisruptionBudget
 metadata:
   name: {{ .Release.Name }}
   labels: {{- $labels | nindent 4 }}
+  annotations: {helm.sh/resource-policy: keep}
 spec:
   # All but one. `maxUnavailable: 1` would overlook a StatefulSet whose only pod is missing.
   minAvailable: {{ sub (len $active) 1 }}
@@ -20,6 +21,7 @@ kind: PodDisruptionBudget
 metadata:
   name: {{ .Release.Name }}-unlisted
   labels: {{- $labels | nindent 4 }}
+  annotations: {helm.sh/resource-policy: keep}
 spec:
   maxUnavailable: 0
   selector:

@@ -1,9 +1,11 @@
 {{- /* A StatefulSet for each node, so that a pod has only its own keys, runs in its own zone, and can be retired alone. */}}
 {{- $labels := include "pawl.labels" (list . "node") }}
 {{- $all := .Values.node }}
-{{- $unlisted := printf "%s-%d" .Release.Name (len .Values.nodes) }}
-{{- if dig "spec" "replicas" 0 (lookup "apps/v1" "StatefulSet" .Release.Namespace $unlisted) }}
-{{- fail (printf "%s is running, and `nodes` has no entry for it. Use values that list every node" $unlisted) }}
+{{- range dig "items" list (lookup "apps/v1" "StatefulSet" .Release.Namespace "") }}
+{{- $number := dig "spec" "selector" "matchLabels" "pawl/node" "" . }}
+{{- if and (eq .metadata.name (print $.Release.Name "-" $number)) (ge (atoi $number) (len $.Values.nodes)) .spec.replicas }}
+{{- fail (printf "%s is running, and `nodes` has no entry for it. Use values that list every node" .metadata.name) }}
+{{- end }}
 {{- end }}
 {{- /* Taking an entry out shifts a live node's entry onto a retired node, and perhaps a retired one's onto a live node. */}}
 {{- $started := "" }}

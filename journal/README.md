@@ -117,6 +117,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Checkers that see counts and late writes](stricter-checkers.md): how they convict 0.4.1.
 - [What was suspected of 0.4.1, settled](suspects-of-0.4.1.md).
 - [The loosened tests, judged](loosened-tests.md), and those that failed now and then.
+- [The proofs of impossibility, checked](proofs-checked.md): which hold, and which fixes are left to try.
 - [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
 - Release 0.4.0: [the check of its promises](release-check.md), [its slow suites](release-suites.md) and [its timing](release-figures.md).
 - Release 0.4.1: [the check of its promises](check-of-0.4.1.md).

@@ -25,3 +25,5 @@ The test is [`distant_restarts_fail_a_write`](../testing/bugs/mended/distant_res
 A node goes by the quickest round trip that it has timed in the last 10 to 20 s. So it leaves too soon if the delay is newer, or is only on the connections that its peer dials. [`fast_restarts_fail_a_write`](../testing/bugs/fast_restarts_fail_a_write.py) has both, and is expected to show it.
 
 With no delay, seven writes of 138,000 once ended `UNCERTAIN` in restarts that were 48 to 80 ms apart. A busy machine may slow a write as distance does.
+
+In one run of CI, `restarted_peer_not_dialled` had 29 failed writes where 24 are allowed. It took 2.8 cores of a full machine, with a budget of two. Three runs on ten cores had 1, 0 and 0. The script is unchanged, and [the suite](../testing/suite/jobs.py) now leaves its jobs more room.

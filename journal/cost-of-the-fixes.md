@@ -13,3 +13,16 @@ Times are microseconds. Each cell has the range of the three runs before, and th
 | Nine nodes with leases, library | 448-458, 1,543-1,648 | 804-815, 2,541-2,717 | 2,485-2,513, 4,851-5,187 | 3,955-4,275, 8,783-9,599 | 111-112, 126-131 |
 
 With leases, a read takes three or four times as long, and a write twice as long. Without them, only the library's writes are slower, by about a tenth. We did not trace the one write p99 of 21 ms.
+
+## With peeks held in every cluster
+
+We timed 0.4.1 and `e2ab9237` in the same way, on default loopback plans with 20,000 merchants. That build also [holds peeks without leases](bug-revoked-password-peeks.md), and calls off writes. No request failed, and no answer was wrong.
+
+| | Read p50 | Read p99 | Write p50 | Write p99 |
+|---|---|---|---|---|
+| Five nodes, stock | 351-367, 339-374 | 709-1,308, 656-1,127 | 2,315-2,419, 2,181-2,403 | 4,667-8,131, 4,015-5,843 |
+| Five nodes, library | 356-364, 432-500 | 603-661, 733-945 | 2,309-2,331, 2,429-2,619 | 3,777-3,973, 3,949-4,719 |
+| Nine nodes with leases, stock | 366-426, 1,642-1,800 | 881-5,807, 3,259-20,223 | 2,493-3,033, 5,115-5,523 | 4,439-18,479, 9,319-23,215 |
+| Nine nodes with leases, library | 503-528, 1,729-1,869 | 966-1,420, 2,825-3,511 | 2,757-2,831, 5,391-5,871 | 4,899-5,179, 9,775-11,239 |
+
+The new cost is that the library's reads on five nodes take 20 to 40% longer. The machine was noisier, and we did not trace the worst p99 of either build.

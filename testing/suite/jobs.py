@@ -12,6 +12,19 @@ ROOT = Path(__file__).resolve().parents[2]
 TRIAL_CORES = 4
 # A cluster that mostly waits, or one program of tests that start no nodes.
 USUAL_CORES = 2
+# What a job takes on average is not enough for its peaks, so these leave room.
+CHAOS_CORES = 5
+SCRIPT_CORES = 3
+LOADED_SCRIPT_CORES = 6
+LOADED_SCRIPTS = {
+    "large_cluster_maps_keep_dead_node",
+    "lost_node_leaves_lone_writes_in_doubt",
+    "restarted_peer_not_dialled",
+    "salvage_doubles_memory",
+    "scan_of_a_large_shard",
+    "scan_over_a_narrow_link",
+    "slow_clock_keeps_peeks",
+}
 AUDIT_SAMPLE = [
     "contract:w4",
     "stale-majority:w4",
@@ -46,8 +59,12 @@ def faults() -> list[Job]:
             Job(f"grow-and-shrink {way}", [pawl, "chaos", "grow-and-shrink", way, reports], TRIAL_CORES, ROOT)
             for way in ["--instances=8", "--proxies=2"]
         ),
-        *(Job(str(it), ["testing/bugs/run", f"testing/{it}"], USUAL_CORES, ROOT, {"PAWL": pawl}) for it in scripts),
+        *(Job(str(it), ["testing/bugs/run", f"testing/{it}"], cores_of(it), ROOT, {"PAWL": pawl}) for it in sorted(scripts, key=cores_of)),
     ]
+
+
+def cores_of(script: Path) -> int:
+    return LOADED_SCRIPT_CORES if script.stem in LOADED_SCRIPTS else SCRIPT_CORES
 
 
 GROUPS: dict[str, Callable[[], list[Job]]] = {"tests": tests, "faults": faults}
@@ -66,7 +83,7 @@ def rust_tests() -> Iterator[Job]:
             yield Job(f"{crate} {target['name']}", [program], cores, folder, environment, is_confined=True)
             continue
         for line in call(program, "--list", "--format=terse").splitlines():
-            name, cores = line.removesuffix(": test"), TRIAL_CORES if target["name"] == "chaos" else USUAL_CORES
+            name, cores = line.removesuffix(": test"), CHAOS_CORES if target["name"] == "chaos" else USUAL_CORES
             yield Job(f"{target['name']}/{name}", [program, "--exact", name], cores, folder, environment)
 
 

@@ -457,6 +457,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An old copy of the folder handed out replaced keys](bug-stale-copy-hands-out-keys.md)
 - [A node with files from the middle of a rotation obeyed the old key](bug-midway-node-obeys-old-key.md)
 - [A crash left an unmarked gap in the audit log](bug-audit-gap-unmarked.md)
+- [A node could not start while a rotation's last files were being copied](bug-half-copied-rotation.md)
 - [The digest key could not be replaced](bug-digest-key-stays.md)
 - [A revocation on full disks did not outlast a power cut](bug-full-disks-undo-a-revocation.md)
 - [An empty prefix made a writer of every key](bug-empty-prefix.md)

@@ -14,8 +14,8 @@ use rustls::{ServerConfig, crypto::CryptoProvider};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addresses, Enclave, Error, FileEnclave, Listen, Manifest, PublicKey, Roster, Verified,
-    VerifiedAccess,
+    Addresses, BadSignature, Enclave, Error, FileEnclave, Listen, Manifest, PublicKey, Roster,
+    Verified, VerifiedAccess,
     files::{self, Visibility},
     legacy, tls,
 };
@@ -92,6 +92,8 @@ impl NodeFolder {
         {
             return Err(Error::malformed(path, "it is another node's"));
         }
+        // The state folder's is not enough here, since the node must be able to start without it.
+        Manifest::load(&self.dir.join(MANIFEST), &enclave.authority())?;
         NodeFolder::read(Arc::new(enclave), &self.dir, Arc::clone(&self.provider))
     }
 
@@ -102,10 +104,16 @@ impl NodeFolder {
     ) -> Result<NodeFolder, Error> {
         let (node, authority) = (enclave.node(), enclave.authority());
         let state_dir = dir.join(STATE);
-        let given = Manifest::load(&dir.join(MANIFEST), &authority)?;
         // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
         let saved =
             saved_file(&state_dir, MANIFEST).and_then(|it| Manifest::load(&it, &authority).ok());
+        let given = match (Manifest::load(&dir.join(MANIFEST), &authority), &saved) {
+            // A rotation's last files may be only half copied.
+            (Err(Error::Untrusted { cause: BadSignature::Replaced, .. }), Some(saved)) => {
+                saved.clone()
+            }
+            (given, _) => given?,
+        };
         let later = saved.filter(|saved| saved.serial > given.serial);
         let manifest = later.as_ref().unwrap_or(&given);
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key);

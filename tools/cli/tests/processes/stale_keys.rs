@@ -217,6 +217,42 @@ fn a_rotation_finishes_though_every_node_has_lost_its_manifest_before_the_last_f
 }
 
 #[test]
+fn a_node_starts_while_the_last_files_of_a_rotation_are_half_copied() {
+    start_half_copied(&Disk::Honest);
+}
+
+/// An open bug: it has no manifest that its new keys accept.
+#[test]
+#[should_panic(expected = "it cannot start")]
+fn so_does_one_with_no_state_folder() {
+    start_half_copied(&Disk::Empty);
+}
+
+fn start_half_copied(disk: &Disk) {
+    let cluster = launch_secure();
+    let desk = copy_of(&cluster.dir());
+    see_through(&cluster, desk.path(), BEGIN).unwrap();
+    exits(3, desk.path(), FINISH);
+    let (own, serial) =
+        (cluster.node_dir(0), OperatorFolder::open(desk.path()).unwrap().manifest.serial);
+    eventually("a saved manifest", || NodeFolder::open(&own).unwrap().manifest.serial == serial);
+    cluster.kill(&[0]);
+    // In the order in which rsync copies them.
+    for file in ["access.json", "certificate.pem", "enclave.json"] {
+        copy_node_files(desk.path(), &cluster.dir(), 0, Some(file));
+    }
+    if matches!(disk, Disk::Empty) {
+        fs::remove_dir_all(own.join("state")).unwrap();
+    }
+    assert!(NodeFolder::open(&own).is_ok(), "it cannot start");
+    start(&cluster, &[0]);
+    eventually("an alarm", || {
+        String::from_utf8_lossy(&operate_in(desk.path(), "status --json").stdout)
+            .contains("refused-files")
+    });
+}
+
+#[test]
 fn the_operator_reaches_nodes_whose_manifest_is_on_the_other_side_of_a_switch_of_keys() {
     let cluster = launch();
     let desk = copy_of(&cluster.dir());

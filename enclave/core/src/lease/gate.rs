@@ -89,3 +89,21 @@ impl Message {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Key, Request, Tag};
+
+    #[test]
+    fn a_request_is_refused_once_the_lease_has_ended() {
+        let request = Request::Read { key: Key::new(b"key"), have: Tag::NONE };
+        let message =
+            Message::Request { round: Default::default(), shard: 0, membership: 0, request };
+        let term = Term { ends_at: 10, ..Term::OVER };
+        assert_eq!(
+            [9, 10].map(|now| term.gate(now).refusal(&message, true).is_some()),
+            [false, true]
+        );
+    }
+}

@@ -113,6 +113,19 @@ impl Logged {
 mod tests {
     use super::*;
 
+    /// An open bug: see `journal/bug-digest-key-stays.md`.
+    #[test]
+    #[should_panic(expected = "the stamps keep their key")]
+    fn a_rotation_replaces_the_key_of_the_stamps() {
+        let before = Settings::new(Vec::new(), [1; 32]);
+        let after = Settings { digest_key: [2; 32], ..before.clone() };
+        assert_ne!(
+            Logged::new(&before).secret,
+            Logged::new(&after).secret,
+            "the stamps keep their key"
+        );
+    }
+
     #[test]
     fn the_digest_is_that_of_format_5() {
         let mut logged = Logged::new(&Settings::new(Vec::new(), [1; 32]));

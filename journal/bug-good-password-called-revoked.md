@@ -21,10 +21,12 @@ Otherwise it answers `LOADING`, which clients take for a reason to try another n
 
 The cost is that no password is called wrong while no shard has a write quorum of nodes that run, so the library then reports a revoked one as an outage. `a_node_that_is_cut_off_calls_no_password_wrong`, in `tools/cli/tests/processes/logins.rs`, shows the rule.
 
+## A node that has only just been cut off
+
+It takes up to 1.5 s of its own running time to find that out, and it called a password wrong that was made in that time. Now it first makes a read, and tries the login again with the list that the quorum has brought. If no quorum answers, it says `LOADING`.
+So a wrong password costs a round trip between nodes. Strangers' reads are all of one key, and share their rounds. [`old_list_refuses_good_password`](../testing/bugs/mended/old_list_refuses_good_password.py) shows it.
+
 ## What is still open
 
-A node takes up to 1.5 s of its own running time to find that it is cut off. It calls a password wrong that was made in that time. So does a write quorum whose lists have all been rolled back.
-[`old_list_refuses_good_password`](../testing/bugs/old_list_refuses_good_password.py) is expected to show the first, with a node that is frozen meanwhile. In its control the node is given the time.
-
-A node cannot know alone that its list is the newest. It could ask a quorum before each refusal, but then any stranger could make it do a round. Even that would not be sound, since
-a new password is not confirmed by a write quorum, as a revocation is. We did not build that.
+A new password needs a write quorum of only one shard. Without leases, a read quorum of another that has just been cut off together still calls it wrong, as [`cut_off_pair_refuses_good_password`](../testing/bugs/cut_off_pair_refuses_good_password.py) is expected to show. So does a write quorum whose lists have all been rolled back.
+To hear a write quorum after each such login would mend the first. That was not built.

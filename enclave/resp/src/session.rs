@@ -70,7 +70,7 @@ enum Running {
     Keyed(keyed::Asked),
     Scan(Box<scan::Scan>),
     Welcome,
-    /// Reads that show whether the next command's keys are all the user's. They have no reply.
+    /// Reads that show whether the next command's keys are all the user's, or its password is wrong. They have no reply.
     Rights {
         began: Micros,
     },
@@ -605,15 +605,33 @@ impl Session {
                 self.await_empty_pipeline()?;
                 let answered = self.connection.answer(verb, arguments, server, out);
                 if let Err(Refusal::WrongPassword) = answered {
-                    server.on_wrong_password();
-                    if server.may_lack_users() {
-                        return Err(Refusal::UnknownPassword.into());
-                    }
+                    return Err(self.refuse_password(rights, server));
                 }
                 answered?;
             }
         }
         Ok(())
+    }
+
+    /// A node that has only just been cut off does not know it. So it calls a password wrong only after a read,
+    /// whose quorum brings it their list of users. The login is tried again with what that read has `found`.
+    fn refuse_password(
+        &mut self,
+        found: Option<Result<(), Box<Refusal>>>,
+        server: &mut impl Server,
+    ) -> NotRun {
+        let is_in_doubt = if server.may_lack_users() {
+            true
+        } else if let (None, Some(replicas)) = (&found, server.replicas()) {
+            let read = (replicas.readable_shard(), check_of_logins());
+            self.pipeline.start(Running::Rights { began: server.now() }, iter::once(read), server);
+            return NotRun::Yet;
+        } else {
+            // The members of a halted shard have answered too, and so have those that were slow.
+            matches!(&found, Some(Err(it)) if !matches!(**it, Refusal::Halted(_) | Refusal::HeldUp))
+        };
+        server.on_wrong_password();
+        NotRun::Refused(if is_in_doubt { Refusal::UnknownPassword } else { Refusal::WrongPassword })
     }
 
     /// Nothing else is in the pipeline until a scan has been answered.

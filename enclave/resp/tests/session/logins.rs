@@ -1,10 +1,11 @@
 //! Passwords, roles and prefixes.
 
+use pawl_core::{Failure, Outcome};
 use pawl_plan::{OperatorFolder, PlanArgs, plan};
 use pawl_trust::Role;
 use tempfile::TempDir;
 
-use crate::node::Client;
+use crate::node::{Client, encode};
 
 /// A client of a cluster whose user `app` has this role under `m:`, and that user's password.
 pub fn secured(role: Role) -> (Client, String, OperatorFolder, TempDir) {
@@ -36,6 +37,16 @@ fn a_stranger_learns_nothing_and_is_given_little_room() {
         ("PAWL.DEL m:1 1", "-NOPERM"),
         ("RESET;GET m:1", "+RESET\r\n-NOAUTH"),
     ]);
+}
+
+#[test]
+fn a_password_is_called_wrong_only_once_a_quorum_has_answered() {
+    for (failure, reply) in [(Failure::NoQuorum, "-LOADING"), (Failure::Halted, "-WRONGPASS")] {
+        let (mut client, ..) = secured(Role::Reader);
+        client.send(encode("AUTH app wrong"));
+        client.end(0, Outcome::Failed(failure));
+        client.expect(&[("PING", reply)]);
+    }
 }
 
 #[test]

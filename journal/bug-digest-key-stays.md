@@ -17,6 +17,7 @@ We had believed that this takes two tables for each shard. It does only if the o
 Our first build got that wrong. A transfer checked a fingerprint even of a whole range, so between two keys it asked for ever. The scripted run found it.
 
 A stop is recorded under the key in use, so `rotate-keys` does not switch while a shard is stopped or halted.
+Independent testing found a way round that: a switch that was saved and never sent, and handed out after a colleague's stop. No disk then matched. So a stop at that step first signs the manifest again, as [`unsent_switch_spoils_a_stop`](../testing/bugs/mended/unsent_switch_spoils_a_stop.py) shows.
 
 **Tests.** Three with `digest_key` in their names in `tools/cli/tests/processes/rotation.rs`, `a_recovery_misses_nothing_whoever_changes_the_digest_key_halfway`, and the table's model check.
 

@@ -67,6 +67,11 @@ fn stop(dir: &Path, is_last_chance: bool) -> anyhow::Result<Vec<NodeId>> {
         let note = if is_on_record { " An earlier stop is on record." } else { "" };
         anyhow!("{refusal}\nNothing was changed.{note}")
     })?;
+    if fleet.folder().manifest.spare_keys.is_some() && !fleet.folder().has_switched_keys() {
+        // Another copy may have saved the switch to the new keys, and never sent it. It must not take effect
+        // after this stop, which no disk would match under the new digest key.
+        fleet.change_manifest(|_| Ok(()))?;
+    }
 
     let served =
         Vec::from_iter(procedures.keys().copied().filter(|&it| fleet.survey.has_witnesses(it)));

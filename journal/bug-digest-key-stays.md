@@ -15,6 +15,7 @@ We had believed that this takes two tables for each shard. It does only if the o
 **Fix.** Each set of keys has a digest key. A member hashes its registers again once its manifest has that set in use. A million registers with 4-byte keys took 100 ms in each of three runs, for which that member answers nothing. Until its peers have changed too, within about half a second, no fingerprint matches and transfers copy whole ranges.
 
 Our first build got that wrong. A transfer checked a fingerprint even of a whole range, so between two keys it asked for ever. The scripted run found it.
+It also let a node report under the old key for half a second after a resume had brought it the manifest, so that no disk matched. CI found that.
 
 A stop is recorded under the key in use, so `rotate-keys` does not switch while a shard is stopped or halted.
 Independent testing found a way round that: a switch that was saved and never sent, and handed out after a colleague's stop. No disk then matched. So a stop at that step first signs the manifest again, as [`unsent_switch_spoils_a_stop`](../testing/bugs/mended/unsent_switch_spoils_a_stop.py) shows.

@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use pawl_core::{BEAT, Cache, Micros, ShardId};
 use pawl_disk::{Checkpointer, Entries, Folder};
 
-use crate::rekeying::follow_digest_key;
 use crate::state::Node;
 
 /// Loading takes every core, and should give way to whatever is serving. So it must hold no lock
@@ -51,7 +50,7 @@ pub(crate) fn load(
         node.shards.finish_loading(shard, || {
             caches[usize::from(shard)].lock().take().unwrap_or_else(empty)
         });
-        follow_digest_key(node, shard);
+        node.follow_digest_key(shard);
         node.status_loop.wake();
     };
     let is_claimed = |shard: &ShardId| shards.binary_search(shard).is_ok();

@@ -6,7 +6,6 @@ use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use pawl_core::ShardId;
 use pawl_disk::SealingKeys;
 use pawl_trust::folder::{CERTIFICATE, ENCLAVE, NEXT_CERTIFICATE};
 use pawl_trust::{Enclave, KeyReport, NodeFolder, Roster};
@@ -40,16 +39,11 @@ pub(crate) fn follow_folder(node: &Node, disk: Option<Arc<SealingKeys>>) -> ! {
         }
         let edition = node.adopted_layout().edition;
         if std::mem::replace(&mut followed_edition, edition) != edition {
-            node.shards.held().into_iter().for_each(|shard| follow_digest_key(node, shard));
+            node.shards.held().into_iter().for_each(|shard| node.follow_digest_key(shard));
         }
         *node.key_report.lock() = Some(report(node, &enclave, refusal.clone()));
         thread::sleep(CHECK_INTERVAL);
     }
-}
-
-/// Gives a member the digest key of the newest manifest. If that is new, it holds the member up for a pass over its registers.
-pub(crate) fn follow_digest_key(node: &Node, shard: ShardId) {
-    node.shards.change_if(shard, |replica| replica.rekey(&node.layout().settings));
 }
 
 /// Takes only a folder from which the node could start, and makes it durable first: the operator goes

@@ -32,11 +32,13 @@ def scenario(rig):
         (rig.state(node) / "filler").unlink(missing_ok=True)
     rig.power_cut()
     assert rig.tell("salvage", "--yes", dir=colleague) == 0
-    try:
-        reply = rig.client(0, "leaked", password)("PAWL.SET", "key", 2, "forged")
-    except ConnectionError as refusal:
-        reply = refusal
-    say("the revoked password's write:", reply)
+
+    def verdict():
+        reply = rig.ask(0, "AUTH", "leaked", password)
+        return reply if reply == "OK" or reply.startswith("WRONGPASS") else None
+
+    say("the revoked password is told", reply := until(verdict, 30))
+    assert reply, "the node gives no verdict"
     return reply == "OK"
 
 

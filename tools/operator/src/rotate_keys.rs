@@ -149,6 +149,9 @@ fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
              trusts the old certificates."
         );
     }
+    if !folder.replaces_digest_key() {
+        println!("An earlier release began this rotation, so the digest key stays until the next.");
+    }
     println!(
         "The nodes keep their old disk keys, so that earlier snapshots open. To drop those, run `{}`.",
         words::command("rotate-keys --forget-disk-keys", &args.dir)

@@ -232,6 +232,11 @@ impl OperatorFolder {
         OperatorFolder::open(&self.dir)?.publish_addresses()
     }
 
+    /// Not so after rotations that release 0.4 began.
+    pub fn replaces_digest_key(&self) -> bool {
+        self.keys.sets().last().is_some_and(|it| it.later_digest_key.is_some())
+    }
+
     pub fn has_rotated(&self) -> bool {
         self.authority.planned_operator.is_some()
     }

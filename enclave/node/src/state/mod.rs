@@ -284,6 +284,11 @@ impl Node {
         Ok(())
     }
 
+    /// Gives a member the digest key of the newest manifest. If that is new, it holds the member up for a pass over its registers.
+    pub fn follow_digest_key(&self, shard: ShardId) {
+        self.shards.change_if(shard, |replica| replica.rekey(&self.layout().settings));
+    }
+
     /// Goes by the manifest's addresses for this peer from now on, and tells clients those.
     pub fn take_up_other_addresses(&self, peer: NodeId) {
         let (_manifest, before) = (self.adopting.lock(), self.layout());

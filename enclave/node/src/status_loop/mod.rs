@@ -170,6 +170,10 @@ impl StatusLoop {
             }
             (from, Frame::Survey) => {
                 self.node.has_met_operator.fetch_or(from == Identity::Operator, Relaxed);
+                // A resume may have only just brought the manifest, and compares these members with its stop.
+                let shards = &self.node.shards;
+                let idle = shards.held().into_iter().filter(|&it| !shards.is_serving(it));
+                idle.for_each(|shard| self.node.follow_digest_key(shard));
                 let mut status = self.status(self.node.shards.reports());
                 // A digest is an XOR. Whoever watches it change can find writes that cancel, and a
                 // disk without those would match a stop that was recorded with no fingerprint.
@@ -285,7 +289,7 @@ impl StatusLoop {
         };
         for order in &orders.replicas {
             // Or a stop could be recorded under the old key, and no disk would match it after the restart.
-            crate::rekeying::follow_digest_key(&self.node, order.shard);
+            self.node.follow_digest_key(order.shard);
             let (shards, now) = (&self.node.shards, self.exchange.links.now);
             let left = shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
             if let Some(left) = left.flatten() {

@@ -182,6 +182,10 @@ fn old_keys_stay_shut_out_after_a_rollback() {
         fs::copy(from.join("manifest.json"), cluster.node_dir(0).join("manifest.json")).unwrap()
     };
     put_back(before.path());
+    let newest = OperatorFolder::open(&cluster.dir()).unwrap().authority;
+    let opened = NodeFolder::open(&cluster.node_dir(0)).unwrap();
+    assert!(opened.manifest.signed().clone().verify(&newest).is_ok());
+    fs::remove_file(cluster.node_dir(0).join("state/manifest.json")).unwrap();
     assert_says(&NodeFolder::open(&cluster.node_dir(0)).err().unwrap().to_string(), "rotate-keys");
     put_back(between.path());
     cluster.pause_all(&ALL[1..]);

@@ -10,6 +10,8 @@
 
 We did not retry the read instead, since that does nothing for a bad sector.
 
+**The cost.** In the script, on a debug build and shared cores, the node was ready after 4 to 18 s. With no failed read it took 0.8 s.
+
 **What is left.** From an early commit until that shard's recovery ends, a power cut leaves it matching no stamp, as in release 0.4.1. With no room for both states, and a part of the old one unreadable, the only other choice is never to serve. Pruning can do the same if the unread file is the commit of an earlier run, which itself could not read the outranking record.
 
 **The tests** are [`unread_file_jams_full_disk`](../testing/bugs/mended/unread_file_jams_full_disk.py), two in [the crash test](crash-test.md), and one in [unread.rs](../enclave/disk/tests/log/unread.rs).

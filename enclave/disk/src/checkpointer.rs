@@ -301,7 +301,7 @@ impl Task {
     /// Takes a step with the reserve's room, and gives that back by shrinking segments. If nothing comes of
     /// it, and records are waiting in the queue or in memory, foreign segments must go.
     fn work_in_little_room(&mut self, census: &Census, sizes: &Sizes) -> io::Result<()> {
-        let shared = Arc::clone(&self.shared);
+        let (shared, was_full) = (Arc::clone(&self.shared), self.shared.health.is_full());
         let spare_bytes = sizes.free_bytes.saturating_sub(shared.reserve_lacks_bytes.load(SeqCst));
         let has_gained = shared.with_reserve(|| {
             let before_bytes = shared.catalog.lock().closed_bytes();
@@ -321,9 +321,10 @@ impl Task {
             io::Result::Ok(has_written || shared.catalog.lock().closed_bytes() < before_bytes)
         })?;
         let is_waiting = shared.queue.backlog_bytes() > 0 || !self.lacking().is_empty();
+        let is_jammed = !self.makes_good && (was_full || shared.health.is_full());
         if has_gained
             || (is_waiting && shared.remove_foreign(true))
-            || (shared.health.is_full() && shared.unjam(&self.census(), sizes, &self.must_stop)?)
+            || (is_jammed && shared.unjam(&self.census(), sizes, &self.must_stop)?)
         {
             return Ok(());
         }
@@ -334,9 +335,11 @@ impl Task {
 
     fn write_part(&mut self, census: &Census, sizes: &Sizes, full_bytes: u64) -> io::Result<()> {
         let (began, full_bytes) = (Instant::now(), full_bytes.min(self.largest_part_bytes));
-        let Some(mut round) = self.round.take() else { return Ok(()) };
+        let Some(round) = &self.round else { return Ok(()) };
         let mut part = round.scan(&*self.live, census, full_bytes, self.pace(SCANNING_SPEEDUP));
-        self.match_log(&round, &mut part)?;
+        // The round outlasts this failure, or it might never end on a disk that keeps filling.
+        self.match_log(round, &mut part)?;
+        let Some(mut round) = self.round.take() else { return Ok(()) };
         let flush_log = || if self.wait_for_flush() { Ok(()) } else { Err(log_is_stuck()) };
         let pace = self.pace(WRITING_SPEEDUP);
         let written = round.write(&self.shared, &*self.live, &mut part, pace, flush_log);

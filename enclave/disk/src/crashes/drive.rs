@@ -46,7 +46,8 @@ pub struct Drive {
     /// The process is killed as it begins its next flush, and no later call has any effect.
     pub dies_at_flush: bool,
     pub is_dead: bool,
-    pub fails_next_flush: bool,
+    /// The next call of the last kind in this list fails, and is taken off it.
+    pub fails_next: Vec<Call>,
     pub calls: usize,
     pub has_failed_to_read: bool,
     pub flaw: Option<String>,
@@ -95,7 +96,7 @@ impl Drive {
             refuses_direct_writes: false,
             dies_at_flush: false,
             is_dead: false,
-            fails_next_flush: false,
+            fails_next: Vec::new(),
             calls: 0,
             has_failed_to_read: false,
             flaw: None,
@@ -201,7 +202,7 @@ impl Drive {
             Some(fault.kind)
         } else if let (Call::Read, Some(left)) = (call, self.reads_left.get_mut(path)) {
             (std::mem::replace(left, left.saturating_sub(1)) == 0).then_some(ErrorKind::Other)
-        } else if call == Call::Flush && std::mem::take(&mut self.fails_next_flush) {
+        } else if self.fails_next.pop_if(|it| *it == call).is_some() {
             Some(ErrorKind::Other)
         } else if writes_log && self.refuses_direct_writes && self.cached.insert(path.to_owned()) {
             Some(ErrorKind::InvalidInput)

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use self::drive::Fault;
 pub(crate) use self::drive::intercept;
 use self::node::Node;
+use crate::calls::Call;
 use crate::load::in_parallel;
 
 /// Takes a folder through everything that writes or renames a segment. Gives the number of calls.
@@ -138,11 +139,23 @@ fn free_a_spoilt_disk(spoils_both: bool, free: fn(Node) -> Node) {
 
 #[test]
 fn a_full_disk_does_not_miss_the_frames_of_a_flush_that_failed() {
-    let mut node = Node::new(0, None);
-    node.fill();
-    node.fail_a_flush();
-    node.write_to_a_full_disk();
-    node.finish().unwrap();
+    for calls in [&[Call::Flush][..], &[Call::Truncate, Call::Flush]] {
+        let mut node = Node::new(0, None);
+        node.fill();
+        node.fail_a_flush(calls);
+        node.write_to_a_full_disk();
+        node.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_power_cut_while_a_full_disk_renews_its_segments_leaves_every_shard_whole() {
+    for seed in seeds(2) {
+        let mut node = Node::new(seed, None);
+        node.fill();
+        node.overwrite_until_a_shared_checkpoint_is_partly_dead();
+        node.renew_on_a_full_disk().finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
+    }
 }
 
 #[test]

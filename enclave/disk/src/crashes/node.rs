@@ -12,6 +12,7 @@ use rand::prelude::*;
 
 use super::drive::{Drive, Fault};
 use super::history::{KEYS, SHARDS, State, load};
+use crate::calls::Call;
 use crate::catalog::Closed;
 use crate::census::Census;
 use crate::checkpointer::Task;
@@ -167,6 +168,23 @@ impl Node {
         node
     }
 
+    /// The start cannot flush the folder, so every segment is written again, while the disk is full.
+    pub fn renew_on_a_full_disk(self) -> Node {
+        let Node { drive, random, log, checkpointer, .. } = self;
+        drop((log, checkpointer));
+        drive.lock().fails_next = vec![Call::FlushFolder];
+        drive.lock().is_full = true;
+        let mut node = Node::start(drive, random);
+        let is_renewed =
+            |node: &Node| node.log.shared.catalog.lock().closed.iter().all(|it| it.is_flushed);
+        assert!(!is_renewed(&node));
+        node.burst(20);
+        node.until(|node| node.step_unless(is_renewed(node)));
+        node.drive.lock().is_full = false;
+        node.settle();
+        node
+    }
+
     fn cut_power(self) -> Node {
         let Node { drive, random, log, checkpointer, .. } = self;
         drop((log, checkpointer));
@@ -175,9 +193,9 @@ impl Node {
     }
 
     /// In a segment that has had another.
-    pub fn fail_a_flush(&mut self) {
-        for fails in [false, true] {
-            self.drive.lock().fails_next_flush = fails;
+    pub fn fail_a_flush(&mut self, calls: &[Call]) {
+        for fails in [&[], calls] {
+            self.drive.lock().fails_next = fails.to_vec();
             self.set(0, 0);
             self.set(1, 0);
             self.acknowledge();

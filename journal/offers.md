@@ -57,4 +57,4 @@ Four scripted runs of tombstones went on passing but no longer tested their rule
 
 ## What is left
 
-A blind `SET` records no parent. If one lands above a change's attempt that was outbid or whose node failed, nobody can tell whether the attempt took effect, and the change is `UNCERTAIN`. That is a true answer, and it needs a rival.
+A blind `SET` records no parent. If one lands above a change's attempt that was outbid or whose node failed, nobody can tell whether the attempt took effect, and the change is `UNCERTAIN`. That is a true answer, and it needs a rival and [a fault](bug-set-hides-racing-del.md).

@@ -17,7 +17,7 @@ pub(super) struct Query {
     pub seen: Seen,
     /// Members that are not asked, since they are ready for a store and the tag is known without them.
     presumed: Voters,
-    /// Those that were presumed at first. They count as ready again if the others turn out only to have been slow.
+    /// Those that were presumed at first, and have not replied. They count as ready again once the others have answered.
     spared: Voters,
     /// Those that have been asked and have not replied.
     awaited: Voters,
@@ -110,6 +110,7 @@ impl Query {
 
     pub fn hear(&mut self, Reply { from, answer, .. }: Reply, membership: &Membership) {
         self.awaited.remove(from);
+        self.spared.remove(from);
         let Some((epoch, Answer::Newest(newest))) = answer else { return };
         let seen = &mut self.seen;
         match EpochCheck::advance(&mut seen.epoch, epoch) {

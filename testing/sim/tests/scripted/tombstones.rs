@@ -109,12 +109,14 @@ fn equal_digests_do_not_hide_a_key_that_has_come_and_gone() {
 fn assert_late_write_is_kept(meanwhile: impl Fn(&mut Script), stores: &[NodeId]) {
     let mut shard = Script::serving(5, 4);
     let late = shard.begin_change(Operation::write(OTHER, 0, Some(b"late")), &ALL);
-    // A gives the deletes no promise, so that only its horizon can stop the late write there.
+    // A only copies the tombstone, so that only its horizon can stop the late write there.
     for time in [0, 1000] {
         let delete = shard.at_time(time).begin_change(Write::new(b"gone", 0, None), &[B, C, D, E]);
-        let nodes = if time == 0 { &ALL[1..] } else { &ALL };
-        assert!(shard.finish(delete, nodes).is_success());
+        assert!(shard.finish(delete, &[B, C, D, E]).is_success());
     }
+    shard.wait(pawl_core::HEALING);
+    shard.connect(&[A, B]);
+    assert_eq!(registers(&shard, A), 2);
     shard.collect(A, &[B]);
     assert_eq!(registers(&shard, A), 1);
     meanwhile(&mut shard);

@@ -6,15 +6,15 @@
 
 **The cause.** With a full window, silence shows only in two unanswered probes, and TCP sends those ever more slowly. One probe is no proof: a healthy client left one unanswered for a second.
 
-**The fix.** A client whose window is full counts as silent once nothing at all has come from it for a second. One that is still sending its pipeline is heard whenever the server has made room.
+**The fix.** A client whose window is full counts as silent once nothing at all has come from it for 1.8 s. The kernel is told to probe such a window each second, and a healthy client answers.
 
 | Option | Verdict |
 |---|---|
 | Count all the time behind a full window | Refuses a long redis-py pipeline with no fault, since that reads only after it has sent |
 | Start no write until the next probe is answered | The pipeline would run for one second in each of TCP's growing pauses |
-| Have the kernel probe more often | `TCP_RTO_MAX_MS` is only in recent kernels |
-| Go by the last packet from the client | Chosen |
+| Go by the last packet from the client, with TCP's own probes | Built first. Independent testing had 97% of a healthy pipeline's 8,000 `HSET`s refused |
+| The same, with `TCP_RTO_MAX_MS` | Chosen |
 
-**The cost.** A healthy client gets refusals if it does not read, and its commands are so slow that it can send nothing for a second.
+**The cost.** On a kernel without that option, a healthy client gets refusals if it neither reads nor sends for 1.8 s.
 
-**The test.** [`full_window_hides_silence`](../testing/bugs/mended/full_window_hides_silence.py), at a node and at a proxy.
+**The test.** [`full_window_hides_silence`](../testing/bugs/mended/full_window_hides_silence.py) and [`unread_pipeline_refused`](../testing/bugs/mended/unread_pipeline_refused.py), at a node and at a proxy.

@@ -44,11 +44,11 @@ fn requests_on_five_replicas() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 29, bytes: 3277, allocations: 30, lookups: 19, digests: 10 }
+        Cost { messages: 29, bytes: 3_279, allocations: 30, lookups: 19, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 30, bytes: 3236, allocations: 42, lookups: 19, digests: 10 }
+        Cost { messages: 30, bytes: 3_238, allocations: 42, lookups: 19, digests: 10 }
     );
 }
 
@@ -62,11 +62,11 @@ fn requests_on_three_racks_with_notaries() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 42, bytes: 4744, allocations: 40, lookups: 27, digests: 16 }
+        Cost { messages: 42, bytes: 4_746, allocations: 40, lookups: 27, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 43, bytes: 4631, allocations: 52, lookups: 27, digests: 16 }
+        Cost { messages: 43, bytes: 4_633, allocations: 52, lookups: 27, digests: 16 }
     );
 }
 

@@ -22,6 +22,8 @@ pub struct Relayed {
     /// The earlier offers under which the write may have been stored. If there are any, and it accepts no open
     /// offer, this copy is an *inquiry*: it is not applied, and ends as [`Outcome::Resolved`].
     pub attempts: Vec<Proposal>,
+    /// The sender has given up an earlier write of this key, which may have been stored.
+    pub follows_a_doubt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -58,7 +60,11 @@ impl Accepted {
         let attempts = self.0.iter().map(|offer| offer.id.proposal).collect();
         Write {
             last_epoch: self.0.last().map(|offer| offer.period).or(write.last_epoch),
-            relayed: Some(Relayed { accepts: None, attempts }),
+            relayed: Some(Relayed {
+                accepts: None,
+                attempts,
+                follows_a_doubt: write.follows_a_doubt(),
+            }),
             ..write.clone()
         }
     }
@@ -93,6 +99,12 @@ impl Accepted {
             _ => {}
         }
         outcome
+    }
+}
+
+impl Write {
+    pub(crate) fn follows_a_doubt(&self) -> bool {
+        self.relayed.as_ref().is_some_and(|it| it.follows_a_doubt)
     }
 }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use pawl_core::{BRIEF_WAIT, LONGEST_UNREAD, Micros};
+use pawl_core::{BRIEF_WAIT, DEADLINE, Micros};
 use socket2::{SockRef, TcpKeepalive};
 
 /// For each connection of a node or a proxy. Replies leave at once, and the connection is freed if the
@@ -44,14 +44,27 @@ pub fn is_delivering(socket: &impl AsFd) -> bool {
             || (info.tcpi_unacked > 0 && info.tcpi_ca_state != UNTROUBLED))
 }
 
-/// Whether the other end has stopped acknowledging what is sent to it. TCP probes a full window ever more
-/// seldom, so one that does not read shows that it is there only by sending.
+/// Whether the other end has stopped acknowledging what is sent to it. One that does not read is heard only
+/// when it sends, or answers a probe of its full window.
 pub fn has_gone_silent(socket: &impl AsFd) -> bool {
     let info = tcp_info(socket);
     let unheard_for = 1_000 * Micros::from(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
     let is_window_full = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0;
+    if is_window_full {
+        probe_each_second(socket);
+    }
     (info.tcpi_retransmits > 0 && unheard_for >= BRIEF_WAIT)
-        || (is_window_full && unheard_for >= LONGEST_UNREAD)
+        || (is_window_full && unheard_for >= DEADLINE)
+}
+
+/// TCP would probe ever more seldom. Older kernels lack the option, and none takes less than a second.
+#[allow(unsafe_code)]
+fn probe_each_second(socket: &impl AsFd) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let (socket, most): (_, libc::c_int) = (socket.as_fd().as_raw_fd(), 1_000);
+    let (place, length) = ((&raw const most).cast(), size_of_val(&most) as libc::socklen_t);
+    // SAFETY: the kernel only reads `length` bytes of `most`.
+    unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, place, length) };
 }
 
 /// How far the bytes that were written to a socket have got.

@@ -125,7 +125,11 @@ fn frames() -> Vec<Frame> {
     };
     let write = pawl_core::Write {
         last_epoch: Some(4.into()),
-        relayed: Some(pawl_core::Relayed { accepts: Some(Box::new(id)), attempts: vec![proposal] }),
+        relayed: Some(pawl_core::Relayed {
+            accepts: Some(Box::new(id)),
+            attempts: vec![proposal],
+            follows_a_doubt: false,
+        }),
         ..pawl_core::Write::new(&key(), 0, Some(&[6]))
     };
     let header = RecordHeader {

@@ -3,14 +3,21 @@
 Only node 4's disk has it, and the first salvage does without that. In the control no disk has it.
 """
 
-from rig import CONTROL, main, say, until
+import socket
+
+from rig import CONTROL, Client, ip, main, say, until
 
 OTHERS = range(4)
 
 
+def proxy(*words):
+    with socket.create_connection((ip(5), 6379), 10) as sock:
+        return Client(sock)(*words)
+
+
 def scenario(rig):
     rig.form()
-    _, proxy = rig.proxy("proxy")
+    rig.remote_proxy(5, 6379)
     assert until(lambda: proxy("SET", "other", "value") == "OK", 20)
     flushes = [rig.spoil_flushes(node, "delay_enter=600s") for node in OTHERS]
     rig.snapshot("flushed", *rig.nodes)
@@ -21,7 +28,6 @@ def scenario(rig):
     rig.power_cut("flushed", *(rig.nodes if CONTROL else OTHERS))
     rig.kill(4)
     rig.must("salvage", "--yes")
-    _, proxy = rig.proxy("second")
     assert until(lambda: proxy("DELIFEQ", "lock", "mine") == 0, 20)
     rig.power_cut()
     rig.must("salvage", "--yes", "--redo")

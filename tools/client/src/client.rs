@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use pawl_core::{
     BUCKETS, Command, DirectCounts, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES,
-    MAX_VERSION, Operation, Outcome, Period, Record, ShardId, Tag, Value, Write,
+    MAX_VERSION, Operation, Outcome, Period, Record, Relayed, ShardId, Tag, Value, Write,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -185,11 +185,15 @@ impl Client {
     ///
     /// # Panics
     /// Unless `shard` is below [`Client::shard_count`]. The client and its clones go on working.
-    pub fn begin(&self, shard: ShardId, operation: Operation) -> Pending {
+    pub fn begin(&self, shard: ShardId, mut operation: Operation) -> Pending {
         assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
         let (reply, outcome) = oneshot::channel();
         let is_called_off = operation.is_write().then(Arc::default);
-        let caller = Caller { reply, has_given_up: is_called_off.clone() };
+        let mut caller = Caller { reply, has_given_up: is_called_off.clone(), doubt: None };
+        if let Operation::Write(write @ Write { version: 0, .. }) = &mut operation {
+            let follows_a_doubt = caller.doubt.insert(crate::doubts::of(&write.key)).load(SeqCst);
+            write.relayed = Some(Relayed { follows_a_doubt, ..Relayed::default() });
+        }
         let request = Request { shard, operation, made_at: Instant::now(), caller };
         Pending { outcome: self.requests.try_send(request).ok().map(|()| outcome), is_called_off }
     }

@@ -50,6 +50,17 @@ pub(crate) struct Request {
 pub(crate) struct Caller {
     pub reply: oneshot::Sender<Outcome>,
     pub has_given_up: Option<Arc<AtomicBool>>,
+    /// Its key's, if it makes a plain write.
+    pub doubt: Option<&'static AtomicBool>,
+}
+
+impl Caller {
+    fn answer(self, outcome: Outcome) {
+        if outcome == Outcome::Failed(Failure::Uncertain) {
+            self.doubt.inspect(|it| it.store(true, SeqCst));
+        }
+        self.reply.send(outcome).ok();
+    }
 }
 
 pub(crate) struct Driver {
@@ -324,7 +335,7 @@ impl Driver {
             }
             match ticket.checked_sub(FIRST_WATCH_TICKET) {
                 Some(ticket) => self.watching.watches.on_outcome(ticket, outcome, now),
-                None => _ = self.waiting.remove(ticket as usize).reply.send(outcome),
+                None => self.waiting.remove(ticket as usize).answer(outcome),
             }
         }
         self.watching.return_answers(explain);

@@ -26,6 +26,7 @@ mod client;
 mod conditions;
 mod config;
 mod dial;
+mod doubts;
 mod driver;
 mod epochs;
 mod error;

@@ -483,8 +483,9 @@ impl Writing {
     /// sender's earlier write may, on a disk that a later salvage takes.
     fn may_miss_a_late_write(&self, seen: &Seen) -> bool {
         let newest = Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0);
-        (self.version == 0 && Some(newest) < self.floor)
-            || (self.reserves() && seen.newest.epoch < seen.epoch)
+        let may_be_on_a_disk =
+            seen.newest.epoch < seen.epoch && self.batch.writes().any(Write::follows_a_doubt);
+        self.version == 0 && (Some(newest) < self.floor || may_be_on_a_disk)
     }
 
     /// For when the replies do not show what has become of its attempts. That is not final while the record

@@ -71,7 +71,8 @@ impl Task {
     ) -> Task {
         let last_epoch = match &mut operation {
             Operation::Write(write) => {
-                write.relayed = Some(Relayed::default());
+                let follows_a_doubt = write.follows_a_doubt();
+                write.relayed = Some(Relayed { follows_a_doubt, ..Relayed::default() });
                 write.last_epoch.take()
             }
             _ => None,

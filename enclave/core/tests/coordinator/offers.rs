@@ -24,7 +24,8 @@ impl Rig {
 }
 
 fn relayed(value: &str, accepts: Option<OfferId>) -> Write {
-    let relayed = Relayed { accepts: accepts.map(Box::new), attempts: Vec::new() };
+    let relayed =
+        Relayed { accepts: accepts.map(Box::new), attempts: Vec::new(), follows_a_doubt: false };
     Write { relayed: Some(relayed), ..Write::new(b"key", 0, Some(value.as_bytes())) }
 }
 

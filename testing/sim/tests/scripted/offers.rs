@@ -81,7 +81,8 @@ fn a_write_that_changes_nothing_shuts_out_one_on_a_disk_that_a_salvage_did_witho
     shard.lose_messages();
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Goal::Salvage, &ALL_BUT_E), Step::Done);
-    let take_back = Write { relayed: Some(Relayed::default()), ..swap("held", "taken back") };
+    let relayed = Some(Relayed { follows_a_doubt: true, ..Relayed::default() });
+    let take_back = Write { relayed, ..swap("held", "taken back") };
     assert_eq!(run(&mut shard, take_back, &ALL_BUT_E), NO);
 
     shard.roll_back(&ALL, &shard.disks());
@@ -322,11 +323,16 @@ fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Offer) 
 }
 
 fn acceptance(write: &Write, offer: &Offer) -> Write {
-    let relayed = Relayed { accepts: Some(Box::new(offer.id)), attempts: offer.attempts.clone() };
+    let relayed = Relayed {
+        accepts: Some(Box::new(offer.id)),
+        attempts: offer.attempts.clone(),
+        follows_a_doubt: false,
+    };
     Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
 }
 
 fn inquiry(write: &Write, offer: &Offer) -> Write {
-    let relayed = Relayed { accepts: None, attempts: vec![offer.id.proposal] };
+    let relayed =
+        Relayed { accepts: None, attempts: vec![offer.id.proposal], follows_a_doubt: false };
     Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
 }

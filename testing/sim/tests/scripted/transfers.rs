@@ -67,6 +67,7 @@ fn a_recovery_misses_nothing_whoever_changes_the_digest_key_halfway() {
         assert_eq!(shard.read(&[A, B]), value("new"));
 
         let fingerprint = |shard: &Script, node| shard.reports(&[node])[0].1.fingerprint;
+        assert_eq!(fingerprint(&shard, A) != fingerprint(&shard, D), changed.contains(&A));
         [A, C].into_iter().for_each(|node| shard.replace_digest_key(node));
         assert_eq!(fingerprint(&shard, A), fingerprint(&shard, C));
         assert_ne!(fingerprint(&shard, A), fingerprint(&shard, D));

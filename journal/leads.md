@@ -67,3 +67,7 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - The node's holding of peeks has a script, and no mutation.
 - The quota's unit test has lost its lower bound, which should be put back.
 - On starved cores, one plain write of a hot key ran out of time in `move-in-outage`.
+
+## From a mutated build
+
+- At `61d361b4`, with the mutation "a replica keeps a reservation", seed 6998 had a salvage serve a lifted reset's version 1, though a source had version 8 of a later epoch. The mutation seems unrelated, and the cause was not traced.

@@ -311,6 +311,7 @@ impl Tracker {
         ticket: Ticket,
         outcome: Outcome,
         now: Micros,
+        deadline: Micros,
         rank_of: impl Fn(RegisterId) -> u32,
     ) -> Event {
         match (self.running.remove(ticket as usize), outcome) {
@@ -349,7 +350,7 @@ impl Tracker {
                 self.shard(shard).reads -= 1;
                 self.ready.insert(shard);
                 if result.is_ok() {
-                    self.window.on_read(under_way, now - began.1);
+                    self.window.on_read(under_way, now - began.1, deadline);
                 }
                 Event::Read(id, began.0, result)
             }

@@ -244,7 +244,7 @@ impl Watches {
     /// Takes the outcome of an operation that [`Watches::poll`] gave.
     pub fn on_outcome(&mut self, ticket: Ticket, outcome: Outcome, now: Micros) {
         let rank_of = |register| self.links.of(register).iter().map(|it| it.1).min().unwrap_or(0);
-        match self.tracker.on_outcome(ticket, outcome, now, rank_of) {
+        match self.tracker.on_outcome(ticket, outcome, now, self.deadline, rank_of) {
             Event::Read(register, began, result) => self.on_read(register, began, &result, now),
             Event::Round(shard, began, result) => self.on_round(shard, began, result),
         }

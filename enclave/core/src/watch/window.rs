@@ -2,13 +2,12 @@
 //! would time out, and so would the rounds and other requests behind them.
 
 use crate::Micros;
-use crate::timing::INTERVAL;
 
 const FEWEST: usize = 16;
 const FIRST: usize = 256;
 const MOST: usize = 4096;
-/// How long the reads may wait behind each other.
-const QUEUE: Micros = 2 * INTERVAL;
+/// The reads may wait behind each other for one part in so many of their deadline, which grows with the distance.
+const QUEUE_PART: Micros = 9;
 
 /// Each backlog has a new one, since its values may be larger.
 #[derive(Clone)]
@@ -26,9 +25,10 @@ impl Default for Window {
 
 impl Window {
     /// The read was the last of `under_way` when it began. By Little's law that shows how many would fit.
-    pub fn on_read(&mut self, under_way: usize, took: Micros) {
+    pub fn on_read(&mut self, under_way: usize, took: Micros, deadline: Micros) {
         self.least_time = self.least_time.min(took);
-        let fitting = (under_way as Micros * (self.least_time + QUEUE) / took.max(1)) as usize;
+        let fitting = (under_way as Micros * (self.least_time + deadline / QUEUE_PART)
+            / took.max(1)) as usize;
         if fitting < under_way || fitting > self.size {
             self.size = fitting.min(self.size + 1).clamp(FEWEST, MOST);
         }

@@ -9,5 +9,8 @@ The poll then ended with the first read quorum. Whenever chance put another repl
 
 **The fix.** The wait runs from the moment at which a quorum has answered. Six runs of six then held on the same cores, each with 1,027 to 1,030 reads.
 
+**A second cause** came when [peeks were held](bug-revoked-password-peeks.md) for another round trip, and 4 runs of 15 failed. The reads could queue for a fixed 0.2 s, so their number grew by only a sixth in each round.
+They may now queue for a ninth of the deadline, which is the same in a near cluster. Then 15 runs of 15 held, with the first answer in 5.5 to 6.7 s of the 9 s allowed.
+
 **The test.** `distant_replicas_are_waited_for_once_a_quorum_has_answered` in [follows.rs](../enclave/core/tests/coordinator/follows.rs), with a mutation.
 `a_quorum_is_of_one_epoch` relied on the early end of the wait, so its other replicas now refuse first.

@@ -61,11 +61,8 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 
 ## From the testing of offers, leases and the list of epochs
 
-- Seed 12745 failed the judge of watches at `e6327318`. It may be a lawful partial answer.
-- Four mutations of horizons were not caught in one run: "a horizon is no blind write", "a member promises up to its own horizon", "a horizon is below a complete limit" and "a horizon covers no unsettled tombstone". Their scripted runs have been repaired since, and the whole set must be run again.
 - On busy cores, a salvage of 16,384 shards with 10,000 commands on record took 120 s, and one `stop` lost sight of four nodes. On four cores of their own, with 20,000 registers and one old disk, it took 10.8 s with 1,400 entries in the log and 9.8 s with none, in one run each.
 - The node's holding of peeks has a script, and no mutation.
-- The quota's unit test has lost its lower bound, which should be put back.
 - On starved cores, one plain write of a hot key ran out of time in `move-in-outage`.
 
 ## From a mutated build

@@ -287,6 +287,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A colleague's `pawl status` spoilt a restore](bug-status-spoils-a-restore.md).
 - [A second folder's resume undid `--trust-single-copies`](bug-second-folder-changes-the-defence.md).
 - [A node that kept restarting failed every salvage, and could freeze an erasure](bug-restarting-node-holds-up-commands.md).
+- [A damaged disk of a mistaken salvage outranked the right disks](bug-damaged-disk-hides-a-salvage.md).
 - [A redone salvage erased the records of files that the mistake could not read](bug-redo-ignores-mended-files.md).
 - [Commands aborted after a restore from before an added node](bug-status-aborts-after-restore.md).
 - [A command that had lost its network signed an old placement](bug-late-yes-undoes-a-move.md).

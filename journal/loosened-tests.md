@@ -55,6 +55,9 @@ The whole set was run, for the first time since offers and the checks of leases.
 | A member at its quota stops catching up | The test ended before the transfer had copied anything | It goes on |
 | A clearing counts only if every member has served throughout | We take it that the test's reset, which now signs a manifest, fails the second look by itself | The mutation removes that whole look. **Its comparison of epochs and processes has no test of its own** |
 
+Later runs, without the slowest tests, found three more. A test of the digest key changed it twice, which hid the first change. A store had come to leave a promise, which guarded the run of a member's own horizon. And one mutation named seeds that had met it only by chance, beside a unit test that catches it.
+One of those runs also met [a real bug](bug-damaged-disk-hides-a-salvage.md).
+
 "A partly loaded shard gets no checkpoint" is caught only because the checkpointer then never rests, which takes two minutes to tell.
 
 ## `mistaken-salvage`

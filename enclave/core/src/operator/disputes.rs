@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::salvage::Salvage;
 use super::{Ledger, Reports};
-use crate::{Epoch, Finding, Fingerprint, Inquiry, Key, NodeId, Prefixes, RecordHeader, Tag};
+use crate::{
+    Epoch, Finding, Fingerprint, Inquiry, Key, NodeId, Prefixes, RecordHeader, Report, Tag,
+};
 
 pub(super) struct Disputes<'a, Ask> {
     ledger: &'a Ledger,
@@ -31,13 +33,29 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         let current = Vec::from_iter(current.iter().map(|nodes| nodes[0]));
         let mut found = Vec::new();
         for nodes in self.distinct(is_older) {
-            if self.has_records(nodes[0], &current)?
+            if self.has_records(nodes[0], &current, salvage.latest)?
                 || self.has_deletes(nodes[0], &current, &current)?
             {
                 found.extend(nodes);
             }
         }
+        // A damaged disk names no epoch, and may yet supply the records of a salvage that all the others missed.
+        for &(damaged, Report { highest_epoch, .. }) in self.reports {
+            if highest_epoch > salvage.latest
+                && salvage.epochs.get(&damaged) == Some(&0)
+                && salvage.keeps(damaged, highest_epoch)
+            {
+                let is_older =
+                    |node| salvage.missed.get(&node).is_some_and(|&it| it <= highest_epoch);
+                for nodes in self.distinct(is_older) {
+                    if self.has_records(nodes[0], &[damaged], highest_epoch)? {
+                        found.extend(nodes);
+                    }
+                }
+            }
+        }
         found.sort_unstable();
+        found.dedup();
         Ok(found)
     }
 
@@ -70,8 +88,13 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         Ok(is_outdated || !self.has_deletes(member, &others, &current)?)
     }
 
-    fn has_records(&mut self, older: NodeId, current: &[NodeId]) -> Result<bool, NodeId> {
-        let (missed, latest) = (self.salvage.missed[&older], self.salvage.latest);
+    fn has_records(
+        &mut self,
+        older: NodeId,
+        current: &[NodeId],
+        latest: Epoch,
+    ) -> Result<bool, NodeId> {
+        let missed = self.salvage.missed[&older];
         let mut next = Some(self.listing(older, current)?);
         while let Some(mut records) = self.next_page(older, &mut next)? {
             records.retain(|it| it.tag.epoch < latest);

@@ -264,3 +264,24 @@ fn upgrade(shard: &mut Script, conclusions: serde_json::Value) {
     let log = legacy::log_of_ledgers(ledgers, vec![serde_json::from_value(conclusions).unwrap()]);
     Past::default().with_epochs(log).share(ledgers);
 }
+
+#[test]
+fn a_damaged_disk_of_a_mistaken_salvage_replaces_no_higher_version_unasked() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
+    [Stop, Resume].into_iter().for_each(|it| assert_eq!(shard.operate(it, &ALL), Step::Done));
+    let old = shard.disks();
+    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
+    let right = shard.disks();
+    shard.roll_back(&ALL, &old);
+    crate::force_a_lift(&mut shard);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    let damaged = without_stamps(shard.disk(E));
+
+    shard.roll_back(&ALL, &right);
+    shard.restart(E, damaged);
+    let choices = SalvageChoices { accept_loss: true, ..SalvageChoices::default() };
+    assert_eq!(shard.objections(choices, &ALL), [Objection::OlderDisksHaveMore(ALL_BUT_E.into())]);
+    mend(&mut shard);
+    assert_eq!(shard.read(&ALL), value("two"));
+}

@@ -113,6 +113,14 @@ fn nor_does_a_flood_of_clients_that_are_short_of_cores() {
     assert!(run.worst_read_p99(seconds(6..8)) < 10 * MILLISECOND);
 }
 
+/// Each asks once in 2.7 s, so most meet the flood unwarned, and their advice lapses between their requests.
+#[test]
+fn nor_does_that_of_the_quietest_crowd() {
+    let run = play(Trial { load: 8.0, clients: 40_000, tail: 12, ..Trial::of(Case::Steady, 2) });
+    let after = run.over(seconds(12..14));
+    assert!(after.failed() == 0, "{} requests failed 10 s after the flood", after.failed());
+}
+
 /// An open bug: see `journal/bug-flood-outlasts-its-load.md`.
 #[test]
 #[should_panic(expected = "requests failed 3 s after the flood")]

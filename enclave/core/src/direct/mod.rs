@@ -619,7 +619,11 @@ impl Context<'_> {
         let peers = &self.nodes.peers;
         let is_dead = |node| peers.is_away(node, self.now) && peers.advice.of(node).pressure == 0;
         let alive = late.iter().filter(|&node| !is_dead(node));
-        let is_allowed = self.budgets[hedged as usize].spend(alive.count());
+        // With no quorum outside the long queues, a hedge would only join them.
+        let has_room =
+            |node| self.membership.is_replica(node) && !peers.advice.of(node).is_swamped();
+        let is_allowed = self.membership.is_read_quorum(has_room)
+            && self.budgets[hedged as usize].spend(alive.count());
         *if is_allowed { &mut self.counts.hedges } else { &mut self.counts.hedges_withheld } += 1;
         is_allowed
     }

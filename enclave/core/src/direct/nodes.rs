@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Ask, Call, CallId, Calls, MAX_LISTINGS, SOUNDING, ShardMap, cover};
 use crate::timing::{
-    BRIEF_WAIT, Batching, DEADLINE, Draw, INTERVAL, MEMORY, Peers, Welcome, is_due,
+    BRIEF_WAIT, Batching, DEADLINE, Draw, HEALING, INTERVAL, MEMORY, Peers, Welcome, is_due,
 };
 use crate::{
     Advice, Breadth, Key, Membership, MembershipNumber, Micros, NodeId, RackId, Room, ShardId,
@@ -202,7 +202,10 @@ impl Nodes {
         let is_scarce =
             self.is_of_a_crowd() && (self.peers.advice.of(node).pressure > 0 || self.pace(now) > 0);
         let gap = if is_scarce { BRIEF_WAIT } else { INTERVAL };
-        if !self.peers.owes_a_reply(node) && self.peers.unasked_for(node, now) >= gap {
+        if !self.peers.advice.of(node).is_swamped()
+            && !self.peers.owes_a_reply(node)
+            && self.peers.unasked_for(node, now) >= gap
+        {
             self.on_peek(node, SOUNDING, now);
             self.in_touch_at = now;
             // The empty key is of the first shard, and no membership of that is newer than this one.
@@ -265,7 +268,8 @@ impl Nodes {
     /// about the others, so it is not believed.
     pub fn heed(&mut self, node: NodeId, given_at: Micros, now: Micros) {
         let advice = &self.all[usize::from(node)].advice;
-        if !advice.of(node).is_away || self.peers.advice.is_all_well() {
+        if !advice.of(node).is_away || self.peers.advice.is_all_well() || self.advised_at.is_none()
+        {
             self.peers.heed(advice);
             (self.advised_at, self.adviser) = (Some(now), (node, given_at));
             let all = (0..).zip(&mut self.all).filter(|_| !self.peers.advice.is_all_well());
@@ -273,12 +277,16 @@ impl Nodes {
         }
     }
 
-    /// A client that holds every request back hears nothing more, so advice has to lapse.
+    /// A client that holds every request back hears nothing more, so advice has to lapse. It then refuses nothing.
+    /// But for a while it still goes round the nodes that were swamped, or a quiet crowd would keep their queues full.
     pub fn forget_old_advice(&mut self, now: Micros) {
         if self.advised_at.take_if(|at| now.abs_diff(*at) >= DEADLINE).is_some() {
-            self.peers.advice = Advice::default();
+            self.peers.advice = self.peers.advice.of_swamped_nodes();
             // Any of them may go and return unheard of, and leave a dead connection.
             self.all.iter_mut().for_each(|node| node.is_in_question = true);
+        }
+        if self.advised_at.is_none() && now.abs_diff(self.adviser.1) >= HEALING {
+            self.peers.advice = Advice::default();
         }
     }
 
@@ -391,7 +399,10 @@ impl Nodes {
         // A node that is no replica has to ask two, which pays only if it has many reads to share a round among.
         let bearable = if is_hot { Welcome::Gladly } else { Welcome::IfNeedBe };
         match (welcome > Some(bearable)).then(|| self.choose_one_with_room(draw, now)).flatten() {
-            None => Way { through: courier, is_shut: welcome == Some(Welcome::Not) },
+            None => Way {
+                through: courier,
+                is_shut: welcome == Some(Welcome::Not) && self.advised_at.is_some(),
+            },
             through => Way { through, is_shut: false },
         }
     }

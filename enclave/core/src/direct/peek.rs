@@ -190,10 +190,12 @@ impl Peek {
     }
 
     /// No node has done better than those that are late. They may all be dead, so this holds a
-    /// hedge back only for a time.
+    /// hedge back only for a time. That grows with the crowd, since the quieter its clients are, the more of
+    /// them meet a flood with no advice and a full budget of hedges.
     fn may_be_the_network(&self, context: &Context) -> bool {
+        let longest = (context.nodes.dial_window / 32).clamp(BRIEF_WAIT / 2, DEADLINE / 2);
         !context.nodes.peers.is_overtaken(self.asked_at)
-            && context.now.abs_diff(self.asked_at) < BRIEF_WAIT / 2
+            && context.now.abs_diff(self.asked_at) < longest
     }
 
     /// When a rack is down, one replica may be in every quorum, and so be slow. A relay would then

@@ -74,6 +74,12 @@ impl Advice {
         self.conditions.iter().any(|it| it.shed_percent() > 0)
     }
 
+    /// The part that is still of use when the rest has lapsed, since a long queue takes long to drain.
+    pub(crate) fn of_swamped_nodes(&self) -> Advice {
+        let conditions = self.conditions.iter().map(|&it| Condition { is_away: false, ..it });
+        (0..).zip(conditions).filter(|it| it.1.is_swamped()).collect()
+    }
+
     pub fn with_hot_shards(self, hot_shards: Vec<ShardId>) -> Advice {
         Advice { hot_shards, ..self }
     }
@@ -134,6 +140,11 @@ impl Condition {
         (self.pressure - self.busy_percent()).min(Condition::FULL)
     }
 
+    /// It sheds most requests, and its queue is as long as advice can say, or longer.
+    pub(crate) fn is_swamped(self) -> bool {
+        self.shed_percent() > Condition::FULL / 2 && self.queue() >= INTERVAL
+    }
+
     pub(crate) fn queue(self) -> Micros {
         Micros::from(self.queue_ms) * 1_000
     }
@@ -141,7 +152,9 @@ impl Condition {
     /// A second packet that joined the same queue would arrive little sooner than if it had waited.
     /// Waiting longer than that slows writes and their readers, which pays only while requests are shed.
     pub(super) fn pace(self) -> Micros {
-        if self.shed_percent() > 0 {
+        if self.is_swamped() {
+            return INTERVAL / 2;
+        } else if self.shed_percent() > 0 {
             return LONGEST_PACE;
         }
         let full = self.queue().clamp(TARGET, LONGEST_PACE);

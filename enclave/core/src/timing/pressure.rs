@@ -80,6 +80,8 @@ pub(super) struct Pressure {
     last_arrivals: f32,
     arrivals: f32,
     carried: f32,
+    /// What it has forgotten of that in a flood, which says nothing of its capacity. It counts again once the queue is gone.
+    carried_before_flood: f32,
     /// The share of [`FEW`] that a crowd has lately shown this node to lack.
     doubt: f32,
 }
@@ -133,10 +135,14 @@ impl Pressure {
             } else {
                 1.0
             };
+            self.carried = self.carried.max(std::mem::take(&mut self.carried_before_flood));
             let with_ease = self.arrivals / gain;
             self.doubt -= self.doubt * beat_in(MEMORY);
             self.carried += (with_ease - self.carried).max(0.0) * beat_in(MEMORY);
         } else if self.swamped >= BRIEF_WAIT {
+            if self.is_shedding_a_flood() {
+                self.carried_before_flood = self.carried_before_flood.max(self.carried);
+            }
             self.carried = self.carried.min(self.arrivals / 2.0);
             self.doubt = if load.clients >= CROWD_STEP { 0.9 } else { 0.0 };
         }

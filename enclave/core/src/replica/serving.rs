@@ -59,6 +59,8 @@ pub(super) struct Serving {
     copied: BTreeMap<NodeId, ((Fingerprint, u64), bool)>,
     /// How often this catch-up has left a slow peer.
     catch_up_departures: u32,
+    /// The [restarts](Transfer::restarts) since a catch-up was last done.
+    catch_up_restarts: u8,
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
@@ -98,6 +100,7 @@ impl Serving {
             digest_at_catch_up: None,
             copied: BTreeMap::new(),
             catch_up_departures: 0,
+            catch_up_restarts: 0,
             obeyed: 0,
             copy: None,
             feed: None,
@@ -295,6 +298,7 @@ impl Serving {
     pub fn on_page(&mut self, arrival: &mut Arrival) {
         if let Some(mut transfer) = self.catch_up.take() {
             transfer.on_page(arrival, self);
+            self.catch_up_restarts = transfer.restarts;
             self.catch_up = Some(transfer);
         }
         if let Some(mut copy) = self.copy.take() {
@@ -435,12 +439,16 @@ impl Serving {
         }
         let holds_horizon = self.holds_horizon();
         let Some(transfer) = &mut self.catch_up else { return };
+        transfer.restarts = self.catch_up_restarts;
         transfer.takes_horizon = !holds_horizon;
         let report = peers.iter().find(|it| it.0 == transfer.peer());
         let fits =
             report.is_none_or(|it| self.quota.may_copy(&it.1, &self.table, context.me.is_notary));
         let progress = fits.then(|| transfer.poll(&self.table, context));
         self.copied.entry(transfer.peer()).and_modify(|it| it.1 = progress == Some(Progress::Done));
+        if progress == Some(Progress::Done) {
+            self.catch_up_restarts = 0;
+        }
         self.catch_up.take_if(|_| progress != Some(Progress::Running));
     }
 

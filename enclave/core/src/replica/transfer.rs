@@ -66,8 +66,8 @@ pub(super) struct Transfer {
     /// `None` until the peer has answered.
     peer_usage: Option<Usage>,
     peer_horizon: Tag,
-    /// How often that has moved.
-    restarts: u8,
+    /// How often that has moved, in this attempt and in those that it follows.
+    pub restarts: u8,
     /// Without the peer's horizon, the target has only learnt some records.
     pub takes_horizon: bool,
     /// What it asks first.

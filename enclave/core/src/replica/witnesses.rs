@@ -20,6 +20,8 @@ pub(super) struct Witnesses {
     failures: u32,
     /// How often it has left a slow witness, and so wasted a page.
     departures: u32,
+    /// See [`Transfer::restarts`].
+    restarts: u8,
     found_slow: Voters,
     are_too_few: bool,
     /// Each must first promise to store no plain record up to this counter.
@@ -65,6 +67,7 @@ impl Witnesses {
     pub fn on_page(&mut self, arrival: &mut Arrival, target: &mut impl Target) {
         if let Some(transfer) = &mut self.transfer {
             transfer.on_page(arrival, target);
+            self.restarts = transfer.restarts;
         }
     }
 
@@ -92,6 +95,7 @@ impl Witnesses {
                 });
             }
             let Some(transfer) = &mut self.transfer else { return false };
+            transfer.restarts = self.restarts;
             match transfer.poll(table, context) {
                 Progress::Running => return false,
                 Progress::Refused | Progress::TimedOut => {

@@ -75,3 +75,20 @@ fn but_not_at_its_quota() {
         assert!(!copy_slowly(forget, Quota::Reached).0);
     }
 }
+
+#[test]
+fn the_next_attempt_says_how_often_the_last_one_began_again() {
+    for mut rig in [Rig::recovering(ME, &[]), Rig::serving(ME, &[])] {
+        let mut peers = [1, 2].map(|node| (node, Rig::serving(node, &[record(999)])));
+        rig.poll(&peers);
+        rig.exchange(&mut peers);
+        peers.iter_mut().for_each(|(_, peer)| _ = peer.catch_up(&mut [(ME, with_horizon(ME, 1))]));
+        rig.exchange(&mut peers);
+        rig.refuse_next_pull(&peers);
+        rig.now += 5_000_000;
+        (0..2).for_each(|_| rig.poll(&peers));
+        rig.exchange(&mut peers);
+        let [(_, Message::Pull { pull, .. })] = &rig.asked[..] else { panic!("it gave up") };
+        assert!(matches!(pull, pawl_core::Pull::Ranges(_, 1)), "{pull:?}");
+    }
+}

@@ -29,8 +29,8 @@ fn a_member_takes_the_writes_under_way_and_then_stops_growing() {
     rig.poll(&peers);
     rig.replica.set_quota(Quota::Spent);
     assert_eq!(rig.asked.len(), 1);
-    (0..10).for_each(|_| rig.exchange(&mut peers));
-    assert_eq!(rig.report().usage.registers, 1);
+    rig.exchange(&mut peers);
+    assert_eq!((rig.asked.len(), rig.report().usage.registers), (0, 1));
     rig.replica.set_quota(Quota::Free);
     rig.catch_up(&mut peers);
     assert_eq!(rig.report().usage.registers, 1000);

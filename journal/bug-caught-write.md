@@ -47,3 +47,8 @@ These runs are `two_replicas_and_all_the_notaries_cannot_tell_either`.
 | Say "new" once the lost members' leases must have lapsed | They may be cut off from the survivors alone, and keep their leases through other voters. A process that regains its lease also keeps its memory, and would say "old" |
 | Count a member that has restarted as a holder, since it must recover from the survivors | Its refusal does not say whether it has already copied the register. It would also help only after the power is back |
 | Let the notaries decide. They confirm only after a write quorum of replicas has, so two of them can always finish a write or rule it out | It looks sound, and would answer these reads. But it adds a round trip to every write, in which the replicas hold up readers. A notary must also tell such a confirmation from one of 0.4.0, which takes a new peer format |
+
+## Which registers were refused
+
+The runs on separate machines kept no keys. So we killed three of five replicas, one in each rack, in a cluster with three notaries, while 20 clients wrote 3,000 keys with a skew and went on trying afterwards.
+In three cuts, 25, 19 and 24 registers could not be read. Each had had a write under way within 50 ms of the cut. None was among the 725 to 1,113 whose writes began only later.

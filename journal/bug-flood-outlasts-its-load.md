@@ -51,3 +51,28 @@ Each of its clients asks once in 2.7 s, so its advice has lapsed, and it sends i
 | With 40,000 clients: no hedge until some node has answered a later request | The first second had a quarter fewer packets. 13% of the reads failed in the twelfth second after the flood, where 49% had |
 | The same, and no hedge to replicas that shed | 23% |
 | With 40,000 clients: advice lasts 5.4 s | The queues drained sooner, but 17% were still shed then |
+
+## The quietest crowd, traced
+
+The figures above are from before these rules. We printed each node's queue and each kind of packet for every second of `steady --load 8 --seconds 2 --clients 40000`. The longest queue reached 6.6 s, and drained by only 0.3 s a second.
+
+| What kept the failures going | The rule now |
+|---|---|
+| Up to 39,000 soundings a second went to swamped nodes | A client sounds no swamped node |
+| Hedges joined the same queues | None is sent unless a quorum is not swamped |
+| Unwarned clients hedged after 0.2 s with no reply from anyone | That wait grows with the crowd, from 3,200 clients on, to 0.9 s |
+| A client whose advice had lapsed chose blindly | It goes round the swamped nodes for 10 s, but refuses nothing |
+| A node had forgotten what it could carry, and shed for 7 s after its queue had gone | What it forgot in a flood counts again |
+| Links to a swamped node sent a packet every 15 ms | Every 50 ms |
+
+In the eleventh and twelfth seconds after the flood, 17,892 requests had failed, and now 199 do. That is one seed, and the rules have not been run in a real crowd. The rest of the bug is open: a client's advice is seconds old, so the hot merchant's replicas still get reads while they drain. `nor_does_that_of_the_quietest_crowd` demands under 2%, and is expected to fail its demand for none.
+
+The cost is in a large crowd, where a read whose first two replicas are both dead waits up to 0.9 s before it asks others.
+
+These gained too little to keep: advice that gives a queue's whole length, refusals on older advice, faster easing, and follow-ups that expire in the simulator as they do in a real node.
+
+## In the real rig
+
+These are single runs of `testing/crowd/run --small` on five busy cores, before those rules. A new crowd failed no read. When all 450 proxies restarted, 4 reads were refused besides those on the broken connections, and the backlog was gone in 8 s. So neither the refusals of a new crowd nor the deploys that did not recover showed, and their causes are still unknown.
+
+At the usual load, release 0.4.1 sent 4.2 packets a request, and its busiest node 2,000 of its 3,000 a second. With [leases that need no clock](leases-without-clocks.md) it was 8.2, and every link was full. We suspect their checks, which the simulated crowd does not have.

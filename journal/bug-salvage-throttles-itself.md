@@ -13,3 +13,5 @@ Urgency alone was worse on three shared cores. The recovery loops then polled hu
 **The cost.** Other shards' reads may be slower during such a recovery. A salvage across a real cut fails 1.5 s later.
 
 **The tests.** `nor_does_it_give_way_to_a_peer_that_sheds_load` and `the_pages_of_small_shards_share_the_room_of_one`, in [page_window.rs](../enclave/node/src/state/page_window.rs). No test in CI times the whole salvage.
+
+**What is left.** With nine nodes on three or five shared cores, a probe had written to every shard 6.7 to 11.8 s after the command, though each of its writes that began after 10 s succeeded. In one of the slowest runs the leases took 0.8 s, the fences about 2.5 and the gathering 4.5, with the cores 96% busy. Longer pauses between the loops' passes gained nothing.

@@ -13,3 +13,6 @@ With [the page window](page-window.md), the node answered in both of two runs, b
 
 The refusals mostly come after 1.8 s. A scan's first listing has that long for each page, and each waits in its link behind a page of up to seven other listings, while the catch-up takes the rest of the link.
 A build whose first listing went on while its members answered anything held in one run, where the same build without that had failed in one. It was not kept, since a page that comes again would then count as progress.
+
+A later build let the first listing wait while its members gave new pages to other listings. The proxy still refused in two of four runs, after 1.8 and 2.0 s, so that queue is not the whole cause and the rule was not kept.
+The proxy also hedges each listing to other nodes, which fills their links too. We have not tried it without those hedges.

@@ -256,6 +256,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A proxy that died in a bulk write held up other clients' writes](bug-dead-proxy-blocks-shard.md).
 - [Between distant nodes, racing writes of one key run out of time](bug-hot-key-starves-distant-writers.md), which is open.
 - [The chart missed an unlisted node, and an uninstall removed the budgets](bug-chart-misses-unlisted-nodes.md).
+- [A catch-up over a narrow link gains nothing](bug-narrow-catch-up-gains-nothing.md), which is open.
 - [Distant watches read all their keys again and again](bug-distant-watches-read-again.md).
 - [A list that was given up after a part failed the next](bug-abandoned-part-fails-next-watch.md).
 - [Scripts that ran side by side took each other's semaphores](bug-scripts-share-semaphores.md).

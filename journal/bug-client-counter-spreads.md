@@ -8,4 +8,4 @@
 
 **The fix.** Clients give no counters. One that names a proposal, to accept [an offer](offers.md) or to ask after it, only has it compared with others.
 
-**The tests** are `testing/bugs/mended/held_change_replaces_later_write.py`, which has a fast proxy, and `no_counter_that_a_client_names_is_proposed_or_stored`.
+**The tests** are `testing/bugs/mended/held_change_replaces_later_write.py`, which has a fast proxy, and `a_clients_wild_counter_reaches_no_replica_and_frees_no_held_write`.

@@ -68,3 +68,11 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 ## From a mutated build
 
 - At `61d361b4`, with the mutation "a replica keeps a reservation", seed 6998 had a salvage serve a lifted reset's version 1, though a source had version 8 of a later epoch. The mutation seems unrelated, and the cause was not traced.
+
+## From the testing of unread files and called-off writes
+
+- With 5% of reads failing, each pass of a load set more segments aside, until 44 of 47 were unread. The node was still recovering 40 s after the faults ended.
+- With 200 ms flushes, `/readyz` failed for over 40 s after one unread file.
+- Without leases, held peeks wait for a read of one fixed key. If a user can write that key, a caught write of it could hold up the peeks of a shard that only reads.
+- A node dials its peers ahead only once, even if they are down then.
+- Writes that changed nothing took a node with a quota of 2 MiB to 6.4 MB.

@@ -79,3 +79,14 @@ A bug script that ends otherwise than expected keeps its logs, histories and led
 - **The audit on busy cores** holds nodes to deadlines that are compiled in. We changed none of its limits, so it needs its four cores for each trial.
   On three cores of a busy machine, `mistaken-salvage:racks` gave no wrong answer, but failed in three runs of three. Twice it missed its 10 s. Each time, a halted shard was refused with `TRYAGAIN`.
   In the first run that came at the end of a proxy's pipeline of 1.06 s, which fits the refusal of writes that have waited a second. That is not mended.
+
+## Looser than they were, and still to be put back
+
+Independent readings found the first five.
+
+- `distant_leases_fail_lone_writes` needs only one clean round of four, and only the first has cold links.
+- `restore_elsewhere_with_clocks_set_back` empties the returning node, even in its control.
+- The audit's `duel` pauses the old copies if no clone has had its turn in 10 s.
+- The clearing's mutation removes the whole second look, so its comparison is untested.
+- The mutation with no inquiries is caught only by a unit test.
+- `unread_file_jams_full_disk` waits 40 s, where the script that found the bug waited 20 s.

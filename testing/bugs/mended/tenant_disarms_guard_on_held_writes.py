@@ -42,7 +42,7 @@ def set_if_absent(client, number, accepts=b"", attempts=()):
     key = b"tenant:key"
     call = struct.pack("<QHQBBH", number, 0, 0, 1, 1, len(key)) + key + struct.pack("<Q", 0)
     call += struct.pack("<BBBI", 1, 1, 1, 1) + b"v\0" + bytes(16) + struct.pack("<BQQ", 1, 1, 1)
-    call += b"\1" + bytes([bool(accepts)]) + accepts + struct.pack("<I", len(attempts)) + b"".join(attempts)
+    call += b"\1" + bytes([bool(accepts)]) + accepts + struct.pack("<I", len(attempts)) + b"".join(attempts) + b"\0"
     client.sock.sendall(struct.pack("<I", len(call)) + call)
     while True:
         reply = client.file.read(struct.unpack("<I", client.file.read(4))[0])

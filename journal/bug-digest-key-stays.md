@@ -22,8 +22,21 @@ Independent testing found a way round that: a switch that was saved and never se
 
 **Tests.** Three with `digest_key` in their names in `tools/cli/tests/processes/rotation.rs`, `a_recovery_misses_nothing_whoever_changes_the_digest_key_halfway`, and the table's model check.
 
-## What is left
+## The stamps and the seals
 
-The plan's key still seals the list of users and keys the disks' stamps. A host that has it, and can write, might drop segments whose records cancel in the stamp. A salvage would then take that disk for whole. A recovery and a resume would not, since they go by fingerprints.
+After that fix, the plan's key still sealed the list of users and the manifest's resets, and keyed the disks' stamps. A host that had it could read prefixes and the values of resets. If it could also write, it might drop segments whose records cancel in the stamp, and a salvage would take that disk for whole. Independent testing found that we had no proof against a fix.
 
-A fix that was not built: key the stamps from the node's disk key, which rotates. A load would then have to try each key that the node keeps, and a change of key would need a new stamp in every state of a replica.
+| A stamp's key | Verdict |
+|---|---|
+| Random, and carried in the stamp | The first new stamps are sealed with the old disk key, so whoever has the leaked file reads the new secret |
+| From the node's disk key | Each release's stamps would still need the plan's key, with no moment at which to stop accepting it |
+| From the digest key in use | Chosen. No byte of a disk changes, and a cluster that has never rotated has the same stamps as before |
+
+**Fix.** A replica works its stamp out again when its digest key changes, and appends it once it serves. The enclave keeps former digest keys as long as it keeps the disk keys of their time, and a load tries each. `--forget-disk-keys` waits for the new stamps.
+The operator seals with the key of the set that signs, and seals the manifest's resets again at the switch. A node saves its list of users again when its signatures change. It had not done so, so after a rotation its saved list was void until the next change of users.
+
+**Cost.** A second pass over the registers at the switch. A disk that has an old stamp, or is not whole, takes one more pass at the start for each key that is tried.
+
+The plan's key now only orders the registers, on which no answer rests.
+
+**Tests.** `stamp_keys.rs` among the scripted runs, with three mutations. On real nodes, `the_plans_digest_key_opens_nothing_after_a_rotation` and `idle_disks_stay_whole_when_the_former_digest_key_is_dropped`.

@@ -14,9 +14,9 @@ pub struct Settings {
     pub memberships: Vec<Membership>,
     /// Secret, because the host chooses what is on a disk and must not be able to match a digest.
     pub digest_key: [u8; 32],
-    /// The plan's. What is on the disks depends on it, so it stays when a rotation replaces the other.
-    pub first_digest_key: [u8; 32],
-    /// Derived from that.
+    /// Those that may have stamped this node's disk before a rotation, or under a later manifest.
+    pub other_digest_keys: Vec<[u8; 32]>,
+    /// Derived from the plan's digest key. No rotation replaces it, since no answer rests on its secrecy.
     pub position_key: [u8; 16],
     /// A power of two.
     pub buckets: u16,
@@ -38,7 +38,7 @@ impl Settings {
             position_key,
             memberships,
             digest_key,
-            first_digest_key: digest_key,
+            other_digest_keys: Vec::new(),
             buckets: BUCKETS,
             page_keys: PAGE_KEYS,
             page_bytes: 256 << 10,

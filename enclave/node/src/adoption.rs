@@ -54,15 +54,17 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Box<dyn Send>>) -> any
 
 /// Has a thread of its own, which waits for nothing but the disk.
 pub(crate) fn save_access_lists(node: &Node) -> ! {
-    let (mut saved, mut is_failing) = ((node.folder.saved_access_version(), 0), false);
+    // A rotation signs the list again under the same version, and what was saved is then void.
+    let on_disk = (node.folder.saved_access_version(), node.folder.access.signatures(), 0);
+    let (mut saved, mut is_failing) = (on_disk, false);
     loop {
         thread::sleep(if is_failing { SAVE_RETRY } else { CHECK_INTERVAL });
         let access = node.access();
-        let due = (access.version, node.shards.log.losses());
+        let due = (access.version, access.signatures(), node.shards.log.losses());
         if saved != due {
             match folder_now(node).remember_access(&access) {
                 Ok(()) => {
-                    saved = due;
+                    saved = due.clone();
                     node.saved_access_version.store(access.version, SeqCst);
                 }
                 Err(error) if !is_failing => {
@@ -92,7 +94,12 @@ pub(crate) fn save_eras(node: &Node) -> ! {
     }
 }
 
-/// With the operator's keys that the node trusts now, by which it judges what has been saved before.
+/// With the keys that the node has and trusts now, by which it judges what has been saved before.
 fn folder_now(node: &Node) -> NodeFolder {
-    NodeFolder { roster: node.layout().roster.clone(), ..node.folder.clone() }
+    let layout = node.layout();
+    NodeFolder {
+        roster: layout.roster.clone(),
+        enclave: layout.enclave.clone(),
+        ..node.folder.clone()
+    }
 }

@@ -34,11 +34,11 @@ impl Layout {
     pub fn new(roster: Arc<Roster>, enclave: Arc<dyn Enclave>) -> Layout {
         let (manifest, mut announcement) = (&roster.manifest, Vec::new());
         pawl_wire::encode(&Frame::Manifest(Box::new(manifest.signed().clone())), &mut announcement);
-        // The digest key is that of the set which the manifest has in use.
-        let has_switched = roster.peer_tls.shown == roster.peer_tls.newest();
-        let next_digest_key = enclave.next_digest_key().filter(|_| has_switched);
+        let digest_key = roster.digest_key_in(&*enclave);
+        let other_digest_keys = enclave.digest_keys().into_iter().filter(|&it| it != digest_key);
         let settings = Arc::new(Settings {
-            digest_key: next_digest_key.unwrap_or(enclave.digest_key()),
+            digest_key,
+            other_digest_keys: other_digest_keys.collect(),
             deadline: pawl_core::deadline_for(manifest.round_ms()),
             ..Settings::new(manifest.memberships().to_vec(), enclave.first_digest_key())
         });

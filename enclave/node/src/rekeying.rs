@@ -40,6 +40,7 @@ pub(crate) fn follow_folder(node: &Node, disk: Option<Arc<SealingKeys>>) -> ! {
         let edition = node.adopted_layout().edition;
         if std::mem::replace(&mut followed_edition, edition) != edition {
             node.shards.held().into_iter().for_each(|shard| node.follow_digest_key(shard));
+            node.shards.log.begin_flush();
         }
         *node.key_report.lock() = Some(report(node, &enclave, refusal.clone()));
         thread::sleep(CHECK_INTERVAL);
@@ -91,7 +92,7 @@ fn check_disk_keys(
         after.iter().all(|key| before.contains(key) || Some(key) == next),
         "they have a disk key that this node has dropped, or never had. If they are the newest, restart the node"
     );
-    let needed = if needs_former_disk_keys(node) { &before[..] } else { &before[..1] };
+    let needed = if needs_former_disk_keys(node, held) { &before[..] } else { &before[..1] };
     ensure!(
         node.folder.is_notary_only || needed.iter().all(|key| after.contains(key)),
         "they lack a key that still seals its disk. If it is restarted with them, it recovers from its peers"
@@ -112,8 +113,12 @@ fn chain_of(folder: &NodeFolder) -> Vec<Vec<u8>> {
     folder.certificate.as_ref().map_or(Vec::new(), |it| it.chain())
 }
 
-fn needs_former_disk_keys(node: &Node) -> bool {
-    !node.folder.is_notary_only && node.shards.log.0.get().is_none_or(|log| log.needs_other_keys())
+/// The former digest keys are dropped with them.
+fn needs_former_disk_keys(node: &Node, enclave: &Arc<dyn Enclave>) -> bool {
+    let shards = &node.shards;
+    !node.folder.is_notary_only
+        && (shards.log.0.get().is_none_or(|log| log.needs_other_keys())
+            || (!enclave.former_digest_keys().is_empty() && shards.need_former_digest_key()))
 }
 
 fn report(node: &Node, enclave: &Arc<dyn Enclave>, refusal: Option<String>) -> KeyReport {
@@ -124,7 +129,7 @@ fn report(node: &Node, enclave: &Arc<dyn Enclave>, refusal: Option<String>) -> K
         peer_key: node.layout().roster.peer_tls.newest(),
         certificates: chain_of(&node.folder),
         disk_keys: enclave.disk_keys().iter().map(KeyReport::fingerprint).collect(),
-        needs_former_disk_keys: needs_former_disk_keys(node),
+        needs_former_disk_keys: needs_former_disk_keys(node, enclave),
         refusal,
     }
 }

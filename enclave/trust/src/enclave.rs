@@ -30,13 +30,17 @@ pub trait Enclave: Send + Sync {
     fn other_sealing_keys(&self) -> Vec<[u8; 32]> {
         Vec::new()
     }
-    /// Keys the digests that replicas compare. All nodes have the same.
+    /// Keys the digests that replicas compare, the disk's stamps and the seal on the list of users. All nodes have the same.
     fn digest_key(&self) -> [u8; 32];
     /// During a rotation, the one that is to follow it.
     fn next_digest_key(&self) -> Option<[u8; 32]> {
         None
     }
-    /// The plan's, which goes on ordering the registers, stamping the disks and sealing the list of users.
+    /// These only check the state folders from before a rotation, and go when the keys that open those do.
+    fn former_digest_keys(&self) -> Vec<[u8; 32]> {
+        Vec::new()
+    }
+    /// The plan's, which goes on ordering the registers.
     fn first_digest_key(&self) -> [u8; 32] {
         self.digest_key()
     }
@@ -57,6 +61,12 @@ impl dyn Enclave {
     /// The one that seals comes first.
     pub fn disk_keys(&self) -> Vec<[u8; 32]> {
         [vec![self.sealing_key()], self.other_sealing_keys()].concat()
+    }
+
+    /// All that may have stamped or sealed something in the node's folder, the newest first.
+    pub fn digest_keys(&self) -> Vec<[u8; 32]> {
+        let former = self.former_digest_keys().into_iter().rev();
+        self.next_digest_key().into_iter().chain([self.digest_key()]).chain(former).collect()
     }
 
     pub fn random<const N: usize>(&self) -> [u8; N] {
@@ -100,6 +110,9 @@ pub struct EnclaveFile {
     /// For the backups from before each rotation.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_sealing_keys: Vec<Secret>,
+    /// For the stamps in those backups, the oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_digest_keys: Vec<Secret>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -180,6 +193,10 @@ impl Enclave for FileEnclave {
 
     fn next_digest_key(&self) -> Option<[u8; 32]> {
         Some(self.file.next.as_ref()?.digest_key?.0)
+    }
+
+    fn former_digest_keys(&self) -> Vec<[u8; 32]> {
+        self.file.former_digest_keys.iter().map(|it| it.0).collect()
     }
 
     fn first_digest_key(&self) -> [u8; 32] {

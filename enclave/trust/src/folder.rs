@@ -124,7 +124,7 @@ impl NodeFolder {
         }
 
         let load = |path: PathBuf| {
-            VerifiedAccess::load_saved(&path, &authority, || Ok(enclave.first_digest_key()))
+            VerifiedAccess::load_saved(&path, &authority, || Ok(enclave.digest_keys()))
         };
         let planned = load(dir.join(ACCESS))?;
         let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it).ok());
@@ -191,8 +191,7 @@ impl NodeFolder {
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
     /// A node that is a notary only learns the list from its peers again instead.
     pub fn remember_access(&self, access: &VerifiedAccess) -> Result<(), Error> {
-        let (path, key) =
-            (saved_file(&self.state_dir, ACCESS), || Ok(self.enclave.first_digest_key()));
+        let (path, key) = (saved_file(&self.state_dir, ACCESS), || Ok(self.enclave.digest_keys()));
         // A volume that was mounted late may have more than the node has heard of.
         let saved = path.and_then(|it| VerifiedAccess::load_saved(&it, &self.authority, key).ok());
         let merged =
@@ -200,7 +199,7 @@ impl NodeFolder {
         if merged.is_some() && merged.as_deref() == saved.as_deref() {
             return Ok(());
         }
-        let (key, salt) = (self.enclave.first_digest_key(), self.enclave.random());
+        let (key, salt) = (self.digest_key_in(&*self.enclave), self.enclave.random());
         self.remember(ACCESS, &merged.as_ref().unwrap_or(access).to_sealed_json(&key, salt))
     }
 

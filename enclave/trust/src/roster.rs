@@ -10,7 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{ListedKeys, NodeId};
 use rustls::{crypto::CryptoProvider, sign::SigningKey};
 
-use crate::{Addresses, Authority, Error, Manifest, NodeAddresses, PeerTls, Signed, Verified};
+use crate::{
+    Addresses, Authority, Enclave, Error, Manifest, NodeAddresses, PeerTls, Signed, Verified,
+};
 
 /// The cluster as one node, the operator or the observer knows it. A newer manifest gives a new one.
 #[derive(Clone)]
@@ -184,6 +186,12 @@ impl Roster {
             self.provider.clone(),
         )?;
         Ok(next.with_relocations(self.manifest.history, &self.relocations()).unwrap_or(next))
+    }
+
+    /// A node's digest key is that of the set which the manifest has in use.
+    pub fn digest_key_in(&self, enclave: &dyn Enclave) -> [u8; 32] {
+        let has_switched = self.peer_tls.shown == self.peer_tls.newest();
+        enclave.next_digest_key().filter(|_| has_switched).unwrap_or(enclave.digest_key())
     }
 }
 

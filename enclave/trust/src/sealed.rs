@@ -28,10 +28,12 @@ impl Sealed {
         Sealed { salt, sealed }
     }
 
-    /// Gives the serialised contents, unless they are damaged or have another key.
-    pub fn open(mut self, purpose: &str, digest_key: &[u8; 32]) -> Option<Vec<u8>> {
-        let key = key(purpose, digest_key, &self.salt);
-        Some(key.open_in_place(nonce(), Aad::empty(), &mut self.sealed).ok()?.to_vec())
+    /// Gives the serialised contents, unless they are damaged or have none of these keys.
+    pub fn open(&self, purpose: &str, digest_keys: &[[u8; 32]]) -> Option<Vec<u8>> {
+        digest_keys.iter().find_map(|digest_key| {
+            let (key, mut sealed) = (key(purpose, digest_key, &self.salt), self.sealed.clone());
+            Some(key.open_in_place(nonce(), Aad::empty(), &mut sealed).ok()?.to_vec())
+        })
     }
 }
 

@@ -88,6 +88,11 @@ impl VerifiedAccess {
         self.passwords.contains(&password)
     }
 
+    pub fn signatures(&self) -> Vec<[u8; 64]> {
+        let SignedAccess { list, revocations } = &self.signed;
+        revocations.iter().map(Signed::signature).chain([list.signature()]).collect()
+    }
+
     /// The form to pass on to others.
     pub fn signed(&self) -> &SignedAccess {
         &self.signed

@@ -115,7 +115,7 @@ impl OperatorFolder {
         let signer = in_use.signer(keys.cluster)?;
         let (listed, key) = (Addresses::load(dir)?.nodes, in_use.signing_key.for_tls()?);
         let access = VerifiedAccess::load_saved(&dir.join(ACCESS), &authority, || {
-            keys.digest_key(dir, &manifest)
+            keys.digest_keys(dir, &manifest)
         })?;
         Ok(OperatorFolder {
             access,
@@ -203,7 +203,7 @@ impl OperatorFolder {
 
     /// The list of users as it is now. Another command may have changed it since `open`.
     pub fn read_access(&self) -> Result<VerifiedAccess, Error> {
-        VerifiedAccess::load_saved(&self.dir.join(ACCESS), &self.authority, || self.digest_key())
+        VerifiedAccess::load_saved(&self.dir.join(ACCESS), &self.authority, || self.digest_keys())
     }
 
     /// Merges what nodes know into the folder, and returns whether it lacked any of it. Even a list with a
@@ -563,8 +563,18 @@ impl OperatorFolder {
         self.write_record(ADDED_NODES, &added)
     }
 
+    pub(crate) fn first_digest_key(&self) -> Result<[u8; 32], Error> {
+        self.keys.first_digest_key(&self.dir, &self.manifest)
+    }
+
+    /// During a rotation, the old one and the new.
+    pub(crate) fn digest_keys(&self) -> Result<Vec<[u8; 32]>, Error> {
+        self.keys.digest_keys(&self.dir, &self.manifest)
+    }
+
+    /// That of the set which signs, so whoever can verify a file can open it.
     pub(crate) fn digest_key(&self) -> Result<[u8; 32], Error> {
-        self.keys.digest_key(&self.dir, &self.manifest)
+        Ok(self.digest_keys()?[usize::from(self.has_switched_keys())])
     }
 
     /// Where the folders of the nodes and the observer are, if they are still on this machine.

@@ -103,7 +103,13 @@ impl OperatorKeys {
         [&self.current].into_iter().chain(self.next.as_ref().map(|it| &it.keys))
     }
 
-    pub fn digest_key(&self, dir: &Path, manifest: &Manifest) -> Result<[u8; 32], Error> {
+    /// Of each set, the oldest first.
+    pub fn digest_keys(&self, dir: &Path, manifest: &Manifest) -> Result<Vec<[u8; 32]>, Error> {
+        let first = self.first_digest_key(dir, manifest)?;
+        Ok(self.sets().map(|set| set.later_digest_key.map_or(first, |it| it.0)).collect())
+    }
+
+    pub fn first_digest_key(&self, dir: &Path, manifest: &Manifest) -> Result<[u8; 32], Error> {
         let of_node = |node| {
             let enclave: EnclaveFile = files::read_json(&node_dir(dir, node).join(ENCLAVE)).ok()?;
             (enclave.authority.cluster == self.cluster).then_some(enclave.first_digest_key())

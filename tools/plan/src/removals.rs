@@ -1,7 +1,7 @@
 //! The manifest's sealed record of resets and erasures. A folder that lacks the key does without it.
 
 use pawl_core::Removals;
-use pawl_trust::Sealed;
+use pawl_trust::{Manifest, Sealed};
 
 use crate::{OperatorFolder, keys};
 
@@ -14,7 +14,18 @@ impl OperatorFolder {
 
     /// Those in this folder's manifest.
     pub fn removals(&self) -> Option<Removals> {
-        let opened = self.manifest.removals.clone()?.open(PURPOSE, &self.digest_key().ok()?)?;
+        self.removals_in(&self.manifest)
+    }
+
+    /// For the manifest that puts a rotation's keys into use. No folder keeps the old key after its end.
+    pub(crate) fn reseal_removals(&self, manifest: &mut Manifest, digest_key: &[u8; 32]) {
+        if let Some(removals) = self.removals_in(manifest) {
+            manifest.removals = Some(Sealed::new(&removals, PURPOSE, digest_key, keys::random()));
+        }
+    }
+
+    fn removals_in(&self, manifest: &Manifest) -> Option<Removals> {
+        let opened = manifest.removals.as_ref()?.open(PURPOSE, &self.digest_keys().ok()?)?;
         borsh::from_slice(&opened).ok()
     }
 }

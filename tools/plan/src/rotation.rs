@@ -86,7 +86,7 @@ impl OperatorFolder {
                 let (observer_key, observer) = keys::generate_ed25519();
                 let set = KeySet::generate(keys.current.terms.rotations + 1, company)?;
                 keys.next = Some(NextSet { keys: set, observer_key, observer });
-                keys.digest_key = Some(Secret(self.digest_key()?));
+                keys.digest_key = Some(Secret(self.first_digest_key()?));
                 keys.save(&self.dir)?;
             }
         }
@@ -136,6 +136,9 @@ impl OperatorFolder {
                     *if is_new { &mut manifest.nodes[place].key } else { &mut nodes[place] } = key;
                 }
                 manifest.observer = if is_new { Some(next.observer) } else { manifest.observer };
+            }
+            if is_new && let Some(Secret(key)) = &next.keys.later_digest_key {
+                self.reseal_removals(manifest, key);
             }
             manifest.spare_keys = listed.spare.map(|operator| SpareKeys { operator, nodes });
             Ok(())
@@ -195,6 +198,7 @@ impl OperatorFolder {
                 files::write(&dir.join(MANIFEST), &manifest, Public)?;
                 files::write(&dir.join(ACCESS), &access, Public)?;
                 enclave.former_sealing_keys.push(Secret(enclave.sealing_key));
+                enclave.former_digest_keys.extend(digest_key.and(Some(Secret(enclave.digest_key))));
                 enclave.replace_digest_key(digest_key);
                 (enclave.peer_key, enclave.client_key) = (peer_key, client_key);
                 (enclave.sealing_key, enclave.authority) =
@@ -245,7 +249,8 @@ impl OperatorFolder {
     pub fn forget_disk_keys(&self) -> Result<(), Error> {
         let _turn = self.take_turn()?;
         self.for_each_enclave(|enclave| {
-            self.save_enclave(&EnclaveFile { former_sealing_keys: Vec::new(), ..enclave })
+            let (former_sealing_keys, former_digest_keys) = Default::default();
+            self.save_enclave(&EnclaveFile { former_sealing_keys, former_digest_keys, ..enclave })
         })
     }
 

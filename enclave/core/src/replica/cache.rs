@@ -51,7 +51,15 @@ impl Cache {
 
     /// Whether the records are exactly those that the replica had when it made the last stamp.
     pub fn is_whole(&self) -> bool {
+        let digest_under = |key| {
+            let mut logged = Logged::under(key);
+            let registers = self.table.registers_from(0);
+            registers.for_each(|it| logged.note(it.key(), Tag::NONE, it.newest_tag()));
+            logged.stamp.digest
+        };
+        let mut others = self.table.settings().other_digest_keys.iter().map(digest_under);
         self.logged.stamp.digest == self.last_stamp.digest
+            || others.any(|digest| digest == self.last_stamp.digest)
     }
 
     /// A disk that is not whole has no horizon, and epoch 0.
@@ -59,6 +67,9 @@ impl Cache {
         let stamp = if self.is_whole() { self.last_stamp } else { self.logged.stamp };
         let mut logged = self.logged;
         (logged.position, logged.stamp) = (position, stamp);
+        if stamp.digest != self.logged.stamp.digest {
+            logged.rekey(self.logged);
+        }
         self.table.set_horizon(stamp.horizon);
         (self.table, logged)
     }

@@ -14,15 +14,45 @@ pub(super) struct Logged {
     pub stamp: DiskStamp,
     /// The disk names the stamp's epoch once the log is durable up to here.
     pub named_at: Position,
+    /// The same for a stamp under the present digest key. `None` until one has been appended.
+    restamped_at: Option<Position>,
     secret: [u8; 16],
 }
 
 impl Logged {
     /// For a shard without records.
     pub fn new(settings: &Settings) -> Logged {
-        let secret = blake3::derive_key("pawl stamp", &settings.first_digest_key);
-        let secret = *secret.first_chunk().expect("32 bytes");
-        Logged { position: 0, stamp: DiskStamp::default(), named_at: 0, secret }
+        Logged::under(&settings.digest_key)
+    }
+
+    pub fn under(digest_key: &[u8; 32]) -> Logged {
+        let secret = *blake3::derive_key("pawl stamp", digest_key).first_chunk().expect("32 bytes");
+        Logged {
+            position: 0,
+            stamp: DiskStamp::default(),
+            named_at: 0,
+            restamped_at: Some(0),
+            secret,
+        }
+    }
+
+    /// Takes the key and the digest of `recounted`, which has noted the same records.
+    pub fn rekey(&mut self, recounted: Logged) {
+        let digest = recounted.stamp.digest;
+        if self.is_unmixed() {
+            self.stamp.gathered = digest | UNMIXED;
+        }
+        (self.secret, self.stamp.digest, self.restamped_at) = (recounted.secret, digest, None);
+    }
+
+    /// Follows a change of key. Only a serving replica does this: the disk of any other may yet get back
+    /// files that it lacks, and would then not match a stamp that was made without them.
+    pub fn restamp(&mut self, shard: ShardId, log: &dyn Log) {
+        self.restamped_at.get_or_insert_with(|| log.append(shard, Entry::Stamp(self.stamp)));
+    }
+
+    pub fn is_restamped(&self, log: &dyn Log) -> bool {
+        self.restamped_at.is_some_and(|position| position <= log.durable())
     }
 
     /// `held` is the highest tag that the register had until now, or [`Tag::NONE`].
@@ -71,6 +101,7 @@ impl Logged {
                 self.named_at = position;
             }
         }
+        self.restamp(shard, log);
     }
 
     pub fn set_horizon(&mut self, horizon: Tag, shard: ShardId, log: &dyn Log) {
@@ -112,19 +143,6 @@ impl Logged {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// An open bug: see `journal/bug-digest-key-stays.md`.
-    #[test]
-    #[should_panic(expected = "the stamps keep their key")]
-    fn a_rotation_replaces_the_key_of_the_stamps() {
-        let before = Settings::new(Vec::new(), [1; 32]);
-        let after = Settings { digest_key: [2; 32], ..before.clone() };
-        assert_ne!(
-            Logged::new(&before).secret,
-            Logged::new(&after).secret,
-            "the stamps keep their key"
-        );
-    }
 
     #[test]
     fn the_digest_is_that_of_format_5() {

@@ -284,9 +284,10 @@ impl Node {
         Ok(())
     }
 
-    /// Gives a member the digest key of the newest manifest. If that is new, it holds the member up for a pass over its registers.
+    /// Gives a member the digest key of the newest manifest. If that is new, it holds the member up for two passes over its registers.
     pub fn follow_digest_key(&self, shard: ShardId) {
-        self.shards.change_if(shard, |replica| replica.rekey(&self.layout().settings));
+        let log = &self.shards.log;
+        self.shards.change_if(shard, |replica| replica.rekey(&self.layout().settings, log));
     }
 
     /// Goes by the manifest's addresses for this peer from now on, and tells clients those.

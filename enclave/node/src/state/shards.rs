@@ -287,6 +287,12 @@ impl Shards {
         }
     }
 
+    pub fn need_former_digest_key(&self) -> bool {
+        self.held().into_iter().filter_map(|shard| self.slot(shard)).any(|slot| {
+            slot.replica.lock().as_ref().is_some_and(|it| it.needs_former_digest_key(&self.log))
+        })
+    }
+
     pub fn receive(
         &self,
         from: NodeId,

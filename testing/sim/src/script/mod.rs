@@ -272,7 +272,20 @@ impl Script {
     /// Until the node restarts.
     pub fn replace_digest_key(&mut self, node: NodeId) {
         let later = Arc::new(Settings { digest_key: [8; 32], ..Settings::clone(&self.settings) });
-        self.node(node).replicas.iter_mut().flatten().for_each(|it| _ = it.rekey(&later));
+        let Node { replicas, disk, .. } = self.node(node);
+        replicas.iter_mut().flatten().for_each(|it| _ = it.rekey(&later, disk));
+    }
+
+    /// From now on a node starts with that key, and perhaps with the former too.
+    pub fn start_with_later_digest_key(&mut self, keeps_former: bool) {
+        let other_digest_keys = Vec::from_iter(keeps_former.then_some([7; 32]));
+        let before = Settings::clone(&self.settings);
+        self.settings = Arc::new(Settings { digest_key: [8; 32], other_digest_keys, ..before });
+    }
+
+    pub fn needs_former_digest_key(&self, node: NodeId) -> bool {
+        let Node { replicas, disk, .. } = &*self.nodes[usize::from(node)];
+        replicas.iter().flatten().any(|it| it.needs_former_digest_key(disk))
     }
 
     pub fn is_serving(&self, node: NodeId) -> bool {

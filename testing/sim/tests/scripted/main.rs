@@ -43,6 +43,7 @@ mod reads_and_writes;
 mod removed_rules;
 mod resets;
 mod revivals;
+mod stamp_keys;
 mod stragglers;
 mod tombstones;
 mod transfers;

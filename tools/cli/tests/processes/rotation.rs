@@ -97,6 +97,45 @@ fn a_rotation_replaces_the_digest_key() {
 }
 
 #[test]
+fn the_plans_digest_key_opens_nothing_after_a_rotation() {
+    let cluster = launch();
+    let first = NodeFolder::open(&cluster.node_dir(0)).unwrap().enclave.digest_key();
+    let opened = || {
+        let (users, resets) = ("pawl saved list of users 1", "pawl resets and erasures 1");
+        let list =
+            |name| serde_json::from_slice(&fs::read(cluster.node_dir(0).join(name)).ok()?).ok();
+        let removals = NodeFolder::open(&cluster.node_dir(0)).unwrap().manifest.removals.clone();
+        [(list("access.json"), users), (list("state/access.json"), users), (removals, resets)]
+            .map(|(sealed, purpose)| Some(sealed?.open(purpose, &[first]).is_some()))
+    };
+    succeeds(&cluster, "user add narrow --role=reader --prefix=mine");
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    eventually("all three to be sealed", || opened() == [Some(true); 3]);
+    let removals =
+        || format!("{:?}", OperatorFolder::open(&cluster.dir()).unwrap().removals().unwrap());
+    let before = removals();
+    for step in [BEGIN, FINISH] {
+        succeeds(&cluster, step);
+        eventually("all three to be sealed anew", || opened() == [Some(false); 3]);
+        assert_eq!(removals(), before);
+    }
+}
+
+#[test]
+fn idle_disks_stay_whole_when_the_former_digest_key_is_dropped() {
+    let cluster = launch();
+    for command in ["set key value", BEGIN, FINISH] {
+        succeeds(&cluster, command);
+    }
+    let forget = ["rotate-keys", "--forget-disk-keys", "--yes"];
+    eventually("the disks to be resealed", || cluster.operate(&forget).unwrap().status.success());
+    let enclave = NodeFolder::open(&cluster.node_dir(0)).unwrap().enclave;
+    assert!(!enclave.digest_keys().contains(&enclave.first_digest_key()));
+    restart_replicas(&cluster, &ALL.map(|_| Disk::Honest));
+    assert!(!succeeds(&cluster, "salvage --yes").contains("INCOMPLETE"));
+}
+
+#[test]
 fn a_node_that_is_added_at_any_point_of_a_rotation_has_its_peers_digest_keys() {
     let cluster = launch();
     let keys = |node| {
@@ -218,7 +257,7 @@ fn snapshots_from_before_a_rotation_open_until_their_keys_are_dropped() {
         succeeds(&cluster, command);
     }
     restart_replicas(&cluster, &early);
-    succeeds(&cluster, "salvage --yes --accept-loss");
+    assert!(!succeeds(&cluster, "salvage --yes --accept-loss").contains("INCOMPLETE"));
     heals(&mut connect(&cluster, 0), "GET key", "early");
 
     // No write makes a checkpoint due, so only the resealing can carry the value over.

@@ -51,7 +51,7 @@ impl OperatorFolder {
                 return OperatorFolder::open(&self.dir);
             }
         }
-        let digest_key = self.digest_key()?;
+        let digest_key = self.first_digest_key()?;
         let changed = self.change_manifest(|manifest| {
             let node = manifest.nodes.len() as NodeId;
             if self.is_finished(node) {
@@ -72,7 +72,8 @@ impl OperatorFolder {
                 }
                 _ => (Authority { next_operator: None, ..authority }, &self.keys.current),
             };
-            let (first_digest_key, next, former_sealing_keys) = Default::default();
+            let (first_digest_key, next, former_sealing_keys, former_digest_keys) =
+                Default::default();
             let mut enclave = EnclaveFile {
                 node,
                 authority,
@@ -83,6 +84,7 @@ impl OperatorFolder {
                 first_digest_key,
                 next,
                 former_sealing_keys,
+                former_digest_keys,
             };
             enclave.replace_digest_key(set.later_digest_key);
             // Until a rotation's last step it has both sets of keys, as the other nodes do.

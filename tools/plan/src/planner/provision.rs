@@ -46,6 +46,7 @@ pub(super) fn write(
             first_digest_key: None,
             next: None,
             former_sealing_keys: Vec::new(),
+            former_digest_keys: Vec::new(),
         });
         nodes.push(Member::planned(key, site.rack().into(), site.notary_only));
         certified_keys.push(certified_key);

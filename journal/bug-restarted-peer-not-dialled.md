@@ -17,13 +17,12 @@
 With 90 ms between the writer's node and its peers, 275 of 800 writes still failed. We had guessed at late handshakes, but a trace showed another cause.
 A member that has recovered refuses every record below the shard's limit. It is needed as soon as the next node stops, so the write must raise the limit, query and store again. By then the next node has recovered, with that limit.
 
-A node that is told to stop now sends its clients away and lets its members serve on for 24 round trips to its farthest peer, up to a request's deadline. That is what each such restart costs.
-The test is [`distant_restarts_fail_a_write`](../testing/bugs/mended/distant_restarts_fail_a_write.py).
+The first fix had a stopping node serve on for 24 round trips to its farthest peer. It went by the quickest round trip of the last 10 to 20 s, so it left too soon if the delay was newer.
+A busy machine slows a write as distance does. With no delay, seven writes of 138,000 once failed, and 29 in one run of CI.
 
-## What is still open
+**The fix.** A stopping node sends its clients away, and then [tells every peer that it is leaving](../enclave/node/src/peers/departures.rs). Each of the peer's loops answers once the writes that it then had under way have ended.
+So a write meets at most one departure, and nothing is estimated. We did not choose a fixed wait of one deadline, which would make every restart 1.8 s longer.
 
-A node goes by the quickest round trip that it has timed in the last 10 to 20 s. So it leaves too soon if the delay is newer, or is only on the connections that its peer dials. [`fast_restarts_fail_a_write`](../testing/bugs/fast_restarts_fail_a_write.py) has both, and is expected to show it.
+**The cost.** A stop takes as long as the slowest write under way, up to a request's deadline. With one peer at 90 ms, 300 restarts took 266 s, and with none they took 25 s. The peer format has one more frame.
 
-With no delay, seven writes of 138,000 once ended `UNCERTAIN` in restarts that were 48 to 80 ms apart. A busy machine may slow a write as distance does.
-
-In one run of CI, `restarted_peer_not_dialled` had 29 failed writes where 24 are allowed. It took 2.8 cores of a full machine, with a budget of two. Three runs on ten cores had 1, 0 and 0. The script is unchanged, and [the suite](../testing/suite/jobs.py) now leaves its jobs more room.
+**The tests** are [`distant_restarts_fail_a_write`](../testing/bugs/mended/distant_restarts_fail_a_write.py) and [`fast_restarts_fail_a_write`](../testing/bugs/mended/fast_restarts_fail_a_write.py). `restarted_peer_not_dialled` allowed 24 failures, and now allows none.

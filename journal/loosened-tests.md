@@ -73,7 +73,7 @@ A bug script that ends otherwise than expected keeps its logs, histories and led
 ## Tests that failed now and then
 
 - **`a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back`** had two causes. [One was the node's](hostile-reading-trust.md). The test also connected after the cut, and so raced the node's notice of it. With a pause of 2 s there, it got `disconnected` in place of `TRYAGAIN`. It now connects first.
-- **`fast_restarts_fail_a_write`** rested on a rare race, and [now forces it](bug-restarted-peer-not-dialled.md#what-is-still-open).
+- **`fast_restarts_fail_a_write`** rested on a rare race, and [now forces it](bug-restarted-peer-not-dialled.md#between-distant-nodes).
 - **`so_does_one_after_any_call_has_failed`** said that the log was stuck in 3 of about 30 runs. It waits for a shared checkpoint to be partly dead, and a fault had left the idle shards in a segment of their own. It now writes them again after 20 rounds. In 9,000 plays of that phase, one was stuck without this and none with it.
   On 32 cores and with a mutation it also ran out of file descriptors, since it kept every deleted file open.
 - **The audit on busy cores** holds nodes to deadlines that are compiled in. We changed none of its limits, so it needs its four cores for each trial.

@@ -25,6 +25,7 @@ LOADED_SCRIPTS = {
     "scan_over_a_narrow_link",
     "slow_clock_keeps_peeks",
 }
+LONG_SCRIPTS = {"fast_restarts_fail_a_write"}
 AUDIT_SAMPLE = [
     "contract:w4",
     "stale-majority:w4",
@@ -59,8 +60,12 @@ def faults() -> list[Job]:
             Job(f"grow-and-shrink {way}", [pawl, "chaos", "grow-and-shrink", way, reports], TRIAL_CORES, ROOT)
             for way in ["--instances=8", "--proxies=2"]
         ),
-        *(Job(str(it), ["testing/bugs/run", f"testing/{it}"], cores_of(it), ROOT, {"PAWL": pawl}) for it in sorted(scripts, key=cores_of)),
+        *(Job(str(it), ["testing/bugs/run", f"testing/{it}"], cores_of(it), ROOT, {"PAWL": pawl}) for it in sorted(scripts, key=place_of)),
     ]
+
+
+def place_of(script: Path) -> tuple[bool, int]:
+    return script.stem not in LONG_SCRIPTS, cores_of(script)
 
 
 def cores_of(script: Path) -> int:

@@ -28,14 +28,13 @@ use crate::capacity::{
 use crate::layout::check_format;
 use crate::peers::{LeaseLoop, Replaced};
 use crate::recovery_loop::RecoveryLoop;
-use crate::state::{Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
+use crate::state::{Mail, Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
 use crate::status_loop::{CALM_TICK, StatusLoop};
 use crate::worker::Worker;
 use crate::write_loop::WriteLoop;
 use crate::{adoption, clients, http, loading, peers, rekeying};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
-const ROUND_TRIPS_OF_AN_OUTBID_WRITE: u64 = 24;
 
 /// What `--version` shows.
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {
@@ -266,18 +265,16 @@ fn drain(node: &Node) {
         // Its peers hand it writes until their next survey shows that it is stopping. It refuses those.
         thread::sleep(Duration::from_micros(2 * CALM_TICK));
     }
-    thread::sleep(time_for_peers_writes(node).saturating_sub(began.elapsed()));
+    await_peers_writes(node);
     let is_flushed = node.shards.log.0.get().is_none_or(|log| log.flush(DRAIN_TIMEOUT));
     tracing::info!(is_drained, is_flushed, "stopped");
 }
 
-/// A member that has just recovered outbids every write under way. If the next left at once, and so on, a distant
-/// node's write would be outbid until it ran out of time. So this node's members serve for as long as a write takes.
-fn time_for_peers_writes(node: &Node) -> Duration {
-    let layout = node.layout();
-    let present = layout.manifest().node_ids().filter(|&peer| !node.reach.is_absent(peer));
-    let farthest = present.map(|peer| node.reach.distance_to(peer)).max().unwrap_or(0);
-    Duration::from_micros((ROUND_TRIPS_OF_AN_OUTBID_WRITE * farthest).min(layout.settings.deadline))
+fn await_peers_writes(node: &Node) {
+    let (waiting, answered) = mpsc::channel();
+    node.mailboxes().for_each(|mailbox| mailbox.post(Mail::Leave(waiting.clone())));
+    drop(waiting);
+    answered.recv_timeout(Duration::from_micros(node.layout().settings.deadline)).ok();
 }
 
 fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {

@@ -104,6 +104,8 @@ pub enum Frame {
     Keys(Option<Box<KeyReport>>),
     /// The sender holds this key too. Its link takes note, and no event loop sees it.
     KeyProof(Box<KeyProof>),
+    /// The sender is stopping. It asks for `Marked`, once the writes that the receiver has under way have ended.
+    Leaving,
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.

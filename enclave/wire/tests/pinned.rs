@@ -71,6 +71,7 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Turn { .. } => "turn",
         Frame::Mark => "mark",
         Frame::Marked => "marked",
+        Frame::Leaving => "leaving",
         Frame::Dismissal(_) => "dismissal",
         Frame::Delegate { .. } => "delegate",
         Frame::Delegated { .. } => "delegated",
@@ -181,6 +182,7 @@ fn frames() -> Vec<Frame> {
         Frame::Finding(Some(Box::new((1, Finding::Records(vec![header], Some(rest)))))),
         Frame::Mark,
         Frame::Marked,
+        Frame::Leaving,
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
         Frame::Claim {
             claim: pawl_core::Claim { subject: pawl_core::Subject::Users, folder: 1 },

@@ -397,6 +397,10 @@ impl Coordinator {
         self.tasks.iter().any(|(_, task)| task.is_marked)
     }
 
+    pub fn has_a_write_begun_by(&self, time: Micros) -> bool {
+        self.tasks.iter().any(|(_, task)| task.work.is_write() && task.started <= time)
+    }
+
     /// When [`Coordinator::tick`] next has something to do.
     pub fn wake_at(&self) -> Option<Micros> {
         self.wake_at

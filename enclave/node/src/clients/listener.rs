@@ -102,6 +102,10 @@ impl Listener {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
             }
+            // That closes the port, so that new clients turn to another node at once.
+            if self.node.is_stopping.load(Relaxed) {
+                return Ok(());
+            }
             for event in events.iter().filter(|event| event.token() != LISTENER) {
                 let slot = event.token().0;
                 let Some(handshake) = self.handshakes.get(slot) else { continue };

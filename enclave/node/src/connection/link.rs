@@ -118,7 +118,7 @@ impl Link {
         // Nothing sends an access list again, and later replies must not arrive without it. Nor is a
         // mark sent again.
         if self.output.len() < MAX_UNSENT_BYTES
-            || matches!(frame, Frame::Access(_) | Frame::Mark | Frame::Marked)
+            || matches!(frame, Frame::Access(_) | Frame::Mark | Frame::Leaving | Frame::Marked)
         {
             pawl_wire::encode(frame, &mut self.output);
         }

@@ -17,6 +17,7 @@ use pawl_core::{
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
+use super::departures::Departures;
 use super::errands::Errands;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
@@ -54,6 +55,7 @@ pub(crate) struct Exchange {
     refused: Vec<(Ticket, Outcome)>,
     forwarder: Forwarder,
     errands: Errands,
+    departures: Departures,
     announced_version: u64,
     advice_serial: u64,
     clearing: LoopClearing,
@@ -87,6 +89,7 @@ impl Exchange {
             refused: Vec::new(),
             forwarder: Forwarder::new(node.layout().settings.deadline),
             errands: Errands::default(),
+            departures: Departures::default(),
             announced_version: node.access_version(),
             advice_serial: 0,
             clearing: LoopClearing::default(),
@@ -129,6 +132,7 @@ impl Exchange {
     /// Ends a turn: what it has stored goes to the disk in one batch, and its frames to the peers.
     pub fn flush(&mut self) {
         self.follow_clearing();
+        self.departures.follow(&self.coordinator, &mut self.links);
         self.node.shards.log.begin_flush();
         let newest = self.awaited_checks().map(|(_, newest)| newest).max();
         if newest.is_some_and(|check| self.node.leasing.want(check)) {
@@ -334,6 +338,9 @@ impl Exchange {
                 }
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
                 (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
+                (Identity::Node(_), Frame::Leaving) => {
+                    self.departures.on_leaving(route, self.links.now)
+                }
                 (Identity::Node(_), Frame::Delegate { number, shard, access_version, write })
                     if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes(_)) =>
                 {
@@ -412,6 +419,7 @@ impl Exchange {
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
 
                 Mail::Gone(peer) => self.links.give_up(peer),
+                Mail::Leave(waiting) => self.departures.begin(waiting, &mut self.links),
                 Mail::News(shard) => self.send_hints(shard),
                 Mail::ReleaseMemory => {
                     self.links.shrink_buffers();

@@ -71,7 +71,11 @@ impl LeaseLoop {
             match mail {
                 Mail::Accepted(link) => self.links.on_accepted(*link),
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
-                Mail::Gone(_) | Mail::CutOff | Mail::News(_) | Mail::ReleaseMemory => {}
+                Mail::Gone(_)
+                | Mail::CutOff
+                | Mail::Leave(_)
+                | Mail::News(_)
+                | Mail::ReleaseMemory => {}
             }
         }
     }

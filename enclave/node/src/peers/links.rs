@@ -474,6 +474,20 @@ impl Links {
         }
     }
 
+    pub(super) fn announce_leaving(&mut self) {
+        let node = Arc::clone(&self.node);
+        self.ask_for_marks(&Frame::Leaving, |peer| !node.reach.is_absent(peer));
+    }
+
+    fn ask_for_marks(&mut self, frame: &Frame, is_asked: impl Fn(NodeId) -> bool) {
+        let is_asked = |it: &Open| matches!(it.link.peer, Identity::Node(peer) if is_asked(peer));
+        let asked = self.open.iter().filter(|(_, it)| is_asked(it));
+        for slot in Vec::from_iter(asked.map(|(slot, _)| slot)) {
+            self.open[slot].marks_owed += 1;
+            self.queue(slot, frame);
+        }
+    }
+
     pub(super) fn on_marked(&mut self, route: Route) {
         let Some((slot, serial)) = route.link else { return };
         if let Some(open) = self.open.get_mut(slot).filter(|open| open.serial == serial) {
@@ -556,11 +570,7 @@ impl Open {
 
 impl Marks for Links {
     fn send_marks(&mut self) {
-        let to_nodes = self.open.iter().filter(|(_, it)| matches!(it.link.peer, Identity::Node(_)));
-        for slot in Vec::from_iter(to_nodes.map(|(slot, _)| slot)) {
-            self.open[slot].marks_owed += 1;
-            self.queue(slot, &Frame::Mark);
-        }
+        self.ask_for_marks(&Frame::Mark, |_| true);
     }
 
     /// Nothing else may ever close a link that a lost machine dialled, and a closed

@@ -1,5 +1,6 @@
 //! Talking to other nodes.
 
+mod departures;
 mod errands;
 mod exchange;
 mod handshake;

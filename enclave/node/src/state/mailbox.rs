@@ -35,6 +35,8 @@ pub(crate) enum Mail {
     Gone(NodeId),
     /// This node has been cut off from some shards.
     CutOff,
+    /// This node is stopping. Drop this once the writes that peers have under way have ended.
+    Leave(Sender<()>),
     /// A shard that this worker listens to may have hints to send. It comes once for each time that it listens.
     News(pawl_core::ShardId),
     /// The node holds much more or much less than it did.

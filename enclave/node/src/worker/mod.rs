@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 
 use mio::Poll;
@@ -98,7 +99,7 @@ impl Worker {
                 &self.node.worker_count,
             );
         }
-        if self.draining.is_some() && self.clients.are_answered() {
+        if self.node.is_stopping.load(Relaxed) && self.clients.are_answered() {
             self.clients.close_all();
             self.draining = None;
         }

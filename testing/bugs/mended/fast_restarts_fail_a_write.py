@@ -14,8 +14,8 @@ from rig import CONTROL, main, say, sh, until
 WRITERS = 8
 
 
-def failed_writes(rig, round_trip=0.0, allowed=0):
-    """Ends as soon as more have failed than are allowed."""
+def failed_writes(rig, round_trip=0.0):
+    """Ends as soon as any has failed."""
     # The disks are in memory, so that a restart is as quick as it can be.
     sh("mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", rig.root)
     rig.mounts.append(rig.root)
@@ -35,7 +35,7 @@ def failed_writes(rig, round_trip=0.0, allowed=0):
     for writer in writers:
         writer.start()
     for node in [1, 2, 3, 4] * (2 if CONTROL else 75):
-        if sum(it != "OK" for it in replies) > allowed:
+        if any(it != "OK" for it in replies):
             break
         assert until(lambda: rig.pawl("status", f"--can-stop={node}")[0] == 0, 30, 0.005)
         rig.kill(node, how=signal.SIGTERM)
@@ -49,4 +49,4 @@ def failed_writes(rig, round_trip=0.0, allowed=0):
 
 
 if __name__ == "__main__":
-    main(lambda rig: failed_writes(rig, round_trip=0.09) > 0)
+    main(lambda rig: failed_writes(rig, round_trip=0.09) > 0, seconds=500)

@@ -434,6 +434,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An import on busy cores left plain lines uncertain](bug-slow-import-leaves-doubt.md).
 - [With no fault, a SET left a racing DEL uncertain](bug-set-hides-racing-del.md).
 - [Writes that change nothing got OOM at the quota](bug-idle-writes-get-oom.md).
+- [Writes that change nothing filled the quota](bug-idle-writes-fill-the-quota.md).
+- [A failed condition kept `--redo` from bringing a write back](bug-redo-misses-write-under-a-copy.md).
+- [`PAWL.INFO` did not show a `DEL` of a missing key](bug-info-misses-idle-delete.md).
 - [A write that had begun outlived its caller, and replaced a later one](bug-begun-write-outlives-its-caller.md).
 - [A brief fault made the proxy refuse a bulk load long afterwards](bug-brief-fault-refuses-a-load.md).
 - [A cluster client got a multiple of `DBSIZE`](bug-cluster-client-sums-dbsize.md).

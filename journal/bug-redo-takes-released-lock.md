@@ -12,9 +12,4 @@
 
 **The tests.** [`redo_takes_a_released_lock`](../testing/bugs/mended/redo_takes_a_released_lock.py), [`redo_keeps_failed_condition`](../testing/bugs/mended/redo_keeps_failed_condition.py), and `a_write_that_changes_nothing_shuts_out_one_on_a_disk_that_a_salvage_did_without` in [offers.rs](../testing/sim/tests/scripted/offers.rs).
 
-## What is still open
-
-A write that changes nothing also stores its parent's value above any reservation of the present epoch, and a replica keeps only the highest of those that it has forgotten. So after a mistaken salvage, most failed conditions put the old value above the lost write. Release 0.4.1 stored nothing.
-[`redo_keeps_repeated_condition`](../testing/bugs/redo_keeps_repeated_condition.py) is expected to show it.
-
-Left to try: have such a record keep its parent's tag, as a lifted one does, and yield in a salvage to what outranks that.
+The record that it stores [could still bury a lost write](bug-redo-misses-write-under-a-copy.md). Since that fix, only the sender's next acknowledged write does so.

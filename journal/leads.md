@@ -75,4 +75,3 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - With 200 ms flushes, `/readyz` failed for over 40 s after one unread file.
 - Without leases, held peeks wait for a read of one fixed key. If a user can write that key, a caught write of it could hold up the peeks of a shard that only reads.
 - A node dials its peers ahead only once, even if they are down then.
-- Writes that changed nothing took a node with a quota of 2 MiB to 6.4 MB.

@@ -29,7 +29,7 @@ These are counts for one plain `SET` through the library, on five replicas, from
 | Allocations | 21 | 42 |
 
 A reservation must be below a complete limit, as a promise must. So the first such write after 1.8 quiet seconds in a shard takes two more round trips. In the simulated crowd at a fifth of its load, 118 of 377 writes took four round trips, 136 took five, and the rest up to ten.
-A `DEL` now costs what a conditional write does. A write that changes nothing usually stores a record, since a replica keeps only the highest of the reservations that it has forgotten.
+A `DEL` now costs what a conditional write does. A write that changes nothing at first [stored a record nearly every time](bug-idle-writes-fill-the-quota.md).
 
 We also sent `pawl dev` 6,000 plain `SET`s a second, with `pawl bench --instances 8 --rate 6000 --merchants 100000 --duration 4` and a workload of only those. The nodes and the load shared four cores of a busy machine, so the times are rough.
 In three alternate runs no write failed. The median was 3.9 to 6.7 ms before and 11.0 to 13.9 ms after, and p99 was 13 to 28 ms before and 28 to 50 ms after.

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Confirmation, Digest, Epoch, Era, Fingerprint, HashRange, Incarnation, Key, Life, Limits,
-    MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Reading, Record, Roll, RoundId,
-    ShardId, Tag, Usage,
+    MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Proposal, Reading, Record, Roll,
+    RoundId, ShardId, Tag, Usage,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -66,6 +66,8 @@ pub enum Message {
     Page { round: RoundId, shard: ShardId, page: Option<Page> },
     /// These registers have just settled. It goes to a coordinator that has asked for hints.
     Hint { shard: ShardId, keys: Vec<Key> },
+    /// These proposals were reserved, and will never be offered. There is no reply.
+    Release { shard: ShardId, key: Key, proposals: Vec<Proposal> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -262,6 +264,7 @@ impl Message {
             Message::Request { shard, .. }
             | Message::Settle { shard, .. }
             | Message::Retract { shard, .. }
+            | Message::Release { shard, .. }
             | Message::Pull { shard, .. }
             | Message::Page { shard, .. } => Some(shard),
         }

@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Command, Failure, Outcome, Period, Proposal, Write};
+use crate::{Command, Epoch, Failure, Outcome, Period, Proposal, Write};
 
 /// A write that has been stored and outbid this often is given up, so that its calls stay small.
 pub const MAX_ATTEMPTS: usize = 64;
@@ -22,8 +22,8 @@ pub struct Relayed {
     /// The earlier offers under which the write may have been stored. If there are any, and it accepts no open
     /// offer, this copy is an *inquiry*: it is not applied, and ends as [`Outcome::Resolved`].
     pub attempts: Vec<Proposal>,
-    /// The sender has given up an earlier write of this key, which may have been stored.
-    pub follows_a_doubt: bool,
+    /// The sender has given up an earlier write of this key, which may have been stored in this epoch.
+    pub given_up: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -55,16 +55,16 @@ impl Accepted {
         self.0.is_empty()
     }
 
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.0.last().map(|offer| offer.period.epoch)
+    }
+
     /// A copy of `write` that any node may be sent.
     pub fn copy_of(&self, write: &Write) -> Write {
         let attempts = self.0.iter().map(|offer| offer.id.proposal).collect();
         Write {
             last_epoch: self.0.last().map(|offer| offer.period).or(write.last_epoch),
-            relayed: Some(Relayed {
-                accepts: None,
-                attempts,
-                follows_a_doubt: write.follows_a_doubt(),
-            }),
+            relayed: Some(Relayed { accepts: None, attempts, given_up: write.given_up() }),
             ..write.clone()
         }
     }
@@ -103,8 +103,8 @@ impl Accepted {
 }
 
 impl Write {
-    pub(crate) fn follows_a_doubt(&self) -> bool {
-        self.relayed.as_ref().is_some_and(|it| it.follows_a_doubt)
+    pub(crate) fn given_up(&self) -> Option<Epoch> {
+        self.relayed.as_ref()?.given_up
     }
 }
 

@@ -89,6 +89,11 @@ impl Tag {
     pub fn of(record: Option<&Record>) -> Tag {
         record.map_or(Tag::NONE, Record::tag)
     }
+
+    #[inline]
+    pub(crate) fn from_bytes(bytes: &[u8; TAG_BYTES]) -> Tag {
+        Tag::deserialize(&mut &bytes[..]).expect("any TAG_BYTES bytes are a tag")
+    }
 }
 
 /// A register's name. One of the usual length needs no allocation.
@@ -125,8 +130,8 @@ impl Deref for Key {
 ///
 /// It is a single allocation, laid out as it travels: the authorship, the tag, flags, the key's
 /// length, the key, the value and, if a salvage has lifted it, the epoch that it came from. If it was
-/// lifted before that too, the epoch in which it was written comes last. [`RecordWriter`](crate::RecordWriter)
-/// gives its stored form.
+/// lifted before that too, the epoch in which it was written follows. A [copy](Record::as_copy_of) ends with
+/// its original's tag. [`RecordWriter`](crate::RecordWriter) gives its stored form.
 ///
 /// Records that differ only in their authorship are equal.
 ///
@@ -146,6 +151,8 @@ pub struct Parts<'a> {
     /// Empty unless the content is a value.
     pub body: &'a [u8],
     pub(crate) origins: Origins,
+    /// See [`Record::as_copy_of`].
+    pub(crate) copy_of: Option<Tag>,
 }
 
 /// A record's epoch before its last lift, and then the one before its first.
@@ -157,7 +164,7 @@ pub(crate) fn origins_after_lift(last: Epoch, origins: &[Epoch]) -> Origins {
 }
 
 const AUTHORSHIP_BYTES: usize = 16;
-const TAG_BYTES: usize = 40;
+pub(crate) const TAG_BYTES: usize = 40;
 const FLAGS_AT: usize = AUTHORSHIP_BYTES + TAG_BYTES;
 const HEADER_BYTES: usize = FLAGS_AT + 3;
 const ORIGIN_BYTES: usize = size_of::<Epoch>();
@@ -167,6 +174,7 @@ const LIFTED: u8 = 2;
 const BARE: u8 = 4;
 const LIFTED_AGAIN: u8 = 8;
 const HASH: u8 = 16;
+const COPY: u8 = 32;
 
 impl Record {
     /// A `value` of `None` makes a tombstone.
@@ -203,16 +211,29 @@ impl Record {
         self.in_epoch(epoch, &origins_after_lift(self.tag().epoch, &self.parts().origins))
     }
 
-    /// Undoes [`Record::lifted`]. `None` if this record was never lifted.
+    /// Marks a plain record that holds no write of its own, and only repeats what a lower tag held. If a salvage
+    /// has lost a write between the two, this record would bury it. So redoing that salvage lowers the copy again.
+    pub fn as_copy_of(&self, original: Tag) -> Record {
+        Parts { copy_of: Some(original), ..self.parts() }.assemble()
+    }
+
+    /// Undoes [`Record::lifted`] or [`Record::as_copy_of`]. `None` if this record is neither.
     pub fn lowered(&self) -> Option<Record> {
+        if let Some(tag) = self.copy_of() {
+            return Some(Parts { tag, copy_of: None, ..self.parts() }.assemble());
+        }
         let mut origins = self.origins();
         Some(self.in_epoch(origins.next()?, origins.next().as_slice()))
     }
 
-    /// The tag that it would have if no salvage had ever lifted it.
+    /// The tag that it would have if no salvage had ever lifted it, and no write had copied it.
     pub(crate) fn first_tag(&self) -> Tag {
-        let tag = self.tag();
+        let tag = self.copy_of().unwrap_or(self.tag());
         Tag { epoch: self.origins().fold(tag.epoch, Epoch::min), ..tag }
+    }
+
+    pub(crate) fn copy_of(&self) -> Option<Tag> {
+        self.0.last_chunk().filter(|_| self.has(COPY)).map(Tag::from_bytes)
     }
 
     pub(crate) fn is_lifted(&self) -> bool {
@@ -225,8 +246,7 @@ impl Record {
     }
 
     pub fn tag(&self) -> Tag {
-        let mut bytes = &self.0[AUTHORSHIP_BYTES..FLAGS_AT];
-        Tag::deserialize(&mut bytes).expect("any TAG_BYTES bytes are a tag")
+        Tag::from_bytes(self.0[AUTHORSHIP_BYTES..].first_chunk().expect("it has a header"))
     }
 
     pub fn authorship(&self) -> Authorship {
@@ -287,7 +307,12 @@ impl Record {
 
     /// The epoch before its last lift, and then the one before its first.
     fn origins(&self) -> impl Iterator<Item = Epoch> {
-        self.0[self.value_end()..].as_chunks().0.iter().copied().map(Epoch::from_le_bytes)
+        self.0[self.value_end()..self.origins_end()]
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(Epoch::from_le_bytes)
     }
 
     fn in_epoch(&self, epoch: Epoch, origins: &[Epoch]) -> Record {
@@ -304,6 +329,7 @@ impl Record {
             kind: self.kind(),
             body: self.body(),
             origins: self.origins().collect(),
+            copy_of: self.copy_of(),
         }
     }
 
@@ -317,7 +343,11 @@ impl Record {
 
     fn value_end(&self) -> usize {
         let origins = usize::from(self.has(LIFTED)) + usize::from(self.has(LIFTED_AGAIN));
-        self.0.len() - origins * ORIGIN_BYTES
+        self.origins_end() - origins * ORIGIN_BYTES
+    }
+
+    fn origins_end(&self) -> usize {
+        self.0.len() - usize::from(self.has(COPY)) * TAG_BYTES
     }
 
     fn key_end(&self) -> usize {
@@ -327,6 +357,7 @@ impl Record {
     fn is_well_formed(&self) -> bool {
         self.0.len() >= HEADER_BYTES
             && (self.has(LIFTED) || !self.has(LIFTED_AGAIN))
+            && !(self.has(LIFTED) && self.has(COPY))
             && self.key_end() <= self.value_end().min(HEADER_BYTES + MAX_KEY_BYTES)
             && self.value_end() - self.key_end() <= self.kind().max_bytes()
             && (self.content() == Content::Value || self.body().is_empty())
@@ -353,13 +384,17 @@ impl<'a> Parts<'a> {
             kind: Kind::String,
             body: value.unwrap_or_default(),
             origins: SmallVec::new(),
+            copy_of: None,
         }
     }
 
     /// Whether they are a record's parts.
     pub(crate) fn is_well_formed(&self) -> bool {
         let limit = if self.content == Content::Value { self.kind.max_bytes() } else { 0 };
-        self.key.len() <= MAX_KEY_BYTES && self.body.len() <= limit && self.origins.len() <= 2
+        let most_origins = if self.copy_of.is_some() { 0 } else { 2 };
+        self.key.len() <= MAX_KEY_BYTES
+            && self.body.len() <= limit
+            && self.origins.len() <= most_origins
     }
 
     /// As [`Record::rank`].
@@ -369,7 +404,9 @@ impl<'a> Parts<'a> {
 
     /// As [`Record::size_bytes`].
     pub(crate) fn size_bytes(&self) -> usize {
-        Record::size_for(self.key, Some(self.body)) + self.origins.len() * ORIGIN_BYTES
+        Record::size_for(self.key, Some(self.body))
+            + self.origins.len() * ORIGIN_BYTES
+            + self.copy_of.map_or(0, |_| TAG_BYTES)
     }
 
     /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
@@ -406,14 +443,17 @@ impl<'a> Parts<'a> {
         more: impl IntoIterator<Item = &'b [u8]>,
         writer: &mut impl Write,
     ) -> io::Result<()> {
-        let Parts { key, tag, authorship, content, kind, body, ref origins } = *self;
+        let Parts { key, tag, authorship, content, kind, body, ref origins, copy_of } = *self;
         let content = match content {
             Content::Value => 0,
             Content::Tombstone => TOMBSTONE,
             Content::Bare => BARE,
         };
         let lifts = [0, LIFTED, LIFTED | LIFTED_AGAIN][origins.len()];
-        let flags = content | lifts | if kind == Kind::Hash { HASH } else { 0 };
+        let flags = content
+            | lifts
+            | copy_of.map_or(0, |_| COPY)
+            | if kind == Kind::Hash { HASH } else { 0 };
         let words = [authorship.password, authorship.time, tag.epoch, tag.version, tag.counter];
         writer.write_all(words.map(u64::to_le_bytes).as_flattened())?;
         writer.write_all(&tag.writer.to_le_bytes())?;
@@ -421,7 +461,8 @@ impl<'a> Parts<'a> {
         write_bytes(key, writer)?;
         writer.write_all(body)?;
         more.into_iter().try_for_each(|piece| writer.write_all(piece))?;
-        origins.iter().try_for_each(|origin| writer.write_all(&origin.to_le_bytes()))
+        origins.iter().try_for_each(|origin| writer.write_all(&origin.to_le_bytes()))?;
+        copy_of.map_or(Ok(()), |original| original.serialize(writer))
     }
 }
 
@@ -482,7 +523,7 @@ impl BorshSerialize for Record {
 
 impl BorshDeserialize for Record {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Record> {
-        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_HASH_BYTES + 2 * ORIGIN_BYTES;
+        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_HASH_BYTES + TAG_BYTES;
         let mut bytes: Arc<[u8]> = repeat_n(0, read_length(reader, limit)?).collect();
         reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
         let record = Record(bytes);
@@ -535,7 +576,7 @@ mod tests {
     #[test]
     fn a_lifted_record_with_no_room_for_its_origin_is_refused() {
         let mut bytes = borsh::to_vec(&Record::new(b"key", Tag::NONE, Some(b"abc"))).unwrap();
-        for flags in [LIFTED, LIFTED_AGAIN, LIFTED | LIFTED_AGAIN] {
+        for flags in [LIFTED, LIFTED_AGAIN, LIFTED | LIFTED_AGAIN, COPY] {
             bytes[2 + FLAGS_AT] = flags;
             assert!(borsh::from_slice::<Record>(&bytes).is_err());
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::record::{Origins, Parts};
-use crate::{Authorship, Content, Kind, Record, Tag, legacy};
+use crate::{Authorship, Content, Epoch, Kind, Record, Tag, legacy};
 
 /// The two lowest bits of the flags index this.
 const CONTENTS: [Content; 3] = [Content::Value, Content::Tombstone, Content::Bare];
@@ -18,7 +18,8 @@ const CONTENTS: [Content; 3] = [Content::Value, Content::Tombstone, Content::Bar
 const ORIGINS_SHIFT: u8 = 2;
 const HASH: u8 = 1 << 4;
 const HAS_TIME: u8 = 1 << 5;
-const UNUSED_FLAGS: u8 = 0b11 << 6;
+const COPY: u8 = 1 << 6;
+const UNUSED_FLAGS: u8 = 1 << 7;
 
 /// Writes one run of records.
 #[derive(Default)]
@@ -57,19 +58,22 @@ struct Dictionary(SmallVec<[u64; 8]>);
 impl RecordWriter {
     pub fn write(&mut self, record: &Parts, out: &mut Vec<u8>) {
         let Dictionaries { epochs, passwords } = &mut self.0;
-        let Parts { key, tag, authorship, content, kind, body, ref origins } = *record;
+        let Parts { key, tag, authorship, content, kind, body, ref origins, copy_of } = *record;
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         out.push(
             CONTENTS.iter().position(|&it| it == content).expect("all are listed") as u8
                 | (origins.len() as u8) << ORIGINS_SHIFT
                 | flag(HASH, kind == Kind::Hash)
+                | flag(COPY, copy_of.is_some())
                 | flag(HAS_TIME, authorship.time != 0),
         );
         epochs.write(tag.epoch, out);
         origins.iter().for_each(|&origin| epochs.write(origin, out));
-        write_varint(tag.version, out);
-        write_varint(tag.counter, out);
-        out.extend(tag.writer.to_le_bytes());
+        write_rest_of_tag(tag, out);
+        if let Some(original) = copy_of {
+            epochs.write(original.epoch, out);
+            write_rest_of_tag(original, out);
+        }
         passwords.write(authorship.password, out);
         if authorship.time != 0 {
             // A counter is usually the time of the write.
@@ -96,14 +100,17 @@ impl RecordReader {
         for _ in 0..flags >> ORIGINS_SHIFT & 0b11 {
             origins.push(epochs.read(bytes)?);
         }
-        let (version, counter) = (read_varint(bytes)?, read_varint(bytes)?);
-        let tag = Tag { epoch, version, counter, writer: u128::from_le_bytes(read_array(bytes)?) };
+        let tag = read_rest_of_tag(epoch, bytes)?;
+        let copy_of = match flags & COPY {
+            0 => None,
+            _ => Some(read_rest_of_tag(epochs.read(bytes)?, bytes)?),
+        };
         let mut authorship = Authorship { password: passwords.read(bytes)?, time: 0 };
         if flags & HAS_TIME != 0 {
-            authorship.time = counter.wrapping_add_signed(leb128::read::signed(bytes).ok()?);
+            authorship.time = tag.counter.wrapping_add_signed(leb128::read::signed(bytes).ok()?);
         }
         let (key, body) = (read_bytes(bytes)?, read_bytes(bytes)?);
-        let parts = Parts { key, tag, authorship, content, kind, body, origins };
+        let parts = Parts { key, tag, authorship, content, kind, body, origins, copy_of };
         if parts.is_well_formed() { Some(parts) } else { None }
     }
 }
@@ -180,6 +187,18 @@ impl TryFrom<Json> for StoredRecord {
     }
 }
 
+fn write_rest_of_tag(tag: Tag, out: &mut Vec<u8>) {
+    write_varint(tag.version, out);
+    write_varint(tag.counter, out);
+    out.extend(tag.writer.to_le_bytes());
+}
+
+#[inline(always)]
+fn read_rest_of_tag(epoch: Epoch, bytes: &mut &[u8]) -> Option<Tag> {
+    let (version, counter) = (read_varint(bytes)?, read_varint(bytes)?);
+    Some(Tag { epoch, version, counter, writer: u128::from_le_bytes(read_array(bytes)?) })
+}
+
 fn write_varint(number: u64, out: &mut Vec<u8>) {
     leb128::write::unsigned(out, number).expect("a vector takes every write");
 }
@@ -239,6 +258,8 @@ mod tests {
                 Record::hash(&[1; MAX_KEY_BYTES], tag, &[2; MAX_HASH_BYTES], authorship)
                     .lifted(1 << 60)
                     .lifted(1 << 61),
+                Record::hash(&[1; MAX_KEY_BYTES], Tag::MAX, &[2; MAX_HASH_BYTES], authorship)
+                    .as_copy_of(tag),
             ]
         };
         let records = Vec::from_iter((0..300).chain(0..300).flat_map(shapes));
@@ -272,7 +293,7 @@ mod tests {
         let hash = Record::hash(b"k", TAG, &[0; MAX_VALUE_BYTES + 1], Authorship::default());
         let mut bytes = run_of(&[hash]);
         assert!((0..bytes.len()).all(|length| read(&bytes[..length]).is_none()));
-        for flags in [0, HASH | 1, HASH | 3, HASH | 64] {
+        for flags in [0, HASH | 1, HASH | 3, HASH | 128] {
             bytes[0] = flags;
             assert_eq!(read(&bytes), None);
         }

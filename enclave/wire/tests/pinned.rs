@@ -129,7 +129,7 @@ fn frames() -> Vec<Frame> {
         relayed: Some(pawl_core::Relayed {
             accepts: Some(Box::new(id)),
             attempts: vec![proposal],
-            follows_a_doubt: false,
+            given_up: Some(3),
         }),
         ..pawl_core::Write::new(&key(), 0, Some(&[6]))
     };
@@ -217,6 +217,7 @@ fn messages() -> impl Iterator<Item = Message> {
     let notices = [
         Message::Settle { shard, epoch: 5, key: key(), tag: TAG, limits: Limits::default() },
         Message::Retract { shard, key: key(), attempt: 5 },
+        Message::Release { shard, key: key(), proposals: vec![Default::default()] },
         Message::Hint { shard, keys: vec![key()] },
     ];
     (requests().map(request).into_iter())

@@ -20,9 +20,11 @@ def stays_full(rig: Rig) -> bool:
     client = rig.client(0)
     assert rig.ask(0, "DEL", "missed", seconds=10) == 1
     for first in range(0, 200 if CONTROL else 40_000, 200):
-        if str(reply := client("DEL", *(f"{first + index:0400}" for index in range(200)))).startswith("OOM"):
-            break
-    say("the last DEL gets", reply)
+        assert (reply := client("DEL", *(f"{first + index:0400}" for index in range(200)))) == 0, reply
+    used = rig.metrics(0)["pawl_memory_used_bytes"]
+    reply = "" if CONTROL else client("SET", "more", "value")
+    say(f"{used:.0f} bytes are used, and a SET gets", reply)
+    assert used < 9 << 20
     assert CONTROL or str(reply).startswith("OOM")
 
     is_empty = until(lambda: all(rig.metrics(node).get("pawl_registers") == 0 for node in range(4)), 120, pause=1)

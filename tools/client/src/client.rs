@@ -191,8 +191,10 @@ impl Client {
         let is_called_off = operation.is_write().then(Arc::default);
         let mut caller = Caller { reply, has_given_up: is_called_off.clone(), doubt: None };
         if let Operation::Write(write @ Write { version: 0, .. }) = &mut operation {
-            let follows_a_doubt = caller.doubt.insert(crate::doubts::of(&write.key)).load(SeqCst);
-            write.relayed = Some(Relayed { follows_a_doubt, ..Relayed::default() });
+            let doubt = crate::doubts::of(&write.key);
+            caller.doubt = doubt.map(|it| Box::new((write.key.clone(), it)));
+            let given_up = doubt.map(|it| it.epoch);
+            write.relayed = Some(Relayed { given_up, ..Relayed::default() });
         }
         let request = Request { shard, operation, made_at: Instant::now(), caller };
         Pending { outcome: self.requests.try_send(request).ok().map(|()| outcome), is_called_off }

@@ -50,14 +50,16 @@ pub(crate) struct Request {
 pub(crate) struct Caller {
     pub reply: oneshot::Sender<Outcome>,
     pub has_given_up: Option<Arc<AtomicBool>>,
-    /// Its key's, if it makes a plain write.
-    pub doubt: Option<&'static AtomicBool>,
+    /// What its plain write will shut out.
+    pub doubt: Option<Box<(pawl_core::Key, crate::doubts::Doubt)>>,
 }
 
 impl Caller {
     fn answer(self, outcome: Outcome) {
-        if outcome == Outcome::Failed(Failure::Uncertain) {
-            self.doubt.inspect(|it| it.store(true, SeqCst));
+        if let (Some((key, doubt)), Outcome::Written { .. } | Outcome::Changed { .. }) =
+            (self.doubt.as_deref(), &outcome)
+        {
+            crate::doubts::end(key, *doubt);
         }
         self.reply.send(outcome).ok();
     }
@@ -320,7 +322,9 @@ impl Driver {
         for (shard, epoch) in self.core.take_new_epochs() {
             self.epochs.send_if_modified(|known| known.advance(shard, epoch, Duration::ZERO));
         }
-        self.core.take_outcomes(&mut self.outcomes);
+        for (key, epoch) in self.core.take_outcomes(&mut self.outcomes) {
+            crate::doubts::add(key, epoch);
+        }
         let is_recent = |at| now < at + self.core.deadline;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
         let is_refused = self.is_refused_everywhere();

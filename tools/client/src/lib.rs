@@ -1,6 +1,7 @@
 //! Pawl's client. It asks a read quorum at once, usually two replicas, and another if one is late.
-//! That takes one round trip, or two when clients are so many that it reads through one node. A
-//! dead machine usually costs a read a few milliseconds, but an overload or a lost quorum gives an
+//! That takes one round trip, and with users or leases the replicas first wait for one between nodes. It takes
+//! another when clients are so many that it reads through one node.
+//! A dead machine usually costs a read a few milliseconds, but an overload or a lost quorum gives an
 //! [`Error`]. It caches nothing.
 //!
 //! ```no_run

@@ -57,6 +57,11 @@ impl Batch {
         self.writes().all(Write::is_blind)
     }
 
+    /// Whether a sender has given up a write that may outrank the newest one.
+    pub fn takes_back(&self, seen: &Seen) -> bool {
+        self.writes().any(|it| it.given_up() >= Some(seen.first_tag().epoch))
+    }
+
     /// Whether anything depends on the value of the newest record.
     pub fn needs_value(&self, seen: &Seen) -> bool {
         self.writes().next().is_none_or(|first| {
@@ -93,34 +98,33 @@ impl Batch {
         refusals
     }
 
-    /// Also gives the authorship of the last write, if any has written. A delete that removes nothing is not shown, and
-    /// may be stored though its client was refused. So it keeps the authorship that it has `found`.
+    /// Also gives the authorship of the last write, if any has written. A plain delete that finds no record writes only
+    /// its author's name, so it does without that where a member has no room.
     pub fn apply(
         &self,
         contents: &mut Contents,
-        found: Authorship,
+        seen: &Seen,
         mut outcomes: Each<Option<Outcome>>,
     ) -> (Effect, Option<Authorship>) {
         let (mut shown, mut authorship) = (Each::new(), None);
         // Of several plain `SET`s only the last needs an offer. But once one sender has failed to accept, all are
         // asked at once, or each write of a dead client would hold up the rest in turn.
         let shows_only_the_last = self.is_blind() && self.writes.len() == self.places;
+        let has_no_room = seen.record.is_none() && !seen.without_room.is_empty();
         for (place, write) in &self.writes {
             outcomes[*place].get_or_insert_with(|| {
                 if !write.attempts().is_empty() {
                     return Outcome::Resolved(None);
                 }
-                let was_absent = contents.value.is_none();
+                let was_unwritten = contents.value.is_none() && authorship.is_none();
                 let applied = contents.apply(write.version, &write.command);
-                if applied.has_written {
+                let is_still_unwritten = was_unwritten && *contents == Contents::default();
+                if applied.has_written && !(has_no_room && is_still_unwritten) {
                     if shows_only_the_last {
                         shown.clear();
                     }
-                    if write.version > 0 || !was_absent || contents.value.is_some() {
-                        shown.push(*place);
-                        authorship = Some(write.authorship);
-                    }
-                    authorship.get_or_insert(found);
+                    shown.push(*place);
+                    authorship = Some(write.authorship);
                 }
                 applied.outcome
             });

@@ -178,6 +178,11 @@ impl Seen {
         Seen { epoch, newest, has_value, record, ..Seen::default() }
     }
 
+    /// The newest tag, or its original's if that record is a copy.
+    pub fn first_tag(&self) -> Tag {
+        self.record.as_ref().and_then(Record::copy_of).unwrap_or(self.newest)
+    }
+
     pub fn period(&self) -> Period {
         Period { epoch: self.epoch, era: self.era }
     }

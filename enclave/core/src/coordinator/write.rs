@@ -16,9 +16,9 @@ use super::round::{Context, Reply};
 use crate::record::HIGHEST_CLOCK;
 use crate::timing::{GRANULE, INTERVAL, SLOW_ROUND};
 use crate::{
-    Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Offer, OfferId,
-    Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag, Value,
-    Write,
+    Contents, Descent, Epoch, Failure, Key, Limits, Membership, Message, Micros, NodeId, Offer,
+    OfferId, Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag,
+    Value, Write,
 };
 
 #[derive(Clone, Hash)]
@@ -49,6 +49,8 @@ pub(super) struct Writing {
     helped: Option<Record>,
     /// Its records that have left this node, or those that an inquiry names, lowest first, and what each would mean.
     attempts: Each<(Proposal, Effect)>,
+    /// The proposals that it has reserved, and made no record of.
+    unused: Each<Proposal>,
     stage: Stage,
 }
 
@@ -142,6 +144,7 @@ impl Writing {
             epoch: None,
             helped: None,
             attempts: Each::new(),
+            unused: Each::new(),
             stage: Stage::Pausing(0),
         }
     }
@@ -272,6 +275,18 @@ impl Writing {
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+        let outcome = self.take_reply(reply, context)?;
+        if !self.unused.is_empty() {
+            let (shard, key, proposals) = (context.shard, self.key.clone(), self.unused.to_vec());
+            let release = Message::Release { shard, key, proposals };
+            for &node in context.membership.replicas() {
+                context.out.send(node, release.clone());
+            }
+        }
+        Some(outcome)
+    }
+
+    fn take_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         let (Stage::RaisingLimit(finish) | Stage::Finishing(finish, _)) = &mut self.stage else {
             self.hear(reply, context);
             return self.advance(context);
@@ -280,6 +295,7 @@ impl Writing {
             (Finished::Outbid, _) => self.pause(context),
             (Finished::Complete(record, _), Stage::Finishing(_, outcomes)) => {
                 let outcomes = std::mem::take(outcomes);
+                self.unused.retain(|it| it.tag(record.tag().epoch, 0) > record.tag());
                 return Some(self.end(outcomes, Some(record)));
             }
             (Finished::Complete(_, limits), _) => {
@@ -372,6 +388,7 @@ impl Writing {
                     |&place: &usize| self.batch.at(place).is_some_and(Write::needs_an_offer);
                 let awaited = effect.shown.iter().copied().filter(needs_an_offer).collect();
                 let made_at = context.now;
+                self.unused.retain(|it| Some(*it) != self.proposal);
                 self.stage =
                     Stage::Offering(Offering { period, record, parent, effect, made_at, awaited });
                 self.store_once_accepted(context);
@@ -441,7 +458,7 @@ impl Writing {
         let found = seen.record.as_ref().map(Record::authorship).unwrap_or_default();
         let (effect, authorship) = match self.attempt_in(seen) {
             Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
-            Ok(None) => self.batch.apply(&mut contents, found, refusals),
+            Ok(None) => self.batch.apply(&mut contents, seen, refusals),
             Err(()) => {
                 let is_final = seen.is_settled || seen.descent == Descent::Overwritten;
                 return self
@@ -468,6 +485,7 @@ impl Writing {
             (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
                 let tag = proposal.tag(seen.epoch, contents.version);
                 let record = contents.to_record(&self.key, tag, authorship.unwrap_or(found));
+                let record = if authorship.is_none() { self.as_copy(record, seen) } else { record };
                 Step::Store(record, parent, effect)
             }
             // The client may act on the answer, so the record that it rests on must be complete.
@@ -483,9 +501,20 @@ impl Writing {
     /// sender's earlier write may, on a disk that a later salvage takes.
     fn may_miss_a_late_write(&self, seen: &Seen) -> bool {
         let newest = Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0);
-        let may_be_on_a_disk =
-            seen.newest.epoch < seen.epoch && self.batch.writes().any(Write::follows_a_doubt);
+        let may_be_on_a_disk = seen.first_tag().epoch < seen.epoch && self.batch.takes_back(seen);
         self.version == 0 && (Some(newest) < self.floor || may_be_on_a_disk)
+    }
+
+    /// For a record that only repeats the newest. In a salvage that is redone it must bury no lost write, unless it
+    /// is there to bury one that its own sender has given up.
+    fn as_copy(&self, record: Record, seen: &Seen) -> Record {
+        let original = seen.first_tag().max(Tag::LOWEST);
+        let may_hide_a_loss = original.epoch < seen.epoch || original.is_horizon();
+        if original.version == 0 && may_hide_a_loss && !self.batch.takes_back(seen) {
+            record.as_copy_of(original)
+        } else {
+            record
+        }
     }
 
     /// For when the replies do not show what has become of its attempts. That is not final while the record
@@ -591,6 +620,7 @@ impl Writing {
         } else {
             Proposal { counter, writer }
         });
+        self.unused.extend(self.proposal.filter(|_| self.reserves()));
         self.proposed_at = context.now;
         self.query(context);
     }

@@ -28,8 +28,8 @@ use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL, Peers};
 use crate::voters::Voters;
 use crate::{
-    Advice, Breadth, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period, ShardId,
-    ShardMap, Ticket,
+    Advice, Breadth, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period,
+    ShardId, ShardMap, Ticket,
 };
 
 const MAX_TASKS: usize = 1 << 16;
@@ -73,6 +73,7 @@ pub struct DirectClient {
     /// The registers that a node is reading for this client.
     relayed: HashSet<Key>,
     outcomes: Vec<(Ticket, Outcome)>,
+    doubts: Vec<(Key, Epoch)>,
 }
 
 /// Each kind earns its own hedges. A write costs the nodes many times what a read does, and there
@@ -170,6 +171,7 @@ impl DirectClient {
             rounds: Rounds::of_reads(),
             relayed: HashSet::new(),
             outcomes: Vec::new(),
+            doubts: Vec::new(),
         }
     }
 
@@ -395,9 +397,11 @@ impl DirectClient {
         }
     }
 
-    /// Moves the outcomes so far to the end of `into`.
-    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
+    /// Moves the outcomes so far to the end of `into`. For each plain write among them that is uncertain, it
+    /// returns the key and what later writes of that should name as [given up](crate::Relayed::given_up).
+    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) -> Vec<(Key, Epoch)> {
         into.append(&mut self.outcomes);
+        std::mem::take(&mut self.doubts)
     }
 
     /// The shards whose epoch has gone back since the last call. Take these before the new ones.
@@ -584,6 +588,9 @@ impl DirectClient {
         task.sent_at.into_iter().for_each(|sent_at| nodes.batching.on_ended(sent_at, now));
         task.relayed_read().map(|key| relayed.remove(key));
         let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
+        if outcome == Outcome::Failed(Failure::Uncertain) {
+            self.doubts.extend(task.doubt());
+        }
         self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
         if let Some(slot) = held.and_then(|id| self.slot_of(id))
             && matches!(self.tasks[slot].0.stage, Stage::Held(_))

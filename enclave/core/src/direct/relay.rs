@@ -10,7 +10,7 @@ use super::{Ask, Context, Hedged};
 use crate::offer::Accepted;
 use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL, TARGET};
 use crate::voters::Voters;
-use crate::{Command, Failure, Micros, NodeId, Offer, Operation, Outcome, Record, Write};
+use crate::{Command, Epoch, Failure, Micros, NodeId, Offer, Operation, Outcome, Record, Write};
 
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
@@ -149,8 +149,9 @@ impl Relay {
         }
     }
 
-    pub fn has_accepted(&self) -> bool {
-        !self.accepted.is_empty()
+    /// The epoch of the offers that it has accepted, if any of them may take effect.
+    pub fn accepted_in(&self) -> Option<Epoch> {
+        self.accepted.epoch()
     }
 
     pub fn lister(&self) -> Option<NodeId> {

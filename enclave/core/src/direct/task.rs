@@ -15,8 +15,8 @@ use super::{Ask, CallId, CallReply, Context};
 use crate::timing::{BRIEF_WAIT, DEAD_CONNECTION, DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{
-    Contents, Failure, Key, Micros, NodeId, Operation, Outcome, Period, Relayed, ShardId, Ticket,
-    Verdict, Write,
+    Contents, Epoch, Failure, Key, Micros, NodeId, Operation, Outcome, Period, Relayed, ShardId,
+    Ticket, Verdict, Write,
 };
 
 /// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
@@ -71,8 +71,8 @@ impl Task {
     ) -> Task {
         let last_epoch = match &mut operation {
             Operation::Write(write) => {
-                let follows_a_doubt = write.follows_a_doubt();
-                write.relayed = Some(Relayed { follows_a_doubt, ..Relayed::default() });
+                let given_up = write.given_up();
+                write.relayed = Some(Relayed { given_up, ..Relayed::default() });
                 write.last_epoch.take()
             }
             _ => None,
@@ -174,12 +174,18 @@ impl Task {
                 // After a pause, replies come ahead of the tick. By then the caller may have given up.
                 relay.is_over = is_over;
                 relay.on_reply(from, Some(outcome), context);
-                if relay.has_accepted() {
+                if relay.accepted_in().is_some() {
                     self.longest_wait = self.longest_wait.max(self.time_in_doubt);
                 }
             }
             _ => {}
         }
+    }
+
+    /// Its key, and the epoch that it may have been stored in, if it is a plain write.
+    pub fn doubt(&self) -> Option<(Key, Epoch)> {
+        let epoch = self.relay.as_ref()?.accepted_in()?;
+        Some((self.operation.key()?.clone(), epoch))
     }
 
     pub fn call_off(&mut self) {

@@ -99,7 +99,8 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         while let Some(mut records) = self.next_page(older, &mut next)? {
             records.retain(|it| it.tag.epoch < latest);
             for &node in current {
-                let theirs = self.look_up(node, &records)?;
+                let mut theirs = self.look_up(node, &records)?;
+                self.lower_as_a_redo_would(older, theirs.values_mut());
                 records.retain(|record| match theirs.get(&record.key) {
                     Some(absent) if absent.tag.is_horizon() && absent.tag.epoch >= missed => {
                         !is_plain_tombstone(record)
@@ -131,9 +132,11 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         for &holder in holders {
             let mut next = Some(self.listing(holder, &[older])?);
             while let Some(mut records) = self.next_page(holder, &mut next)? {
+                self.lower_as_a_redo_would(older, &mut records);
                 records.retain(|it| !it.is_tombstone && it.tag.epoch <= horizon);
                 for &node in current.iter().chain([&older]).filter(|&&it| it != holder) {
-                    let theirs = self.look_up(node, &records)?;
+                    let mut theirs = self.look_up(node, &records)?;
+                    self.lower_as_a_redo_would(older, theirs.values_mut());
                     let is_replaced =
                         |it: &RecordHeader| theirs.get(&it.key).is_some_and(|by| by.tag > it.tag);
                     records.retain(|it| is_replaced(it) == (node == older));
@@ -144,6 +147,18 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
             }
         }
         Ok(false)
+    }
+
+    /// Lowers the copies that were made since the salvage that the `older` member missed.
+    fn lower_as_a_redo_would<'r>(
+        &self,
+        older: NodeId,
+        records: impl IntoIterator<Item = &'r mut RecordHeader>,
+    ) {
+        let Some(&missed) = self.salvage.missed.get(&older) else { return };
+        for copy in records.into_iter().filter(|it| is_copy(it) && it.tag.epoch >= missed) {
+            copy.tag = copy.first_tag;
+        }
     }
 
     /// The keys that a redone salvage would bring back, though a horizon that it does not go by says that
@@ -232,7 +247,7 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         Ok(page.into_iter().flatten().map(|it| (it.key.clone(), it)).collect())
     }
 
-    /// Gives the records as the salvage will see them: without abandoned lifts, other histories and what was erased.
+    /// Gives the records as the salvage will see them: without abandoned lifts and copies, other histories and what was erased.
     fn next_page(
         &mut self,
         node: NodeId,
@@ -246,6 +261,7 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         records.retain_mut(|it| {
             if self.ledger.unvouched.contains(&it.tag.epoch)
                 || !self.salvage.keeps(node, it.tag.epoch)
+                || (is_copy(it) && !self.salvage.goes_by_horizon(node, it.tag.epoch))
             {
                 it.tag = it.first_tag;
             }
@@ -264,6 +280,11 @@ fn replaces(record: &RecordHeader, other: &RecordHeader) -> bool {
         lifted.first_tag < rival.tag && lifted.tag.version < rival.tag.version
     };
     if record.tag > other.tag { !yields(record, other) } else { yields(other, record) }
+}
+
+/// No plain record is ever lifted.
+fn is_copy(record: &RecordHeader) -> bool {
+    record.tag.version == 0 && record.tag != record.first_tag
 }
 
 fn is_plain_tombstone(record: &RecordHeader) -> bool {

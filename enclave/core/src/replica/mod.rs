@@ -310,6 +310,12 @@ impl Replica {
                 }
                 None
             }
+            Message::Release { key, proposals, .. } => {
+                if let State::Serving(serving) = &mut self.state {
+                    serving.promises.release(&key, |it| proposals.contains(&it));
+                }
+                None
+            }
             Message::Reply { .. } | Message::Hint { .. } => None,
         }
     }

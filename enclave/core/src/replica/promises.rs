@@ -19,6 +19,8 @@ use crate::{
 const MAX_RECENT: usize = 16_384;
 /// More than a register can take before a change's deadline.
 const MAX_TRAIL: usize = 8_192;
+/// Past this many of one register, the earliest is forgotten.
+const MAX_RESERVED: usize = 64;
 
 #[derive(Clone, Default)]
 pub(super) struct Promises {
@@ -50,7 +52,7 @@ type Entries = IndexMap<(Key, u64), Entry, DefaultHashBuilder>;
 #[derive(Clone, Hash)]
 struct Entry {
     promised: Proposal,
-    reserved: Proposal,
+    reserved: SmallVec<[Proposal; 1]>,
     /// The records that it has been sent, in rising order.
     trail: SmallVec<[Sent; 1]>,
     /// So many of them came before it was last among the older entries.
@@ -84,7 +86,6 @@ impl Promises {
         self.reserved = self.reserved.max(limit(0));
         for (&(_, version), entry) in self.recent.iter_mut().chain(&mut self.older) {
             entry.promised = entry.promised.max(limit(version));
-            entry.reserved = entry.reserved.max(limit(0));
             entry.forgotten = entry.forgotten.max(forgotten);
             entry.trail.iter_mut().for_each(|sent| sent.is_accepted = false);
         }
@@ -120,7 +121,8 @@ impl Promises {
     pub fn promised(&self, key: &[u8], version: u64) -> Promised {
         let (entry, minimum) = (self.get(key, version), self.minimum(version).counter);
         let counter = entry.map_or(minimum, |entry| entry.promised.counter);
-        let reserved = (version == 0).then(|| entry.map_or(self.reserved, |entry| entry.reserved));
+        let own = entry.iter().flat_map(|entry| &entry.reserved).copied();
+        let reserved = (version == 0).then(|| own.fold(self.reserved, Proposal::max));
         Promised { counter, minimum, reserved: reserved.unwrap_or_default() }
     }
 
@@ -140,9 +142,23 @@ impl Promises {
                 entry.promised = proposal;
             }
             if reserves {
-                entry.reserved = entry.reserved.max(proposal);
+                entry.reserved.push(proposal);
             }
-            Promise::Given(entry.descent(newest, attempts))
+            let descent = entry.descent(newest, attempts);
+            if entry.reserved.len() > MAX_RESERVED {
+                let earliest = entry.reserved.remove(0);
+                self.reserved = self.reserved.max(earliest);
+            }
+            Promise::Given(descent)
+        }
+    }
+
+    /// Drops reservations that no write need outrank. One that was merely forgotten would count for every
+    /// register, and writes that change nothing would store records to outrank it.
+    pub fn release(&mut self, key: &[u8], is_over: impl Fn(Proposal) -> bool) {
+        let name = (Key::new(key), 0);
+        if let Some(entry) = self.recent.get_mut(&name).or_else(|| self.older.get_mut(&name)) {
+            entry.reserved.retain(|it| !is_over(*it));
         }
     }
 
@@ -197,7 +213,7 @@ impl Promises {
         let mut forgotten = std::mem::take(&mut self.older);
         for ((_, version), entry) in forgotten.drain(..) {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
-            self.reserved = self.reserved.max(entry.reserved);
+            self.reserved = entry.reserved.into_iter().fold(self.reserved, Proposal::max);
             let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
             self.forgotten = self.forgotten.max(above);
         }
@@ -229,11 +245,10 @@ impl Promises {
         if self.recent.len() >= MAX_RECENT {
             self.forget_older();
         }
-        let (promised, reserved, forgotten) =
-            (self.minimum(version), self.reserved, self.forgotten);
+        let (promised, forgotten) = (self.minimum(version), self.forgotten);
         let new = || Entry {
             promised,
-            reserved,
+            reserved: SmallVec::new(),
             trail: SmallVec::new(),
             aged: 0,
             accepted: None,

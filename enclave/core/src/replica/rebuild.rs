@@ -205,7 +205,8 @@ impl Rebuild {
 
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
     /// and one may stand above a complete record that its salvage did not see. So may a write of another
-    /// history, or an abandoned horizon, which are dropped. It takes turns as a lift does.
+    /// history, or an abandoned horizon, which are dropped. A copy from such a horizon's epoch may likewise stand above
+    /// a write that was lost, and gets its original's tag. It takes turns as a lift does.
     pub fn lower_versions(
         &mut self,
         abandoned: &Abandoned,
@@ -219,13 +220,13 @@ impl Rebuild {
         // A disk of a later epoch has such a horizon only if that epoch went by it.
         let mut horizons = abandoned.horizons.clone();
         horizons.retain(|it| self.logged.stamp.epoch < it.end);
-        let is_abandoned = |tag @ Tag { epoch, .. }: Tag, is_lifted| {
+        let is_abandoned = |tag @ Tag { epoch, .. }: Tag, is_lifted, is_copy| {
             // A reset that such a salvage added stays, since the record that it replaced is gone.
             (is_lifted && abandoned.salvages.contains(&epoch))
                 || abandoned.epochs.iter().any(|it| it.contains(&epoch))
-                || (tag.is_horizon() && horizons.iter().any(|it| it.contains(&epoch)))
+                || ((tag.is_horizon() || is_copy) && horizons.iter().any(|it| it.contains(&epoch)))
         };
-        if is_abandoned(self.cached.horizon(), false) {
+        if is_abandoned(self.cached.horizon(), false, false) {
             self.cached.set_horizon(Tag::NONE);
             self.logged.set_horizon(Tag::NONE, shard, log);
         }
@@ -235,12 +236,14 @@ impl Rebuild {
             let registers = self
                 .cached
                 .of_epochs(range, |epoch, is_lifted| {
-                    is_abandoned(Tag::horizon(epoch, 0), is_lifted)
+                    is_abandoned(Tag::horizon(epoch, 0), is_lifted, false)
                 })
-                .filter(|it| is_abandoned(it.newest_tag(), it.packed().is_lifted()));
+                .filter(|it| {
+                    is_abandoned(it.newest_tag(), it.packed().is_lifted(), it.packed().is_copy())
+                });
             for record in Vec::from_iter(registers.map(|it| it.newest())) {
                 let lowered = successors(record.lowered(), Record::lowered)
-                    .find(|it| !is_abandoned(it.tag(), it.is_lifted()));
+                    .find(|it| !is_abandoned(it.tag(), it.is_lifted(), false));
                 // The record that it replaced may be live, so the horizon must not stand for this key.
                 let lowered = lowered
                     .or_else(|| has_horizon.then(|| Record::tombstone(record.key(), Tag::LOWEST)));

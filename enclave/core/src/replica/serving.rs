@@ -216,6 +216,8 @@ impl Serving {
         self.promises.on_complete(epoch, limits);
         if epoch == self.epoch {
             self.table.settle(key, tag);
+            // Every later write will outrank this record, and so these too.
+            self.promises.release(key, |it| it.tag(epoch, 0) <= tag);
             self.on_settled(key);
         }
     }

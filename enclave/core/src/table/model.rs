@@ -95,6 +95,9 @@ fn record_of([_, key, length, tag, shape, size, author, _]: Step) -> Record {
         1 => Record::without_value(&key, tag, Content::Value),
         2 | 3 => Record::hash(&key, tag, &value(MAX_HASH_BYTES - size), authorship),
         4 => Record::written(&key, tag, Some(&value(size * 16)), authorship),
+        5 if version == 0 => {
+            Record::written(&key, tag, Some(&value(size)), authorship).as_copy_of(Tag::LOWEST)
+        }
         _ => Record::written(&key, tag, Some(&value(size % 4)), authorship),
     }
 }

@@ -1,7 +1,7 @@
 //! The form that records take in a segment's pages. It is never stored or sent.
 //!
-//! A record is its key's length, the key, its body's length, its [`Details`], its version if it has one, its writer
-//! and its body. The lengths and the version are varints.
+//! A record is its key's length, the key, its body's length, its [`Details`], its version if it has one, its writer,
+//! its original's tag if it is a copy, and its body. The lengths and the version are varints.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -12,11 +12,11 @@ use smallvec::SmallVec;
 use super::holes::Holes;
 use super::index::Index;
 use super::pages::{Address, Pages};
-use crate::record::{Origins, Parts, origins_after_lift};
+use crate::record::{Origins, Parts, TAG_BYTES, origins_after_lift};
 use crate::stored::read_varint;
 use crate::{Authorship, Content, Epoch, Kind, MAX_KEY_BYTES, PasswordId, Record, Tag};
 
-const MAX_HEAD_BYTES: usize = MAX_KEY_BYTES + 64;
+const MAX_HEAD_BYTES: usize = MAX_KEY_BYTES + 64 + TAG_BYTES;
 /// As a Unix time in microseconds, it lasts until the year 2112.
 const SHORT_COUNTER_BITS: u32 = 52;
 /// Half a second, either way.
@@ -58,6 +58,7 @@ struct Shape {
     kind: Kind,
     is_versioned: bool,
     has_time: bool,
+    is_copy: bool,
 }
 
 /// A record where it lies. Its body has not been read.
@@ -69,6 +70,7 @@ pub(crate) struct Packed<'a> {
     records: &'a Records,
     password: usize,
     time: u64,
+    copy_of: Option<&'a [u8; TAG_BYTES]>,
     body_at: Address,
     body_bytes: usize,
 }
@@ -91,8 +93,9 @@ impl Records {
             counter,
             writer: u128::from_le_bytes(take_array(rest)),
         };
+        let copy_of = shape.is_copy.then(|| take_chunk(rest));
         let body_at = address + page.len() - rest.len();
-        Packed { key, tag, shape, records: self, password, time, body_at, body_bytes }
+        Packed { key, tag, shape, records: self, password, time, copy_of, body_at, body_bytes }
     }
 
     /// Takes the place of the `replaced` record if it can. Others of the `index` may move to make room.
@@ -206,10 +209,11 @@ impl Records {
         body_bytes: usize,
         buffer: &'a mut [u8; MAX_HEAD_BYTES],
     ) -> &'a [u8] {
-        let Parts { key, tag, authorship, content, kind, ref origins, .. } = *parts;
+        let Parts { key, tag, authorship, content, kind, ref origins, copy_of, .. } = *parts;
         let (is_versioned, has_time) = (tag.version > 0, authorship.time != 0);
-        let origins = Origins::from_slice(origins);
-        let shape = Shape { epoch: tag.epoch, origins, content, kind, is_versioned, has_time };
+        let (origins, is_copy) = (Origins::from_slice(origins), copy_of.is_some());
+        let shape =
+            Shape { epoch: tag.epoch, origins, content, kind, is_versioned, has_time, is_copy };
         let rest = &mut &mut buffer[..];
         put_varint(rest, key.len() as u64);
         put_bytes(rest, key);
@@ -225,6 +229,9 @@ impl Records {
             put_varint(rest, tag.version);
         }
         put_bytes(rest, &tag.writer.to_le_bytes());
+        if let Some(original) = copy_of {
+            original.serialize(rest).expect("there is room");
+        }
         let length = MAX_HEAD_BYTES - rest.len();
         &buffer[..length]
     }
@@ -282,6 +289,10 @@ impl Packed<'_> {
         !self.shape.origins.is_empty()
     }
 
+    pub fn is_copy(&self) -> bool {
+        self.shape.is_copy
+    }
+
     pub fn authorship(&self) -> Authorship {
         let password = self.records.passwords[self.password];
         Authorship { password, time: if self.shape.has_time { self.time } else { 0 } }
@@ -289,7 +300,10 @@ impl Packed<'_> {
 
     /// As [`Record::size_bytes`].
     pub fn size_bytes(&self) -> usize {
-        Record::size_for(self.key, None) + self.body_bytes + size_of_val(&self.shape.origins[..])
+        Record::size_for(self.key, None)
+            + self.body_bytes
+            + size_of_val(&self.shape.origins[..])
+            + self.copy_of.map_or(0, |_| TAG_BYTES)
     }
 
     pub fn unpack(&self) -> Record {
@@ -315,6 +329,7 @@ impl Packed<'_> {
             kind: self.shape.kind,
             body,
             origins: Origins::from_slice(&self.shape.origins),
+            copy_of: self.copy_of.map(Tag::from_bytes),
         }
     }
 }
@@ -360,7 +375,11 @@ fn take_key<'a>(rest: &mut &'a [u8]) -> &'a [u8] {
 }
 
 fn take_array<const N: usize>(rest: &mut &[u8]) -> [u8; N] {
-    *rest.split_off(..N).and_then(<[u8]>::first_chunk).expect("it was written whole")
+    *take_chunk(rest)
+}
+
+fn take_chunk<'a, const N: usize>(rest: &mut &'a [u8]) -> &'a [u8; N] {
+    rest.split_off(..N).and_then(<[u8]>::first_chunk).expect("it was written whole")
 }
 
 #[cfg(test)]

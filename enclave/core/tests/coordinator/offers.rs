@@ -24,8 +24,7 @@ impl Rig {
 }
 
 fn relayed(value: &str, accepts: Option<OfferId>) -> Write {
-    let relayed =
-        Relayed { accepts: accepts.map(Box::new), attempts: Vec::new(), follows_a_doubt: false };
+    let relayed = Relayed { accepts: accepts.map(Box::new), attempts: Vec::new(), given_up: None };
     Write { relayed: Some(relayed), ..Write::new(b"key", 0, Some(value.as_bytes())) }
 }
 

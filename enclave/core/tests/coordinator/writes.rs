@@ -305,11 +305,15 @@ fn only_a_write_that_is_called_off_is_ranked_no_more() {
 
 /// Its tombstone would take memory.
 #[test]
-fn a_full_cluster_refuses_a_delete_of_a_key_that_it_lacks() {
-    let mut rig = Rig::new(OUTSIDER);
-    rig.submit(Operation::write(b"key", 0, None));
-    rig.answer(&[0, 1, 2, 3], &unwritten(true));
-    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::OutOfMemory)));
+fn a_full_cluster_stores_no_delete_of_a_key_that_it_lacks() {
+    for (version, outcome) in
+        [(0, Outcome::Written { existed: false }), (1, Outcome::Failed(Failure::OutOfMemory))]
+    {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(Operation::write(b"key", version, None));
+        rig.answer(&[0, 1, 2, 3], &unwritten(true));
+        assert_eq!((stored_counter(&rig), rig.outcome()), (None, Some(outcome)));
+    }
 }
 
 #[test]

@@ -316,7 +316,11 @@ impl Shards {
                 let message = Message::Reply { round, reply: Err(Refusal::Recovering) };
                 return Some(Response { message, after: 0 });
             }
-            (None, Message::Settle { .. } | Message::Retract { .. }) if !can_wait => return None,
+            (None, Message::Settle { .. } | Message::Retract { .. } | Message::Release { .. })
+                if !can_wait =>
+            {
+                return None;
+            }
             (None, _) => slot.replica.lock(),
         };
         match message {

@@ -414,7 +414,7 @@ impl Envelope {
             Message::Request { request: Request::List { .. }, .. } => Round::List,
             Message::Request { request: Request::Follow { .. }, .. } => Round::Follow,
             Message::Settle { .. } => Round::Settle,
-            Message::Retract { .. } => Round::Retract,
+            Message::Retract { .. } | Message::Release { .. } => Round::Retract,
             Message::Pull { .. } => Round::Pull,
             Message::Reply { .. } | Message::Page { .. } | Message::Hint { .. } => {
                 unreachable!("replies never wait")

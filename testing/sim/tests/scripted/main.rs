@@ -18,6 +18,7 @@ mod fingerprints;
 mod gates;
 mod histories;
 mod horizons;
+mod idle_writes;
 mod incomplete_disks;
 mod kept_values;
 mod laggards;

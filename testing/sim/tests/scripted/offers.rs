@@ -1,8 +1,8 @@
 //! Writes that their senders have given up on, or have sent to a second node.
 
 use pawl_core::{
-    Authorship, Command, Contents, Failure, Goal, NodeId, Offer, OfferId, Outcome, Proposal,
-    Relayed, Step, Test, Value, Write,
+    Command, Contents, Failure, Goal, NodeId, Offer, OfferId, Outcome, Proposal, Relayed, Step,
+    Test, Value, Write,
 };
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
@@ -81,13 +81,28 @@ fn a_write_that_changes_nothing_shuts_out_one_on_a_disk_that_a_salvage_did_witho
     shard.lose_messages();
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Goal::Salvage, &ALL_BUT_E), Step::Done);
-    let relayed = Some(Relayed { follows_a_doubt: true, ..Relayed::default() });
-    let take_back = Write { relayed, ..swap("held", "taken back") };
+    let take_back = after_giving_up(&offer, swap("held", "taken back"));
     assert_eq!(run(&mut shard, take_back, &ALL_BUT_E), NO);
 
     shard.roll_back(&ALL, &shard.disks());
     redo_salvage(&mut shard);
     assert_eq!(shard.read(&ALL), value("old"));
+}
+
+/// Its store reaches E alone. The others have promised a higher bid, and have no room for its second attempt.
+#[test]
+fn a_write_that_fails_after_its_offer_keeps_its_reservation() {
+    let (mut shard, write) = (Script::serving(5, 4), swap("old", "larger"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    shard.begin_change(swap("old", "rival"), &ALL_BUT_E);
+    shard.lose_messages();
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    shard.deliver_for(job, Store, &[E]);
+    ALL_BUT_E.into_iter().for_each(|node| shard.fill_memory(node));
+    assert_eq!(shard.finish(job, &ALL_BUT_E), UNCERTAIN);
+
+    assert_eq!(run(&mut shard, swap("larger", "back"), &ALL_BUT_E), NO);
+    assert_eq!(run(&mut shard, swap("larger", "seen"), &[E, A, B, C]), NO);
 }
 
 /// The second coordinator has heard from every member, and so presumes that a write quorum is up.
@@ -137,20 +152,6 @@ fn a_rival_gives_way_to_an_offer_but_not_for_ever() {
             assert_eq!(shard.read(&ALL), value("near"));
         }
     }
-}
-
-#[test]
-fn a_delete_that_needs_no_offer_leaves_the_last_writers_name() {
-    let mut shard = Script::serving(5, 4);
-    let [first, late] = [1, 2].map(|time| Authorship { time, ..Authorship::default() });
-    let delete = |authorship, relayed| Write { authorship, relayed, ..Write::new(KEY, 0, None) };
-    assert_eq!(run(&mut shard, delete(first, None), &ALL), WRITTEN);
-    let outcome = run(&mut shard, delete(late, Some(Relayed::default())), &ALL);
-    assert_eq!(outcome, Outcome::Written { existed: false });
-
-    let read = shard.begin_read();
-    let Outcome::Read(Some(record)) = shard.finish(read, &ALL) else { panic!("no tombstone") };
-    assert_eq!(record.authorship(), first);
 }
 
 #[test]
@@ -314,7 +315,12 @@ fn a_full_shard_answers_a_write_that_changes_nothing_and_still_shuts_out_a_late_
     assert_eq!(run(&mut shard, on_other(swap("mine", "seen")), &[E, A, B, C]), NO);
 }
 
-fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Offer) {
+pub fn after_giving_up(offer: &Offer, write: Write) -> Write {
+    let given_up = Some(offer.period.epoch);
+    Write { relayed: Some(Relayed { given_up, ..Relayed::default() }), ..write }
+}
+
+pub fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Offer) {
     let job = shard.submit(Write { relayed: Some(Relayed::default()), ..write.clone() }.into());
     match shard.finish(job, nodes) {
         Outcome::Offer(offer) => (job, *offer),
@@ -322,17 +328,16 @@ fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Offer) 
     }
 }
 
-fn acceptance(write: &Write, offer: &Offer) -> Write {
+pub fn acceptance(write: &Write, offer: &Offer) -> Write {
     let relayed = Relayed {
         accepts: Some(Box::new(offer.id)),
         attempts: offer.attempts.clone(),
-        follows_a_doubt: false,
+        given_up: None,
     };
     Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
 }
 
 fn inquiry(write: &Write, offer: &Offer) -> Write {
-    let relayed =
-        Relayed { accepts: None, attempts: vec![offer.id.proposal], follows_a_doubt: false };
+    let relayed = Relayed { accepts: None, attempts: vec![offer.id.proposal], given_up: None };
     Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
 }

@@ -1,12 +1,12 @@
-"""After a mistaken salvage, a SET NX that fails twice keeps `--redo` from bringing back the key's lost write.
+"""After a mistaken salvage, a SET NX that fails twice kept `--redo` from bringing back the key's lost write.
 
-The control only reads.
+The first follows a restart, after which the replicas cannot rule out a late write. The control only reads.
 """
 
 from rig import CONTROL, main, say, until
 
 
-def loses_a_write(rig, failures):
+def loses_a_write(rig, failures, restarts=()):
     rig.form()
     assert rig.ask(0, "SET", "key", "retired", seconds=10) == "OK"
     rig.snapshot("wrong", *rig.nodes)
@@ -16,6 +16,11 @@ def loses_a_write(rig, failures):
     rig.must("salvage", "--yes")
     _, proxy = rig.proxy("proxy")
     assert until(lambda: proxy("GET", "key") == "retired", 20)
+    for node in restarts:
+        assert until(lambda: proxy("SET", "other", "value") == "OK", 20)
+        rig.kill(node)
+        rig.start(node)
+        assert rig.await_ready(node)
     for _ in range(0 if CONTROL else failures):
         assert until(lambda: proxy("SET", "key", "other", "NX") is None, 20)
     rig.power_cut("right", 3, 4)
@@ -26,4 +31,4 @@ def loses_a_write(rig, failures):
 
 
 if __name__ == "__main__":
-    main(lambda rig: loses_a_write(rig, failures=2))
+    main(lambda rig: loses_a_write(rig, failures=2, restarts=[0, 1]))

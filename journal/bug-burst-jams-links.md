@@ -9,7 +9,7 @@
 - A coordinator sent a late store again as often as every 100 ms, into the link in which its first copy still waited. Each copy made other stores late.
 - A write that ran out of time was left unsettled. Each second, every node began to finish up to 512 of those, on the heartbeat's links. That is up to 8 MB from each, so new writes ran out of time in turn.
 
-**The fix.** A link [drops a copy of a store](../enclave/node/src/connection/owed_stores.rs) that it has taken and has brought no reply to. Only the link knows that it has lost nothing, so the coordinator's retries are unchanged. A sweep finishes only 64 KB of records, and begins at a random shard.
+**The fix.** A link [drops a copy of a store](../enclave/node/src/connection/owed_replies.rs) that it has taken and has brought no reply to. Only the link knows that it has lost nothing, so the coordinator's retries are unchanged. A sweep finishes only 64 KB of records, and begins at a random shard.
 
 The first fix alone was enough at 100 Mbit/s: nothing failed from 10 s after the burst, with a load of 23% or of 45%. At 30 Mbit/s, two thirds of the writes still failed then. With both, none failed in the first 2 s.
 

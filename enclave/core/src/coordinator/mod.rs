@@ -393,6 +393,11 @@ impl Coordinator {
         self.tasks.iter_mut().for_each(|(_, task)| task.is_marked = true);
     }
 
+    /// How many are under way, or wait to begin.
+    pub fn operations(&self) -> usize {
+        self.operations
+    }
+
     pub fn has_marked_tasks(&self) -> bool {
         self.tasks.iter().any(|(_, task)| task.is_marked)
     }

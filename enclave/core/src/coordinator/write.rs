@@ -362,7 +362,12 @@ impl Writing {
         match step {
             Step::Wait => query.ask_more(context),
             Step::Answer(outcomes) => {
-                let record = query.seen.record.take();
+                let (record, tag) = (query.seen.record.take(), query.seen.newest);
+                // A member that had missed the settle would otherwise find the record abandoned at every sweep.
+                if query.seen.is_settled && self.helped.as_ref().is_some_and(|it| it.tag() == tag) {
+                    let (shard, key, limits) = (context.shard, self.key.clone(), Limits::default());
+                    context.tell_all(&Message::Settle { shard, epoch, key, tag, limits });
+                }
                 return Some(self.end(outcomes, record));
             }
             Step::Fail(failure) => return Some(Outcome::Failed(failure)),

@@ -677,6 +677,13 @@ impl Replica {
         }
     }
 
+    /// Whether one that [`Replica::abandoned`] gave is still its register's newest, and unsettled.
+    pub fn holds_unsettled(&self, epoch: Epoch, record: &Record) -> bool {
+        let State::Serving(serving) = &self.state else { return false };
+        let register = serving.table.get(record.key()).filter(|it| !it.is_settled());
+        epoch == serving.epoch() && register.is_some_and(|it| it.newest_tag() == record.tag())
+    }
+
     /// Whether this member serves, and knows that this record or a higher one is complete.
     pub fn has_settled(&self, record: &Record) -> bool {
         matches!(&self.state, State::Serving(serving) if serving.has_settled(record))

@@ -57,7 +57,8 @@ pub(super) struct Serving {
     /// Each peer's [contents] when a catch-up last turned to it, and whether that was done. A peer that has merely
     /// fallen behind differs for as long as it does, and would send its outdated records each time.
     copied: BTreeMap<NodeId, ((Fingerprint, u64), bool)>,
-    /// How often this catch-up has left a slow peer.
+    /// How often it has left a slow peer since a catch-up was last done. If each attempt began with a short wait, one
+    /// behind its own narrow link would spend them all on pages that it then throws away.
     catch_up_departures: u32,
     /// The [restarts](Transfer::restarts) since a catch-up was last done.
     catch_up_restarts: u8,
@@ -428,7 +429,7 @@ impl Serving {
                 self.recent_digests.truncate(1);
             }
             let differing = self.differing(peers, context);
-            (self.catch_ups, self.catch_up_departures) = (self.catch_ups + 1, 0);
+            self.catch_ups += 1;
             let turn = self.catch_ups.checked_rem(differing.len());
             self.catch_up = turn.map(|turn| self.transfer_from(differing[turn], peers, context));
         }
@@ -449,7 +450,7 @@ impl Serving {
         let progress = fits.then(|| transfer.poll(&self.table, context));
         self.copied.entry(transfer.peer()).and_modify(|it| it.1 = progress == Some(Progress::Done));
         if progress == Some(Progress::Done) {
-            self.catch_up_restarts = 0;
+            (self.catch_up_restarts, self.catch_up_departures) = (0, 0);
         }
         self.catch_up.take_if(|_| progress != Some(Progress::Running));
     }

@@ -348,6 +348,25 @@ fn only_so_many_abandoned_writes_are_finished_at_once() {
     assert_eq!(rig.out.len(), 512 * 5);
 }
 
+#[test]
+fn an_abandoned_record_that_is_outbid_and_found_settled_is_settled_everywhere() {
+    for (found, is_settled) in [(1, true), (1, false), (2, true)] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.coordinator.finish_abandoned(1, 1, record(1), rig.now, &mut rig.out);
+        rig.collect();
+        rig.answer(&[0, 1, 2, 3, 4], &Answer::Outbid(Default::default()));
+        while rig.asked.is_empty() {
+            rig.wake();
+        }
+        for (node, round, _) in std::mem::take(&mut rig.asked) {
+            let reply = Ok((1, blocked_by(record(found), is_settled)));
+            rig.coordinator.on_reply(node, round, reply, rig.now, &mut rig.out);
+        }
+        let settles = rig.out.iter().filter(|it| matches!(it.1, Message::Settle { .. }));
+        assert_eq!(settles.count(), if found == 1 && is_settled { 5 } else { 0 });
+    }
+}
+
 fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
     let (tag, blocker) = (blocker.tag(), Some(blocker));
     Answer::Newest(Newest {

@@ -141,6 +141,17 @@ fn a_catch_up_ends_though_every_peer_is_slow_and_wastes_no_page_if_they_all_owe_
     }
 }
 
+#[test]
+fn a_catch_up_whose_links_keep_failing_does_not_leave_its_peers_afresh_each_time() {
+    let (mut rig, mut links) = (Rig::serving(ME, &[]), Links::new(|_| 3 * SECOND / 2, &[]));
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[record(1)])));
+    let is_done = (1..10).any(|failures| {
+        links.coming.clear();
+        links.run(&mut rig, &mut peers, failures * 5 * SECOND, has_the_value)
+    });
+    assert!(is_done, "it asked {:?}", links.asked);
+}
+
 /// An empty replica that has been told to gather, and its sources, which hold these records.
 fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
     let mut rig = Rig::recovering(ME, &[]);

@@ -4,14 +4,14 @@
 mod client;
 mod gathering;
 mod link;
-mod owed_stores;
+mod owed_replies;
 mod records;
 mod shedder;
 mod stream;
 
 pub(crate) use self::client::Client;
 pub(crate) use self::link::Link;
-pub(crate) use self::owed_stores::OwedStores;
+pub(crate) use self::owed_replies::OwedReplies;
 pub(crate) use self::records::Records;
 pub(crate) use self::shedder::{Backlog, Shedder};
 pub(crate) use self::stream::{Stream, TLS_BYTES};

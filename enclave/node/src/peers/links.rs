@@ -15,7 +15,7 @@ use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
 use super::handshake;
-use crate::connection::{Link, OwedStores};
+use crate::connection::{Link, OwedReplies};
 use crate::layout::Layout;
 use crate::state::Node;
 
@@ -82,7 +82,7 @@ struct Open {
     /// Its entry in [`Links::holding`].
     holds_until: Option<Micros>,
     marks_owed: u64,
-    stores: OwedStores,
+    owed: OwedReplies,
 }
 
 #[derive(Clone)]
@@ -409,13 +409,13 @@ impl Links {
         while self.inbox.len() < frames
             && let Some(&slot) = self.undecoded.front()
         {
-            let Open { link, serial, stores, .. } = &mut self.open[slot];
+            let Open { link, serial, owed, .. } = &mut self.open[slot];
             let route =
                 Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
             match link.next_frame() {
                 Ok(Some(frame)) => {
                     if let Frame::Message(message) = &frame {
-                        stores.on_received(message);
+                        owed.on_received(message);
                     }
                     self.inbox.push_back((route, frame))
                 }
@@ -513,7 +513,7 @@ impl Links {
             frames: 0,
             holds_until: None,
             marks_owed: 0,
-            stores: OwedStores::default(),
+            owed: OwedReplies::default(),
         });
         self.readable.push(slot);
         // The manifest and the list may have changed since the hello.
@@ -561,7 +561,7 @@ impl Links {
 
 impl Open {
     fn queue(&mut self, frame: &Frame, now: Micros) {
-        if !matches!(frame, Frame::Message(message) if !self.stores.admit(message, now)) {
+        if !matches!(frame, Frame::Message(message) if !self.owed.admit(message, now)) {
             self.link.queue(frame);
             self.frames += 1;
         }

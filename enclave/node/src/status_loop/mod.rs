@@ -3,6 +3,7 @@
 
 mod danger_log;
 mod recovery_order;
+mod sweep;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use pawl_wire::{
 
 use self::danger_log::DangerLog;
 use self::recovery_order::{Case, Need, RecoveryOrder};
+use self::sweep::Sweep;
 use crate::layout::{Layout, is_newcomer};
 use crate::peers::{Exchange, Route};
 use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan, Throttle};
@@ -37,9 +39,6 @@ const URGENT_TICK: Micros = pawl_core::INTERVAL;
 const PAUSE_PER_REVIEW: Micros = 8;
 /// A write is abandoned once it has stayed unsettled from one sweep to the next.
 const SWEEP_INTERVAL: Micros = 2 * pawl_core::TICK;
-/// Of the records that one sweep finishes. More could fill a narrow link, where they would hold up the heartbeat
-/// and have as many new writes abandoned.
-const SWEEP_BYTES: usize = 64 << 10;
 
 pub(crate) struct StatusLoop {
     node: Arc<Node>,
@@ -72,6 +71,7 @@ pub(crate) struct StatusLoop {
     looked_at: Cell<Micros>,
     ticked_at: Micros,
     swept_at: Micros,
+    sweep: Sweep,
     calm_tick_at: Micros,
     /// See [`PAUSE_PER_REVIEW`].
     may_review_at: Micros,
@@ -103,6 +103,7 @@ impl StatusLoop {
             looked_at: Cell::new(node.now()),
             ticked_at: 0,
             swept_at: 0,
+            sweep: Sweep::default(),
             calm_tick_at: 0,
             may_review_at: 0,
             node,
@@ -143,6 +144,7 @@ impl StatusLoop {
             if self.is_urgent() && (has_reviewed || self.exchange.links.now >= may_review_at) {
                 self.node.recovery_loops.iter().for_each(Mailbox::wake);
             }
+            self.sweep.begin_more(&self.node, &mut self.exchange);
             self.exchange.flush();
         }
     }
@@ -599,7 +601,7 @@ impl StatusLoop {
         let mut shards = self.node.shards.active();
         let first = self.node.folder.enclave.random_u128() as usize % shards.len().max(1);
         shards.rotate_left(first);
-        let mut bytes = 0;
+        self.sweep = Sweep::default();
         for shard in shards {
             if self.state(shard) != ShardState::Serving {
                 continue;
@@ -608,10 +610,7 @@ impl StatusLoop {
             for (epoch, record) in
                 self.node.shards.with(shard, Replica::abandoned).unwrap_or_default()
             {
-                if bytes < SWEEP_BYTES {
-                    bytes += record.size_bytes();
-                    coordinator.finish_abandoned(shard, epoch, record, links.now, links);
-                }
+                self.sweep.add(shard, epoch, record);
             }
             if let Some(limits) = self.node.shards.with(shard, |it| it.wanted_limits()).flatten() {
                 coordinator.raise_limits(shard, limits, links.now, links);

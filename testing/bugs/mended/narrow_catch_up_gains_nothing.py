@@ -27,7 +27,7 @@ def scenario(rig):
             time.sleep(0.05)
         metrics = until(lambda: rig.metrics(4), 60)
         marks.append((2000 * metrics["pawl_registers"], rig.bytes_into(4)))
-    gained, carried = (b - a for a, b in zip(*marks))
+    gained, carried = (b - a for a, b in zip(*marks, strict=True))
     say(f"gained {gained / 1e6:.1f} MB of {carried / 1e6:.1f} carried; peers lost:", rig.log("node-4").count("a peer is unreachable"))
     return gained < carried / 4
 

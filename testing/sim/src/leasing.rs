@@ -1,8 +1,8 @@
 //! One process's lease, and the clock that it goes by.
 
 use pawl_core::{
-    Check, Electorate, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId, ProcessId,
-    Term,
+    Advice, Check, Electorate, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId,
+    ProcessId, Term, Voter,
 };
 
 #[derive(Clone, Hash)]
@@ -18,6 +18,17 @@ pub struct Leasing {
     clock: (u64, Micros),
 }
 
+/// Of all the nodes, in order. Each has one vote.
+pub fn begin_first_generation<'a>(all: impl Iterator<Item = &'a mut Leasing>) -> Electorate {
+    let mut all = Vec::from_iter((0..).zip(all));
+    let planned = Electorate::new(all.iter().map(|it| Voter { node: it.0, votes: 1 }).collect());
+    all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, &planned, 0));
+    let reports = Vec::from_iter(all.iter().filter_map(|it| Some((it.0, it.1.report()?))));
+    let first = planned.with_new_generation(&reports, 0);
+    all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, &first, 0));
+    first
+}
+
 impl Leasing {
     pub fn new(process: ProcessId) -> Leasing {
         Leasing { process, lease: None, rate: 100, unheard_by: Vec::new(), clock: (0, 0) }
@@ -26,6 +37,10 @@ impl Leasing {
     pub fn adopt(&mut self, node: NodeId, electorate: &Electorate, unix_time: Micros) {
         let new = || Box::new(Lease::new(node, self.process.into(), electorate, unix_time));
         self.lease.get_or_insert_with(new).adopt(electorate);
+    }
+
+    pub fn on_advice(&mut self, advice: &Advice) {
+        self.lease.iter_mut().for_each(|lease| lease.on_advice(advice));
     }
 
     pub fn set_time(&mut self, now: Micros) {

@@ -37,6 +37,13 @@ fn a_write_takes_four_or_five_round_trips_and_a_flush() {
 }
 
 #[test]
+fn the_checks_of_leases_leave_room_for_the_usual_load() {
+    let run = play(Trial { leases: true, tail: 2, ..Trial::of(Case::Hot, 3) });
+    assert_eq!(run.over(0..LEAD_IN + 5).failed(), 0);
+    assert!(run.worst_read_p99(seconds(0..5)) < 100 * MILLISECOND);
+}
+
+#[test]
 fn a_hot_merchant_fails_no_request() {
     for case in [Case::Hot, Case::HotZipf, Case::HotThree] {
         let run = play(Trial::of(case, 4));

@@ -23,7 +23,7 @@ pub use self::electorate::{Electorate, Voter};
 pub use self::gate::{Gate, Term};
 pub use self::gossip::{LeaseEcho, LeaseProbe};
 use self::gossip::{Version, VersionedRoll, Vote};
-use crate::{Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, Roll};
+use crate::{Advice, Condition, Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, Roll};
 
 /// How long a vote counts, from when it was asked for.
 pub const LEASE: Micros = 2_000_000;
@@ -36,6 +36,9 @@ const RENEWAL: Micros = LEASE / 4;
 const SILENCE: Micros = 2 * RENEWAL;
 /// Between two checks, for each node of the cluster. So a voter's work does not grow with the cluster.
 const CHECK_GAP: Micros = 100;
+/// Added to that while a crowd keeps some voter fully busy. Its clients share no packets, and the checks would take
+/// up to 10,000 a second at each node, out of those that the answers need.
+const BUSY_CHECK_GAP: Micros = 1_000;
 
 /// The low half of a process's incarnation, which is also the tie-break of its life.
 pub type ProcessId = u64;
@@ -67,6 +70,8 @@ pub struct Lease {
     checked_at: (Micros, Micros),
     /// How long the last majority took to answer.
     round_trip: Micros,
+    /// Under a crowd, how busy this node or any voter is at most, as a percentage.
+    busiest: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -82,6 +87,8 @@ enum Stage {
 struct Contact {
     asked_at: Option<Micros>,
     vote: Option<Vote>,
+    /// Under a crowd, as a percentage.
+    busy: u8,
     /// How much of that voter's roll this process has, and the reverse.
     merged: Version,
     delivered: Version,
@@ -174,6 +181,7 @@ impl Lease {
             wanted: 0,
             checked_at: (0, 0),
             round_trip: 0,
+            busiest: 0,
         };
         lease.adopt(electorate);
         lease
@@ -263,6 +271,13 @@ impl Lease {
         }
     }
 
+    /// Decides only how often it checks, and whom it asks first.
+    pub fn on_advice(&mut self, advice: &Advice) {
+        let busy = |node| if advice.has_a_crowd() { advice.of(node).busy_percent() } else { 0 };
+        self.voters.iter_mut().for_each(|(&node, contact)| contact.busy = busy(node));
+        self.busiest = self.voters.values().map(|it| it.busy).fold(busy(self.me), u8::max);
+    }
+
     /// An answer waits for this check.
     pub fn want(&mut self, check: Check) {
         self.wanted = self.wanted.max(check);
@@ -307,7 +322,10 @@ impl Lease {
 
     /// More than two checks in a round trip would save an answer little, and add to whatever slows the voters.
     fn gap(&self) -> Micros {
-        (CHECK_GAP * self.roll.count().max(1) as Micros).max(self.round_trip.min(INTERVAL) / 2)
+        let nodes = self.roll.count().max(1) as Micros;
+        let when_busy = BUSY_CHECK_GAP * Micros::from(self.busiest) / Micros::from(Condition::FULL);
+        let longer = ((CHECK_GAP + when_busy) * nodes).max(self.round_trip / 2);
+        (CHECK_GAP * nodes).max(longer.min(INTERVAL / 2))
     }
 
     /// How many checks have begun since the last on which it voted, if it owes a vote.
@@ -486,7 +504,8 @@ impl Lease {
     fn next_majority(&self, lag: impl Fn(NodeId) -> Check) -> Vec<NodeId> {
         let mut nodes = Vec::from_iter(self.voters.keys().copied());
         nodes.sort_by_cached_key(|node| {
-            (lag(*node), self.voters[node].asked_at, node.wrapping_sub(self.me))
+            let Contact { busy, asked_at, .. } = self.voters[node];
+            (lag(*node), busy, asked_at, node.wrapping_sub(self.me))
         });
         let is_enough = |&count: &usize| {
             self.electorate.is_majority(|node| node == self.me || nodes[..count].contains(&node))

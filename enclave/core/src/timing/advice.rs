@@ -92,6 +92,10 @@ impl Advice {
         Advice { crowd: (clients / CROWD_STEP).try_into().unwrap_or(u16::MAX), ..self }
     }
 
+    pub(crate) fn has_a_crowd(&self) -> bool {
+        self.crowd > 0
+    }
+
     pub fn with_room(self, room: Room) -> Advice {
         Advice { room, ..self }
     }

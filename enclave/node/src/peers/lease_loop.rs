@@ -20,6 +20,7 @@ pub(crate) struct LeaseLoop {
     node: Arc<Node>,
     poll: Poll,
     links: Links,
+    advice_serial: u64,
     /// And since when.
     state: (Option<LeaseState>, Micros),
 }
@@ -32,7 +33,7 @@ pub(crate) struct Replaced;
 impl LeaseLoop {
     pub fn new(node: Arc<Node>, poll: Poll) -> io::Result<LeaseLoop> {
         let links = Links::new(&node, Lane::Lease, poll.registry().try_clone()?);
-        Ok(LeaseLoop { node, poll, links, state: (None, 0) })
+        Ok(LeaseLoop { node, poll, links, advice_serial: 0, state: (None, 0) })
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
@@ -46,6 +47,9 @@ impl LeaseLoop {
             self.links.fill_inbox(usize::MAX);
             // Before the renewal too, or a pause of this process would leave no trace.
             self.note_state();
+            if let Some(advice) = self.node.reach.advice_since(&mut self.advice_serial) {
+                self.node.leasing.with(|lease, _| lease.on_advice(&advice));
+            }
             let links = &mut self.links;
             self.node.leasing.with(|lease, now| take_turn(lease, links, now)).transpose()?;
             links.inbox.clear();

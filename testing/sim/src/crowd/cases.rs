@@ -72,6 +72,9 @@ pub struct Trial {
     /// How full of clients the nodes say that they are. From 50, clients keep only a cover
     #[arg(long, default_value_t = 0)]
     pub full_percent: usize,
+    /// The nodes hold leases, as they do by default
+    #[arg(long)]
+    pub leases: bool,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -88,6 +91,7 @@ impl Trial {
             client_cores: 0,
             packets: 6_000,
             full_percent: 0,
+            leases: false,
             seed: 1,
         }
     }
@@ -96,6 +100,9 @@ impl Trial {
         let packets = Some(self.packets).filter(|&packets| packets > 0);
         let mut crowd =
             Crowd::with_room(Room::of(self.full_percent, 100), self.clients, packets, self.seed);
+        if self.leases {
+            crowd.use_leases();
+        }
         if self.connections > 0 {
             crowd.limit_connections(self.connections);
         }

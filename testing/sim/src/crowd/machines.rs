@@ -7,7 +7,7 @@ use hashbrown::HashMap;
 use pawl_core::{
     Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Goal, Heartbeat, Key, Ledger, Load,
     Message, Micros, NodeId, Outbox, Procedure, Request, SLOW_ROUND, Settings, ShardId, Step,
-    TARGET, Tag, hot_shard,
+    TARGET, Tag, Unchecked, hot_shard,
 };
 use slab::Slab;
 
@@ -20,7 +20,9 @@ const BEATS_PER_SURVEY: u64 = 500 * MILLISECOND / BEAT;
 const FLUSH_TIME: Micros = MILLISECOND;
 
 pub struct Machine {
-    node: Node,
+    pub node: Node,
+    pub unchecked: Unchecked<(Way, Payload)>,
+    pub lease_at: Option<Micros>,
     /// By the coordinator's ticket.
     calls: Slab<Caller>,
     /// The peeks that are owed a follow-up, by the write that they met.
@@ -81,6 +83,8 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
     }
     let machine = |(id, node)| Machine {
         node,
+        unchecked: Unchecked::default(),
+        lease_at: None,
         heartbeat: heartbeat(id),
         advice: Advice::default(),
         advised: HashMap::new(),
@@ -164,6 +168,7 @@ impl Crowd {
         }
         machine.advice = machine.heartbeat.advice();
         machine.node.coordinator.on_advice(&machine.advice);
+        machine.node.leasing.on_advice(&machine.advice);
         let (probe, condition) = (beat.probe, machine.advice.of(id));
         self.tally(now).note_pressure(condition.pressure);
         for peer in beat.probed {
@@ -268,14 +273,25 @@ impl Crowd {
 
     fn reply(&mut self, (way, call): Caller, reply: CallReply) {
         let End::Node(id) = way.from else { unreachable!("only nodes reply") };
+        if matches!(reply, CallReply::Ran(_)) {
+            self.write_answer(id, way, Payload::Reply(call, reply));
+        } else {
+            self.write_once_checked(id, way, Payload::Reply(call, reply));
+        }
+    }
+
+    /// One for a client brings any new advice.
+    pub(super) fn write_answer(&mut self, id: NodeId, way: Way, answer: Payload) {
         let Machine { advice, advised, .. } = self.machine(id);
-        let given = advised.entry(way.to).or_default();
-        if given != advice {
+        if let Payload::Reply(call, _) = answer
+            && let given = advised.entry(way.to).or_default()
+            && given != advice
+        {
             given.clone_from(advice);
             let note = CallReply::Advice(advice.clone());
             self.write(way, Payload::Reply(call, note));
         }
-        self.write(way, Payload::Reply(call, reply));
+        self.write(way, answer);
     }
 
     fn end_node_turn(&mut self, id: NodeId, mut out: Out) {
@@ -292,6 +308,8 @@ impl Crowd {
             {
                 if to == id {
                     self.deliver(id, id, message, &mut out);
+                } else if message.needs_a_check(false) {
+                    self.write_once_checked(id, way(to, &message), Payload::Message(message));
                 } else if is_hurried {
                     self.write(way(to, &message), Payload::Message(message));
                 } else {

@@ -1,21 +1,17 @@
 //! A script whose nodes hold leases.
 
-use pawl_core::{Electorate, INTERVAL, Message, Micros, NodeId, ProcessId, Unchecked, Voter};
+use std::sync::Arc;
+
+use pawl_core::{INTERVAL, Message, Micros, NodeId, ProcessId, Unchecked};
 
 use super::Script;
+use crate::leasing::begin_first_generation;
 
 impl Script {
-    /// Every node has one vote.
     pub fn with_leases(mut self) -> Script {
         let all = Vec::from_iter(0..self.nodes.len() as NodeId);
-        let planned = Electorate::new(all.iter().map(|&node| Voter { node, votes: 1 }).collect());
-        let report = |&id: &NodeId| {
-            let leasing = &mut self.node(id).leasing;
-            leasing.adopt(id, &planned, 0);
-            Some((id, leasing.report()?))
-        };
-        let first = planned.with_new_generation(&Vec::from_iter(all.iter().filter_map(report)), 0);
-        all.iter().for_each(|&id| self.node(id).leasing.adopt(id, &first, 0));
+        let first =
+            begin_first_generation(self.nodes.iter_mut().map(|it| &mut Arc::make_mut(it).leasing));
         self.electorate = Some(first);
         self.renew_leases(&all, INTERVAL);
         self

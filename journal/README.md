@@ -260,6 +260,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [After an erasure, nodes delete the files that a redo needs](bug-erase-makes-redo-lose-mended-files.md), which is open.
 - [One unread file lifts the log's limit for a whole run](bug-failed-read-lifts-log-limit.md), which is open.
 - [A stopping node kept new clients waiting in silence](bug-lingering-node-holds-new-clients.md).
+- [After an erasure, nodes deleted the files that a redo needed](bug-erase-makes-redo-lose-mended-files.md).
+- [One unread file lifted the log's limit for a whole run](bug-failed-read-lifts-log-limit.md).
+- [A stopping node keeps new clients waiting in silence](bug-lingering-node-holds-new-clients.md), which is open.
 - [With leases, distant writes run out of time in a restart](bug-distant-leases-fail-in-a-restart.md), which is open.
 - [Distant watches read all their keys again and again](bug-distant-watches-read-again.md).
 - [A list that was given up after a part failed the next](bug-abandoned-part-fails-next-watch.md).

@@ -14,6 +14,6 @@
 | Hold their records apart until a `--redo` | The disk would always match, but no salvage could see that it has to ask |
 | Add only the records above the horizon | Chosen, and the only one that was built |
 
-**The cost.** Once a shard has forgotten a delete from after the salvage, `--redo` gets nothing from files that are mended in place. It needs a copy of the folder from before the salvage, as it does for any other disk. A `resume` gives unread files up at once. If a kept file does add a record, the disk has two histories, and matches no stamp.
+**The cost.** A `resume` gives unread files up at once. Adding only the records above the horizon [lost writes](bug-erase-makes-redo-lose-mended-files.md), so they are now held apart after all, and the replica's report says that it has them.
 
 **The tests** are [`failed_read_at_resume_revives_keys`](../testing/bugs/mended/failed_read_at_resume_revives_keys.py), `so_do_salvages_among_those_starts` in [the crash test](crash-test.md), and one in [unread.rs](../enclave/disk/tests/log/unread.rs).

@@ -1,11 +1,11 @@
-# One unread file lifts the log's limit for a whole run
+# One unread file lifted the log's limit for a whole run
 
-**Found by** independent testing. It is open.
+**Found by** independent testing. No release had it.
 
-**How it shows.** With seven nodes, 200 ms flushes and 8 MiB of data, the segments reached 112 MiB. With no unread file they reached 30 MiB.
+**How it showed.** With seven nodes, 200 ms flushes and 8 MiB of data, the segments reached 112 MiB. With no unread file they reached 30 MiB.
 
-**The cause.** By a reading of `ad2c6fdc`, `Census::take` counts shards that the node does not hold as provisional, and those never commit.
+**The cause.** The log has no limit while a shard is [provisional](provisional-runs.md). Shards that the node does not hold counted too, and those never commit.
 
-**Untried.** Lift the limit only for shards that the node holds.
+**The fix.** Only the shards that it holds count. The segments then reached 29 MiB.
 
-**The test.** [Its script](patches/failed_read_lifts_log_limit.py) is not in CI.
+**The test** is [`failed_read_lifts_log_limit`](../testing/bugs/mended/failed_read_lifts_log_limit.py).

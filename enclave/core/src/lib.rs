@@ -113,7 +113,7 @@ pub use record::{
     Authorship, Epoch, Key, Kind, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
     Parts, PasswordId, Record, Tag,
 };
-pub use replica::{Cache, PageDraft, Quota, Replica, Response, Scan, ScanPosition};
+pub use replica::{Cache, LeftOut, PageDraft, Quota, Replica, Response, Scan, ScanPosition};
 pub use report::{
     Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, is_remembered,
     latest_lives, lost_registers, serving_peers,

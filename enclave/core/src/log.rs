@@ -18,6 +18,8 @@ pub enum Entry<R = Record> {
     Clear,
     /// Changes no record. Only a shard's last stamp counts.
     Stamp(DiskStamp),
+    /// The entries after this are of files that a salvage could not read. Only a load gives it.
+    Unsalvaged,
 }
 
 impl Entry {
@@ -34,6 +36,7 @@ impl<R> Entry<R> {
                 Entry::Replace(key.clone(), record.as_ref().map(convert))
             }
             Entry::Clear => Entry::Clear,
+            Entry::Unsalvaged => Entry::Unsalvaged,
             Entry::Stamp(stamp) => Entry::Stamp(*stamp),
         }
     }

@@ -31,6 +31,8 @@ pub enum Inquiry {
         after: Option<Key>,
         /// Only those that revoked passwords wrote, or may have.
         only_revoked: bool,
+        /// Those of [`Report::unsalvaged`], in place of the rest.
+        of_unsalvaged: bool,
     },
     Records(Vec<Key>),
     /// The records that an erasure would remove, from after this key of this bucket.
@@ -83,7 +85,8 @@ pub fn find_revivals(
             && !holders.iter().any(|node| remembers(copies[node]))
     };
     let whole = copies.iter().map(|(&node, report)| (node, report.fingerprint));
-    if !alike(whole).any(|nodes| may_be_dropped(&nodes)) {
+    let unsalvaged = copies.iter().filter(|it| it.1.unsalvaged.is_some()).map(|it| *it.0);
+    if !alike(whole).any(|nodes| may_be_dropped(&nodes)) && unsalvaged.clone().next().is_none() {
         return Ok(Vec::new());
     }
 
@@ -96,6 +99,7 @@ pub fn find_revivals(
             by_bucket.entry(bucket).or_default().push((node, fingerprint));
         }
     }
+    let all_buckets = Vec::from_iter(by_bucket.keys().copied());
     // Of the members that have the same bucket, one lists it for all.
     let mut to_list = BTreeMap::<Vec<NodeId>, Vec<u16>>::new();
     for (bucket, fingerprints) in by_bucket {
@@ -104,8 +108,11 @@ pub fn find_revivals(
         }
     }
     let mut found = BTreeMap::new();
-    for (nodes, buckets) in to_list {
-        let revoked = Inquiry::List { buckets, after: None, only_revoked: true };
+    let unsalvaged = unsalvaged.map(|node| ((vec![node], all_buckets.clone()), true));
+    for ((nodes, buckets), of_unsalvaged) in
+        to_list.into_iter().map(|it| (it, false)).chain(unsalvaged)
+    {
+        let revoked = Inquiry::List { buckets, after: None, only_revoked: true, of_unsalvaged };
         for record in records(nodes[0], revoked, &mut ask)? {
             let entry = found.entry((record.key.clone(), record.first_tag, record.tag));
             entry.or_insert(Revival { record, holders: Vec::new() }).holders.extend(&nodes);
@@ -176,7 +183,7 @@ impl Inquiry {
                     after = page.last().filter(|_| has_more).map(|it| Key::new(it.key()));
                     bucket += u16::from(!has_more);
                     let matching = page.iter().filter(|it| prefixes.would_remove(it));
-                    found.extend(matching.map(|it| header(&it.newest())));
+                    found.extend(matching.map(|it| RecordHeader::of(&it.newest())));
                 }
                 let has_more = bucket < table.settings().buckets;
                 let rest = has_more.then_some(Inquiry::Matching { prefixes, bucket, after });
@@ -189,9 +196,9 @@ impl Inquiry {
                     table.newest(key).or_else(|| Some(Record::tombstone(key, horizon?)))
                 };
                 let held = keys.iter().take(PAGE).filter_map(find);
-                Finding::Records(held.map(|it| header(&it)).collect(), None)
+                Finding::Records(held.map(|it| RecordHeader::of(&it)).collect(), None)
             }
-            Inquiry::List { mut buckets, mut after, only_revoked } => {
+            Inquiry::List { mut buckets, mut after, only_revoked, of_unsalvaged } => {
                 buckets.retain(|&bucket| bucket < table.settings().buckets);
                 let (mut found, mut room) = (Vec::new(), PAGE);
                 while room > 0 && !buckets.is_empty() {
@@ -207,10 +214,14 @@ impl Inquiry {
                             author == Authorship::default() && is_write(it.newest_tag());
                         !only_revoked || is_revoked(author.password) || is_unknown
                     });
-                    found.extend(wanted.map(|it| header(&it.newest())));
+                    found.extend(wanted.map(|it| RecordHeader::of(&it.newest())));
                 }
-                let rest =
-                    (!buckets.is_empty()).then_some(Inquiry::List { buckets, after, only_revoked });
+                let rest = (!buckets.is_empty()).then_some(Inquiry::List {
+                    buckets,
+                    after,
+                    only_revoked,
+                    of_unsalvaged,
+                });
                 Finding::Records(found, rest)
             }
         }
@@ -222,8 +233,24 @@ fn is_write(tag: Tag) -> bool {
     !tag.is_horizon() && tag != Tag::LOWEST && tag != Tag::of_reset(tag.epoch, 0)
 }
 
-fn header(record: &Record) -> RecordHeader {
-    let (key, password) = (Key::new(record.key()), record.authorship().password);
-    let is_tombstone = record.content() == Content::Tombstone;
-    RecordHeader { key, tag: record.tag(), first_tag: record.first_tag(), password, is_tombstone }
+impl RecordHeader {
+    pub(crate) fn of(record: &Record) -> RecordHeader {
+        let (key, password) = (Key::new(record.key()), record.authorship().password);
+        let is_tombstone = record.content() == Content::Tombstone;
+        RecordHeader {
+            key,
+            tag: record.tag(),
+            first_tag: record.first_tag(),
+            password,
+            is_tombstone,
+        }
+    }
+
+    /// Whether it wins in a union. A lifted one yields to a higher version that outranks its first tag.
+    pub(crate) fn replaces(&self, other: &RecordHeader) -> bool {
+        let yields = |lifted: &RecordHeader, rival: &RecordHeader| {
+            lifted.first_tag < rival.tag && lifted.tag.version < rival.tag.version
+        };
+        if self.tag > other.tag { !yields(self, other) } else { yields(other, self) }
+    }
 }

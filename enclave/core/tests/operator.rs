@@ -106,6 +106,7 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         written_epoch: 0,
         disk_epoch: 0,
         horizon_epoch: 0,
+        unsalvaged: None,
         is_disk_behind: false,
         era: 0,
         fingerprint: 0,

@@ -26,7 +26,11 @@ pub(crate) struct Census {
     shard_bytes: Vec<Option<u64>>,
     pub registers: u64,
     pub superseded: Superseded,
+    /// Those that the node holds.
     pub provisional: HashSet<ShardId>,
+    /// See [`Live::has_unsalvaged`].
+    pub unsalvaged: HashSet<ShardId>,
+    has_salvaged: bool,
 }
 
 impl Census {
@@ -38,11 +42,17 @@ impl Census {
         let registers = usage.iter().flatten().map(|it| it.registers).sum();
         let shard_bytes = Vec::from_iter(usage.into_iter().map(size));
         let needed_bytes = FLOOR_BYTES + shard_bytes.iter().flatten().sum::<u64>();
+        let held =
+            (0..=ShardId::MAX).zip(&shard_bytes).filter_map(|(shard, it)| it.and(Some(shard)));
+        let superseded = Superseded::by(&segments);
+        let has_unsalvaged = |&it: &ShardId| superseded.kept_below > 0 && live.has_unsalvaged(it);
+        let unsalvaged = held.clone().filter(has_unsalvaged).collect();
         let catalog = shared.catalog.lock();
-        let shards = (0..=ShardId::MAX).take(shard_bytes.len());
         Census {
-            provisional: shards.filter(|&it| catalog.is_provisional(it)).collect(),
-            superseded: Superseded::by(&segments),
+            provisional: held.filter(|&it| catalog.is_provisional(it)).collect(),
+            unsalvaged,
+            has_salvaged: catalog.has_salvaged,
+            superseded,
             segments,
             needed_bytes,
             shard_bytes,
@@ -63,9 +73,12 @@ impl Census {
     }
 
     /// A provisional shard has no garbage, since a segment that could not be read may commit any of its entries.
+    /// What was [kept](crate::kept) is garbage once a salvage has asked about it.
     pub fn is_live(&self, segment: &Closed, shard: ShardId) -> bool {
-        self.bytes_of(shard).is_some()
-            && (self.provisional.contains(&shard) || !self.superseded.has(segment, shard))
+        let is_settled = self.has_salvaged && !self.unsalvaged.contains(&shard);
+        let is_garbage = self.superseded.has(segment, shard)
+            || (is_settled && self.superseded.keeps(segment, shard));
+        self.bytes_of(shard).is_some() && (self.provisional.contains(&shard) || !is_garbage)
     }
 
     /// The shards that the next start would take from this segment, and their bytes in it.

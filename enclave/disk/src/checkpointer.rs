@@ -53,6 +53,11 @@ pub trait Live: Send + Sync {
         false
     }
 
+    /// See [`Replica::has_unsalvaged`](pawl_core::Replica::has_unsalvaged).
+    fn has_unsalvaged(&self, _shard: ShardId) -> bool {
+        false
+    }
+
     /// `None` if the shard has left.
     fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition>;
 }
@@ -177,8 +182,9 @@ impl Task {
         let census = self.census();
         let sizes = Sizes::measure(&shared, &census);
         let limit = sizes.limit(shared.catalog.lock().limit);
-        // No checkpoint shortens a provisional shard's log, so a limit would hold its recovery back for ever.
-        shared.edit_catalog(|it| it.limit = census.provisional.is_empty().then_some(limit));
+        // Otherwise nothing shortens the log, so a limit would hold that shard's recovery back for ever.
+        let can_shorten = census.provisional.is_empty() && census.unsalvaged.is_empty();
+        shared.edit_catalog(|it| it.limit = can_shorten.then_some(limit));
         if std::mem::replace(&mut self.losses, losses) != losses {
             tracing::warn!("writing the log afresh from memory");
             let shards = census.held().filter(|&it| !self.is_provisional(it));
@@ -255,7 +261,7 @@ impl Task {
         } else if !is_full && lacking.is_empty() {
             shards = if sizes.is_checkpoint_due() { census.outdated() } else { Vec::new() };
         }
-        shards.retain(|&shard| !self.is_provisional(shard));
+        shards.retain(|shard| !self.is_provisional(*shard) && !census.unsalvaged.contains(shard));
         if self.shared.is_partly_loaded() {
             self.spare_unchanged(census, &mut shards);
         }

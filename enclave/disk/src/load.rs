@@ -22,7 +22,7 @@ use crate::load_queue::{LoadQueue, Sorted, Source, Task, total_bytes};
 use crate::log::Shared;
 use crate::provisional::PartialRun;
 use crate::reader::Reader;
-use crate::section::{Entries, sections, write_frame};
+use crate::section::{Entries, section_of, sections};
 use crate::superseded::Superseded;
 use crate::uncached::Uncached;
 use crate::{DiskLog, Error, Folder, Summary};
@@ -207,7 +207,7 @@ impl Loader {
             let end = |shard| {
                 let concerns = |it: &Closed| it.only_shard().is_none_or(|only| only == shard);
                 let is_final = !is_partial && !self.failed.lock().iter().any(concerns);
-                is_final.then(|| finish(shard));
+                is_final.then(|| self.finish(shard, &deliver, &finish));
                 ended.lock().push((shard, is_final));
             };
             self.pass(
@@ -219,16 +219,15 @@ impl Loader {
                 if is_final {
                     self.finished.insert(shard);
                 } else if failed.is_empty() {
-                    finish(shard);
+                    self.finish(shard, &deliver, &finish);
                 } else {
-                    let mut clear = Vec::new();
-                    write_frame(&mut [(shard, Entry::Clear)].iter().peekable(), &mut clear);
-                    deliver(shard, Entries::of(&clear));
+                    deliver(shard, Entries::of(&section_of(shard, Entry::Clear)));
                 }
             }
             if failed.is_empty() {
                 return found;
             }
+            self.kept.get_mut().clear();
             self.segments.retain(|segment| failed.iter().all(|it| it.path != segment.path));
             self.superseded = Superseded::by(&self.segments);
             self.begin_partial_run(failed.iter().map(Closed::only_shard).collect());
@@ -247,14 +246,7 @@ impl Loader {
     }
 
     fn pass(&self, deliver: impl Fn(ShardId, Entries) + Sync, finish: impl Fn(ShardId) + Sync) {
-        let shards = self.segments.iter().flat_map(|it| self.superseded.kept_for(it));
-        *self.kept.lock() = shards.map(|it| (it, Kept::default())).collect();
-        let take = |shard, sections: &[u8]| {
-            if let Some(kept) = self.kept.lock().get_mut(&shard) {
-                kept.note_horizon(Entries::of(sections));
-            }
-            deliver(shard, Entries::of(sections));
-        };
+        let take = |shard, sections: &[u8]| deliver(shard, Entries::of(sections));
         let replay = |shard, sources: Vec<Source>| {
             for source in sources {
                 match source {
@@ -293,7 +285,6 @@ impl Loader {
                     }
                     Task::Finish(shard, sources) => MutexGuard::unlocked(queue, || {
                         replay(shard, sources);
-                        self.deliver_kept(shard, &deliver);
                         finish(shard);
                     }),
                 }
@@ -303,13 +294,11 @@ impl Loader {
         self.shared.folder.watch.0.stop();
     }
 
-    fn deliver_kept(&self, shard: ShardId, deliver: impl Fn(ShardId, Entries)) {
+    /// A later pass could not take back what is kept, so that waits until now.
+    fn finish(&self, shard: ShardId, deliver: impl Fn(ShardId, Entries), finish: impl Fn(ShardId)) {
         let kept = self.kept.lock().remove(&shard);
-        if let Some(kept) = kept.filter(|it| !it.sections.is_empty()) {
-            kept.deliver(shard, deliver);
-            // No later entry could drop these records, and a later horizon would, until a checkpoint has them.
-            self.shared.demand_rebuild();
-        }
+        kept.into_iter().for_each(|it| it.deliver(shard, &deliver));
+        finish(shard);
     }
 
     /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.

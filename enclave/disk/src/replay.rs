@@ -12,7 +12,6 @@ use pawl_core::{DiskStamp, Entry, Record, ScanPosition, ShardId};
 use crate::Live;
 use crate::catalog::Closed;
 use crate::format::BadHeader;
-use crate::kept::additions;
 use crate::log::Shared;
 use crate::section::{Entries, sections};
 use crate::superseded::Superseded;
@@ -20,66 +19,28 @@ use crate::superseded::Superseded;
 /// What a start would find of some registers of one shard.
 pub(crate) struct Replayed {
     positions: Range<ScanPosition>,
-    pub records: Records,
+    pub records: BTreeMap<Vec<u8>, Record>,
     pub stamp: DiskStamp,
-    kept: Records,
 }
-
-/// What some entries of one shard leave, if they are applied in order.
-#[derive(Default)]
-pub(crate) struct Records(BTreeMap<Vec<u8>, Record>);
 
 impl Replayed {
     pub fn new(positions: Range<ScanPosition>) -> Replayed {
-        let (records, stamp, kept) = Default::default();
-        Replayed { positions, records, stamp, kept }
+        Replayed { positions, records: BTreeMap::new(), stamp: DiskStamp::default() }
     }
 
-    fn apply(
-        &mut self,
-        entry: Entry,
-        is_kept: bool,
-        position_of: impl Fn(&[u8]) -> Option<ScanPosition>,
-    ) {
-        if !is_kept {
-            self.stamp = stamp_after(&entry).unwrap_or(self.stamp);
-        }
-        let records = if is_kept { &mut self.kept } else { &mut self.records };
-        records.apply(entry, |key| position_of(key).is_some_and(|it| self.positions.contains(&it)));
-    }
-
-    fn finish(&mut self) {
-        additions(std::mem::take(&mut self.kept), self.stamp.horizon)
-            .for_each(|it| self.records.apply(it, |_| true));
-    }
-}
-
-impl Records {
-    pub fn apply(&mut self, entry: Entry, is_wanted: impl Fn(&[u8]) -> bool) {
+    fn apply(&mut self, entry: Entry, position_of: impl Fn(&[u8]) -> Option<ScanPosition>) {
         match &entry {
-            Entry::Keep(_) | Entry::Stamp(_) => {}
-            Entry::Replace(key, _) => drop(self.0.remove(&key[..])),
-            Entry::Clear => self.0.clear(),
+            Entry::Keep(_) | Entry::Unsalvaged => {}
+            Entry::Replace(key, _) => drop(self.records.remove(&key[..])),
+            Entry::Clear => *self = Replayed::new(self.positions.clone()),
+            Entry::Stamp(stamp) => self.stamp = *stamp,
         }
         if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry
-            && is_wanted(record.key())
-            && self.0.get(record.key()).is_none_or(|held| record.rank() > held.rank())
+            && position_of(record.key()).is_some_and(|it| self.positions.contains(&it))
+            && self.records.get(record.key()).is_none_or(|held| record.rank() > held.rank())
         {
-            self.0.insert(record.key().to_vec(), record);
+            self.records.insert(record.key().to_vec(), record);
         }
-    }
-
-    pub fn into_values(self) -> impl Iterator<Item = Record> {
-        self.0.into_values()
-    }
-}
-
-/// `None` if the entry leaves the shard's stamp as it was.
-pub(crate) fn stamp_after<R>(entry: &Entry<R>) -> Option<DiskStamp> {
-    match entry {
-        Entry::Keep(_) | Entry::Replace(..) => None,
-        Entry::Clear => Some(DiskStamp::default()),
-        Entry::Stamp(stamp) => Some(*stamp),
     }
 }
 
@@ -110,8 +71,7 @@ impl Shared {
         self.flush_removals(segments)?;
         let superseded = Superseded::by(segments);
         for segment in segments.iter().filter(|it| it.contents.frames > 0) {
-            let keeps = |shard| superseded.keeps(segment, shard);
-            let counts = |shard| superseded.counts(segment, shard) || keeps(shard);
+            let counts = |shard| superseded.counts(segment, shard);
             let has = |shard| segment.contents.shard_bytes.contains_key(&shard);
             if !shards.keys().any(|&shard| has(shard) && counts(shard)) {
                 continue;
@@ -121,8 +81,7 @@ impl Shared {
                 for (shard, section) in sections(frame) {
                     if let Some(found) = shards.get_mut(&shard).filter(|_| counts(shard)) {
                         let position_of = |key: &[u8]| live.position_of(shard, key);
-                        let is_kept = keeps(shard);
-                        Entries::of(section).for_each(|it| found.apply(it, is_kept, position_of));
+                        Entries::of(section).for_each(|it| found.apply(it, position_of));
                     }
                 }
                 frames += 1;
@@ -135,7 +94,6 @@ impl Shared {
             }
             self.health.checkpoint.start();
         }
-        shards.values_mut().for_each(Replayed::finish);
         Ok(())
     }
 }

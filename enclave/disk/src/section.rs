@@ -24,6 +24,8 @@ const REMOVE: u8 = 2;
 const CLEAR: u8 = 3;
 const STAMP: u8 = 4;
 const GATHERED_STAMP: u8 = 5;
+/// It is never stored.
+const UNSALVAGED: u8 = u8::MAX;
 
 /// Adds one frame's worth of the items to `out`. Neighbours of one shard share a section, and of
 /// their stamps only the last is kept. No entry is parted from the stamp that follows it.
@@ -47,6 +49,12 @@ pub(crate) fn write_frame<'a>(
         stamp.into_iter().for_each(|stamp| write(stamp, out));
         end_section(body, out);
     }
+}
+
+pub(crate) fn section_of(shard: ShardId, entry: Entry) -> Vec<u8> {
+    let mut section = Vec::new();
+    write_frame(&mut [(shard, entry)].iter().peekable(), &mut section);
+    section
 }
 
 /// The frames that [`write_frame`] would make of a `Keep` and a stamp for each of these.
@@ -143,7 +151,7 @@ pub(crate) fn size_bytes(entry: &Entry) -> usize {
     match entry {
         Entry::Keep(record) | Entry::Replace(_, Some(record)) => record.size_bytes(),
         Entry::Replace(key, None) => PREFIX_BYTES + key.len(),
-        Entry::Clear | Entry::Stamp(_) => PREFIX_BYTES,
+        Entry::Clear | Entry::Stamp(_) | Entry::Unsalvaged => PREFIX_BYTES,
     }
 }
 
@@ -155,6 +163,7 @@ fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> 
         }
         Entry::Replace(key, None) => (REMOVE, key).serialize(out),
         Entry::Clear => CLEAR.serialize(out),
+        Entry::Unsalvaged => UNSALVAGED.serialize(out),
         &Entry::Stamp(DiskStamp { epoch, gathered, horizon, digest }) => {
             let stamp = (epoch, digest, Some(horizon).filter(|&it| it != Tag::NONE));
             match gathered {
@@ -171,6 +180,7 @@ fn read_entry<'a>(records: &mut RecordReader, bytes: &mut &'a [u8]) -> Option<En
         REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key), Some(it)))?,
         REMOVE => Entry::Replace(Key::deserialize(bytes).ok()?, None),
         CLEAR => Entry::Clear,
+        UNSALVAGED => Entry::Unsalvaged,
         kind @ (STAMP | GATHERED_STAMP) => {
             let gathered = if kind == STAMP { 0 } else { u64::deserialize(bytes).ok()? };
             let (epoch, digest, horizon) = <(_, _, Option<Tag>)>::deserialize(bytes).ok()?;

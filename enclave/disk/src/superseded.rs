@@ -72,12 +72,6 @@ impl Superseded {
             && !self.keeps(segment, shard)
     }
 
-    pub fn kept_for(&self, segment: &Closed) -> impl Iterator<Item = ShardId> {
-        let may_be_kept = count_of(segment.header.number) < self.kept_below;
-        let shards = (0..=ShardId::MAX).take(if may_be_kept { self.by_shard.len() } else { 0 });
-        shards.filter(|&shard| self.keeps(segment, shard))
-    }
-
     /// Whether the segment is left out of this shard, but [kept](crate::kept).
     pub fn keeps(&self, segment: &Closed, shard: ShardId) -> bool {
         self.by_shard.get(usize::from(shard)).is_some_and(|it| it.leaves_out(&segment.header))

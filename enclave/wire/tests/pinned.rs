@@ -140,7 +140,12 @@ fn frames() -> Vec<Frame> {
         password: 5,
         is_tombstone: true,
     };
-    let rest = Inquiry::List { buckets: vec![6], after: Some(key()), only_revoked: true };
+    let rest = Inquiry::List {
+        buckets: vec![6],
+        after: Some(key()),
+        only_revoked: true,
+        of_unsalvaged: false,
+    };
     let probe = lease(1).poll(3).remove(0).1;
     let echo = lease(2).on_probe(1, probe.clone(), 4).unwrap();
     vec![
@@ -341,6 +346,7 @@ fn status() -> Status {
         written_epoch: 18,
         disk_epoch: 21,
         horizon_epoch: 22,
+        unsalvaged: Some((23, 24)),
         is_disk_behind: true,
         era: 19,
         fingerprint: 20,
@@ -381,6 +387,10 @@ fn orders() -> Orders {
         Action::Fence {
             opened: 9,
             abandoned: pawl_core::Abandoned {
+                unsalvaged: Some(pawl_core::LeftOut {
+                    epochs: vec![2..3, 4..5],
+                    erased: vec![(6, pawl_core::Prefixes::from_iter(["m:"]))],
+                }),
                 salvages: vec![3],
                 epochs: vec![4..6, 7..8],
                 horizons: vec![1..2, 5..9],

@@ -48,7 +48,7 @@ pub fn amendment() -> Amendment {
 
 pub fn orders() -> Orders {
     let actions = [
-        Action::Fence { opened: 9, abandoned: pawl_core::Abandoned { salvages: vec![3], epochs: vec![1..6, 7..8], horizons: vec![1..2, 5..9] } },
+        Action::Fence { opened: 9, abandoned: pawl_core::Abandoned { salvages: vec![3], epochs: vec![1..6, 7..8], horizons: vec![1..2, 5..9], unsalvaged: Some(Default::default()) } },
         Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], erased: Default::default(), outdated: None, may_open: true },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
@@ -112,6 +112,7 @@ pub fn frames() -> Vec<Frame> {
         written_epoch: 0,
         disk_epoch: 0,
         horizon_epoch: 0,
+        unsalvaged: None,
         is_disk_behind: false,
         era: 0,
         fingerprint: 0,

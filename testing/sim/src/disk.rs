@@ -13,6 +13,8 @@ pub type Image = Vec<(ShardId, Entry)>;
 #[derive(Default)]
 pub struct Disk {
     pub flushed: Image,
+    /// From [`Entry::Unsalvaged`] on.
+    unsalvaged: Image,
     unflushed: Mutex<Image>,
     durable: Position,
     pub is_backlogged: bool,
@@ -24,8 +26,10 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn new(flushed: Image) -> Disk {
-        Disk { flushed, ..Disk::default() }
+    pub fn new(mut flushed: Image) -> Disk {
+        let end = flushed.iter().position(|it| it.1 == Entry::Unsalvaged);
+        let unsalvaged = flushed.split_off(end.unwrap_or(flushed.len()));
+        Disk { flushed, unsalvaged, ..Disk::default() }
     }
 
     pub fn unflushed(&self) -> usize {
@@ -46,7 +50,7 @@ impl Disk {
     }
 
     pub fn load(&self, shard: ShardId, settings: &Arc<Settings>) -> Cache {
-        let entries = self.flushed.iter().filter(|(of, _)| *of == shard);
+        let entries = self.flushed.iter().chain(&self.unsalvaged).filter(|(of, _)| *of == shard);
         let mut cache = Cache::new(settings);
         cache.load(entries.map(|(_, entry)| entry.parts()));
         cache
@@ -106,7 +110,13 @@ impl Clone for Disk {
     fn clone(&self) -> Disk {
         let unflushed = Mutex::new(self.unflushed.lock().clone());
         let behind = Mutex::new(self.behind.lock().clone());
-        Disk { flushed: self.flushed.clone(), unflushed, behind, ..*self }
+        Disk {
+            flushed: self.flushed.clone(),
+            unsalvaged: self.unsalvaged.clone(),
+            unflushed,
+            behind,
+            ..*self
+        }
     }
 }
 

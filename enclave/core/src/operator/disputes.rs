@@ -39,6 +39,12 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
                 found.extend(nodes);
             }
         }
+        for (&node, files) in salvage.unsalvaged.iter().filter(|it| it.1.missed <= salvage.latest) {
+            let listing = self.unsalvaged_listing(node)?;
+            if self.lists_records(node, listing, files.missed, &current, salvage.latest)? {
+                found.push(node);
+            }
+        }
         // A damaged disk names no epoch, and may yet supply the records of a salvage that all the others missed.
         for &(damaged, Report { highest_epoch, .. }) in self.reports {
             if highest_epoch > salvage.latest
@@ -94,19 +100,31 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         current: &[NodeId],
         latest: Epoch,
     ) -> Result<bool, NodeId> {
-        let missed = self.salvage.missed[&older];
-        let mut next = Some(self.listing(older, current)?);
+        let listing = self.listing(older, current)?;
+        self.lists_records(older, listing, self.salvage.missed[&older], current, latest)
+    }
+
+    /// Whether the salvage `missed` may have lost some record in this listing.
+    fn lists_records(
+        &mut self,
+        older: NodeId,
+        listing: Inquiry,
+        missed: Epoch,
+        current: &[NodeId],
+        latest: Epoch,
+    ) -> Result<bool, NodeId> {
+        let mut next = Some(listing);
         while let Some(mut records) = self.next_page(older, &mut next)? {
             records.retain(|it| it.tag.epoch < latest);
             for &node in current {
                 let mut theirs = self.look_up(node, &records)?;
-                self.lower_as_a_redo_would(older, theirs.values_mut());
+                lower_copies_since(Some(missed), theirs.values_mut());
                 records.retain(|record| match theirs.get(&record.key) {
                     Some(absent) if absent.tag.is_horizon() && absent.tag.epoch >= missed => {
                         !is_plain_tombstone(record)
                     }
                     Some(other) if is_plain_tombstone(other) && is_plain_tombstone(record) => false,
-                    Some(other) => other.first_tag != record.first_tag && replaces(record, other),
+                    Some(other) => other.first_tag != record.first_tag && record.replaces(other),
                     None => !is_plain_tombstone(record),
                 });
             }
@@ -129,14 +147,15 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         if horizon == 0 || !self.salvage.goes_by_horizon(older, horizon) {
             return Ok(false);
         }
+        let missed = self.salvage.missed.get(&older).copied();
         for &holder in holders {
             let mut next = Some(self.listing(holder, &[older])?);
             while let Some(mut records) = self.next_page(holder, &mut next)? {
-                self.lower_as_a_redo_would(older, &mut records);
+                lower_copies_since(missed, &mut records);
                 records.retain(|it| !it.is_tombstone && it.tag.epoch <= horizon);
                 for &node in current.iter().chain([&older]).filter(|&&it| it != holder) {
                     let mut theirs = self.look_up(node, &records)?;
-                    self.lower_as_a_redo_would(older, theirs.values_mut());
+                    lower_copies_since(missed, theirs.values_mut());
                     let is_replaced =
                         |it: &RecordHeader| theirs.get(&it.key).is_some_and(|by| by.tag > it.tag);
                     records.retain(|it| is_replaced(it) == (node == older));
@@ -147,18 +166,6 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
             }
         }
         Ok(false)
-    }
-
-    /// Lowers the copies that were made since the salvage that the `older` member missed.
-    fn lower_as_a_redo_would<'r>(
-        &self,
-        older: NodeId,
-        records: impl IntoIterator<Item = &'r mut RecordHeader>,
-    ) {
-        let Some(&missed) = self.salvage.missed.get(&older) else { return };
-        for copy in records.into_iter().filter(|it| is_copy(it) && it.tag.epoch >= missed) {
-            copy.tag = copy.first_tag;
-        }
     }
 
     /// The keys that a redone salvage would bring back, though a horizon that it does not go by says that
@@ -175,9 +182,18 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
                 && (is_doubted(it.horizon_epoch) || is_doubted(it.highest_epoch))
         });
         let doubted = Vec::from_iter(doubted.map(|it| it.0));
-        let mut found = BTreeSet::new();
-        for &holder in members.iter().filter(|_| !doubted.is_empty()) {
-            let mut next = Some(self.listing(holder, &doubted)?);
+        if doubted.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut found, mut listings) = (BTreeSet::new(), Vec::new());
+        for &holder in &members {
+            listings.push((holder, self.listing(holder, &doubted)?));
+        }
+        for &holder in salvage.unsalvaged.keys() {
+            listings.push((holder, self.unsalvaged_listing(holder)?));
+        }
+        for (holder, listing) in listings {
+            let mut next = Some(listing);
             while let Some(mut records) = self.next_page(holder, &mut next)? {
                 records.retain(|it| match it.tag.version {
                     0 => !it.is_tombstone,
@@ -198,7 +214,7 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
                             held_in.entry(record.key.clone()).or_insert(epoch);
                             true
                         }
-                        other => other.is_none_or(|other| replaces(record, other)),
+                        other => other.is_none_or(|other| record.replaces(other)),
                     });
                 }
                 found.extend(records.into_iter().map(|it| it.key).filter(|it| lacked.contains(it)));
@@ -225,7 +241,17 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
             let pairs = (0..=u16::MAX).zip(own.iter().zip(self.fingerprints(other)?));
             buckets.extend(pairs.filter(|(_, (own, theirs))| *own != theirs).map(|it| it.0));
         }
-        Ok(Inquiry::List { buckets: Vec::from_iter(buckets), after: None, only_revoked: false })
+        Ok(Inquiry::List {
+            buckets: Vec::from_iter(buckets),
+            after: None,
+            only_revoked: false,
+            of_unsalvaged: false,
+        })
+    }
+
+    fn unsalvaged_listing(&mut self, node: NodeId) -> Result<Inquiry, NodeId> {
+        let buckets = (0..=u16::MAX).take(self.fingerprints(node)?.len()).collect();
+        Ok(Inquiry::List { buckets, after: None, only_revoked: false, of_unsalvaged: true })
     }
 
     fn fingerprints(&mut self, node: NodeId) -> Result<Vec<Fingerprint>, NodeId> {
@@ -254,11 +280,17 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         next: &mut Option<Inquiry>,
     ) -> Result<Option<Vec<RecordHeader>>, NodeId> {
         let Some(inquiry) = next.take() else { return Ok(None) };
+        let of_unsalvaged = matches!(inquiry, Inquiry::List { of_unsalvaged: true, .. });
         let Some(Finding::Records(mut records, rest)) = (self.ask)(node, inquiry) else {
             return Err(node);
         };
         *next = rest;
         records.retain_mut(|it| {
+            if of_unsalvaged {
+                let left_out = &self.salvage.unsalvaged[&node].left_out;
+                it.tag = if left_out.skips(it.tag) { it.first_tag } else { it.tag };
+                return !left_out.skips(it.tag) && !left_out.erases(&it.key, it.tag);
+            }
             if self.ledger.unvouched.contains(&it.tag.epoch)
                 || !self.salvage.keeps(node, it.tag.epoch)
                 || (is_copy(it) && !self.salvage.goes_by_horizon(node, it.tag.epoch))
@@ -274,12 +306,15 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
     }
 }
 
-/// Whether `record` wins in a union. A lifted one yields to a higher version that outranks its first tag.
-fn replaces(record: &RecordHeader, other: &RecordHeader) -> bool {
-    let yields = |lifted: &RecordHeader, rival: &RecordHeader| {
-        lifted.first_tag < rival.tag && lifted.tag.version < rival.tag.version
-    };
-    if record.tag > other.tag { !yields(record, other) } else { yields(other, record) }
+/// As a redo of the salvage that some disk has `missed` would.
+fn lower_copies_since<'r>(
+    missed: Option<Epoch>,
+    records: impl IntoIterator<Item = &'r mut RecordHeader>,
+) {
+    let Some(missed) = missed else { return };
+    for copy in records.into_iter().filter(|it| is_copy(it) && it.tag.epoch >= missed) {
+        copy.tag = copy.first_tag;
+    }
 }
 
 /// No plain record is ever lifted.

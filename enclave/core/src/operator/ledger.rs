@@ -67,6 +67,8 @@ pub struct Abandoned {
     pub epochs: Vec<Range<Epoch>>,
     /// A disk of these epochs loses a horizon of theirs, since it may lack keys that were lost and not deleted.
     pub horizons: Vec<Range<Epoch>>,
+    /// If set, the member takes in the files that an earlier salvage could not read, but for this.
+    pub unsalvaged: Option<crate::LeftOut>,
 }
 
 /// What the operator's folder keeps for one shard. It must be on disk before any order from the

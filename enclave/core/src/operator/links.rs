@@ -148,6 +148,8 @@ impl Procedure {
 }
 
 /// A member that is part of the way through a recovery has records on its disk that its report lacks.
+/// So does one with files that an earlier salvage could not read.
 pub(super) fn shows_all(report: &Report) -> bool {
-    !matches!(report.standing, Standing::Loading | Standing::Recovering { percent: 1.., .. })
+    report.unsalvaged.is_none()
+        && !matches!(report.standing, Standing::Loading | Standing::Recovering { percent: 1.., .. })
 }

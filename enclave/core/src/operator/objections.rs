@@ -92,7 +92,9 @@ impl SalvageChoices {
         reports: Reports,
         ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<Revival>, NodeId> {
-        let mut found = find_revivals(membership, reports, ask)?;
+        let mut taken = reports.to_vec();
+        taken.iter_mut().filter(|_| !self.is_redone()).for_each(|it| it.1.unsalvaged = None);
+        let mut found = find_revivals(membership, &taken, ask)?;
         if !found.is_empty() {
             let (_, salvage) = self.rehearse(ledger, membership, reports);
             found.retain(|it| {

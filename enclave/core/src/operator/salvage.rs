@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::{Ledger, Reports};
-use crate::{Abandoned, Cause, Epoch, Membership, NodeId, Report};
+use crate::{Abandoned, Cause, Epoch, LeftOut, Membership, NodeId, Report};
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Salvage {
@@ -21,10 +21,19 @@ pub(super) struct Salvage {
     pub latest: Epoch,
     /// The members that may have what an earlier salvage lost, each with the first such salvage.
     pub missed: BTreeMap<NodeId, Epoch>,
+    /// The same for the members' files that an earlier salvage could not read.
+    pub unsalvaged: BTreeMap<NodeId, UnsalvagedFiles>,
     /// See [`Abandoned::horizons`].
     void_horizons: Vec<Range<Epoch>>,
     /// The skipped epochs of which each member may have records.
     skipped: BTreeMap<NodeId, Vec<Range<Epoch>>>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct UnsalvagedFiles {
+    first_epoch: Epoch,
+    pub missed: Epoch,
+    pub left_out: LeftOut,
 }
 
 impl Salvage {
@@ -34,7 +43,9 @@ impl Salvage {
         reports: Reports,
         is_redone: bool,
     ) -> Salvage {
-        let holds_any = |it: &Report| it.usage.registers > 0 || ledger.epoch_of(it) > 0;
+        let holds_any = |it: &Report| {
+            it.usage.registers > 0 || ledger.epoch_of(it) > 0 || it.unsalvaged.is_some()
+        };
         let reports = reports.iter().filter(|it| holds_any(&it.1));
         let ours = |epoch| if ledger.past.has_skipped(epoch) { 0 } else { epoch };
         let epochs =
@@ -55,9 +66,27 @@ impl Salvage {
             gaps.retain(|gap| gap.start <= it.highest_epoch.max(it.horizon_epoch));
             (*node, gaps)
         });
-        let (missed, skipped) = (missed.collect(), skipped.collect());
-        let mut salvage =
-            Salvage { is_redone, epochs, latest, missed, skipped, void_horizons: Vec::new() };
+        let unsalvaged = reports.clone().filter_map(|(node, it)| {
+            let ((first_epoch, last), past) = (it.unsalvaged?, &ledger.past);
+            let missed = past.salvage_that_may_have_lost(last, first_epoch)?;
+            let (epochs, erased) = (past.gaps_after(first_epoch), past.erasures_after(first_epoch));
+            let epochs = if past.has_skipped(first_epoch) { past.gaps_after(0) } else { epochs };
+            Some((
+                *node,
+                UnsalvagedFiles { first_epoch, missed, left_out: LeftOut { epochs, erased } },
+            ))
+        });
+        let (missed, skipped, unsalvaged) =
+            (missed.collect(), skipped.collect(), unsalvaged.collect());
+        let mut salvage = Salvage {
+            is_redone,
+            epochs,
+            latest,
+            missed,
+            unsalvaged,
+            skipped,
+            void_horizons: Vec::new(),
+        };
         salvage.void_horizons = salvage.mended(ledger, membership);
         salvage.void_horizons.extend(salvage.superseded());
         salvage.void_horizons.extend(salvage.mistake().map(|it| it..Epoch::MAX));
@@ -66,7 +95,17 @@ impl Salvage {
 
     pub fn abandoned_by(&self, member: NodeId) -> Abandoned {
         let epochs = self.skipped.get(&member).cloned().unwrap_or_default();
-        Abandoned { epochs, horizons: self.void_horizons.clone(), ..Abandoned::default() }
+        let unsalvaged = self.takes_unsalvaged(member).map(|it| it.left_out.clone());
+        Abandoned {
+            epochs,
+            horizons: self.void_horizons.clone(),
+            unsalvaged,
+            ..Abandoned::default()
+        }
+    }
+
+    pub fn takes_unsalvaged(&self, member: NodeId) -> Option<&UnsalvagedFiles> {
+        self.unsalvaged.get(&member).filter(|_| self.is_redone)
     }
 
     /// The latest epoch, and the members that hold something and have not opened it. `None` if there are none.
@@ -77,13 +116,21 @@ impl Salvage {
 
     /// The disks whose records it takes whole have been through every reset and erasure up to this epoch.
     pub fn earliest(&self) -> Epoch {
-        self.epochs.values().copied().min().filter(|_| self.is_redone).unwrap_or(self.latest)
+        let files = self.unsalvaged.values().map(|it| it.first_epoch);
+        self.epochs
+            .values()
+            .copied()
+            .chain(files)
+            .min()
+            .filter(|_| self.is_redone)
+            .unwrap_or(self.latest)
     }
 
     /// The salvage that is being redone. A horizon of its epoch or a later one cannot say whether a key was
     /// deleted or lost.
     pub fn mistake(&self) -> Option<Epoch> {
-        self.missed.values().copied().min().filter(|_| self.is_redone)
+        let files = self.unsalvaged.values().map(|it| it.missed);
+        self.missed.values().copied().chain(files).min().filter(|_| self.is_redone)
     }
 
     /// Whether the fence leaves this member its records of this epoch.

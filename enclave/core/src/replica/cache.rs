@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use super::logged::Logged;
+use super::rebuild::Rebuild;
+use super::unsalvaged::Unsalvaged;
 use crate::register::Summary;
 use crate::table::Table;
-use crate::{DiskStamp, Entry, Parts, Position, Settings, Tag};
+use crate::{DiskStamp, Entry, Epoch, Parts, Position, Settings, Tag};
 
 const KEPT_AT_ONCE: usize = 64;
 
@@ -16,12 +18,16 @@ pub struct Cache {
     /// Its digest is of the table.
     logged: Logged,
     last_stamp: DiskStamp,
+    /// The first epoch that a stamp has named.
+    first_epoch: Option<Epoch>,
+    /// What came before [`Entry::Unsalvaged`], if that has come.
+    rest: Option<Box<Cache>>,
 }
 
 impl Cache {
     pub fn new(settings: &Arc<Settings>) -> Cache {
         let (table, logged) = (Table::new(settings), Logged::new(settings));
-        Cache { table, logged, last_stamp: DiskStamp::default() }
+        Cache { table, logged, last_stamp: DiskStamp::default(), first_epoch: None, rest: None }
     }
 
     /// Takes in entries from the disk, in the order in which they were logged.
@@ -38,9 +44,19 @@ impl Cache {
                 }
                 Entry::Clear => {
                     self.keep(&mut kept);
-                    *self = Cache::new(self.table.settings());
+                    *self = Cache { rest: self.rest.take(), ..Cache::new(self.table.settings()) };
                 }
-                Entry::Stamp(stamp) => self.last_stamp = stamp,
+                Entry::Stamp(stamp) => {
+                    self.first_epoch =
+                        self.first_epoch.or((stamp.epoch > 0).then_some(stamp.epoch));
+                    self.last_stamp = stamp;
+                }
+                Entry::Unsalvaged => {
+                    self.keep(&mut kept);
+                    let empty = Cache::new(self.table.settings());
+                    let rest = std::mem::replace(self, empty);
+                    self.rest = Some(rest.into());
+                }
             }
             if kept.len() == KEPT_AT_ONCE {
                 self.keep(&mut kept);
@@ -62,8 +78,18 @@ impl Cache {
             || others.any(|digest| digest == self.last_stamp.digest)
     }
 
+    pub(super) fn finish(mut self, position: Position) -> Rebuild {
+        let (rest, first) = (self.rest.take(), self.first_epoch.unwrap_or(0));
+        let last = self.last_stamp.epoch.max(self.table.highest_epoch());
+        let (table, logged) = self.verify(position);
+        let Some(rest) = rest else { return Rebuild::new(table, logged) };
+        let mut rebuild = rest.finish(position);
+        rebuild.unsalvaged = Some(Unsalvaged::new(&table, (first, last), rebuild.cached()).into());
+        rebuild
+    }
+
     /// A disk that is not whole has no horizon, and epoch 0.
-    pub(super) fn finish(mut self, position: Position) -> (Table, Logged) {
+    fn verify(mut self, position: Position) -> (Table, Logged) {
         let stamp = if self.is_whole() { self.last_stamp } else { self.logged.stamp };
         let mut logged = self.logged;
         (logged.position, logged.stamp) = (position, stamp);

@@ -374,7 +374,7 @@ impl Fenced {
     }
 
     pub fn tables_mut(&mut self) -> Vec<&mut Table> {
-        let mut tables = Vec::from(self.rebuild.tables_mut());
+        let mut tables = self.rebuild.tables_mut();
         tables.extend(&mut self.before_gathering);
         if let Stage::Gathering { rivals: Some(rivals), .. } = &mut self.stage {
             tables.extend(rivals.tables_mut());

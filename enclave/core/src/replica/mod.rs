@@ -36,6 +36,7 @@ mod serving;
 mod source;
 mod successors;
 mod transfer;
+mod unsalvaged;
 mod witnesses;
 
 use std::sync::Arc;
@@ -53,6 +54,8 @@ use self::serving::Serving;
 pub use self::source::PageDraft;
 use self::source::serve;
 use self::successors::Successors;
+pub use self::unsalvaged::LeftOut;
+use self::unsalvaged::Unsalvaged;
 use crate::log::NoDisk;
 
 use crate::table::Table;
@@ -155,9 +158,9 @@ impl Replica {
     /// Ends loading and begins recovery. There is no other way on, whatever the disk held. That is
     /// sure to be on the disk once the log is durable up to `position`.
     pub fn finish_loading(&mut self, cache: Cache, position: Position) {
-        let (table, logged) = cache.finish(position);
         assert!(matches!(self.state, State::Loading(_)), "loading is over");
-        self.state = State::Recovering(Recovering::new(Rebuild::new(table, logged)));
+        let loaded = cache.finish(position);
+        self.state = State::Recovering(Recovering::new(loaded));
     }
 
     /// In place of loading, for a replica that a move has brought to a running node. The log must
@@ -584,6 +587,7 @@ impl Replica {
             fingerprint: table.state_fingerprint(),
             disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
             horizon_epoch: self.logged().map_or(0, |logged| logged.stamp.horizon.epoch),
+            unsalvaged: self.unsalvaged().map(|it| it.epochs),
             is_disk_behind: self.own(log).is_behind(self.me.shard)
                 || self.logged().is_some_and(|it| it.named_at > self.own(log).durable()),
             era: match &self.state {
@@ -601,7 +605,27 @@ impl Replica {
         inquiry: Inquiry,
         is_revoked: impl Fn(PasswordId) -> bool,
     ) -> (Incarnation, Finding) {
-        (self.me.incarnation, inquiry.answer(self.tables().0, is_revoked))
+        let finding = match (&inquiry, self.unsalvaged()) {
+            (Inquiry::List { of_unsalvaged: true, .. }, None) => Finding::Records(Vec::new(), None),
+            (Inquiry::List { of_unsalvaged: true, .. }, Some(it)) => {
+                inquiry.answer(&it.table, is_revoked)
+            }
+            _ => inquiry.answer(self.tables().0, is_revoked),
+        };
+        (self.me.incarnation, finding)
+    }
+
+    /// If so, a checkpoint would give up files that a salvage may yet want. That ends once it serves.
+    pub fn has_unsalvaged(&self) -> bool {
+        self.unsalvaged().is_some()
+    }
+
+    fn unsalvaged(&self) -> Option<&Unsalvaged> {
+        match &self.state {
+            State::Recovering(Recovering { rebuild, .. })
+            | State::Fenced(Fenced { rebuild, .. }) => rebuild.unsalvaged.as_deref(),
+            State::Loading(_) | State::Serving(_) | State::Crossing(_) => None,
+        }
     }
 
     /// Whether it serves, and is copying for a move. It then needs polling as if it were recovering.

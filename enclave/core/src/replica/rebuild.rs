@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::logged::Logged;
 use super::range_set::RangeSet;
 use super::transfer::Target;
+use super::unsalvaged::Unsalvaged;
 use crate::register::{Register, Summary};
 use crate::table::Table;
 use crate::{
@@ -37,6 +38,7 @@ pub(super) struct Rebuild {
     /// Only a recovery leaves records to a checkpoint.
     pub may_defer: bool,
     pub limits: Limits,
+    pub unsalvaged: Option<Box<Unsalvaged>>,
 }
 
 impl Rebuild {
@@ -55,6 +57,7 @@ impl Rebuild {
             logged,
             may_defer: false,
             limits: Limits::default(),
+            unsalvaged: None,
         }
     }
 
@@ -66,8 +69,9 @@ impl Rebuild {
         &self.proven
     }
 
-    pub fn tables_mut(&mut self) -> [&mut Table; 2] {
-        [&mut self.cached, &mut self.proven]
+    pub fn tables_mut(&mut self) -> Vec<&mut Table> {
+        let unsalvaged = self.unsalvaged.iter_mut().map(|it| &mut it.table);
+        [&mut self.cached, &mut self.proven].into_iter().chain(unsalvaged).collect()
     }
 
     /// Counts each register once, by its higher record.
@@ -97,6 +101,7 @@ impl Rebuild {
             self.cached.set_horizon(self.logged.stamp.horizon);
             *self = Rebuild {
                 may_defer: self.may_defer,
+                unsalvaged: self.unsalvaged.take(),
                 ..Rebuild::new(self.cached.take(), self.logged)
             };
         }
@@ -206,7 +211,8 @@ impl Rebuild {
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
     /// and one may stand above a complete record that its salvage did not see. So may a write of another
     /// history, or an abandoned horizon, which are dropped. A copy from such a horizon's epoch may likewise stand above
-    /// a write that was lost, and gets its original's tag. It takes turns as a lift does.
+    /// a write that was lost, and gets its original's tag. A redone salvage then adds what is [`Unsalvaged`].
+    /// It takes turns as a lift does.
     pub fn lower_versions(
         &mut self,
         abandoned: &Abandoned,
@@ -232,7 +238,8 @@ impl Rebuild {
         }
         let has_horizon = self.cached.horizon() != Tag::NONE;
         take_turn(self.settings(), from, |from| {
-            let (range, work) = next_step(from, &self.cached, &[]);
+            let unsalvaged = self.unsalvaged.as_ref().map(|it| &it.table);
+            let (range, work) = next_step(from, &self.cached, unsalvaged.as_slice());
             let registers = self
                 .cached
                 .of_epochs(range, |epoch, is_lifted| {
@@ -253,8 +260,24 @@ impl Rebuild {
                 }
                 self.logged.replace(&record, lowered, shard, log);
             }
+            if let (Some(files), Some(left_out)) = (&self.unsalvaged, &abandoned.unsalvaged) {
+                for record in files.additions(range, &self.cached, left_out, &abandoned.horizons) {
+                    self.put_in_cache(record, shard, log);
+                }
+            }
             (range, work)
         })
+    }
+
+    /// In place of what is there, which may be higher by a lift.
+    fn put_in_cache(&mut self, record: Record, shard: ShardId, log: &dyn Log) {
+        let held = self.cached.newest(record.key());
+        self.cached.remove(record.key());
+        self.cached.insert(&record, true);
+        match held {
+            Some(held) => self.logged.replace(&held, Some(record), shard, log),
+            None => self.logged.keep(&record, Tag::NONE, shard, log),
+        }
     }
 
     /// Takes one turn at making what is proven the whole state, in memory and on disk, and says whether it is.
@@ -284,8 +307,9 @@ impl Rebuild {
     }
 
     /// A disk that is behind does not match its stamp, so a power cut would cost it every delete that its horizon stands for.
+    /// And it could not catch up for a salvage, if it must have no checkpoint before that.
     fn can_defer(&self) -> bool {
-        self.may_defer && self.logged.stamp.horizon == Tag::NONE
+        self.unsalvaged.is_none() && self.may_defer && self.logged.stamp.horizon == Tag::NONE
     }
 
     /// Counts a record that has replaced the `held` one among those that are proven, unless the cache has a higher.

@@ -18,7 +18,7 @@ impl Replica {
         // They hand each other whole segments, so all must change at once.
         let tables = match &mut self.state {
             State::Loading(table) => vec![table],
-            State::Recovering(recovering) => recovering.rebuild.tables_mut().into(),
+            State::Recovering(recovering) => recovering.rebuild.tables_mut(),
             State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
                 vec![&mut serving.table]
             }

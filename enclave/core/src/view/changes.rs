@@ -135,6 +135,7 @@ impl Brief {
             fingerprint: 0,
             disk_epoch: 0,
             horizon_epoch: 0,
+            unsalvaged: None,
             is_disk_behind: false,
         }
     }

@@ -19,6 +19,7 @@ fn serving(lost: u64, fingerprint: u128) -> Report {
         written_epoch: 0,
         disk_epoch: 0,
         horizon_epoch: 0,
+        unsalvaged: None,
         is_disk_behind: false,
         era: 0,
         fingerprint,

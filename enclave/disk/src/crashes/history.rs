@@ -31,7 +31,7 @@ pub struct History {
 impl State {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
-            Entry::Keep(_) => {}
+            Entry::Keep(_) | Entry::Unsalvaged => {}
             Entry::Replace(key, _) => drop(self.records.remove(&key[0])),
             Entry::Clear => *self = State::default(),
             Entry::Stamp(stamp) => self.stamp = *stamp,
@@ -73,9 +73,13 @@ pub fn load(path: &Path, key: SealingKey) -> Result<(DiskLog, [State; SHARDS]), 
     let folder = Folder::lock(path, key, rand::random)?;
     folder.keys.set(key, KEYS.into());
     let ((log, loader), shards) = (folder.open(|_, _| ())?, Mutex::<[State; SHARDS]>::default());
-    loader.load(
-        |shard, entries| entries.for_each(|it| shards.lock()[usize::from(shard)].apply(&it)),
-        drop,
-    );
+    let ended = Mutex::new([false; SHARDS]);
+    let apply = |shard: usize, entry| {
+        ended.lock()[shard] |= entry == Entry::Unsalvaged;
+        if !ended.lock()[shard] {
+            shards.lock()[shard].apply(&entry);
+        }
+    };
+    loader.load(|shard, entries| entries.for_each(|it| apply(shard.into(), it)), drop);
     Ok((log, shards.into_inner()))
 }

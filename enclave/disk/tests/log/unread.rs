@@ -46,8 +46,8 @@ fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since()
 }
 
 #[test]
-fn a_segment_that_a_salvage_did_without_adds_its_records_unless_the_horizon_is_above_them() {
-    for (horizon, records) in [(Tag::NONE, 1), (record(0, 1).tag(), 0)] {
+fn a_segment_that_a_salvage_did_without_is_held_apart_and_outlasts_checkpoints_until_the_next() {
+    for horizon in [Tag::NONE, record(0, 1).tag()] {
         for appears_late in [false, true] {
             let state = tempdir().unwrap();
             Store::open(state.path()).write([0], 1);
@@ -68,7 +68,19 @@ fn a_segment_that_a_salvage_did_without_adds_its_records_unless_the_horizon_is_a
             store.log.append(0, Entry::Stamp(DiskStamp { horizon, ..DiskStamp::default() }));
             assert!(store.log.flush(PATIENCE));
             drop(store);
-            assert_eq!(Store::open(state.path()).records().len(), records);
+
+            let store = Store::open(state.path());
+            assert!(store.records().is_empty());
+            let checkpointer = store.checkpoint();
+            (2..400).for_each(|counter| store.write([1, 5, 9], counter));
+            wait_until(|| store.log.disk_bytes() < 3 << 20);
+            drop((checkpointer, store));
+
+            let store = Store::open(state.path());
+            assert_eq!(store.unsalvaged.lock().remove(&0).map(|it| it.len()), Some(1));
+            commit(&store);
+            let _checkpointer = store.checkpoint();
+            wait_until(|| !segment.exists());
         }
     }
 }

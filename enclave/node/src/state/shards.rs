@@ -479,6 +479,10 @@ impl Live for Shards {
         self.with(shard, |replica| replica.is_recovering()) == Some(true)
     }
 
+    fn has_unsalvaged(&self, shard: ShardId) -> bool {
+        self.with(shard, |replica| replica.has_unsalvaged()) == Some(true)
+    }
+
     fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition> {
         self.with(shard, |replica| replica.scan_position_of(key))
     }

@@ -177,6 +177,7 @@ mod tests {
                 written_epoch: 0,
                 disk_epoch: 0,
                 horizon_epoch: 0,
+                unsalvaged: None,
                 is_disk_behind: false,
                 era: 0,
                 fingerprint: 0,

@@ -48,6 +48,7 @@ mod stamp_keys;
 mod stragglers;
 mod tombstones;
 mod transfers;
+mod unsalvaged;
 mod unsteady_members;
 mod watches;
 

@@ -26,6 +26,16 @@ fn a_write_that_the_shard_dropped_is_listed_if_its_old_disk_is_used() {
 }
 
 #[test]
+fn it_is_listed_if_a_redo_would_take_it_from_a_mended_file() {
+    let (mut shard, old) = with_a_dropped_write();
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    crate::unsalvaged::cut_power_and_mend(&mut shard, E, old);
+    assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
+    assert_eq!(shard.revivals(SalvageChoices::default(), REVOKED, &ALL), []);
+}
+
+#[test]
 fn it_is_not_listed_if_one_disk_has_a_later_write() {
     let (mut shard, old) = with_a_dropped_write();
     let before = shard.disks();

@@ -5,6 +5,7 @@ Its flushes are slow, and a few megabytes of keys are written again and again. W
 """
 
 import time
+from contextlib import suppress
 
 from rig import CONTROL, main, option, say, until
 
@@ -27,10 +28,8 @@ def scenario(rig):
     while time.monotonic() < end and written < 60_000:
         client.many([("SET", f"plain{(written + it) % 2000}", "x" * 4000) for it in range(50)])
         written += 50
-        try:
+        with suppress(FileNotFoundError):
             most = max(most, sum(it.stat().st_size for it in rig.state(0).glob("*.seg")) >> 20)
-        except FileNotFoundError:
-            pass
     say(f"8 MiB of data in the cluster, {written * 4000 >> 20} MiB sent; node 0 had up to {most} MiB of segments")
     return most > 70
 

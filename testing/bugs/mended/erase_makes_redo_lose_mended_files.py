@@ -1,4 +1,4 @@
-"""O9: after a mistaken salvage, an erasure of other keys makes the nodes delete their mended files, the only true copy.
+"""After a mistaken salvage, an erasure of other keys makes the nodes delete their mended files, the only true copy.
 
 Four nodes cannot open their files, and the fifth missed the last write. The operator salvages, and erases another prefix.
 Then the files are mended, for `salvage --redo`. In the control nothing is erased.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Micros, NodeId, ShardId, ShardRuns, date_of};
+use crate::{Epoch, NodeId, ShardId, ShardRuns};
 
 /// Of JSON. A node's whole folder must fit in a Kubernetes Secret, which holds 1 MiB.
 const MOST_BYTES: usize = 384 << 10;
@@ -107,17 +107,6 @@ impl EpochLog {
     /// The highest epoch of any shard, or 0.
     pub fn last_epoch(&self) -> Epoch {
         self.0.last().map_or(0, |it| it.last)
-    }
-
-    /// The Unix time of the last salvage of each of so many shards.
-    pub fn salvage_times(&self, shards: usize) -> Vec<Option<Micros>> {
-        let salvages = self.0.iter().rev().filter(|it| it.cause.may_be_salvage());
-        let salvages = Vec::from_iter(salvages.filter(|it| it.cause != Cause::Unknown));
-        let last = |shard| salvages.iter().find(|it| it.shards.contains(shard));
-        (0..=ShardId::MAX)
-            .take(shards)
-            .map(|shard| last(shard).map(|it| date_of(it.last)))
-            .collect()
     }
 
     /// The entries of this shard that end with `epoch` or after it.

@@ -20,8 +20,6 @@ pub(crate) struct Layout {
     /// Rises with each new manifest, and each change of this node's keys or of a peer's address.
     pub edition: u64,
     pub settings: Arc<Settings>,
-    /// Indexed by shard.
-    pub salvage_times: Arc<[Option<Micros>]>,
     /// The frame that carries the manifest, encoded once for all links.
     pub announcement: Vec<u8>,
     /// Made for the first client that logs in.
@@ -43,7 +41,6 @@ impl Layout {
             ..Settings::new(manifest.memberships().to_vec(), enclave.first_digest_key())
         });
         Layout {
-            salvage_times: manifest.epochs().salvage_times(settings.memberships.len()).into(),
             roster,
             enclave,
             edition: 0,

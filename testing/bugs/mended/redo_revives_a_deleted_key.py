@@ -1,6 +1,6 @@
 """A key was deleted after a mistaken salvage, and `--redo` brought it back once the nodes had forgotten the delete.
 
-The control leaves them no time for that.
+They must still forget it in about a minute, and `--redo` must then refuse. The control leaves them no time for that.
 """
 
 from rig import CONTROL, main, say, until
@@ -15,10 +15,15 @@ def scenario(rig):
     rig.power_cut("wrong", *rig.nodes)
     rig.must("salvage", "--yes")
     assert rig.ask(0, "DEL", "deleted", seconds=10) == 1
-    until(lambda: CONTROL or all(rig.metrics(node).get("pawl_registers") == 0 for node in rig.nodes), 75, 1)
+    if not until(lambda: CONTROL or all(rig.metrics(node).get("pawl_registers") == 0 for node in rig.nodes), 100, 1):
+        say("the nodes keep the tombstone")
+        return True
     assert rig.ask(0, "SET", "flushed", "value", seconds=10) == "OK"
     rig.power_cut("right", 3, 4)
-    rig.must("salvage", "--yes", "--redo")
+    code, report = rig.pawl("salvage", "--yes", "--redo")
+    if code != 0:
+        assert not CONTROL and "LOST OR DELETED: deleted" in report and "Nothing was changed" in report, report
+        return not str(rig.ask(0, "GET", "deleted")).startswith("CLUSTERDOWN")
     say("MGET lost deleted ->", found := rig.ask(0, "MGET", "lost", "deleted", seconds=10))
     return found != ["value", None]
 

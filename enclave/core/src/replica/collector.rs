@@ -86,7 +86,7 @@ impl Serving {
                 self.begin_scan(context)
             }
             Stage::Scanning(from, due) if !context.must_wait => self.scan(from, due, context),
-            Stage::AwaitingLimit(_) if self.keeps_tombstones(context) => Stage::Idle,
+            Stage::AwaitingLimit(_) if self.holds_horizon() => Stage::Idle,
             Stage::AwaitingLimit(counter) if self.promises.may_promise_plain(counter) => {
                 let me = Some(context.me.node).filter(|_| !context.me.is_notary);
                 self.copy_promisers(

@@ -81,8 +81,6 @@ pub struct Replica {
     may_have_missed_moves: bool,
     /// See [`Replica::set_early`].
     is_early: bool,
-    /// See [`Replica::set_salvaged_at`].
-    salvaged_at: Option<Micros>,
     state: State,
 }
 
@@ -118,7 +116,6 @@ struct Context<'a> {
     now: Micros,
     /// No page may be asked for now.
     must_wait: bool,
-    salvaged_at: Option<Micros>,
     unique: &'a mut Unique,
     log: &'a dyn Log,
     out: &'a mut dyn Outbox,
@@ -145,7 +142,6 @@ impl Replica {
             successors: None,
             may_have_missed_moves: false,
             is_early: false,
-            salvaged_at: None,
             state,
         }
     }
@@ -415,7 +411,6 @@ impl Replica {
             membership: &self.membership,
             now,
             must_wait: must_wait || log.is_backlogged(),
-            salvaged_at: self.salvaged_at,
             unique: &mut self.unique,
             log,
             out,
@@ -829,16 +824,7 @@ impl Replica {
             return false;
         }
         let (me, membership, unique) = (self.me, &*self.membership, &mut self.unique);
-        let context = &mut Context {
-            me,
-            membership,
-            now,
-            must_wait: false,
-            salvaged_at: None,
-            unique,
-            log,
-            out,
-        };
+        let context = &mut Context { me, membership, now, must_wait: false, unique, log, out };
         Successors::poll(&mut self.successors, serving_peers(peers), context)
     }
 

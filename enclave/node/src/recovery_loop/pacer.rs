@@ -168,7 +168,6 @@ impl Pacer {
         let polled = shards.with(shard, |replica| {
             // Under the lock, so that no other loop's older look at the clock can come after this one.
             replica.set_early(!node.leasing.gate().has_opened);
-            replica.set_salvaged_at(layout.salvage_times[usize::from(shard)]);
             replica.poll(now, &peers, must_wait, &shards.log, out);
             (replica.wants_another_turn(&shards.log), replica.is_transferring())
         });

@@ -25,18 +25,6 @@ impl Script {
         self.scan(node);
     }
 
-    /// Tells the members, as a manifest would, that the shard has just been salvaged.
-    pub fn announce_salvage(&mut self) {
-        let now = self.now;
-        for node in 0..self.nodes.len() as NodeId {
-            self.node(node)
-                .replicas
-                .iter_mut()
-                .flatten()
-                .for_each(|it| it.set_salvaged_at(Some(now)));
-        }
-    }
-
     /// Lets `node` ask the first of the `peers` that it chooses for one page, and take that in.
     pub fn recover_one_page(&mut self, node: NodeId, peers: &[NodeId]) {
         let hints = self.claim_serving(peers);

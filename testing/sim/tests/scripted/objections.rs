@@ -2,9 +2,10 @@
 
 use pawl_core::Goal::{Init, Resume, Salvage, Stop};
 use pawl_core::{
-    Issuer, Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure, SalvageChoices,
-    Step, legacy, proof_of_loss,
+    Entry, Issuer, Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure,
+    SalvageChoices, Step, legacy, proof_of_loss,
 };
+use pawl_sim::Image;
 use pawl_sim::script::*;
 use serde_json::json;
 use std::slice;
@@ -141,16 +142,15 @@ fn an_erasure_is_repeated_only_in_the_shards_that_it_reached() {
 #[test]
 fn a_key_that_is_deleted_after_a_mistake_stays_deleted_or_is_listed() {
     let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
-    for (hours, is_full, is_forgotten) in [(23, false, false), (25, false, true), (0, true, true)] {
+    for is_forgotten in [false, true] {
         let mut shard = Script::serving(5, 4);
         let right = shard.disks();
         shard.roll_back(&ALL, &right);
         assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-        shard.announce_salvage();
         assert_eq!(shard.delete(0, &ALL), WRITTEN);
-        shard.wait(hours * 60 * MINUTE);
-        ALL.into_iter().filter(|_| is_full).for_each(|node| shard.fill_memory(node));
-        collect_among(&mut shard, &ALL);
+        if is_forgotten {
+            collect_among(&mut shard, &ALL);
+        }
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&[D, E], &right);
         if is_forgotten {
@@ -267,7 +267,23 @@ fn upgrade(shard: &mut Script, conclusions: serde_json::Value) {
 
 #[test]
 fn a_damaged_disk_of_a_mistaken_salvage_replaces_no_higher_version_unasked() {
+    assert_asks_about_a_mistake_seen_by(|_, mistaken| without_stamps(mistaken));
+}
+
+#[test]
+fn nor_does_a_whole_disk_that_had_begun_to_recover_from_the_mistake() {
+    assert_asks_about_a_mistake_seen_by(|shard, _| {
+        shard.recover(E, &[A, B]);
+        let (epoch, mut disk) = (shard.ledger.last_ballot(), shard.disk(E));
+        disk.retain(|it| !matches!(it.1, Entry::Stamp(stamp) if stamp.epoch == epoch));
+        disk
+    });
+}
+
+/// `disk_of_e` is given what E had after the mistake, and a shard in which E has then restarted on its first disk.
+fn assert_asks_about_a_mistake_seen_by(disk_of_e: fn(&mut Script, Image) -> Image) {
     let mut shard = Script::serving(5, 4);
+    let first = shard.disk(E);
     assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
     [Stop, Resume].into_iter().for_each(|it| assert_eq!(shard.operate(it, &ALL), Step::Done));
     let old = shard.disks();
@@ -276,10 +292,12 @@ fn a_damaged_disk_of_a_mistaken_salvage_replaces_no_higher_version_unasked() {
     shard.roll_back(&ALL, &old);
     crate::force_a_lift(&mut shard);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    let damaged = without_stamps(shard.disk(E));
+    let mistaken = shard.disk(E);
+    shard.restart(E, first);
+    let disk = disk_of_e(&mut shard, mistaken);
 
     shard.roll_back(&ALL, &right);
-    shard.restart(E, damaged);
+    shard.restart(E, disk);
     let choices = SalvageChoices { accept_loss: true, ..SalvageChoices::default() };
     assert_eq!(shard.objections(choices, &ALL), [Objection::OlderDisksHaveMore(ALL_BUT_E.into())]);
     mend(&mut shard);

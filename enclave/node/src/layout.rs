@@ -4,7 +4,7 @@
 use std::sync::{Arc, OnceLock};
 
 use anyhow::ensure;
-use pawl_core::{Membership, Micros, MoveStage, NodeId, Settings};
+use pawl_core::{Membership, MoveStage, NodeId, Settings};
 use pawl_resp::ClientMap;
 use pawl_trust::{Amendment, Enclave, Manifest, Roster};
 use pawl_wire::{FORMAT_VERSION, Formats, Frame};

@@ -29,7 +29,10 @@ def scenario(rig, later_resets=0):
     rig.power_cut("old", 4)
     is_asked = rig.tell("salvage", "--dry-run", dir=folder) != 0
     rig.power_cut("old", *rig.nodes)
-    rig.must("salvage", "--yes", "--accept-loss", dir=folder)
+    code, text = rig.pawl("salvage", "--yes", "--accept-loss", dir=folder)
+    if code != 0:
+        assert later_resets and not CONTROL and "cannot repeat" in text, text
+        rig.must("salvage", "--yes", "--accept-loss")
     say("after a salvage of old disks:", short(found := rig.ask(0, "MGET", "departed:key", "raised", seconds=10)))
     return is_asked or found != [None, MENDED]
 

@@ -73,6 +73,8 @@ struct Chain<'a> {
     /// A node that is off, and the events that it has seen.
     off: Option<(NodeId, Vec<Event>)>,
     snapshots: Vec<Snapshot>,
+    /// Whether a folder has caught up without the other's resets and erasures.
+    has_lacked_removals: bool,
     /// Gives each write its version and each command its date.
     counter: u64,
     dice: Dice,
@@ -92,6 +94,7 @@ pub fn run(seed: u64, tally: &mut Tally) {
         events: Vec::new(),
         off: None,
         snapshots: Vec::new(),
+        has_lacked_removals: false,
         counter: 10,
         dice: Dice::new(seed),
         story: vec![format!("seed {seed}")],
@@ -208,6 +211,7 @@ impl Chain<'_> {
         let mut folder = std::mem::replace(&mut self.other, current);
         if self.manifest.last_epoch() > folder.past.epochs.last_epoch() {
             let past = folder.past.with_epochs(self.manifest.clone());
+            self.has_lacked_removals |= removals.is_none();
             folder.past = removals.unwrap_or_default().add_to(past, &mut folder.ledgers);
             self.tally.catch_ups += 1;
         }
@@ -264,7 +268,8 @@ impl Chain<'_> {
                 self.tally.proven_losses += 1;
             }
         }
-        self.salvage(SalvageChoices { accept_loss: true, ..SalvageChoices::default() });
+        let revive_deleted = self.has_lacked_removals;
+        self.salvage(SalvageChoices { accept_loss: true, revive_deleted, ..Default::default() });
         let written = self.use_registers();
         if self.dice.chance(0.3) {
             self.change_hands();

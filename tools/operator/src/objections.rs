@@ -71,6 +71,11 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
              others meanwhile.\n  \
              If those disks are gone, or you are restoring a backup, add --accept-loss."
         ),
+        Objection::UndoesRemoval => format!(
+            "the disks of {shards} may be from before a reset or an erasure that this folder cannot repeat.\n  \
+             Start the nodes on later disks, or use the copy of the operator's folder that made it.\n  \
+             Otherwise add --revive-deleted, which brings back what it removed, and then repeat it."
+        ),
         Objection::MayReviveDeleted(_) => format!(
             "the keys that are listed above may have been deleted, and {shards} can no longer tell.\n  \
              Run this again with --revive-deleted, which brings them all back, and then delete those \

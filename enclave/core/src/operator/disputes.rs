@@ -45,16 +45,17 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
                 found.push(node);
             }
         }
-        // A damaged disk names no epoch, and may yet supply the records of a salvage that all the others missed.
-        for &(damaged, Report { highest_epoch, .. }) in self.reports {
+        // A disk that is damaged, or had begun to recover, may have the records of a salvage whose epoch none names.
+        for &(holder, Report { highest_epoch, .. }) in self.reports {
             if highest_epoch > salvage.latest
-                && salvage.epochs.get(&damaged) == Some(&0)
-                && salvage.keeps(damaged, highest_epoch)
+                && salvage.epochs.contains_key(&holder)
+                && salvage.keeps(holder, highest_epoch)
             {
+                let unnamed = salvage.latest + 1..=highest_epoch;
                 let is_older =
-                    |node| salvage.missed.get(&node).is_some_and(|&it| it <= highest_epoch);
+                    |node| salvage.missed.get(&node).is_some_and(|it| unnamed.contains(it));
                 for nodes in self.distinct(is_older) {
-                    if self.has_records(nodes[0], &[damaged], highest_epoch)? {
+                    if self.has_records(nodes[0], &[holder], highest_epoch)? {
                         found.extend(nodes);
                     }
                 }

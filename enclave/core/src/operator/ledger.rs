@@ -1,6 +1,6 @@
 //! The operator's orders, and the record of them that makes a retry safe.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -107,6 +107,9 @@ pub struct Ledger {
     /// The last reset of each key that has been put in force, oldest first. A salvage adds those that its disks missed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) past_resets: Vec<StoredRecord>,
+    /// The epochs of the other resets, each with that of the reset or the erasure which has made it needless.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) replaced_resets: BTreeMap<Epoch, Epoch>,
     #[serde(default, skip_serializing_if = "ShardPast::is_shared")]
     pub(super) past: ShardPast,
 }
@@ -197,6 +200,7 @@ impl Ledger {
             // The last may have been under way when the copy was made.
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
             past_resets: std::mem::take(&mut self.past_resets),
+            replaced_resets: std::mem::take(&mut self.replaced_resets),
             past: std::mem::take(&mut self.past),
             ..Ledger::default()
         };
@@ -304,7 +308,10 @@ impl Ledger {
     /// Whether the disks have missed a reset or an erasure that this ledger cannot repeat. A lift would put the
     /// versions that it removed above the writes that followed it, and no later salvage could mend that.
     pub(super) fn lacks_a_reset(&self, salvage: &Salvage) -> bool {
-        let is_kept = |epoch| self.past_resets.iter().any(|it| it.0.tag().epoch == epoch);
+        let is_kept = |epoch| {
+            self.past_resets.iter().any(|it| it.0.tag().epoch == epoch)
+                || self.replaced_resets.get(&epoch).is_some_and(|&by| !self.past.has_skipped(by))
+        };
         let are_old = salvage.latest < self.last_stamped(None);
         !self.past.other_resets_after(salvage.latest).all(is_kept)
             || (are_old && self.past.hides_resets_after(salvage.latest))
@@ -388,7 +395,7 @@ impl Ledger {
             self.past.record(vouch.epoch, Cause::Resume, absent);
         }
         let erased = std::mem::take(&mut self.erasure);
-        self.past_resets.retain(|it| !erased.matches(it.0.key()));
+        self.replace_resets(vouch.epoch, |key| erased.matches(key));
         self.past.record_erasure(vouch.epoch, erased);
         if let Some(reset) = self.pending_reset(vouch.epoch) {
             self.reset = None;
@@ -399,12 +406,21 @@ impl Ledger {
     }
 
     pub(super) fn keep_reset(&mut self, reset: Record) {
-        self.past_resets.retain(|it| it.0.key() != reset.key());
-        self.past_resets.push(StoredRecord(reset));
+        let epoch = reset.tag().epoch;
+        self.replace_resets(epoch, |key| key == reset.key());
+        if let Err(place) = self.past_resets.binary_search_by_key(&epoch, |it| it.0.tag().epoch) {
+            self.past_resets.insert(place, StoredRecord(reset));
+        }
         while self.past_resets.iter().map(|it| it.0.size_bytes()).sum::<usize>() > MOST_RESET_BYTES
         {
             self.past_resets.remove(0);
         }
+    }
+
+    fn replace_resets(&mut self, by: Epoch, matches: impl Fn(&[u8]) -> bool) {
+        let replaced =
+            self.past_resets.extract_if(.., |it| it.0.tag().epoch < by && matches(it.0.key()));
+        self.replaced_resets.extend(replaced.map(|it| (it.0.tag().epoch, by)));
     }
 
     pub(super) fn next_ballot(&mut self, issuer: Issuer) -> Epoch {

@@ -33,6 +33,8 @@ pub enum Objection {
     GatheringInDoubt(Vec<NodeId>),
     /// See [`proof_of_loss`].
     ProvenLoss,
+    /// Every disk has missed a reset or an erasure that the ledger cannot repeat, or may have.
+    UndoesRemoval,
     /// A redone salvage would bring these back, and cannot tell whether they were lost or deleted.
     MayReviveDeleted(Vec<Key>),
 }
@@ -70,7 +72,11 @@ impl SalvageChoices {
             found.extend(proof_of_loss(ledger, membership, reports).map(|_| Objection::ProvenLoss));
         }
 
-        let (ledger, salvage) = self.rehearse(ledger, membership, reports);
+        let (untold, (ledger, salvage)) = (ledger, self.rehearse(ledger, membership, reports));
+        let has_registers = reports.iter().any(|it| it.1.usage.registers > 0);
+        if !self.revive_deleted && has_registers && untold.lacks_a_reset(&salvage) {
+            found.push(Objection::UndoesRemoval);
+        }
         let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
         if self.redo.is_none() {
             found.extend(any(disputes.older_disks_with_more()?).map(Objection::OlderDisksHaveMore));

@@ -23,6 +23,8 @@ enum Removal {
     Reset(ShardId, Record),
     /// All of one epoch.
     Erasures(Vec<Erasure>),
+    /// A reset that the removal of this later epoch has made needless.
+    Replaced(ShardId, Epoch),
 }
 
 impl Removals {
@@ -35,6 +37,8 @@ impl Removals {
             let resets = ledger.past_resets.iter().map(|it| (it.0.tag().epoch, &it.0));
             let resets = resets.filter(|it| !ledger.past.has_skipped(it.0));
             all.extend(resets.map(|(epoch, it)| (epoch, Removal::Reset(shard, it.clone()))));
+            let replaced = ledger.replaced_resets.iter();
+            all.extend(replaced.map(|(&epoch, &by)| (epoch, Removal::Replaced(shard, by))));
         }
         all.sort_by_key(|it| Reverse(it.0));
         let mut room = MOST_BYTES;
@@ -48,10 +52,13 @@ impl Removals {
     /// For the past and the ledgers of a copy that catches up. Returns the past that they then share.
     pub fn add_to(self, past: Arc<Past>, ledgers: &mut [Ledger]) -> Arc<Past> {
         let mut erasures = Vec::new();
-        for (_, removal) in self.0.into_iter().rev() {
+        for (epoch, removal) in self.0.into_iter().rev() {
             match removal {
                 Removal::Reset(shard, record) => ledgers[usize::from(shard)].keep_reset(record),
                 Removal::Erasures(more) => erasures.extend(more),
+                Removal::Replaced(shard, by) => {
+                    ledgers[usize::from(shard)].replaced_resets.insert(epoch, by);
+                }
             }
         }
         past.with_erasures(erasures).share(ledgers)

@@ -2,8 +2,8 @@
 
 use pawl_core::Goal::{Init, Resume, Salvage, Stop};
 use pawl_core::{
-    Entry, Issuer, Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure,
-    SalvageChoices, Step, legacy, proof_of_loss,
+    Entry, Issuer, Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure, Record,
+    Removals, SalvageChoices, Step, Tag, legacy, proof_of_loss,
 };
 use pawl_sim::Image;
 use pawl_sim::script::*;
@@ -82,6 +82,29 @@ fn a_redone_salvage_keeps_the_write_that_followed_an_erasure() {
         shard.roll_back(&ALL_BUT_E, &right);
         mend(&mut shard);
         assert_eq!(shard.read(&ALL), value("anew"));
+    }
+}
+
+#[test]
+fn a_salvage_of_old_disks_repeats_every_reset_or_asks() {
+    for (keys, is_asked) in [("aaaaaaaaaa", false), ("abcdefghij", true)] {
+        let mut shard = Script::serving(5, 4);
+        let (old, mut copy) = (shard.disks(), shard.ledger.clone());
+        for key in keys.bytes() {
+            let record = Record::new(&[key], Tag::NONE, Some(&[0; 4000]));
+            let mut reset = Procedure::reset(shard.membership(), 0, record);
+            assert_eq!(shard.carry_on(&mut reset, &ALL), Step::Done);
+        }
+        let signed = Arc::<Past>::default().share(slice::from_mut(&mut shard.ledger));
+        Removals::of(&signed, slice::from_ref(&shard.ledger))
+            .add_to(Past::default().with_epochs(signed.epochs.clone()), slice::from_mut(&mut copy));
+        copy.follow(&shard.reports(&ALL), false);
+        shard.roll_back(&ALL, &old);
+        let choices = SalvageChoices { accept_loss: true, ..SalvageChoices::default() };
+        assert_eq!(shard.objections(choices, &ALL), []);
+        shard.ledger = copy;
+        let expected = Vec::from_iter(is_asked.then_some(Objection::UndoesRemoval));
+        assert_eq!(shard.objections(choices, &ALL), expected);
     }
 }
 

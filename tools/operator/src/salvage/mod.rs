@@ -53,7 +53,7 @@ pub struct Args {
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
     pub revive_revoked: bool,
-    /// With --redo, also bring back the keys that may have been deleted since the mistake
+    /// Go on though that may undo a reset or an erasure, or with --redo, a delete that followed the mistake
     #[arg(long)]
     pub revive_deleted: bool,
     /// Go on though it is proven that too few disks are intact, and give up the writes that they lack

@@ -1,7 +1,7 @@
 //! Keeps a history that a restore has left behind from replacing the restored one.
 //!
 //! A restore is dated so that its manifest has the higher serial, but that rests on clocks. Neither of two
-//! manifests shows which came later. The restored one is the one that serves, since its rival's nodes were turned off.
+//! manifests shows which came later. The restored one is the one that serves, since a write quorum of each shard was taken from its rival.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -31,9 +31,9 @@ impl Lineage {
     }
 }
 
-/// Whether a fork with a higher serial may be handed to a node.
-pub fn fork_may_spread(sender_serves: bool, receiver_sees_all_serve: bool) -> bool {
-    sender_serves && !receiver_sees_all_serve
+/// Whether a fork with a higher serial may be handed to a node. See [`View::is_in_force`](crate::View::is_in_force).
+pub fn fork_may_spread(is_in_force: bool, receiver_sees_all_serve: bool) -> bool {
+    is_in_force && !receiver_sees_all_serve
 }
 
 #[cfg(test)]

@@ -14,6 +14,8 @@ pub struct Status {
     pub access_serial: u64,
     /// How many the node knows of.
     pub revoked_passwords: u64,
+    /// Of the latest list with revocations that its log names, or 0. The host may have taken that list away.
+    pub logged_access_version: u64,
     pub manifest_serial: u64,
     /// Whether it would start again with that manifest and that list of users, or has no disk for them.
     pub has_saved_both: bool,

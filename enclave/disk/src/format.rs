@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! segment = header frame* zero*
-//! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64, length: u32) sealed(checkpoint?, provisional?)?
+//! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64, length: u32) sealed(checkpoint?, provisional?, access_version: u64)?
 //! frame   = marker[4] length_and_place: u32 sealed(section*)
 //! ```
 //!
@@ -88,6 +88,8 @@ pub(crate) struct Header {
     /// `None` for a segment of the log.
     pub checkpoint: Option<Arc<Checkpoint>>,
     pub provisional: Option<Provisional>,
+    /// The version of a list of users that the node had saved, or 0.
+    pub access_version: u64,
 }
 
 /// Marks the segments of a run that [has not loaded](crate::provisional) the whole folder.
@@ -180,7 +182,7 @@ impl Header {
         checkpoint: Option<Arc<Checkpoint>>,
     ) -> Header {
         let name = *salt.first_chunk().expect("a salt is longer");
-        Header { key, name, number, checkpoint, provisional: None }
+        Header { key, name, number, checkpoint, provisional: None, access_version: 0 }
     }
 }
 
@@ -212,8 +214,9 @@ impl Cipher {
         let (cipher, mut out) = (Cipher::derive(&header.key, &salt), salt.to_vec());
         (version, count_of(header.number)).serialize(&mut out)?;
         cipher.seal(0, Place::ALONE, &mut out, SALT_BYTES);
-        let rest = match (header.checkpoint.as_deref(), &header.provisional) {
-            (None, None) => None,
+        let rest = match (header.checkpoint.as_deref(), &header.provisional, header.access_version)
+        {
+            (None, None, 0) => None,
             rest => Some(borsh::to_vec(&rest)?),
         };
         let length = rest.as_ref().map_or(0, |it| (it.len() + TAG_BYTES) as u32);
@@ -254,15 +257,18 @@ impl Cipher {
                 let (serial, length): (u64, u32) =
                     cipher.open_as(end, &mut read(NUMBERS_BYTES)?, &[])?;
                 end += NUMBERS_BYTES as u64;
-                let (checkpoint, provisional) = match (version, length as usize) {
-                    (_, 0) => (None, None),
+                let (checkpoint, provisional, access_version) = match (version, length as usize) {
+                    (_, 0) => (None, None, 0),
                     // It has only a checkpoint, which lacks the last three lists.
-                    (5, length) => (Some(cipher.open_as(end, &mut read(length)?, &[0; 12])?), None),
+                    (5, length) => {
+                        (Some(cipher.open_as(end, &mut read(length)?, &[0; 12])?), None, 0)
+                    }
                     (_, length) => cipher.open_as(end, &mut read(length)?, &[])?,
                 };
                 end += u64::from(length);
                 let number = first_number_under(serial) | Number::from(count);
-                Header { provisional, ..Header::new(key, salt, number, checkpoint.map(Arc::new)) }
+                let header = Header::new(key, salt, number, checkpoint.map(Arc::new));
+                Header { provisional, access_version, ..header }
             }
             _ => return Err(BadHeader::Version(version)),
         };

@@ -46,6 +46,8 @@ pub(crate) struct Shared {
     pub lent_until: AtomicU64,
     pub behind: Behind,
     pub next_number: Mutex<Number>,
+    /// For the headers of new segments.
+    pub access_version: AtomicU64,
     /// The open segment is to take no more entries.
     pub must_begin_segment: AtomicBool,
     /// Each time that the folder is found not to hold the log is a loss, which a rebuild makes good.
@@ -138,6 +140,7 @@ impl DiskLog {
         on_flush: impl FnMut(Position, Duration) + Send + 'static,
     ) -> Result<DiskLog, Error> {
         let has_unflushed = catalog.closed.iter().any(|it| !it.is_flushed);
+        let access_version = catalog.closed.iter().map(|it| it.header.access_version).max();
         let shared = Arc::new(Shared {
             folder,
             queue: Queue::default(),
@@ -149,6 +152,7 @@ impl DiskLog {
             lent_until: 0.into(),
             behind: Behind::default(),
             next_number: next_number.into(),
+            access_version: access_version.unwrap_or(0).into(),
             must_begin_segment: false.into(),
             losses: 0.into(),
             losses_made_good: 0.into(),
@@ -185,6 +189,21 @@ impl DiskLog {
                 self.shared.queue.push_nothing();
             }
         }
+    }
+
+    /// The highest version that [`DiskLog::name_access`] has been given, in this run or an earlier one.
+    pub fn access_version(&self) -> u64 {
+        self.shared.access_version.load(SeqCst)
+    }
+
+    /// All later entries go into segments that name this version of the list of users. So a host cannot keep
+    /// them and hide that there was such a list. The disk names it once it is durable up to the position returned.
+    pub fn name_access(&self, version: u64) -> Position {
+        if self.shared.access_version.fetch_max(version, SeqCst) >= version {
+            return 0;
+        }
+        self.shared.must_begin_segment.store(true, SeqCst);
+        self.shared.queue.push_nothing()
     }
 
     /// Appends entries that reach the disk together. They may not be flushed until [`DiskLog::begin_flush`],

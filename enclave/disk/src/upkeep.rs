@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use pawl_core::Entry;
 use rustix::fs::{Mode, OFlags};
@@ -46,6 +47,7 @@ impl Shared {
             salt[..header.name.len()].copy_from_slice(&header.name);
         }
         let mut header = Header::new(folder.keys.current(), &salt, number, checkpoint);
+        header.access_version = self.access_version.load(SeqCst);
         header.provisional = match replaces {
             Some(segment) => segment.header.provisional.clone(),
             None => self.catalog.lock().provisional_mark(number),

@@ -5,6 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use pawl_core::Log;
 use pawl_trust::NodeFolder;
 
 use crate::layout::check_format;
@@ -57,22 +58,25 @@ pub(crate) fn save_access_lists(node: &Node) -> ! {
     // A rotation signs the list again under the same version, and what was saved is then void.
     let on_disk = (node.folder.saved_access_version(), node.folder.access.signatures(), 0);
     let (mut saved, mut is_failing) = (on_disk, false);
+    let mut named_at = 0;
     loop {
         thread::sleep(if is_failing { SAVE_RETRY } else { CHECK_INTERVAL });
         let access = node.access();
         let due = (access.version, access.signatures(), node.shards.log.losses());
         if saved != due {
             match folder_now(node).remember_access(&access) {
-                Ok(()) => {
-                    saved = due.clone();
-                    node.saved_access_version.store(access.version, SeqCst);
-                }
+                Ok(()) => saved = due.clone(),
                 Err(error) if !is_failing => {
                     tracing::warn!(%error, "cannot save the access list; peers will supply it after a restart")
                 }
                 Err(_) => {}
             }
             is_failing = saved != due;
+        }
+        let log = node.shards.log.0.get().filter(|_| !is_failing && access.revoked.count() > 0);
+        named_at = named_at.max(log.map_or(0, |it| it.name_access(access.version)));
+        if !is_failing && log.is_none_or(|it| it.durable() >= named_at) {
+            node.saved_access_version.store(access.version, SeqCst);
         }
     }
 }

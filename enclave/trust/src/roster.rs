@@ -163,6 +163,11 @@ impl Roster {
         if offered.claimed_serial() <= self.manifest.serial {
             return None;
         }
+        self.under(offered)
+    }
+
+    /// The same for a manifest with any serial.
+    pub fn under(&self, offered: Signed<Manifest>) -> Option<Roster> {
         self.following(offered.verify(&self.obeyed).ok()?).ok()
     }
 

@@ -31,18 +31,21 @@ static READING: Mutex<()> = Mutex::new(());
 
 /// In the place of a serial, since a plan's manifest is never sent.
 const REQUEST: u64 = 0;
+/// May follow the manifest.
+const MAY_FORK: u8 = 1;
 
-/// Hands this roster's manifest to a node. There is no reply.
-pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
+/// Hands this roster's manifest to a node. There is no reply. A node of another history takes it only if it `may_fork`.
+pub fn send(roster: &Roster, node: NodeId, may_fork: bool) -> io::Result<()> {
     let mut bytes = opening(roster, roster.manifest.serial);
     encode(roster.manifest.signed(), &mut bytes);
+    bytes.extend(may_fork.then_some(MAY_FORK));
     call(roster, node, &bytes).map(drop)
 }
 
 /// Gives a node's manifest, if it has the operator's signature.
 pub fn fetch(roster: &Roster, node: NodeId) -> io::Result<Option<Signed<Manifest>>> {
     let socket = &call(roster, node, &opening(roster, REQUEST))?;
-    read_manifest(TimeLimited { socket, deadline: Instant::now() + IO_TIMEOUT }, roster)
+    read_manifest(&mut TimeLimited { socket, deadline: Instant::now() + IO_TIMEOUT }, roster)
 }
 
 fn opening(roster: &Roster, serial: u64) -> Vec<u8> {
@@ -77,10 +80,17 @@ pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<
         encode(roster.manifest.signed(), &mut bytes);
         return caller.write_all(&bytes).map(|()| None);
     }
-    read_manifest(caller, roster)
+    let (manifest, mut last) = (read_manifest(&mut caller, roster)?, [0]);
+    Ok(manifest.filter(|it| {
+        !it.claims_to_fork_from(roster.manifest.lineage())
+            || (caller.read_exact(&mut last).is_ok() && last == [MAY_FORK])
+    }))
 }
 
-fn read_manifest(mut caller: TimeLimited, roster: &Roster) -> io::Result<Option<Signed<Manifest>>> {
+fn read_manifest(
+    caller: &mut TimeLimited,
+    roster: &Roster,
+) -> io::Result<Option<Signed<Manifest>>> {
     let mut length = [0; 4];
     caller.read_exact(&mut length)?;
     let mut body = vec![0; body_length(length, MAX_FRAME_BYTES)?];

@@ -370,6 +370,7 @@ fn status() -> Status {
         ],
         access_serial: 14,
         has_saved_both: true,
+        logged_access_version: 0,
         revoked_passwords: 19,
         manifest_serial: 15,
         release: "1.2.3".into(),

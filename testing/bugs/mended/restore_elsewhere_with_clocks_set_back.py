@@ -65,10 +65,19 @@ def scenario(rig):
     meet()
     if not CONTROL and (rig.tell("salvage", "--yes") == 0 or (serials(), statements()) != before):
         return True
-    rig.kill(4)
-    rig.restore(None, 4)
-    rig.start(4)
-    rig.must("salvage", "--yes")
+    if CONTROL:
+        rig.must("salvage", "--yes")
+    else:
+        rig.kill(4)
+        rig.must("salvage", "--yes")
+        before = serials(), statements()
+        meet()
+        if (serials(), statements()) != before or rig.ask(4, "GET", "key") == "unwanted" or rig.ask(0, "GET", "key") != "backed up":
+            return True
+        # As `pawl status` says to do.
+        rig.kill(4)
+        rig.restore(None, 4)
+        rig.start(4)
     return rig.ask(4, "GET", "key", seconds=20) != "backed up" or "unwanted" in rig.must("user", "list")
 
 

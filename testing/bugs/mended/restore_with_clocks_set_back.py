@@ -5,14 +5,13 @@ are right.
 """
 
 import glob
-import os
 import shutil
 import time
 
 from rig import CONTROL, main, say
 
 
-def scenario(rig, elsewhere=False):
+def scenario(rig):
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     slow = ["env", f"LD_PRELOAD={library}", "FAKETIME=-600", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     rig.form()
@@ -33,8 +32,6 @@ def scenario(rig, elsewhere=False):
     time.sleep(1)  # For node 4 to save the list.
 
     rig.dir = backup
-    if elsewhere:
-        shutil.rmtree(os.environ["XDG_STATE_HOME"], ignore_errors=True)
     salvage([0, 1, 2, 3], [] if CONTROL else slow)
     rig.start(4)
     rig.await_ready(4)

@@ -124,6 +124,7 @@ pub fn frames() -> Vec<Frame> {
         alarms: vec![Alarm::Cloned(1)],
         access_serial: 1,
         has_saved_both: true,
+        logged_access_version: 0,
 revoked_passwords: 2,
         manifest_serial: 1,
         release: "0.2.0".into(),

@@ -15,7 +15,10 @@ use pawl_wire::{
 use crate::survey::Contact;
 use crate::turn::{Vote, unix_time};
 
-const FOLDER_LEFT_BEHIND: &str = "it serves another history than this folder's. Use a copy of the folder that made the last restore, or restart the node if this is that folder";
+const SERVES_ANOTHER_HISTORY: &str = "it serves another history than this folder's. Use a copy of the folder that made the last restore, or restart the node if this is that folder";
+const OF_ANOTHER_HISTORY: &str = "it is of another history than this folder's. Use a copy of the folder that made the last restore, or start the restored nodes if this is that folder";
+const PASSED_OVER: &str =
+    "another copy of the operator's folder has given it a manifest since this command began";
 
 /// Who is calling, and the newest manifest that they know.
 #[derive(Clone)]
@@ -26,6 +29,10 @@ pub(crate) struct Credential {
     /// Whether the nodes are sent the folder's manifest and list of users. A command that only reports must not
     /// send them: the nodes may have been restored from a backup, and these would undo that.
     pub hands_out: bool,
+    /// Whether they also go to a node of another history that serves nothing.
+    pub replaces_forks: bool,
+    /// The serial of the manifest that the command began with. No later one is sent to a node whose own it passes over.
+    pub first_serial: u64,
 }
 
 /// What a node has said beside its status.
@@ -58,11 +65,42 @@ pub(crate) struct Caller {
     channel: Option<Channel>,
     /// The serial of a manifest that the process at the other end of the channel has.
     known_serial: u64,
+    /// From that process's hello, until it has first been handed anything.
+    outlook: Option<Outlook>,
 }
 
 impl Credential {
-    pub fn operator(folder: OperatorFolder, hands_out: bool) -> Credential {
-        Credential { roster: Arc::clone(&folder.roster), folder: Some(Arc::new(folder)), hands_out }
+    /// It hands out nothing.
+    pub fn new(roster: Arc<Roster>) -> Credential {
+        Credential {
+            roster,
+            folder: None,
+            hands_out: false,
+            replaces_forks: false,
+            first_serial: 0,
+        }
+    }
+
+    pub fn operator(folder: OperatorFolder) -> Credential {
+        Credential::new(Arc::clone(&folder.roster)).with(folder)
+    }
+
+    pub fn with(&self, folder: OperatorFolder) -> Credential {
+        Credential { roster: Arc::clone(&folder.roster), folder: Some(Arc::new(folder)), ..*self }
+    }
+
+    /// Why a node that has said this in its hello must be handed nothing.
+    fn refusal(&self, serial: u64, outlook: &Outlook) -> Option<&'static str> {
+        let own = &self.roster.manifest;
+        if serial >= own.serial || !own.forks_from(outlook.lineage) {
+            let is_new = own.serial != self.first_serial;
+            (is_new && own.passes_over(serial, outlook.lineage)).then_some(PASSED_OVER)
+        } else if outlook.serves {
+            // If this is the restored history, its nodes will pass it on.
+            Some(SERVES_ANOTHER_HISTORY)
+        } else {
+            (!self.replaces_forks).then_some(OF_ANOTHER_HISTORY)
+        }
     }
 }
 
@@ -78,6 +116,7 @@ impl Caller {
             node,
             channel: None,
             known_serial: 0,
+            outlook: None,
         }
     }
 
@@ -158,7 +197,7 @@ impl Caller {
             match introduction::fetch(roster, self.node).ok().flatten() {
                 Some(theirs) if theirs.claimed_serial() < roster.manifest.serial => {
                     if self.credential.hands_out {
-                        introduction::send(roster, self.node).ok();
+                        introduction::send(roster, self.node, self.credential.replaces_forks).ok();
                     }
                     return Contact::Failed("it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's".into());
                 }
@@ -216,7 +255,7 @@ impl Caller {
     /// It is put back only after a whole exchange, so no reply can answer an earlier request. The
     /// node has the caller's manifest before it reads anything else that is sent on it.
     fn take_channel(&mut self) -> Result<Channel, Error> {
-        let Credential { roster, folder, hands_out } = &self.credential;
+        let Credential { roster, folder, hands_out, .. } = &self.credential;
         let folder = folder.as_ref().filter(|_| *hands_out);
         let mut channel = match self.channel.take() {
             Some(channel) => channel,
@@ -228,25 +267,24 @@ impl Caller {
                     access: None,
                     outlook: Outlook::default(),
                 };
-                let (mut channel, theirs) = Channel::dial_with(roster, self.node, || {
+                let (channel, theirs) = Channel::dial_with(roster, self.node, || {
                     self.has_spoken.store(true, Relaxed);
                     hello
                 })?;
-                if let Some(folder) = folder {
-                    // If this is the restored history, its nodes will pass it on.
-                    if theirs.manifest_serial < roster.manifest.serial
-                        && roster.manifest.forks_from(theirs.outlook.lineage)
-                        && theirs.outlook.serves
-                    {
-                        return Err(io::Error::other(FOLDER_LEFT_BEHIND).into());
-                    }
-                    channel.send(&Frame::Access(Box::new(folder.access.signed().clone())))?;
-                }
                 (self.known_serial, self.news.access) = (theirs.manifest_serial, theirs.access);
-                self.news.outlook = Some(theirs.outlook);
+                self.outlook = Some(theirs.outlook);
+                self.news.outlook.clone_from(&self.outlook);
                 channel
             }
         };
+        if let Some(folder) = folder
+            && let Some(outlook) = self.outlook.take()
+        {
+            if let Some(refusal) = self.credential.refusal(self.known_serial, &outlook) {
+                return Err(io::Error::other(refusal).into());
+            }
+            channel.send(&Frame::Access(Box::new(folder.access.signed().clone())))?;
+        }
         if folder.is_some() && self.known_serial < roster.manifest.serial {
             // The node would hang up, and no command could then sign a smaller one.
             if roster.manifest.fits_in_a_frame() {

@@ -80,6 +80,23 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers, goal: Goal) -> any
     Ok(())
 }
 
+/// A node that serves has every confirmed revocation. If none does, only the logs can tell of a list of users that
+/// the host has taken away, and that this folder has missed.
+pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet, flag: &str) -> anyhow::Result<()> {
+    fleet.reread_folder()?;
+    let (survey, own) = (&fleet.survey, fleet.folder().access.version);
+    let ahead = survey.present().filter(|it| it.1.logged_access_version > own);
+    let ahead = Vec::from_iter(ahead.map(|it| it.0));
+    ensure!(
+        ahead.is_empty() || survey.roster.manifest.shard_ids().any(|it| survey.has_witnesses(it)),
+        "a later list of users than this folder's is missing from {}, so a revoked password could work again. \
+         No shard was opened.\n  Use the newest copy of the operator's folder, or put back a node's latest \
+         state/access.json. If those are lost, add {flag}, and then repeat every revocation.",
+        words::list("node", ahead)
+    );
+    Ok(())
+}
+
 /// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
 /// But a node that is off may have the later disk, and a script that means it has put the later folder aside.
 fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {

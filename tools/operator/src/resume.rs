@@ -70,10 +70,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     unread.apply(&mut fleet);
     history::catch_up(&mut fleet, &mut ledgers)?;
     choose_guard(&mut fleet, &ledgers, args)?;
-    if !begin_history(&mut fleet, &mut ledgers)? {
+    if !begin_history(&mut fleet, &mut ledgers, args)? {
         // More nodes may arrive meanwhile, and no shard may open outside a new history.
         leases::establish(&mut fleet, &ledgers)?;
-        begin_history(&mut fleet, &mut ledgers)?;
+        begin_history(&mut fleet, &mut ledgers, args)?;
     }
     let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards).map_err(|failure| {
@@ -89,12 +89,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// Says whether any stopped shard can be resumed, and does nothing if not.
-fn begin_history(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<bool> {
+fn begin_history(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyhow::Result<bool> {
     let mut steps = rehearse(&fleet.survey, ledgers, Goal::Resume);
     steps.retain(|(_, step)| matches!(step, Step::Send(_)));
     let resumed = steps.iter().map(|&(shard, _)| &ledgers.shards()[usize::from(shard)]);
     let stops = resumed.filter(|it| it.stopped().is_some()).map(Ledger::stopped_at);
     let Some(time) = stops.min() else { return Ok(false) };
+    if !args.accept_old_folder {
+        history::refuse_if_revocations_are_lost(fleet, "--accept-old-folder")?;
+    }
     eprintln!("Resuming from {}.", words::planned_stop(time));
     history::begin(fleet, ledgers, Goal::Resume)?;
     Ok(true)

@@ -250,6 +250,7 @@ impl OperatorFolder {
             return Err(Error::Request(reason.into()));
         }
         manifest.serial = self.serial_after(before.serial);
+        manifest.made_from = Some(before.serial);
         for shard in before.shard_ids() {
             let membership = manifest.membership(shard);
             // Clients go by these numbers, and may know higher ones from the history before.
@@ -285,13 +286,26 @@ impl OperatorFolder {
         };
         let _turn = self.take_turn()?;
         let newer = OperatorFolder::open(&self.dir)?.successor(newest.manifest.signed().clone());
-        let Some(newer) = newer else { return Ok(None) };
+        newer.map(|it| self.save_roster(it)).transpose()
+    }
+
+    /// Puts an earlier manifest in the place of this one, unless another command has replaced that meanwhile.
+    pub fn withdraw_manifest_for(&self, earlier: Roster) -> Result<OperatorFolder, Error> {
+        let (_turn, now) = (self.take_turn()?, OperatorFolder::open(&self.dir)?);
+        if now.manifest.serial == self.manifest.serial {
+            self.save_roster(earlier)
+        } else {
+            Ok(now)
+        }
+    }
+
+    fn save_roster(&self, newer: Roster) -> Result<OperatorFolder, Error> {
         // It may give a node a new address, which this file would otherwise hide.
         let listed = Addresses::load(&self.dir)?;
         if listed.nodes != newer.addresses {
             Addresses { nodes: newer.addresses, ..listed }.save(&self.dir)?;
         }
-        self.save_manifest(newer.manifest.signed()).map(Some)
+        self.save_manifest(newer.manifest.signed())
     }
 
     fn save_manifest(&self, manifest: &Signed<Manifest>) -> Result<OperatorFolder, Error> {

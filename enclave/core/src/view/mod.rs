@@ -38,6 +38,7 @@ struct Peer {
     /// It is kept while the node is unreachable, so that only changes need be sent when it is back.
     heard: Option<Box<Heard>>,
     is_unreachable: bool,
+    answered_at: Micros,
 }
 
 #[derive(Clone)]
@@ -103,6 +104,21 @@ impl View {
 
     pub fn serves(&self) -> bool {
         self.reachable(self.me).is_some_and(|it| it.outline.serves())
+    }
+
+    /// Whether a read quorum of every shard serves in this node's history. One must have said so just now, since a
+    /// node that wakes from a pause remembers them all serving.
+    pub fn is_in_force(&self, settings: &Settings, now: Micros) -> bool {
+        let has_witnesses = |shard, within| {
+            let (_, serving) = serving_peers(&self.brief_reports(shard, settings));
+            let age = |node| now.abs_diff(self.nodes[usize::from(node)].answered_at);
+            settings.membership(shard).is_read_quorum(|node| {
+                serving.contains(&node) && (node == self.me || age(node) <= within)
+            })
+        };
+        let mut shards = (0..).take(settings.memberships.len());
+        shards.clone().all(|it| has_witnesses(it, Micros::MAX))
+            && shards.any(|it| has_witnesses(it, crate::timing::DEADLINE))
     }
 
     pub fn sees_all_serve(&self, settings: &Settings) -> bool {
@@ -275,6 +291,7 @@ impl View {
         }
         let peer = self.peer_mut(node);
         let is_reachable_again = std::mem::take(&mut peer.is_unreachable);
+        peer.answered_at = now;
         peer.heard.take_if(|_| since == 0);
         let (heard, has_outline) = (peer.merge(status, until), outline.is_some());
         if let Some(outline) = outline {

@@ -64,6 +64,7 @@ fn status(incarnation: Incarnation, reports: Vec<Report>) -> Status {
         alarms: Vec::new(),
         access_serial: 0,
         has_saved_both: true,
+        logged_access_version: 0,
         revoked_passwords: 0,
         manifest_serial: 0,
         release: String::new(),

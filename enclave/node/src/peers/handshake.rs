@@ -115,7 +115,8 @@ async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
         && layout.serial() > 0
     {
         let roster = Arc::clone(&layout.roster);
-        spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
+        let may_fork = node.view.read().is_in_force(&layout.settings, node.now());
+        spawn_blocking(move || introduction::send(&roster, peer, may_fork)).await.ok();
     }
     let link = opened.and_then(|(channel, hello)| admit(node, &layout, channel, hello, clearings));
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
@@ -231,9 +232,10 @@ fn admit(
     // Only the end with the higher manifest can tell a fork, so its list of users counts only once it has.
     let (mut may_be_fork, is_ahead) = (false, layout.serial() > hello.manifest_serial);
     if let Identity::Node(peer) = channel.peer {
+        let is_in_force = || node.view.read().is_in_force(&layout.settings, node.now());
         if is_ahead
             && layout.manifest().forks_from(theirs.lineage)
-            && !fork_may_spread(node.view.read().serves(), theirs.sees_all_serve)
+            && !fork_may_spread(is_in_force(), theirs.sees_all_serve)
         {
             return Err(Error::OtherHistory);
         }

@@ -578,6 +578,7 @@ impl StatusLoop {
             alarms,
             access_serial: access.serial,
             revoked_passwords: access.revoked.count() as u64,
+            logged_access_version: node.shards.log.0.get().map_or(0, |log| log.access_version()),
             manifest_serial: self.exchange.layout.serial(),
             has_saved_both: node.saved_access_version.load(Relaxed) >= access.version
                 && node.saved_manifest_serial.load(Relaxed) >= self.exchange.layout.serial(),

@@ -15,6 +15,7 @@ use crate::{Sealed, Signed};
 pub struct Amendment {
     /// Of the manifest that it leads to. Unverified.
     pub serial: u64,
+    made_from: Option<u64>,
     history: u64,
     /// If it has changed.
     epochs: Option<EpochLog>,
@@ -45,6 +46,7 @@ impl Amendment {
             && settings(after) == settings(before);
         fits.then(|| Amendment {
             serial: after.serial,
+            made_from: after.made_from,
             history: after.history,
             epochs: (after.epochs != before.epochs).then(|| after.epochs.clone()),
             removals: (after.removals != before.removals).then(|| after.removals.clone()),
@@ -58,7 +60,8 @@ impl Amendment {
 
     /// The result has yet to be verified, which fails if `before` was the wrong manifest.
     pub fn apply(&self, before: &Manifest) -> Option<Signed<Manifest>> {
-        let mut after = Manifest { serial: self.serial, history: self.history, ..before.clone() };
+        let &Amendment { serial, made_from, history, .. } = self;
+        let mut after = Manifest { serial, made_from, history, ..before.clone() };
         after.client_keys.extend(self.client_keys.iter().cloned());
         if let Some(epochs) = &self.epochs {
             after.epochs.clone_from(epochs);

@@ -41,6 +41,8 @@ pub struct Manifest {
     pub cluster: ClusterId,
     /// A plan's is 0. Every party has that one or a later, so it is never sent.
     pub serial: u64,
+    /// The serial of the one that it was made from, unless an earlier release made it.
+    pub made_from: Option<u64>,
     /// Issued anew whenever the operator puts shards into service from their disks, which may be a restore.
     pub history: u64,
     /// For copies of the operator's folder that have missed some.
@@ -170,6 +172,7 @@ impl Manifest {
         Ok(Manifest {
             cluster,
             serial: 0,
+            made_from: None,
             history: 0,
             epochs: EpochLog::default(),
             skipped_epochs: Vec::new(),
@@ -206,6 +209,12 @@ impl Manifest {
 
     pub fn forks_from(&self, other: Lineage) -> bool {
         self.lineage().may_fork_from(other) && self.lineage().forks_from(&self.epochs(), other)
+    }
+
+    /// Whether it outranks this other manifest of its history, which its signer had not seen.
+    pub fn passes_over(&self, serial: u64, other: Lineage) -> bool {
+        self.history == other.history
+            && self.made_from.is_some_and(|it| it < serial && serial < self.serial)
     }
 
     pub fn set_epochs(&mut self, epochs: EpochLog) {

@@ -30,6 +30,7 @@ pub(crate) struct Format4 {
     client_keys: BTreeSet<ClientKey>,
     removals: Option<Sealed>,
     relocations: Vec<(NodeId, u32)>,
+    made_from: Option<u64>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -141,6 +142,7 @@ impl From<Manifest> for Written {
                 trusts_single_copies: manifest.trusts_single_copies,
                 client_keys: manifest.client_keys,
                 removals: manifest.removals,
+                made_from: manifest.made_from,
                 relocations: manifest.relocations.into_iter().collect(),
             },
             skipped_epochs: manifest.skipped_epochs,
@@ -164,6 +166,7 @@ impl TryFrom<Written> for Manifest {
         Ok(Manifest {
             cluster: written.cluster,
             serial: written.serial,
+            made_from: written.format_4.made_from,
             history: written.history,
             epochs: written.format_4.epochs,
             trusts_single_copies: written.format_4.trusts_single_copies,

@@ -10,7 +10,7 @@ use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_wire::Status;
 
-use super::{Fleet, PACE, QUIET};
+use super::{Fleet, Forks, PACE, QUIET};
 use crate::caller::{Credential, Errand};
 use crate::last_signature::LastSignature;
 use crate::ledgers::{Ledgers, Stored, is_initialised};
@@ -27,17 +27,25 @@ impl Fleet {
     /// Dials every node, takes the turn to give orders, and takes a first survey. The folder and the nodes
     /// that answer then have the same manifest and list of users, and none of them is ahead of the ledgers.
     pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, Some(Subject::Cluster), true)
+        Fleet::connect_for(dir, Some(Subject::Cluster), true, Forks::Undecided)
     }
 
     /// The same for a command that asks first. If it can only report, the nodes are left as they are.
     pub fn connect_to_ask(dir: &Path, consent: &Consent) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, Some(Subject::Cluster), !consent.only_reports())
+        Fleet::connect_to_salvage(dir, consent, Forks::Undecided)
+    }
+
+    pub fn connect_to_salvage(
+        dir: &Path,
+        consent: &Consent,
+        forks: Forks,
+    ) -> anyhow::Result<Fleet> {
+        Fleet::connect_for(dir, Some(Subject::Cluster), !consent.only_reports(), forks)
     }
 
     /// The same with no turn, for a command that only sees a change through.
     pub fn connect_to_confirm(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, None, true)
+        Fleet::connect_for(dir, None, true, Forks::Undecided)
     }
 
     /// For a command that is about to sign a list of users or a manifest. Whatever has been confirmed
@@ -52,7 +60,7 @@ impl Fleet {
     }
 
     fn connect_to_quorums(dir: &Path, subject: Subject, hands_out: bool) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::connect_for(dir, Some(subject), hands_out)?;
+        let mut fleet = Fleet::connect_for(dir, Some(subject), hands_out, Forks::Undecided)?;
         if is_initialised(fleet.folder())? {
             fleet.wait_until(QUIET, |survey| survey.shards_out_of_sight().is_empty());
             let unseen = fleet.survey.shards_out_of_sight();
@@ -71,7 +79,7 @@ impl Fleet {
 
     /// For the command that brings old ledgers up to date on the operator's word.
     pub fn connect_despite_ledgers(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::take_turn(dir, Some(Subject::Cluster), true, true)
+        Fleet::take_turn(dir, Some(Subject::Cluster), true, Forks::HighestWins)
     }
 
     /// Makes a change in the folder, and succeeds only once any later command is sure to learn of it.
@@ -172,23 +180,31 @@ impl Fleet {
             self.refuse_idle_forks(&shunned)?;
             let offered = self.take_manifests(&shunned);
             let Some(newer) = self.folder().adopt_manifest(offered)? else { break };
-            eprintln!(
-                "This folder's manifest was behind, and has been brought up to date from the nodes."
-            );
-            command_log::note_folder_was_behind();
-            moves::forget_intent(&newer)?;
-            let has_same_nodes = newer.manifest.nodes == self.folder().manifest.nodes;
-            if !has_same_nodes {
-                newer.publish_addresses()?;
-            }
-            self.follow(newer)?;
-            if has_same_nodes {
+            if self.follow_manifest_of_nodes(newer)? {
                 break;
             }
             self.poll_afresh();
         }
         let folder = self.open_with_latest_users()?;
         Ok(self.follow(folder)?)
+    }
+
+    /// Returns whether it names the same nodes as the one before.
+    pub(super) fn follow_manifest_of_nodes(
+        &mut self,
+        folder: OperatorFolder,
+    ) -> anyhow::Result<bool> {
+        eprintln!(
+            "This folder's manifest was behind, and has been brought up to date from the nodes."
+        );
+        command_log::note_folder_was_behind();
+        moves::forget_intent(&folder)?;
+        let has_same_nodes = folder.manifest.nodes == self.folder().manifest.nodes;
+        if !has_same_nodes {
+            folder.publish_addresses()?;
+        }
+        self.follow(folder)?;
+        Ok(has_same_nodes)
     }
 
     /// Fails if more nodes than `excused` run with other keys than this folder's. A few may have been given old files.
@@ -259,8 +275,13 @@ impl Fleet {
         }
     }
 
-    fn connect_for(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::take_turn(dir, subject, hands_out, false)?;
+    fn connect_for(
+        dir: &Path,
+        subject: Option<Subject>,
+        hands_out: bool,
+        forks: Forks,
+    ) -> anyhow::Result<Fleet> {
+        let mut fleet = Fleet::take_turn(dir, subject, hands_out, forks)?;
         fleet.catch_up()?;
         if fleet.gives_orders() {
             fleet.sign_outranked_relocations()?;
@@ -273,16 +294,25 @@ impl Fleet {
         dir: &Path,
         subject: Option<Subject>,
         hands_out: bool,
-        accepts_old_folder: bool,
+        forks: Forks,
     ) -> anyhow::Result<Fleet> {
         let mut refused_at = None;
         loop {
             let folder = OperatorFolder::open(dir)?;
             let claim = subject.map(|subject| turn::claim(&folder, subject)).transpose()?;
-            let mut fleet = Fleet::open(Credential::operator(folder, hands_out), false, claim)?;
+            let mut fleet = Fleet::open(Credential::operator(folder), false, claim)?;
             if fleet.votes.may_begin() {
-                fleet.accepts_old_folder = accepts_old_folder;
+                fleet.forks = forks;
+                fleet.withdraw_unsent_manifest()?;
                 fleet.learn_from_nodes()?;
+                fleet.credential.first_serial = fleet.folder().manifest.serial;
+                fleet.credential.replaces_forks = fleet.may_replace_forks();
+                if hands_out {
+                    fleet.refuse_if_left_behind()?;
+                    fleet.credential.hands_out = true;
+                    fleet.poll();
+                    fleet.learn_from_nodes()?;
+                }
                 // The rest may yet be started, and some commands wait for that.
                 fleet.refuse_if_shut_out(|it| it.roster.manifest.active_node_ids().count() / 2)?;
                 fleet.advance_date_to(fleet.votes.earliest_date());
@@ -344,7 +374,7 @@ impl Fleet {
     }
 
     fn follow(&mut self, folder: OperatorFolder) -> io::Result<()> {
-        self.credential = Credential::operator(folder, self.credential.hands_out);
+        self.credential = self.credential.with(folder);
         self.open_lines()
     }
 }

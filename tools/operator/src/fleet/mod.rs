@@ -16,6 +16,7 @@ use pawl_trust::{Address, Manifest, Roster, Signed, SignedAccess, files};
 use pawl_wire::{Orders, Outlook};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub(crate) use self::rivals::Forks;
 use crate::caller::{Caller, Credential, Errand, News};
 use crate::last_signature::LastSignature;
 use crate::output::eprintln;
@@ -48,8 +49,7 @@ pub(crate) struct Fleet {
     access_lists: BTreeMap<NodeId, SignedAccess>,
     /// From each node's last hello.
     outlooks: BTreeMap<NodeId, Outlook>,
-    /// The operator says that any later manifest is to replace this folder's.
-    accepts_old_folder: bool,
+    forks: Forks,
     /// Indexed by node.
     lines: Vec<Line>,
     answer: mpsc::Sender<Answer>,
@@ -70,8 +70,8 @@ impl Fleet {
     /// Dials every node and takes a first survey, for a command that only looks. So `dir` may also be the observer's folder.
     pub fn look(dir: &Path) -> anyhow::Result<Fleet> {
         let credential = match pawl_plan::open_observer(dir)? {
-            Some(roster) => Credential { roster: Arc::new(roster), folder: None, hands_out: false },
-            None => Credential::operator(OperatorFolder::open(dir)?, false),
+            Some(roster) => Credential::new(Arc::new(roster)),
+            None => Credential::operator(OperatorFolder::open(dir)?),
         };
         Fleet::open(credential, true, None)
     }
@@ -105,7 +105,7 @@ impl Fleet {
             manifests: BTreeMap::new(),
             access_lists: BTreeMap::new(),
             outlooks: BTreeMap::new(),
-            accepts_old_folder: false,
+            forks: Forks::Undecided,
             lines: Vec::new(),
             answer,
             answers,
@@ -346,6 +346,8 @@ impl Fleet {
     fn review_offers(&mut self) {
         let shunned = self.shun_forks();
         if !self.is_looking {
+            self.credential.replaces_forks =
+                self.credential.replaces_forks || self.may_replace_forks();
             return;
         }
         let before = Arc::clone(&self.credential.roster);

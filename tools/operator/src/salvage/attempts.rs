@@ -95,6 +95,9 @@ impl Attempts<'_> {
         report::show_other_history(shown, ledgers, left, args.other_history);
         report::show_assumptions(shown, ledgers, left);
         objections::refuse_if_any(fleet, ledgers, left, *choices)?;
+        if !args.revive_revoked {
+            history::refuse_if_revocations_are_lost(fleet, "--revive-revoked")?;
+        }
         let revivals = Revivals::find(fleet, ledgers, left, *choices)?;
         revivals.show(fleet);
         // That yes was given before anybody had seen these.

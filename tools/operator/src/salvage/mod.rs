@@ -10,7 +10,7 @@ use anyhow::{bail, ensure};
 use pawl_core::{Goal, ShardId, ShardState};
 
 use crate::drive::await_disks;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Forks};
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
@@ -85,7 +85,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         !(args.no_redo && args.other_history == Some(OtherHistory::Keep)),
         "--other-history=keep brings back the keys that --no-redo would drop: leave one of them out"
     );
-    let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
+    let forks = args.other_history.map_or(Forks::Undecided, |_| Forks::Replace);
+    let mut fleet = Fleet::connect_to_salvage(&args.dir, &args.consent, forks)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
     history::catch_up(&mut fleet, &mut ledgers)?;

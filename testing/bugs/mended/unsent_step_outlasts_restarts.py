@@ -1,4 +1,4 @@
-"""A move's step that was never sent undoes a colleague's abandonment, if every node has restarted and a shard is halted.
+"""A move's step that was never sent undid a colleague's abandonment, if every node had restarted and a shard was halted.
 
 In the control the colleague salvages the halted shard first.
 """

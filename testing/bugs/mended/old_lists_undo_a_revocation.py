@@ -1,5 +1,5 @@
 """After a power cut, the host puts back every node's old `state/access.json`. A salvage from a copy of the operator's
-folder that is as old then lets a revoked password in again.
+folder that is as old then let a revoked password in again. It must refuse, and leave the salvage to the newest copy.
 
 In the control the files are left as they are.
 """
@@ -24,7 +24,10 @@ def scenario(rig):
     for path in [] if CONTROL else paths:
         path.write_bytes(lists[path])
     rig.power_cut()
-    rig.must("salvage", "--yes", dir=colleague)
+    code, text = rig.pawl("salvage", "--yes", dir=colleague)
+    if code != 0:
+        assert not CONTROL and "later list of users" in text, text
+        rig.must("salvage", "--yes")
     assert rig.await_ready(*rig.nodes, seconds=30)
     try:
         reader = rig.client(0, "leaked", password)

@@ -32,6 +32,7 @@ mod epochs;
 mod era;
 mod exposure;
 mod fields;
+mod forgotten;
 mod forwarder;
 mod held;
 mod horizon;
@@ -82,6 +83,7 @@ pub use epochs::{Binding, Epochs};
 pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
 pub use fields::{FIELD_OVERHEAD_BYTES, Fields};
+pub use forgotten::Forgotten;
 pub use forwarder::{Forward, Forwarder};
 pub use held::Held;
 pub use lease::{

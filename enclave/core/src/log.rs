@@ -1,6 +1,8 @@
 //! What a replica asks of its node's disk.
 
-use crate::{Epoch, Key, Parts, Record, ShardId, Tag};
+use std::sync::Arc;
+
+use crate::{Epoch, Forgotten, Key, Parts, Record, ShardId, Tag};
 
 /// Counts the entries that this run of the node has appended. Position 0 is always durable.
 pub type Position = u64;
@@ -18,6 +20,8 @@ pub enum Entry<R = Record> {
     Clear,
     /// Changes no record. Only a shard's last stamp counts.
     Stamp(DiskStamp),
+    /// The same holds for these.
+    Forgotten(Arc<Forgotten>),
     /// The entries after this are of files that a salvage could not read. Only a load gives it.
     Unsalvaged,
 }
@@ -38,6 +42,7 @@ impl<R> Entry<R> {
             Entry::Clear => Entry::Clear,
             Entry::Unsalvaged => Entry::Unsalvaged,
             Entry::Stamp(stamp) => Entry::Stamp(*stamp),
+            Entry::Forgotten(it) => Entry::Forgotten(Arc::clone(it)),
         }
     }
 }

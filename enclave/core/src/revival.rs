@@ -9,12 +9,14 @@
 //! disks either, and a stamped disk has such a write only if an epoch has since opened with it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::table::Table;
 use crate::{
-    Authorship, Content, Fingerprint, Key, Membership, NodeId, PasswordId, Record, Report, Tag,
+    Authorship, Content, Fingerprint, Forgotten, Key, Membership, NodeId, PasswordId, Record,
+    Report, Tag,
 };
 
 /// How many registers a member looks at for one reply. That many of the longest keys fit in a frame.
@@ -35,6 +37,7 @@ pub enum Inquiry {
         of_unsalvaged: bool,
     },
     Records(Vec<Key>),
+    Forgotten,
     /// The records that an erasure would remove, from after this key of this bucket.
     Matching {
         prefixes: crate::Prefixes,
@@ -48,6 +51,7 @@ pub enum Finding {
     Fingerprints(Vec<Fingerprint>),
     /// With the question that gives the rest, if there is more.
     Records(Vec<RecordHeader>, Option<Inquiry>),
+    Forgotten(Option<Arc<Forgotten>>),
 }
 
 /// A record without its value.
@@ -173,8 +177,14 @@ fn records(
 }
 
 impl Inquiry {
-    pub(crate) fn answer(self, table: &Table, is_revoked: impl Fn(PasswordId) -> bool) -> Finding {
+    pub(crate) fn answer(
+        self,
+        table: &Table,
+        forgotten: Option<&Arc<Forgotten>>,
+        is_revoked: impl Fn(PasswordId) -> bool,
+    ) -> Finding {
         match self {
+            Inquiry::Forgotten => Finding::Forgotten(forgotten.cloned()),
             Inquiry::Matching { prefixes, mut bucket, mut after } => {
                 let (mut found, mut room) = (Vec::new(), PAGE);
                 while room > 0 && bucket < table.settings().buckets {

@@ -48,6 +48,11 @@ pub trait Live: Send + Sync {
         out: &mut Vec<Record>,
     ) -> Option<DiskStamp>;
 
+    /// See [`Replica::forgotten`](pawl_core::Replica::forgotten).
+    fn forgotten(&self, _shard: ShardId) -> Option<Arc<pawl_core::Forgotten>> {
+        None
+    }
+
     /// See [`Replica::is_recovering`](pawl_core::Replica::is_recovering).
     fn is_recovering(&self, _shard: ShardId) -> bool {
         false

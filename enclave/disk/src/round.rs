@@ -89,7 +89,7 @@ impl Round {
                 break;
             }
             let stamp = live.scan(shard, &mut part.next, &mut records);
-            for entry in records.drain(..).map(Entry::Keep).chain(stamp.map(Entry::Stamp)) {
+            for entry in records.drain(..).map(Entry::Keep).chain(ending(live, shard, stamp)) {
                 pace.advance(part.push(shard, entry));
             }
             if stamp.is_some() {
@@ -117,11 +117,11 @@ impl Round {
         shared.replay(segments, live, &mut shards)?;
         (part.items, part.bytes, part.streamed_bytes) = Default::default();
         for (shard, Replayed { records, stamp, .. }) in shards {
-            let stamp = (self.shards.get(completed) != Some(&shard)).then_some(Entry::Stamp(stamp));
+            let stamp = (self.shards.get(completed) != Some(&shard)).then_some(stamp);
             records
                 .into_values()
                 .map(Entry::Keep)
-                .chain(stamp)
+                .chain(ending(live, shard, stamp))
                 .for_each(|it| _ = part.push(shard, it));
         }
         Ok(())
@@ -190,4 +190,14 @@ impl Part {
         self.items.push((shard, entry));
         bytes
     }
+}
+
+/// What follows a shard's records, if its checkpoint ends with this stamp.
+fn ending(
+    live: &dyn Live,
+    shard: ShardId,
+    stamp: Option<pawl_core::DiskStamp>,
+) -> impl Iterator<Item = Entry> {
+    let forgotten = stamp.and_then(|_| live.forgotten(shard)).map(Entry::Forgotten);
+    forgotten.into_iter().chain(stamp.map(Entry::Stamp))
 }

@@ -24,6 +24,7 @@ const REMOVE: u8 = 2;
 const CLEAR: u8 = 3;
 const STAMP: u8 = 4;
 const GATHERED_STAMP: u8 = 5;
+const FORGOTTEN: u8 = 6;
 /// It is never stored.
 const UNSALVAGED: u8 = u8::MAX;
 
@@ -152,6 +153,7 @@ pub(crate) fn size_bytes(entry: &Entry) -> usize {
         Entry::Keep(record) | Entry::Replace(_, Some(record)) => record.size_bytes(),
         Entry::Replace(key, None) => PREFIX_BYTES + key.len(),
         Entry::Clear | Entry::Stamp(_) | Entry::Unsalvaged => PREFIX_BYTES,
+        Entry::Forgotten(it) => borsh::object_length(it).expect("it is plain data"),
     }
 }
 
@@ -163,6 +165,7 @@ fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> 
         }
         Entry::Replace(key, None) => (REMOVE, key).serialize(out),
         Entry::Clear => CLEAR.serialize(out),
+        Entry::Forgotten(it) => (FORGOTTEN, it).serialize(out),
         Entry::Unsalvaged => UNSALVAGED.serialize(out),
         &Entry::Stamp(DiskStamp { epoch, gathered, horizon, digest }) => {
             let stamp = (epoch, digest, Some(horizon).filter(|&it| it != Tag::NONE));
@@ -180,6 +183,7 @@ fn read_entry<'a>(records: &mut RecordReader, bytes: &mut &'a [u8]) -> Option<En
         REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key), Some(it)))?,
         REMOVE => Entry::Replace(Key::deserialize(bytes).ok()?, None),
         CLEAR => Entry::Clear,
+        FORGOTTEN => Entry::Forgotten(BorshDeserialize::deserialize(bytes).ok()?),
         UNSALVAGED => Entry::Unsalvaged,
         kind @ (STAMP | GATHERED_STAMP) => {
             let gathered = if kind == STAMP { 0 } else { u64::deserialize(bytes).ok()? };

@@ -302,6 +302,7 @@ fn pages() -> [Page; 2] {
     let usage = Usage { registers: 6, bytes: 7 };
     [
         Page::Fingerprint {
+            forgotten: None,
             fingerprint: 5,
             usage,
             limits: Limits::default(),

@@ -1,7 +1,9 @@
 """A key was deleted after a mistaken salvage, and `--redo` brought it back once the nodes had forgotten the delete.
 
-They must still forget it in about a minute, and `--redo` must then refuse. The control leaves them no time for that.
+They must forget it in about a minute. `--redo` must then refuse, and name that key alone. The control leaves them no time to forget.
 """
+
+import re
 
 from rig import CONTROL, main, say, until
 
@@ -9,6 +11,7 @@ from rig import CONTROL, main, say, until
 def scenario(rig):
     rig.form()
     assert rig.ask(0, "SET", "deleted", "value", seconds=10) == "OK"
+    assert until(lambda: all(rig.metrics(node).get("pawl_registers") == 1 for node in rig.nodes), 30)
     rig.snapshot("wrong", *rig.nodes)
     assert rig.ask(0, "SET", "lost", "value", seconds=10) == "OK"
     rig.snapshot("right", 3, 4)
@@ -22,7 +25,7 @@ def scenario(rig):
     rig.power_cut("right", 3, 4)
     code, report = rig.pawl("salvage", "--yes", "--redo")
     if code != 0:
-        assert not CONTROL and "LOST OR DELETED: deleted" in report and "Nothing was changed" in report, report
+        assert not CONTROL and re.findall("LOST OR DELETED: (.*)", report) == ["deleted"], report
         return not str(rig.ask(0, "GET", "deleted")).startswith("CLUSTERDOWN")
     say("MGET lost deleted ->", found := rig.ask(0, "MGET", "lost", "deleted", seconds=10))
     return found != ["value", None]

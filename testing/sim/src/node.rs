@@ -244,7 +244,12 @@ impl Node {
             let (mut next, mut records) = Default::default();
             let stamp =
                 std::iter::repeat_with(|| replica.scan(&mut next, &mut records)).flatten().next();
-            let entries = records.into_iter().map(Entry::Keep).chain(stamp.map(Entry::Stamp));
+            let forgotten = replica.forgotten().map(Entry::Forgotten);
+            let entries = records
+                .into_iter()
+                .map(Entry::Keep)
+                .chain(forgotten)
+                .chain(stamp.map(Entry::Stamp));
             self.disk.flushed.extend(entries.map(|entry| (shard, entry)));
         }
         if self.disk.unflushed() == 0 {

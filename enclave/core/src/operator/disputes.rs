@@ -193,6 +193,13 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
         for &holder in salvage.unsalvaged.keys() {
             listings.push((holder, self.unsalvaged_listing(holder)?));
         }
+        let mut forgotten = BTreeMap::new();
+        for &node in &doubted {
+            let Some(Finding::Forgotten(keys)) = (self.ask)(node, Inquiry::Forgotten) else {
+                return Err(node);
+            };
+            forgotten.extend(keys.map(|it| (node, it)));
+        }
         for (holder, listing) in listings {
             let mut next = Some(listing);
             while let Some(mut records) = self.next_page(holder, &mut next)? {
@@ -206,7 +213,10 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
                     let (theirs, epoch) = (self.look_up(node, &records)?, salvage.epochs[&node]);
                     records.retain(|record| match theirs.get(&record.key) {
                         Some(absent) if absent.tag.is_horizon() && absent.tag > record.tag => {
-                            if held_in.get(&record.key).is_none_or(|&it| it <= epoch) {
+                            let was_lost = forgotten
+                                .get(&node)
+                                .is_some_and(|it| it.was_lost(&record.key, record.tag, absent.tag));
+                            if !was_lost && held_in.get(&record.key).is_none_or(|&it| it <= epoch) {
                                 lacked.insert(record.key.clone());
                             }
                             !salvage.goes_by_horizon(node, absent.tag.epoch)

@@ -7,7 +7,7 @@ use super::rebuild::Rebuild;
 use super::unsalvaged::Unsalvaged;
 use crate::register::Summary;
 use crate::table::Table;
-use crate::{DiskStamp, Entry, Epoch, Parts, Position, Settings, Tag};
+use crate::{DiskStamp, Entry, Epoch, Forgotten, Parts, Position, Settings, Tag};
 
 const KEPT_AT_ONCE: usize = 64;
 
@@ -18,6 +18,7 @@ pub struct Cache {
     /// Its digest is of the table.
     logged: Logged,
     last_stamp: DiskStamp,
+    pub(super) forgotten: Option<Arc<Forgotten>>,
     /// The first epoch that a stamp has named.
     first_epoch: Option<Epoch>,
     /// What came before [`Entry::Unsalvaged`], if that has come.
@@ -27,7 +28,14 @@ pub struct Cache {
 impl Cache {
     pub fn new(settings: &Arc<Settings>) -> Cache {
         let (table, logged) = (Table::new(settings), Logged::new(settings));
-        Cache { table, logged, last_stamp: DiskStamp::default(), first_epoch: None, rest: None }
+        Cache {
+            table,
+            logged,
+            last_stamp: DiskStamp::default(),
+            forgotten: None,
+            first_epoch: None,
+            rest: None,
+        }
     }
 
     /// Takes in entries from the disk, in the order in which they were logged.
@@ -55,8 +63,11 @@ impl Cache {
                     self.keep(&mut kept);
                     let empty = Cache::new(self.table.settings());
                     let rest = std::mem::replace(self, empty);
+                    self.forgotten.clone_from(&rest.forgotten);
                     self.rest = Some(rest.into());
                 }
+                Entry::Forgotten(it) if self.rest.is_none() => self.forgotten = Some(it),
+                Entry::Forgotten(_) => {}
             }
             if kept.len() == KEPT_AT_ONCE {
                 self.keep(&mut kept);

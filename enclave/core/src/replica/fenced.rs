@@ -34,6 +34,7 @@ pub(super) struct Fenced {
     pub may_open: bool,
     /// Its gathering erases some keys.
     pub is_erasing: bool,
+    pub is_salvage: bool,
     /// At the end of its gathering, whose ballot has taken the place of the disk's mark.
     was_unmixed: bool,
     stage: Stage,
@@ -95,6 +96,7 @@ impl Fenced {
             may_be_brief: intact.is_some(),
             may_open: false,
             is_erasing: false,
+            is_salvage: false,
             was_unmixed: false,
             stage: Stage::Idle,
             progress: 0,
@@ -209,6 +211,7 @@ impl Fenced {
         }
         let is_source = sources.contains(&me.node);
         let is_current = |node: &NodeId| outdated.is_none_or(|(_, nodes)| !nodes.contains(node));
+        self.is_salvage = lift_below.is_some();
         self.is_erasing = erased.iter().any(|it| it.0 == self.ballot);
         if !is_current(&me.node) {
             self.rebuild.doubt_horizon();

@@ -43,6 +43,7 @@ use std::sync::Arc;
 
 pub use self::cache::Cache;
 pub use self::checkpoint::{Scan, ScanPosition};
+use self::collector::keep_if_later;
 use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
@@ -62,10 +63,10 @@ use crate::table::Table;
 use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
-    Action, Answer, Entry, Epoch, Finding, HashRange, Held, Incarnation, Inquiry, Key, Limits, Log,
-    Membership, Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Position, Pull,
-    Record, Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag,
-    serving_peers,
+    Action, Answer, Entry, Epoch, Finding, Forgotten, HashRange, Held, Incarnation, Inquiry, Key,
+    Limits, Log, Membership, Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked,
+    Position, Pull, Record, Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing,
+    Tag, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -81,6 +82,7 @@ pub struct Replica {
     may_have_missed_moves: bool,
     /// See [`Replica::set_early`].
     is_early: bool,
+    forgotten: Option<Arc<Forgotten>>,
     state: State,
 }
 
@@ -116,6 +118,7 @@ struct Context<'a> {
     now: Micros,
     /// No page may be asked for now.
     must_wait: bool,
+    forgotten: &'a mut Option<Arc<Forgotten>>,
     unique: &'a mut Unique,
     log: &'a dyn Log,
     out: &'a mut dyn Outbox,
@@ -142,6 +145,7 @@ impl Replica {
             successors: None,
             may_have_missed_moves: false,
             is_early: false,
+            forgotten: None,
             state,
         }
     }
@@ -155,6 +159,7 @@ impl Replica {
     /// sure to be on the disk once the log is durable up to `position`.
     pub fn finish_loading(&mut self, cache: Cache, position: Position) {
         assert!(matches!(self.state, State::Loading(_)), "loading is over");
+        self.forgotten.clone_from(&cache.forgotten);
         let loaded = cache.finish(position);
         self.state = State::Recovering(Recovering::new(loaded));
     }
@@ -288,6 +293,11 @@ impl Replica {
                 if is_sponsored {
                     self.serve_again();
                 }
+                if let Some(Page::Fingerprint { forgotten: Some(theirs), .. }) = &page
+                    && !self.is_loading()
+                {
+                    keep_if_later(&mut self.forgotten, Arc::clone(theirs), shard, log);
+                }
                 let arrival = &mut pull::Arrival { from, round, page, shard, log };
                 match &mut self.state {
                     State::Loading(_) | State::Crossing(_) => {}
@@ -345,7 +355,7 @@ impl Replica {
         let is_witnessed =
             matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
         let is_willing = pull != Pull::Sponsor || self.can_sponsor();
-        let mut page = self.offer(source).map(|table| serve(table, self.limits(), pull));
+        let mut page = self.offer(source).map(|table| serve(table, self, pull));
         page.take_if(|_| !is_willing);
         PageDraft { round, shard: self.me.shard, page, roll: self.roll().filter(|_| is_witnessed) }
     }
@@ -411,6 +421,7 @@ impl Replica {
             membership: &self.membership,
             now,
             must_wait: must_wait || log.is_backlogged(),
+            forgotten: &mut self.forgotten,
             unique: &mut self.unique,
             log,
             out,
@@ -502,6 +513,10 @@ impl Replica {
                 if let Some(mut serving) = fenced.vouch(*digest, lives) {
                     serving.era = *era;
                     serving.logged.serve_in(order.ballot, self.me.shard, log);
+                    if fenced.is_salvage {
+                        let nothing = Forgotten::nothing(order.ballot, serving.table().horizon());
+                        keep_if_later(&mut self.forgotten, nothing.into(), self.me.shard, log);
+                    }
                     // Every member begins with the same keys, and a client's counters begin at 1.
                     if fenced.is_erasing {
                         serving.raise_horizon(Tag::horizon(order.ballot, 0), self.me.shard, log);
@@ -594,6 +609,11 @@ impl Replica {
         }
     }
 
+    /// Unless its horizon has passed that.
+    pub fn forgotten(&self) -> Option<Arc<Forgotten>> {
+        self.forgotten.clone().filter(|it| it.accounts_for(self.tables().0.horizon()))
+    }
+
     /// Answers from the copy that its report describes.
     pub fn inquire(
         &self,
@@ -603,9 +623,9 @@ impl Replica {
         let finding = match (&inquiry, self.unsalvaged()) {
             (Inquiry::List { of_unsalvaged: true, .. }, None) => Finding::Records(Vec::new(), None),
             (Inquiry::List { of_unsalvaged: true, .. }, Some(it)) => {
-                inquiry.answer(&it.table, is_revoked)
+                inquiry.answer(&it.table, None, is_revoked)
             }
-            _ => inquiry.answer(self.tables().0, is_revoked),
+            _ => inquiry.answer(self.tables().0, self.forgotten.as_ref(), is_revoked),
         };
         (self.me.incarnation, finding)
     }
@@ -824,7 +844,9 @@ impl Replica {
             return false;
         }
         let (me, membership, unique) = (self.me, &*self.membership, &mut self.unique);
-        let context = &mut Context { me, membership, now, must_wait: false, unique, log, out };
+        let forgotten = &mut self.forgotten;
+        let context =
+            &mut Context { me, membership, now, must_wait: false, forgotten, unique, log, out };
         Successors::poll(&mut self.successors, serving_peers(peers), context)
     }
 

@@ -1,11 +1,11 @@
 //! The peer's side of a [transfer](super::transfer). It keeps no state, and does a bounded amount of work for a pull.
 
-use super::Response;
+use super::{Replica, Response};
 use crate::register::Register;
 use crate::table::Table;
 use crate::{
-    Checksum, Difference, HashRange, Limits, Message, Page, Pull, Question, RangeAnswer,
-    RecordWriter, Roll, RoundId, Run, Settings, ShardId,
+    Checksum, Difference, HashRange, Message, Page, Pull, Question, RangeAnswer, RecordWriter,
+    Roll, RoundId, Run, Settings, ShardId,
 };
 
 /// One answer divides a range by at most so many bits.
@@ -47,13 +47,14 @@ impl PageDraft {
     }
 }
 
-pub(super) fn serve(table: &Table, limits: Limits, pull: Pull) -> Draft {
+pub(super) fn serve(table: &Table, replica: &Replica, pull: Pull) -> Draft {
     match pull {
         Pull::Fingerprint | Pull::Promise(_) => Draft::Done(Page::Fingerprint {
             fingerprint: table.fingerprint(),
             usage: table.usage(),
-            limits,
+            limits: replica.limits(),
             horizon: table.horizon(),
+            forgotten: replica.forgotten(),
         }),
         Pull::Ranges(mut questions, _) => {
             questions.truncate(most_questions(table.settings()));

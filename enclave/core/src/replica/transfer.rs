@@ -135,7 +135,7 @@ impl Transfer {
             None => return,
             Some((
                 Pull::Fingerprint | Pull::Promise(_),
-                Page::Fingerprint { fingerprint, usage, limits, horizon },
+                Page::Fingerprint { fingerprint, usage, limits, horizon, .. },
             )) => {
                 self.peer_horizon = horizon;
                 target.begin(limits);

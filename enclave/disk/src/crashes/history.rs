@@ -35,6 +35,7 @@ impl State {
             Entry::Replace(key, _) => drop(self.records.remove(&key[0])),
             Entry::Clear => *self = State::default(),
             Entry::Stamp(stamp) => self.stamp = *stamp,
+            Entry::Forgotten(_) => {}
         }
         if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry {
             let counter = self.records.entry(record.key()[0]).or_default();

@@ -229,7 +229,7 @@ fn apply(records: &mut Records, shard: ShardId, entry: Entry) {
             }
         }
         Entry::Replace(key, Some(record)) => drop(records.insert((shard, key.to_vec()), record)),
-        Entry::Stamp(_) | Entry::Unsalvaged => {}
+        Entry::Stamp(_) | Entry::Forgotten(_) | Entry::Unsalvaged => {}
         Entry::Clear => records.retain(|(of, _), _| *of != shard),
         Entry::Replace(key, None) => drop(records.remove(&(shard, key.to_vec()))),
     }

@@ -475,6 +475,10 @@ impl Live for Shards {
             .map_or(Some(DiskStamp::default()), |it| it.finish(next, out))
     }
 
+    fn forgotten(&self, shard: ShardId) -> Option<Arc<pawl_core::Forgotten>> {
+        self.with(shard, |replica| replica.forgotten().filter(|_| !replica.is_notary())).flatten()
+    }
+
     fn is_recovering(&self, shard: ShardId) -> bool {
         self.with(shard, |replica| replica.is_recovering()) == Some(true)
     }

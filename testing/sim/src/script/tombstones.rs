@@ -21,6 +21,7 @@ impl Script {
         let (mut hints, own) = (self.reports(peers), self.reports(&[node])[0].1);
         hints.iter_mut().for_each(|(_, report)| report.digest = own.digest);
         self.converse(node, &hints);
+        self.finish_scan(node);
         self.wait(period / 2);
         self.scan(node);
     }
@@ -34,6 +35,10 @@ impl Script {
 
     fn scan(&mut self, node: NodeId) {
         self.poll(node, &[]);
+        self.finish_scan(node);
+    }
+
+    fn finish_scan(&mut self, node: NodeId) {
         while self.nodes[usize::from(node)].wants_another_turn(0) {
             self.poll(node, &[]);
         }

@@ -62,7 +62,7 @@ const WRITTEN: Outcome = Outcome::Written { existed: true };
 const ONE_BIG_RACK: [RackId; 5] = [0, 0, 0, 1, 2];
 
 fn without_stamps(mut disk: pawl_sim::Image) -> pawl_sim::Image {
-    disk.retain(|(_, entry)| !matches!(entry, Entry::Stamp(_)));
+    disk.retain(|(_, entry)| !matches!(entry, Entry::Stamp(_) | Entry::Forgotten(_)));
     disk
 }
 

@@ -11,7 +11,7 @@ use serde_json::json;
 use std::slice;
 use std::sync::Arc;
 
-use crate::tombstones::{ALL_BUT_E, collect_among};
+use crate::tombstones::{ALL_BUT_E, OTHER, collect_among, put, registers};
 use crate::{WRITTEN, mend, redo_salvage, reset_to_version_1, value, without_stamps};
 
 #[test]
@@ -185,6 +185,48 @@ fn a_key_that_is_deleted_after_a_mistake_stays_deleted_or_is_listed() {
             assert_eq!(shard.read(&ALL), value("nil"));
         }
     }
+}
+
+/// E is away while a key is deleted and forgotten, and recovers. It is then the only disk to have seen the mistake.
+#[test]
+fn a_key_that_a_mistake_lost_is_not_in_doubt_though_other_deletes_are_forgotten() {
+    let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
+    for deleted in [OTHER, KEY] {
+        let mut shard = Script::new(Script::serving(5, 4).membership().clone());
+        assert_eq!(shard.operate(Init, &ALL), Step::Done);
+        let wrong = shard.disks();
+        put(&mut shard, KEY, Some("lost"), &ALL);
+        let right = shard.disks();
+        shard.roll_back(&ALL, &wrong);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        for key in [deleted, OTHER] {
+            [Some("anew"), None].into_iter().for_each(|it| put(&mut shard, key, it, &ALL_BUT_E));
+            collect_among(&mut shard, &ALL_BUT_E);
+            assert_eq!(registers(&shard, A), 0);
+        }
+        shard.restart(E, EMPTY);
+        shard.recover(E, &[A, B]);
+        shard.compact(E);
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&ALL_BUT_E, &right);
+        let listed = (deleted == KEY).then(|| Objection::MayReviveDeleted(vec![Key::new(KEY)]));
+        assert_eq!(
+            shard.objections(SalvageChoices { accept_loss: true, ..redo }, &ALL),
+            Vec::from_iter(listed)
+        );
+    }
+}
+
+#[test]
+fn a_key_whose_delete_was_forgotten_before_the_salvage_is_in_doubt() {
+    let mut shard = crate::tombstones::forgotten();
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL_BUT_E), Step::Done);
+    [Some("anew"), None].into_iter().for_each(|it| put(&mut shard, OTHER, it, &ALL_BUT_E));
+    collect_among(&mut shard, &ALL_BUT_E);
+    shard.roll_back(&ALL, &shard.disks());
+    let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
+    assert_eq!(shard.objections(redo, &ALL), [Objection::MayReviveDeleted(vec![Key::new(KEY)])]);
 }
 
 #[test]

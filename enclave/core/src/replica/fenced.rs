@@ -38,6 +38,8 @@ pub(super) struct Fenced {
     /// At the end of its gathering, whose ballot has taken the place of the disk's mark.
     was_unmixed: bool,
     stage: Stage,
+    /// Of what it has gathered, under the digest keys that have been replaced since. Its vouch may have any.
+    former_digests: Vec<Digest>,
     /// Counts the pages that have brought something or have got further through a source, and the turns at its own tables.
     pub progress: u64,
     pub lost_page_from: Option<NodeId>,
@@ -99,6 +101,7 @@ impl Fenced {
             is_salvage: false,
             was_unmixed: false,
             stage: Stage::Idle,
+            former_digests: Vec::new(),
             progress: 0,
             lost_page_from: None,
             before_gathering: None,
@@ -393,12 +396,18 @@ impl Fenced {
         Stage::Flushing { is_salvage }
     }
 
+    pub fn before_rekeying(&mut self) {
+        if matches!(self.stage, Stage::Gathered) {
+            self.former_digests.push(self.rebuild.cached().digest());
+        }
+    }
+
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every
     /// record counts as settled: the operator has seen a write quorum flush this same state.
     /// The digest is of the union before any lift, which is the same for every member.
     pub fn vouch(&mut self, digest: Digest, lives: Option<Lives>) -> Option<Serving> {
-        let holds_it =
-            matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
+        let holds_it = matches!(self.stage, Stage::Gathered)
+            && (self.rebuild.cached().digest() == digest || self.former_digests.contains(&digest));
         holds_it.then(|| {
             Serving::new(self.ballot, self.rebuild.take_proven(), self.rebuild.logged, lives)
         })

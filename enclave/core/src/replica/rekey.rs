@@ -22,7 +22,10 @@ impl Replica {
             State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
                 vec![&mut serving.table]
             }
-            State::Fenced(fenced) => fenced.tables_mut(),
+            State::Fenced(fenced) => {
+                fenced.before_rekeying();
+                fenced.tables_mut()
+            }
         };
         tables.into_iter().for_each(|table| table.rekey(settings));
         if !self.me.is_notary {

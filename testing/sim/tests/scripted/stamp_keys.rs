@@ -1,6 +1,6 @@
-//! A disk's stamps across a change of the digest key.
+//! A disk's stamps, and a vouch that is on its way, across a change of the digest key.
 
-use pawl_core::NodeId;
+use pawl_core::{Goal, NodeId, Step};
 use pawl_sim::script::*;
 
 use crate::WRITTEN;
@@ -53,4 +53,15 @@ fn and_one_that_changes_keys_halfway_through_a_recovery() {
     shard.connect(&ALL);
     shard.start_with_later_digest_key(false);
     assert!(is_whole_after_a_restart(&mut shard, A));
+}
+
+#[test]
+fn a_vouch_from_before_the_change_still_opens_its_epoch() {
+    let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    let vouch = shard.withhold_vouch(&mut shard.procedure(Goal::Salvage), &ALL);
+    shard.obey(&vouch, &[A, B]);
+    ALL.into_iter().for_each(|node| shard.replace_digest_key(node));
+    assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
 }

@@ -4,8 +4,15 @@
 
 **Cause.** `rsync` copies `enclave.json` before `manifest.json`. In between, the node's keys refuse the manifest in its folder, which the old operator's key signed.
 
-**Fix.** The node then starts from the manifest in its state folder, which it saved earlier in the rotation. It raises `refused-files` until the copy is complete, since it could not start on an empty disk.
+**Fix.** At first the node started from the manifest in its state folder. That left out a notary, an empty disk, and a copy that brings `enclave.json` before `access.json`. It also let a node start with an edited manifest.
 
-**What is still open.** A node with no state folder has no manifest that it accepts, and starts only once the copy is complete.
+So `--finish` now puts the manifest and an empty list of users into `enclave.json` too. A node uses either only in place of a file that the replaced key has signed. It raises `refused-files` until the copy is complete.
 
-**Tests.** `a_node_starts_while_the_last_files_of_a_rotation_are_half_copied`, and `so_does_one_with_no_state_folder`, which is expected to fail.
+| Other ways | Why not |
+|---|---|
+| Hand out the manifest in a step of its own | Every operator's script would meet one more exit with code 3 |
+| Fetch the manifest from a peer | The node does not know its peers' new keys, and all may be half copied at once |
+
+**Cost.** After a rotation, `enclave.json` grows with the number of shards.
+
+**Tests.** `a_node_starts_while_the_last_files_of_a_rotation_are_half_copied`, and the two after it. `old_keys_stay_shut_out_after_a_rollback` demanded that a node with these very files should not start. It now demands that its manifest is one that the new key has signed.

@@ -7,7 +7,7 @@ use ring::rand::{SecureRandom, SystemRandom};
 use rustls::sign::SigningKey;
 use serde::{Deserialize, Serialize};
 
-use crate::{Authority, Error, files, keys::PrivateKey};
+use crate::{Authority, Error, StandIns, files, keys::PrivateKey};
 
 /// Values that the host can neither read nor change. The keys are the same at every start, until
 /// the operator replaces them.
@@ -43,6 +43,10 @@ pub trait Enclave: Send + Sync {
     /// The plan's, which goes on ordering the registers.
     fn first_digest_key(&self) -> [u8; 32] {
         self.digest_key()
+    }
+    /// Those that came with the last rotation's keys.
+    fn stand_ins(&self) -> Option<&StandIns> {
+        None
     }
     /// Gives bytes that the host can neither predict nor make repeat. It must panic if it cannot.
     fn fill_random(&self, bytes: &mut [u8]);
@@ -113,6 +117,8 @@ pub struct EnclaveFile {
     /// For the stamps in those backups, the oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_digest_keys: Vec<Secret>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stand_ins: Option<StandIns>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -201,6 +207,10 @@ impl Enclave for FileEnclave {
 
     fn first_digest_key(&self) -> [u8; 32] {
         self.file.first_digest_key()
+    }
+
+    fn stand_ins(&self) -> Option<&StandIns> {
+        self.file.stand_ins.as_ref()
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

@@ -14,7 +14,7 @@ use rustls::{ServerConfig, crypto::CryptoProvider};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addresses, BadSignature, Enclave, Error, FileEnclave, Listen, Manifest, PublicKey, Roster,
+    Addresses, Authority, Enclave, Error, FileEnclave, Listen, Manifest, PublicKey, Roster,
     Verified, VerifiedAccess,
     files::{self, Visibility},
     legacy, tls,
@@ -92,9 +92,12 @@ impl NodeFolder {
         {
             return Err(Error::malformed(path, "it is another node's"));
         }
-        // The state folder's is not enough here, since the node must be able to start without it.
-        Manifest::load(&self.dir.join(MANIFEST), &enclave.authority())?;
-        NodeFolder::read(Arc::new(enclave), &self.dir, Arc::clone(&self.provider))
+        // No stand-in is enough here, since the operator is told that the files have all come.
+        let enclave: Arc<dyn Enclave> = Arc::new(enclave);
+        let (authority, digest_keys) = (enclave.authority(), || Ok(enclave.digest_keys()));
+        Manifest::load(&self.dir.join(MANIFEST), &authority)?;
+        VerifiedAccess::load_saved(&self.dir.join(ACCESS), &authority, digest_keys)?;
+        NodeFolder::read(enclave, &self.dir, Arc::clone(&self.provider))
     }
 
     fn read(
@@ -107,13 +110,9 @@ impl NodeFolder {
         // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
         let saved =
             saved_file(&state_dir, MANIFEST).and_then(|it| Manifest::load(&it, &authority).ok());
-        let given = match (Manifest::load(&dir.join(MANIFEST), &authority), &saved) {
-            // A rotation's last files may be only half copied.
-            (Err(Error::Untrusted { cause: BadSignature::Replaced, .. }), Some(saved)) => {
-                saved.clone()
-            }
-            (given, _) => given?,
-        };
+        let load = |authority: &Authority| Manifest::load(&dir.join(MANIFEST), authority);
+        let stand_in = || Some(enclave.stand_ins()?.in_place_of(load, &authority)?.0);
+        let given = load(&authority).or_else(|error| stand_in().ok_or(error))?;
         let later = saved.filter(|saved| saved.serial > given.serial);
         let manifest = later.as_ref().unwrap_or(&given);
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key);
@@ -123,11 +122,13 @@ impl NodeFolder {
             return Err(Error::malformed(dir.join(ENCLAVE), reason));
         }
 
-        let load = |path: PathBuf| {
-            VerifiedAccess::load_saved(&path, &authority, || Ok(enclave.digest_keys()))
+        let load = |path: PathBuf, authority: &Authority| {
+            VerifiedAccess::load_saved(&path, authority, || Ok(enclave.digest_keys()))
         };
-        let planned = load(dir.join(ACCESS))?;
-        let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it).ok());
+        let load_given = |authority: &Authority| load(dir.join(ACCESS), authority);
+        let stand_in = || Some(enclave.stand_ins()?.in_place_of(load_given, &authority)?.1);
+        let planned = load_given(&authority).or_else(|error| stand_in().ok_or(error))?;
+        let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it, &authority).ok());
         let access = saved.and_then(|saved| planned.successor(saved.into_signed(), &authority));
 
         let saved = saved_file(&state_dir, ERAS).and_then(|it| files::read_json(&it).ok());

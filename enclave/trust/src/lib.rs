@@ -24,6 +24,7 @@ mod saved_access;
 mod sealed;
 mod signed;
 mod signed_access;
+mod stand_ins;
 mod tcp;
 pub mod tls;
 
@@ -41,5 +42,6 @@ pub use roster::{Relocations, Roster};
 pub use sealed::Sealed;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use signed_access::{SignedAccess, UserList, VerifiedAccess};
+pub use stand_ins::StandIns;
 pub use tcp::{Delivery, connection_age, has_gone_silent, is_delivering, prepare_connection};
 pub use tls::{Identity, PeerTls};

@@ -11,8 +11,8 @@ use pawl_trust::files::{
     Visibility::{Public, Secret as Private},
 };
 use pawl_trust::{
-    EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, SignedAccess, SpareKeys,
-    VerifiedAccess,
+    Access, EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, SignedAccess,
+    SpareKeys, StandIns, VerifiedAccess,
 };
 use rayon::prelude::*;
 
@@ -183,6 +183,8 @@ impl OperatorFolder {
         let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority.after_rotation())?;
         let access = self.access_for_hosts(&self.read_access()?);
         let manifest = Manifest::to_json(latest.signed());
+        // A node learns the true list from its state folder, its peers or the operator.
+        let no_users = self.signer.sign_access(Access::default());
         // If another copy added a node, only its folder may have the key that clients are to refuse.
         for node in self.manifest.active_node_ids() {
             let enclave = self.enclave_of(node)?;
@@ -197,6 +199,9 @@ impl OperatorFolder {
             {
                 files::write(&dir.join(MANIFEST), &manifest, Public)?;
                 files::write(&dir.join(ACCESS), &access, Public)?;
+                let replaced = enclave.authority.operator;
+                enclave.stand_ins =
+                    Some(StandIns::new(replaced, latest.signed(), no_users.signed()));
                 enclave.former_sealing_keys.push(Secret(enclave.sealing_key));
                 enclave.former_digest_keys.extend(digest_key.and(Some(Secret(enclave.digest_key))));
                 enclave.replace_digest_key(digest_key);

@@ -225,7 +225,9 @@ fn old_keys_stay_shut_out_after_a_rollback() {
     let opened = NodeFolder::open(&cluster.node_dir(0)).unwrap();
     assert!(opened.manifest.signed().clone().verify(&newest).is_ok());
     fs::remove_file(cluster.node_dir(0).join("state/manifest.json")).unwrap();
-    assert_says(&NodeFolder::open(&cluster.node_dir(0)).err().unwrap().to_string(), "rotate-keys");
+    let opened = NodeFolder::open(&cluster.node_dir(0)).unwrap();
+    assert!(opened.manifest.signed().clone().verify(&newest).is_ok());
+    assert_says(&opened.reopen().err().unwrap().to_string(), "rotate-keys");
     put_back(between.path());
     cluster.pause_all(&ALL[1..]);
     cluster.restart(0, &halfway[0]).unwrap();

@@ -218,17 +218,22 @@ fn a_rotation_finishes_though_every_node_has_lost_its_manifest_before_the_last_f
 
 #[test]
 fn a_node_starts_while_the_last_files_of_a_rotation_are_half_copied() {
-    start_half_copied(&Disk::Honest);
+    start_half_copied(&Disk::Honest, &FIRST_BY_RSYNC);
 }
 
-/// An open bug: it has no manifest that its new keys accept.
 #[test]
-#[should_panic(expected = "it cannot start")]
 fn so_does_one_with_no_state_folder() {
-    start_half_copied(&Disk::Empty);
+    start_half_copied(&Disk::Empty, &FIRST_BY_RSYNC);
 }
 
-fn start_half_copied(disk: &Disk) {
+#[test]
+fn and_one_that_has_only_its_keys_yet() {
+    start_half_copied(&Disk::Empty, &["enclave.json"]);
+}
+
+const FIRST_BY_RSYNC: [&str; 3] = ["access.json", "certificate.pem", "enclave.json"];
+
+fn start_half_copied(disk: &Disk, files: &[&str]) {
     let cluster = launch_secure();
     let desk = copy_of(&cluster.dir());
     see_through(&cluster, desk.path(), BEGIN).unwrap();
@@ -237,8 +242,7 @@ fn start_half_copied(disk: &Disk) {
         (cluster.node_dir(0), OperatorFolder::open(desk.path()).unwrap().manifest.serial);
     eventually("a saved manifest", || NodeFolder::open(&own).unwrap().manifest.serial == serial);
     cluster.kill(&[0]);
-    // In the order in which rsync copies them.
-    for file in ["access.json", "certificate.pem", "enclave.json"] {
+    for file in files {
         copy_node_files(desk.path(), &cluster.dir(), 0, Some(file));
     }
     if matches!(disk, Disk::Empty) {
@@ -250,6 +254,11 @@ fn start_half_copied(disk: &Disk) {
         String::from_utf8_lossy(&operate_in(desk.path(), "status --json").stdout)
             .contains("refused-files")
     });
+    eventually("it to serve", || http_get(&cluster, 0, "/readyz") == "ready\n");
+    let edited = read(&own, "manifest.json")
+        .replace("\"insecure_clients\": false", "\"insecure_clients\": true");
+    fs::write(own.join("manifest.json"), edited).unwrap();
+    assert!(NodeFolder::open(&own).is_err(), "an edited manifest must stop a start");
 }
 
 #[test]

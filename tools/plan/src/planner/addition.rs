@@ -85,6 +85,7 @@ impl OperatorFolder {
                 next,
                 former_sealing_keys,
                 former_digest_keys,
+                stand_ins: None,
             };
             enclave.replace_digest_key(set.later_digest_key);
             // Until a rotation's last step it has both sets of keys, as the other nodes do.

@@ -47,6 +47,7 @@ pub(super) fn write(
             next: None,
             former_sealing_keys: Vec::new(),
             former_digest_keys: Vec::new(),
+            stand_ins: None,
         });
         nodes.push(Member::planned(key, site.rack().into(), site.notary_only));
         certified_keys.push(certified_key);

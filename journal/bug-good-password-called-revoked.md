@@ -26,7 +26,13 @@ The cost is that no password is called wrong while no shard has a write quorum o
 It takes up to 1.5 s of its own running time to find that out, and it called a password wrong that was made in that time. Now it first makes a read, and tries the login again with the list that the quorum has brought. If no quorum answers, it says `LOADING`.
 So a wrong password costs a round trip between nodes. Strangers' reads are all of one key, and share their rounds. [`old_list_refuses_good_password`](../testing/bugs/mended/old_list_refuses_good_password.py) shows it.
 
+## A read quorum that has just been cut off together
+
+A new password needed a write quorum of only one shard, so a read quorum of another could lack it, and call it wrong.
+
+A node could have heard a write quorum before each verdict, but any stranger could then make it ask every member. So `user add` and `user rotate` now need a write quorum of every shard, which each read quorum meets.
+The cost is that no password can be made while some shard has too few nodes running to write. [`cut_off_pair_refuses_good_password`](../testing/bugs/mended/cut_off_pair_refuses_good_password.py) shows it.
+
 ## What is still open
 
-A new password needs a write quorum of only one shard. Without leases, a read quorum of another that has just been cut off together still calls it wrong, as [`cut_off_pair_refuses_good_password`](../testing/bugs/cut_off_pair_refuses_good_password.py) is expected to show. So does a write quorum whose lists have all been rolled back.
-To hear a write quorum after each such login would mend the first. That was not built.
+A write quorum whose lists have all been rolled back, and that hears no other node, calls a later password wrong. Its nodes hold just what they would if that password had never been made. So the only fix is to call no password wrong while any node is away.

@@ -81,6 +81,9 @@ pub(crate) struct Driver {
     dials: JoinSet<(NodeId, u32, Dialled)>,
     /// Those whose last word was to refuse the password, since any node last let this client in.
     refusers: BTreeSet<NodeId>,
+    /// Since then too, a node has said that the password in the client's file is revoked. No old list can say that
+    /// by mistake, so one node's word is enough.
+    is_revoked: bool,
     /// When a node last refused a dial because it could read no shard, and the one that it tried is halted.
     halted_at: Option<Micros>,
     /// When a node last let this client in, or sent it a reply.
@@ -118,6 +121,7 @@ impl Driver {
             dials_before_refresh: rand::random_range(DIALS_BEFORE_REFRESH),
             dials: JoinSet::new(),
             refusers: BTreeSet::new(),
+            is_revoked: false,
             halted_at: None,
             heard_at: 0,
             inbox,
@@ -188,7 +192,7 @@ impl Driver {
                 }),
                 CallReply::Moved(..) => has_moved = true,
                 CallReply::Hint(shard, keys) => self.watching.watches.on_hint(*shard, keys),
-                CallReply::Revoked => self.links.on_revoked(self.links.password(node)),
+                CallReply::Revoked => self.on_revoked(node),
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
                 CallReply::Epochs(given) => self.epochs.send_modify(|known| known.learn(given)),
                 _ => {}
@@ -307,7 +311,9 @@ impl Driver {
             Some(node) => refuses(node),
             None => self.core.memberships().runs().any(|shard| shard.is_read_quorum(refuses)),
         };
-        !self.refusers.is_empty() && self.links.connected().next().is_none() && are_enough()
+        let is_cut_off = || self.links.connected().next().is_none();
+        (self.is_revoked && is_cut_off())
+            || (!self.refusers.is_empty() && is_cut_off() && are_enough())
     }
 
     /// While every shard is halted no node lets a client in, so only a dial can learn of the halt. A
@@ -385,6 +391,13 @@ impl Driver {
         }
     }
 
+    fn on_revoked(&mut self, node: NodeId) {
+        let revoked = self.links.password(node);
+        let current = self.config.credentials.as_ref().map(|it| it.password());
+        self.is_revoked |= revoked == current.map(|it| PasswordHash::of(it.as_bytes()));
+        self.links.on_revoked(revoked);
+    }
+
     fn on_failed(&mut self, node: NodeId, error: &io::Error, now: Micros) {
         if self.links.is_open(node) {
             tracing::warn!(node, %error, "lost the connection to a node");
@@ -405,7 +418,7 @@ impl Driver {
         advice: Advice,
         password: Option<PasswordHash>,
     ) {
-        (self.refusers, self.heard_at) = (BTreeSet::new(), self.now());
+        (self.refusers, self.is_revoked, self.heard_at) = (BTreeSet::new(), false, self.now());
         self.links.open(node, stream, password);
         self.core.on_connected(node);
         self.core.on_welcome(node, advice, self.heard_at);

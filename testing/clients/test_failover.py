@@ -12,7 +12,7 @@ import redis
 from redis.crc import key_slot
 
 from cluster import SHARDS, Cluster, Proxy
-from driver import LIBRARIES, Driver, Refused
+from driver import TLS_LIBRARIES, Driver, Refused
 from links import Links, in_background
 
 PROMISE_SECONDS = 10
@@ -85,10 +85,10 @@ def survive(cluster, fault_name, lose_node_0):
     # Cluster clients lose the node that they first asked. A plain client knows one address only,
     # so there the question is whether it feels the loss of another.
     ports = {"cluster": cluster.ports, "plain": cluster.ports[1:]}
-    with ExitStack() as stack, ThreadPoolExecutor(2 * len(LIBRARIES) + 1) as threads:
+    with ExitStack() as stack, ThreadPoolExecutor(2 * len(TLS_LIBRARIES) + 1) as threads:
         drivers = {
             f"{library} {mode}": stack.enter_context(Driver(library, cluster, mode, ports=ports[mode]))
-            for library, mode in product(LIBRARIES, ports)
+            for library, mode in product(TLS_LIBRARIES, ports)
         }
         drivers["redis-py pipelines"] = stack.enter_context(Driver("redis-py", cluster, "cluster", pipelined=True))
 

@@ -214,6 +214,13 @@ def test_java_refuses_a_retired_nodes_key(java, retirement, settings):
         java(settings, retirement.cluster, impostor.port)
 
 
+def test_the_java_example_refuses_it_by_its_name_if_the_folder_lacks_its_key(java, retirement, tmp_path):
+    listed = shutil.copytree(retirement.cluster.dir / "clients", tmp_path / "clients") / "cluster.json"
+    listed.write_text(json.dumps({**json.loads(listed.read_text()), "retired_keys": []}))
+    with refused(impostor := Impostor(retirement, retirement.cluster)):
+        java("example", SimpleNamespace(dir=tmp_path), impostor.port)
+
+
 def test_control_a_client_with_the_authoritys_old_certificate_accepts_a_retired_nodes_key(retirement):
     cluster, impostor = retirement.cluster, Impostor(retirement, retirement.cluster)
     login = [retirement.old_ca if word == cluster.ca else word for word in cluster.login()]

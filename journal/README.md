@@ -470,6 +470,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node with files from the middle of a rotation obeyed the old key](bug-midway-node-obeys-old-key.md)
 - [A crash left an unmarked gap in the audit log](bug-audit-gap-unmarked.md)
 - [A node could not start while a rotation's last files were being copied](bug-half-copied-rotation.md)
+- [A rotation after an interrupted command left a shard read-only](bug-rotation-strands-a-vouch.md)
+- [A revoked password's watch said `TRYAGAIN` through a proxy](bug-revoked-watch-says-tryagain.md)
+- [The Java example trusted a node that was retired by its name alone](bug-java-ignores-retired-names.md)
+- [The asyncio cluster client never left a node that was cut off](bug-asyncio-keeps-a-cut-off-node.md)
 - [The digest key could not be replaced](bug-digest-key-stays.md)
 - [A revocation on full disks did not outlast a power cut](bug-full-disks-undo-a-revocation.md)
 - [An empty prefix made a writer of every key](bug-empty-prefix.md)

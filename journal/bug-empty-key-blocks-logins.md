@@ -6,8 +6,9 @@
 
 **The cause.** A node reads by a quorum before it lets such a client in, to hear of any revocation. It read the empty key, which is a register like any other, and [a caught write](bug-caught-write.md) leaves its register unreadable.
 
-**The fix.** It reads a key that no program writes by accident: the bytes 0 and 255, and then `pawl: check of logins`.
+**The fix.** At first it read a fixed key that no program writes by accident. A user whose prefixes covered that could still write it on purpose, and without leases every peek had come to wait for such a read.
+So each process now draws a key of 16 random bytes, which only its peers see.
 
-**The cost.** The read's messages are 23 bytes longer. The key is not reserved, so a user whose prefixes cover it could still write it on purpose.
+**The cost.** The read's messages are 16 bytes longer.
 
 **The test.** `a_client_is_let_in_although_a_write_of_the_empty_key_has_been_caught` in [direct.rs](../enclave/resp/tests/session/direct.rs).

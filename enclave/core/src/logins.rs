@@ -9,7 +9,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::{Check, Gate, INTERVAL, Micros};
+use crate::{Check, Gate, INTERVAL, Key, Micros, Operation};
 
 /// A node answers peeks only for this long after it began a read that a quorum answered, and a
 /// revocation waits this out. It is longer than any read takes.
@@ -19,6 +19,7 @@ const RENEWAL_INTERVAL: Micros = LOGIN_LEASE / 3;
 
 #[derive(Default)]
 pub struct Logins {
+    key: [u8; 16],
     made: AtomicU64,
     checked: AtomicU64,
     /// When the read began that last renewed the lease.
@@ -27,6 +28,17 @@ pub struct Logins {
 }
 
 impl Logins {
+    /// `entropy` must be freshly drawn at random.
+    pub fn new(entropy: u128) -> Logins {
+        Logins { key: entropy.to_le_bytes(), ..Logins::default() }
+    }
+
+    /// A read whose only use is its quorum. A write that an outage catches leaves its register unreadable,
+    /// and with it every login and peek. So the key is one that no user can know.
+    pub fn check(&self) -> Operation {
+        Operation::Read { key: Key::new(&self.key) }
+    }
+
     /// Gives its number.
     pub fn count(&self) -> u64 {
         self.made.fetch_add(1, SeqCst) + 1
@@ -79,6 +91,11 @@ mod tests {
     use super::*;
 
     const START: Micros = 100 * LOGIN_LEASE;
+
+    #[test]
+    fn no_two_processes_check_by_the_same_key() {
+        assert_ne!(Logins::new(1).check(), Logins::new(2).check());
+    }
 
     #[test]
     fn a_read_checks_only_the_logins_from_before_it_began() {

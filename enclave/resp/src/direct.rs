@@ -61,6 +61,8 @@ pub struct ClientMap {
 pub trait Replicas {
     /// A shard that this node expects to be able to read.
     fn readable_shard(&self) -> ShardId;
+    /// See [`pawl_core::Logins::check`].
+    fn check_of_logins(&self) -> Operation;
 
     /// It must agree with the node's [`Topology`].
     fn map(&self) -> Arc<ClientMap>;
@@ -311,7 +313,8 @@ impl Direct {
             // A peek asks no quorum, so it would not bring this node the news of a revocation.
             Ask::Peek { key, wants_value } => {
                 let ticket = self.calls.insert((id, Pending::Peek { shard, key, wants_value }));
-                server.submit(ticket as u32, shard, check_of_logins());
+                let check = replicas(server).check_of_logins();
+                server.submit(ticket as u32, shard, check);
                 return Ok(Some(length));
             }
             Ask::Announce(mut write) => {
@@ -509,12 +512,6 @@ fn prefetch(mut input: &[u8], server: &mut impl Server) -> usize {
     }
     replicas(server).prefetch(&keys);
     calls
-}
-
-/// A read whose only use is its quorum. A write that an outage catches leaves its register unreadable, so
-/// the key is one that no program writes by accident.
-pub fn check_of_logins() -> Operation {
-    Operation::Read { key: Key::new(b"\0\xffpawl: check of logins") }
 }
 
 fn replicas(server: &mut impl Server) -> &mut dyn Replicas {

@@ -35,9 +35,7 @@ mod wire;
 mod writes;
 
 pub use denial::{Denial, DenialReason};
-pub use direct::{
-    ClientMap, DIRECT_FORMAT, Replicas, Welcome, check_of_logins, decode_frame, encode_frame,
-};
+pub use direct::{ClientMap, DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame};
 pub use hang_up::Activity;
 pub use map_readers::MapReaders;
 pub use pawl_core::{Binding, Epochs};

@@ -19,7 +19,7 @@ use crate::answer::answer;
 use crate::bars::{Arrival, Hold};
 use crate::command::{Command, Keyed, Listed, Local, Verb, is};
 use crate::connection::Connection;
-use crate::direct::{Direct, check_of_logins};
+use crate::direct::Direct;
 use crate::hold_up::HoldUp;
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
@@ -597,7 +597,7 @@ impl Session {
                     self.direct = Some(Box::new(direct));
                 } else {
                     // A new client is told now of a revocation or a halt that only a quorum can show.
-                    let read = (replicas.readable_shard(), check_of_logins());
+                    let read = (replicas.readable_shard(), replicas.check_of_logins());
                     self.pipeline.start(Running::Welcome, iter::once(read), server);
                 }
             }
@@ -623,7 +623,7 @@ impl Session {
         let is_in_doubt = if server.may_lack_users() {
             true
         } else if let (None, Some(replicas)) = (&found, server.replicas()) {
-            let read = (replicas.readable_shard(), check_of_logins());
+            let read = (replicas.readable_shard(), replicas.check_of_logins());
             self.pipeline.start(Running::Rights { began: server.now() }, iter::once(read), server);
             return NotRun::Yet;
         } else {

@@ -6,7 +6,7 @@ use pawl_core::{
     Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
     WriteName,
 };
-use pawl_resp::{Identity, Replicas, Server, Session, Topology, check_of_logins};
+use pawl_resp::{Identity, Replicas, Server, Session, Topology};
 use pawl_trust::{Access, PasswordHash, Role, User};
 
 /// What every listing holds.
@@ -106,6 +106,10 @@ impl Node {
 }
 
 impl Replicas for Node {
+    fn check_of_logins(&self) -> Operation {
+        pawl_core::Logins::new(1).check()
+    }
+
     fn map(&self) -> Arc<pawl_resp::ClientMap> {
         pawl_resp::ClientMap::of(self).into()
     }
@@ -173,7 +177,7 @@ impl Server for Node {
         assert!(self.kind != Kind::Locked, "a stranger started an operation");
         match &operation {
             // A welcome begins with this read, whose value is not shown.
-            read if *read == check_of_logins() => {}
+            read if *read == self.check_of_logins() => {}
             Operation::Read { key } => self.assert_may_read(key),
             write if write.is_write() => assert!(self.kind != Kind::Restricted, "a reader wrote"),
             _ => {}

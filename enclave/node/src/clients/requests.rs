@@ -9,7 +9,7 @@ use pawl_core::{
     Advice, Failure, Gate, Held, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
     Period, Settings, ShardId, ShardState, Tag, Ticket, View, WriteName,
 };
-use pawl_resp::{Binding, ClientMap, Isolation, check_of_logins};
+use pawl_resp::{Binding, ClientMap, Isolation};
 use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
@@ -141,14 +141,30 @@ impl Requests {
     }
 
     /// Clients give up on `OOM`. So a write that another node could make is told to try again.
-    pub fn qualify(&self, ticket: Ticket, outcome: Outcome, exchange: &Exchange) -> Outcome {
-        if outcome != Outcome::Failed(Failure::NoRoomInReach) {
-            return outcome;
+    pub fn qualify(&self, ticket: Ticket, outcome: &mut Outcome, exchange: &Exchange) {
+        if *outcome != Outcome::Failed(Failure::NoRoomInReach) {
+            return;
         }
         let membership = exchange.layout.settings.membership(self.pending[ticket as usize].shard);
         let is_lost = |node| self.node.reach.is_absent(node);
         let has_room = self.node.view.read().has_room_beyond_a_cut(membership, is_lost);
-        Outcome::Failed(if has_room { Failure::NoQuorum } else { Failure::OutOfMemory })
+        *outcome = Outcome::Failed(if has_room { Failure::NoQuorum } else { Failure::OutOfMemory });
+    }
+
+    /// See [`Trail::hold_back`].
+    pub fn await_audit_log(
+        &mut self,
+        outcomes: &mut Vec<(Ticket, Outcome)>,
+        clients: &Slab<Client>,
+        now: Micros,
+    ) {
+        let client_of = |ticket| match self.pending[ticket as usize].purpose {
+            Purpose::Client((slot, _)) => clients[slot].session.address(),
+            Purpose::Watches(_) | Purpose::Logins => None,
+        };
+        if let Some(audit) = &mut self.audit {
+            audit.hold_back(outcomes, client_of, now);
+        }
     }
 
     /// Counts an outcome, once more for each read that `followers` says has shared it, and says whose it is.
@@ -160,9 +176,6 @@ impl Requests {
         followers: impl FnOnce(Caller) -> u16,
     ) -> Purpose {
         let Pending { purpose, began, login, .. } = self.pending.remove(ticket as usize);
-        if let Some(audit) = &mut self.audit {
-            audit.on_outcome(ticket as u32, outcome);
-        }
         self.reads_for_logins -= usize::from(matches!(purpose, Purpose::Logins));
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);
@@ -204,7 +217,7 @@ impl Requests {
 
     fn read_for_logins(&mut self, shard: ShardId, exchange: &mut Exchange) {
         self.reads_for_logins += 1;
-        self.begin_own(Purpose::Logins, shard, check_of_logins(), exchange);
+        self.begin_own(Purpose::Logins, shard, self.node.logins.check(), exchange);
     }
 
     /// What [`Requests::release_peek`] goes by.
@@ -302,6 +315,10 @@ impl Serving<'_> {
 impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
         readable_shard(&self.requests.node, &self.exchange.layout.settings, None)
+    }
+
+    fn check_of_logins(&self) -> Operation {
+        self.requests.node.logins.check()
     }
 
     fn round_trip_ms(&self) -> u16 {

@@ -178,6 +178,10 @@ impl Node {
 }
 
 impl Replicas for Node {
+    fn check_of_logins(&self) -> Operation {
+        pawl_core::Logins::new(1).check()
+    }
+
     fn map(&self) -> Arc<pawl_resp::ClientMap> {
         pawl_resp::ClientMap::of(self).into()
     }

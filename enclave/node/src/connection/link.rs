@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use mio::net::TcpStream;
-use pawl_core::{Micros, ProcessId};
+use pawl_core::{Lineage, Micros, ProcessId};
 use pawl_trust::{Identity, PublicKey};
 use pawl_wire::{Channel, Formats, Frame, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES};
 
@@ -36,6 +36,10 @@ pub(crate) struct Link {
     later_keys: [Option<PublicKey>; 2],
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
+    /// Of that manifest.
+    known_lineage: Lineage,
+    /// This node's, when it was last found that the two may be linked.
+    history: u64,
     /// Its manifest is to go ahead of the next frame.
     unannounced: Option<Arc<Layout>>,
     input: Vec<u8>,
@@ -49,7 +53,8 @@ impl Link {
         channel: Channel,
         lane: Lane,
         process: ProcessId,
-        known_serial: u64,
+        (known_serial, known_lineage): (u64, Lineage),
+        history: u64,
         clearings: u64,
     ) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
@@ -69,6 +74,8 @@ impl Link {
             own_key: channel.shown,
             later_keys: [None; 2],
             known_serial,
+            known_lineage,
+            history,
             unannounced: None,
             input: Vec::new(),
             decoded_bytes: 0,
@@ -83,6 +90,18 @@ impl Link {
         let later = self.later_keys.into_iter().flatten().filter_map(|key| pins.owner_of(key));
         first.into_iter().chain(later).any(|owner| owner == self.peer)
             && self.format >= Formats::under(layout.manifest()).oldest
+    }
+
+    /// Whether this node has gone over to a history that forks from the peer's. Only a handshake may pass that on,
+    /// or a node with an old disk would carry it from one side to the other.
+    pub fn is_forked_by(&mut self, layout: &Layout) -> bool {
+        let manifest = layout.manifest();
+        let is_forked = std::mem::replace(&mut self.history, manifest.history) != manifest.history
+            && manifest.forks_from(self.known_lineage);
+        if layout.serial() >= self.known_serial {
+            self.known_lineage = manifest.lineage();
+        }
+        is_forked && matches!(self.peer, Identity::Node(_))
     }
 
     /// Queues a proof of this node's newest key, if a peer has not had one. Says whether it did.

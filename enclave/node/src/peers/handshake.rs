@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::discriminant;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -233,10 +234,17 @@ fn admit(
     let (mut may_be_fork, is_ahead) = (false, layout.serial() > hello.manifest_serial);
     if let Identity::Node(peer) = channel.peer {
         let is_in_force = || node.view.read().is_in_force(&layout.settings, node.now());
+        let is_fork = layout.manifest().forks_from(theirs.lineage);
+        // A peer with an old disk is of both histories, and must go to the one that is in force.
+        let is_contested = layout.manifest().history != theirs.lineage.history
+            && node.now().abs_diff(node.met_fork_at.load(Relaxed)) < pawl_core::HEALING;
         if is_ahead
-            && layout.manifest().forks_from(theirs.lineage)
+            && (is_fork || is_contested)
             && !fork_may_spread(is_in_force(), theirs.sees_all_serve)
         {
+            if is_fork {
+                node.met_fork_at.store(node.now(), Relaxed);
+            }
             return Err(Error::OtherHistory);
         }
         // Its lives would end all of these. Another link brings it the manifest.
@@ -255,7 +263,8 @@ fn admit(
         node.offer_access(access);
     }
     let process = hello.incarnation as ProcessId;
-    let mut link = Box::new(Link::new(channel, lane, process, hello.manifest_serial, clearings)?);
+    let (known, history) = ((hello.manifest_serial, theirs.lineage), layout.manifest().history);
+    let mut link = Box::new(Link::new(channel, lane, process, known, history, clearings)?);
     if is_ahead && may_be_fork {
         link.queue(&Frame::Access(Box::new(node.access().signed().clone())));
     }

@@ -451,6 +451,9 @@ impl Links {
     /// A peer that the manifest shuts out is sent it too, so that it learns why its link ends.
     fn apply_manifest(&mut self, slot: usize) {
         let link = &mut self.open[slot].link;
+        if link.is_forked_by(&self.layout) {
+            return self.close(slot, &"it is of another history");
+        }
         if self.lane != Lane::Lease {
             link.follow(&self.layout);
         }
@@ -469,8 +472,11 @@ impl Links {
     }
 
     fn send_access(&mut self, slot: usize) {
-        if matches!(self.open[slot].link.peer, Identity::Node(_)) {
-            self.queue(slot, &Frame::Access(Box::new(self.node.access().signed().clone())));
+        // The list may have come with a manifest that ends this link.
+        let access = self.node.access();
+        self.follow_manifest();
+        if self.open.get(slot).is_some_and(|it| matches!(it.link.peer, Identity::Node(_))) {
+            self.queue(slot, &Frame::Access(Box::new(access.signed().clone())));
         }
     }
 
@@ -525,7 +531,7 @@ impl Links {
         } else if self.node.access_version() > self.node.folder.access.version {
             self.send_access(slot);
         }
-        Some(slot)
+        self.open.contains(slot).then_some(slot)
     }
 
     fn queue(&mut self, slot: usize, frame: &Frame) {

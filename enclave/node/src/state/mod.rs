@@ -88,6 +88,8 @@ pub(crate) struct Node {
     clearings: AtomicU64,
     /// The operator sends its manifest ahead of its first survey.
     pub has_met_operator: AtomicBool,
+    /// When it last refused a peer whose manifest its own forks from.
+    pub met_fork_at: AtomicU64,
     /// It reads no more from its clients. A little later it is out of time to start what it has read.
     pub is_stopping: AtomicBool,
     pub is_out_of_time: AtomicBool,
@@ -179,6 +181,7 @@ impl Node {
             audit_log: None,
             clearings: AtomicU64::new(0),
             has_met_operator: AtomicBool::new(false),
+            met_fork_at: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             is_out_of_time: AtomicBool::new(false),
             errands: AtomicUsize::new(0),
@@ -234,7 +237,11 @@ impl Node {
 
     /// `layout` is the one whose keys the handshake uses.
     pub fn hello(&self, lane: Lane, layout: &Layout) -> Hello {
-        let (manifest_serial, access) = (layout.serial(), Some(self.access().signed().clone()));
+        let (manifest_serial, access) = (layout.serial(), self.access());
+        // A list must not pass for one of the history before its own. A link begins by sending any new one.
+        let may_be_later = self.layout().manifest().history != layout.manifest().history
+            && access.version > self.folder.access.version;
+        let access = (!may_be_later).then(|| access.signed().clone());
         let view = self.view.read();
         let outlook = Outlook {
             lineage: layout.manifest().lineage(),

@@ -4,7 +4,7 @@
 //! large shard would all miss the deadline, and would hold up every other request meanwhile.
 //!
 //! One bucket may be too much for the deadline too. So the first of a scan goes on for as long as pages
-//! come, and every call gets somewhere.
+//! come, and every call gets somewhere. The rest wait for it, or on a narrow link their pages would make its own late.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -24,7 +24,8 @@ pub(super) struct Listings {
 
 #[derive(Clone, Default)]
 struct Queue {
-    under_way: usize,
+    /// With when each came, if it is the first of its scan.
+    under_way: Vec<(Ticket, Option<Micros>)>,
     /// They take turns, so that each gets its first buckets, however many are ahead of it.
     scans: VecDeque<Scan>,
     /// When the last listing came, and its bucket.
@@ -80,12 +81,17 @@ impl Listings {
             queue.sorted_at = now;
             queue.scans.make_contiguous().sort_by_key(|scan| !is_late(scan));
         }
-        let mut scan = queue.scans.pop_front_if(|it| queue.under_way < AT_ONCE || is_late(it))?;
+        let awaits_its_first = |scan: &Scan| {
+            !scan.is_whole && queue.under_way.iter().any(|it| it.1 == Some(scan.came_at))
+        };
+        let place = queue.scans.iter().position(|it| is_late(it) || !awaits_its_first(it))?;
+        (queue.under_way.len() < AT_ONCE || is_late(&queue.scans[place])).then_some(())?;
+        let mut scan = queue.scans.remove(place)?;
         let (ticket, bucket) = scan.listings.pop_front().expect("a scan is never empty");
         self.waiting -= 1;
         let turn = if !is_late(&scan) {
-            queue.under_way += 1;
             let is_first = std::mem::take(&mut scan.is_whole);
+            queue.under_way.push((ticket, is_first.then_some(scan.came_at)));
             Turn::Begin { bucket, came_at: scan.came_at, is_first }
         } else if queue.answered_at.is_some_and(|at| now.abs_diff(at) < BRIEF_WAIT) {
             Turn::Refuse(Failure::Overloaded)
@@ -105,10 +111,11 @@ impl Listings {
         self.shards.entry(shard).and_modify(|queue| queue.answered_at = Some(now));
     }
 
-    pub fn on_ended(&mut self, shard: ShardId) {
+    pub fn on_ended(&mut self, shard: ShardId, ticket: Ticket) {
         let queue = self.shards.get_mut(&shard).expect("a listing of it is under way");
-        queue.under_way -= 1;
-        if queue.under_way == 0 && queue.scans.is_empty() {
+        let place = queue.under_way.iter().position(|it| it.0 == ticket);
+        queue.under_way.swap_remove(place.expect("it is under way"));
+        if queue.under_way.is_empty() && queue.scans.is_empty() {
             self.shards.remove(&shard);
         }
     }

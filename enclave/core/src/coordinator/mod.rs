@@ -525,7 +525,7 @@ impl Coordinator {
                     continue;
                 }
                 Turn::Begin { .. } => {
-                    self.listings.on_ended(shard);
+                    self.listings.on_ended(shard, ticket);
                     Failure::Overloaded
                 }
                 Turn::Refuse(failure) => failure,
@@ -614,8 +614,8 @@ impl Coordinator {
         let held = self.end_round(slot, &task, &outcome);
         if task.work.is_write() && !task.has_made_way {
             self.admission.on_ended(task.shard);
-        } else if matches!(task.work, Work::List(_)) {
-            self.listings.on_ended(task.shard);
+        } else if let (Work::List(_), Some(ticket)) = (&task.work, task.ticket) {
+            self.listings.on_ended(task.shard, ticket);
         }
         self.conclude(task.ticket, task.shard, task.work.outcome_of(0, outcome));
         if self.tasks.is_empty() {

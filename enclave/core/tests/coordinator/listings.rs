@@ -48,6 +48,21 @@ fn scans_of_a_slow_shard_each_get_their_first_buckets_and_all_end_in_time() {
 }
 
 #[test]
+fn a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages_come() {
+    let mut rig = scanning(1);
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
+    rig.asked.truncate(2);
+    rig.answer(&[0, 1], &Answer::Keys { page: Default::default(), more: false });
+    assert_eq!(rig.asked.len(), 8 * 5);
+
+    rig.now += DEADLINE / 2;
+    let page = Answer::Keys { page: [Key::new(b"a")].into_iter().collect(), more: true };
+    rig.answer(&[0, 1], &page);
+    rig.coordinator.tick(START + DEADLINE, &mut rig.out);
+    assert_eq!(outcomes(&mut rig).len() as u64, SCAN);
+}
+
+#[test]
 fn a_shard_that_has_stopped_answering_is_not_called_busy() {
     let mut rig = scanning(1);
     let first = rig.asked[0].1;

@@ -53,6 +53,8 @@ pub(crate) struct StatusLoop {
     published: Option<([Vec<NodeId>; 2], Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
+    /// How many of those are fenced.
+    fenced: usize,
     /// Those whose replica or notary serves, and copies for a move.
     copying: Vec<ShardId>,
     recovery_order: RecoveryOrder,
@@ -89,6 +91,7 @@ impl StatusLoop {
             announced: 0,
             published: None,
             rebuilding: node.shards.held(),
+            fenced: 0,
             copying: Vec::new(),
             recovery_order: RecoveryOrder::default(),
             clearing: Clearing::default(),
@@ -442,6 +445,11 @@ impl StatusLoop {
 
     fn peers_due(&mut self) -> BTreeSet<NodeId> {
         if self.ticked_at < self.calm_tick_at {
+            // A fenced member acts on the operator's orders. Its peers' reports change with each of their pages,
+            // and would take more of the links and cores than those pages do.
+            if self.fenced == self.rebuilding.len() && self.copying.is_empty() {
+                return BTreeSet::new();
+            }
             let neighbours = self.polls.neighbours([]).into_iter();
             return neighbours.filter(|&peer| !self.heartbeat.owes_status(peer)).collect();
         }
@@ -471,6 +479,7 @@ impl StatusLoop {
         }
         let was_rebuilding = !self.rebuilding.is_empty();
         self.rebuilding.clear();
+        self.fenced = 0;
         self.copying.clear();
         let (mut reports, mut left, mut working) = (Vec::new(), Vec::new(), Vec::new());
         for shard in node.shards.active() {
@@ -488,6 +497,7 @@ impl StatusLoop {
                 Standing::Serving { .. } => {}
                 _ => {
                     self.rebuilding.push(shard);
+                    self.fenced += usize::from(matches!(report.standing, Standing::Fenced { .. }));
                     let log = &node.shards.log;
                     let is_waiting =
                         node.shards.with(shard, |it| it.is_waiting(&report, &peers, log));

@@ -290,7 +290,7 @@ impl Serving {
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.promises.poll(context.now, self.table.settings());
-        self.feed.take_if(|feed| !feed.poll(context.now));
+        self.feed.take_if(|feed| !feed.poll(self.table.settings().memberships.len(), context.now));
         self.hold.poll(self.table.settings().collection_period, context.now);
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));

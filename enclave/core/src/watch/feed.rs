@@ -1,4 +1,4 @@
-//! The keys that have lately settled at one member. It exists only while somebody follows it.
+//! The keys that have lately settled at one member. It exists only while some follower could use it.
 
 use std::collections::VecDeque;
 
@@ -8,8 +8,10 @@ use super::follow::{Interest, RecentInterests};
 use crate::timing::{MEMORY, is_due};
 use crate::{Key, Micros};
 
-/// A key is kept for at least this long, and so is a feed that nobody asks for.
+/// A key is kept for at least this long.
 const RETENTION: Micros = 5 * MEMORY;
+/// Older keys are kept for followers that have been cut off, within their shard's share of this.
+const OLD_BYTES_OF_ALL_SHARDS: usize = 64 << 20;
 /// A follower that falls further behind than these allow reads all its registers again.
 const MAX_KEYS: usize = 16 << 10;
 const MAX_EXCERPT_BYTES: usize = 256 << 10;
@@ -38,7 +40,8 @@ pub(crate) struct Feed {
     keys: VecDeque<Key>,
     /// When it is next trimmed, and the count up to which it will be.
     trim: Option<(Micros, u64)>,
-    was_asked: bool,
+    /// Its count when it was last asked. No follower's position is later.
+    given: u64,
     /// Of those that want hints.
     wanted: RecentInterests,
     /// There may be hints to send. Few writes call for one, so the others wake no thread.
@@ -52,7 +55,7 @@ impl Feed {
             end,
             keys: VecDeque::new(),
             trim: None,
-            was_asked: true,
+            given: 0,
             wanted: RecentInterests::default(),
             has_news: false,
         }
@@ -80,7 +83,7 @@ impl Feed {
         interest: &Interest,
         unsettled: impl Iterator<Item = &'a [u8]>,
     ) -> Excerpt {
-        self.was_asked = true;
+        self.given = self.end.count;
         let since = since.filter(|since| since.feed == self.end.feed);
         let behind = since.and_then(|since| self.end.count.checked_sub(since.count));
         let first = behind.and_then(|behind| self.keys.len().checked_sub(behind as usize));
@@ -95,17 +98,38 @@ impl Feed {
         Excerpt { end: self.end, keys }
     }
 
-    /// Forgets old keys. False if nobody follows it any more.
-    pub fn poll(&mut self, now: Micros) -> bool {
+    /// Forgets old keys. False once it reaches back to no follower's position.
+    pub fn poll(&mut self, shards: usize, now: Micros) -> bool {
         let next = (now.saturating_add(RETENTION), self.end.count);
         let (at, count) = *self.trim.get_or_insert(next);
         if !is_due(at, RETENTION, now) {
             return true;
         }
-        self.keys.drain(..self.keys.len().saturating_sub((self.end.count - count) as usize));
+        let mut bytes = 0;
+        let fitting = self.keys.iter().rev().take_while(|key| {
+            bytes += size_of::<Key>() + key.len();
+            bytes <= OLD_BYTES_OF_ALL_SHARDS / shards
+        });
+        let kept = fitting.count().max((self.end.count - count) as usize);
+        self.keys.drain(..self.keys.len().saturating_sub(kept));
         self.keys.shrink_to(2 * self.keys.len());
         self.trim = Some(next);
         self.wanted.age();
-        std::mem::take(&mut self.was_asked)
+        self.end.count - self.given <= self.keys.len() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_that_nobody_asks_keeps_to_its_share_and_then_ends() {
+        let (mut feed, shards) = (Feed::new(1), OLD_BYTES_OF_ALL_SHARDS / 10_000);
+        let periods = (0..100).take_while(|period| {
+            feed.on_settled(&[0; 500]);
+            feed.poll(shards, period * RETENTION)
+        });
+        assert_eq!(periods.count(), 10_000 / (500 + size_of::<Key>()));
     }
 }

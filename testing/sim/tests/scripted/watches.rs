@@ -117,6 +117,22 @@ fn a_quiet_register_is_not_read_again_even_if_a_replica_is_lost() {
 }
 
 #[test]
+fn nor_after_its_watcher_was_cut_off_for_minutes() {
+    for (value, answer, reads) in [(None, None, 1), (Some("new"), told(&["new"]), 2)] {
+        let shard = &mut holding_old();
+        let (mut site, _) = Site::watching(shard);
+        value.map(|value| shard.write(0, value, &ALL));
+        for _ in 0..30 {
+            let other = shard.submit(Operation::write(b"other", 0, Some(b"value")));
+            assert!(shard.finish(other, &ALL).is_success());
+            shard.wait(6 * MEMORY);
+            ALL.into_iter().for_each(|node| shard.recover(node, &[]));
+        }
+        assert_eq!((site.next_round(shard, &ALL), site.reads), (answer, reads));
+    }
+}
+
+#[test]
 fn a_write_whose_settles_were_lost_is_found() {
     let shard = &mut holding_old();
     let (mut site, _) = Site::watching(shard);

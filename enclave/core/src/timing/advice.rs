@@ -207,6 +207,12 @@ mod tests {
     }
 
     #[test]
+    fn links_to_a_swamped_node_send_twenty_packets_a_second() {
+        let swamped = Condition { pressure: 2 * Condition::FULL, is_away: false, queue_ms: 100 };
+        assert_eq!(Advice::from_iter([(1, swamped)]).pace_between(0, 1), 50_000);
+    }
+
+    #[test]
     fn links_save_all_the_packets_they_can_once_any_request_is_shed() {
         let pace = |pressure| Condition { pressure, ..Condition::default() }.pace();
         assert_eq!(pace(Condition::FULL + 1), pace(2 * Condition::FULL));

@@ -312,6 +312,19 @@ mod tests {
     }
 
     #[test]
+    fn what_a_node_forgot_in_a_flood_counts_again_once_its_queue_is_gone() {
+        let mut pressure = Pressure::default();
+        let mut shed_after = |beats, delay_ms: Micros, arrivals| {
+            let load = Load { arrivals, clients: 1_000, ..Load::default() };
+            (0..beats).for_each(|_| pressure.beat(Some(delay_ms * 1_000), 0, load));
+            pressure.condition().shed_percent()
+        };
+        assert_eq!(shed_after(400, 0, 40), 0);
+        assert!(shed_after(40, 1_000, 320).min(shed_after(120, 1_000, 20)) > 90);
+        assert_eq!(shed_after(60, 0, 20), 0);
+    }
+
+    #[test]
     fn a_crowds_waiting_replies_are_shed_for_without_an_echo_and_noise_does_not_prolong_that() {
         let mut pressure = Pressure::default();
         let mut shed_after = |beats, delay, least_wait| {

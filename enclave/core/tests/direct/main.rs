@@ -11,6 +11,7 @@ mod forwarding;
 mod held;
 mod reads;
 mod room;
+mod swamped;
 mod writes;
 
 use pawl_core::{

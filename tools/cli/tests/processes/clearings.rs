@@ -7,10 +7,10 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, PATIENCE, Plan};
-use pawl_core::{Limits, Message, Parent, Record, Request, Tag};
+use pawl_core::{Action, Limits, Message, Order, Parent, Record, Report, Request, Standing, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Identity, NodeFolder};
-use pawl_wire::{Channel, Frame, Hello, Lane};
+use pawl_wire::{Channel, Frame, Hello, Lane, Orders};
 
 use crate::logins::log_in;
 use crate::support::*;
@@ -96,6 +96,20 @@ fn a_revocation_does_not_succeed_if_a_member_has_not_served_throughout() {
     });
 }
 
+/// No manifest tells of this epoch, so only the members' own reports can.
+#[test]
+fn nor_if_its_members_serve_again_in_a_later_epoch() {
+    let cluster = launch_one_shard();
+    let mut held = link_of_an_earlier_life(&cluster, || {});
+    thread::scope(|scope| {
+        let removal = scope.spawn(|| is_unconcluded(&cluster, "user remove writer"));
+        await_mark(&mut held);
+        while_heard(&mut held, || open_epoch_by_hand(&cluster));
+        drop(held);
+        assert_says(&removal.join().unwrap(), "served throughout");
+    });
+}
+
 #[test]
 fn a_link_whose_handshake_spans_a_clearing_is_closed() {
     let cluster = launch_one_shard();
@@ -156,6 +170,28 @@ fn launch_one_shard() -> Cluster {
 
 fn operator(cluster: &Cluster) -> Channel {
     link_to(&OperatorFolder::open(&cluster.dir()).unwrap(), 0).unwrap()
+}
+
+fn open_epoch_by_hand(cluster: &Cluster) {
+    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
+    let Report { standing, digest, era, .. } = survey(&mut operator(cluster)).reports[0];
+    let ballot = standing.serving_epoch().unwrap() + 1;
+    let order_all = |action: Action, is_done: &dyn Fn(Standing) -> bool| {
+        for node in 0..5 {
+            let link = &mut link_to(&folder, node).unwrap();
+            let incarnation = survey(link).reports[0].incarnation;
+            let replicas = vec![Order { shard: 0, incarnation, ballot, action: action.clone() }];
+            link.send(&Frame::Orders(Box::new(folder.sign(Orders { replicas })))).unwrap();
+            eventually("the order's effect", || is_done(survey(link).reports[0].standing));
+        }
+    };
+    let fence = Action::Fence { opened: 0, abandoned: Default::default() };
+    order_all(fence, &|it| matches!(it, Standing::Fenced { .. }));
+    let (lift_below, resets, erased, outdated) = Default::default();
+    let gather =
+        Action::Gather { sources: vec![0], lift_below, resets, erased, outdated, may_open: true };
+    order_all(gather, &|it| matches!(it, Standing::Fenced { gathered: true, .. }));
+    order_all(Action::Vouch { digest, lives: None, era }, &|it| it.serving_epoch() == Some(ballot));
 }
 
 /// It waits for longer than a revocation can take to get that far.

@@ -7,7 +7,6 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::ensure;
-use pawl_core::Goal;
 use pawl_plan::CloneGuard;
 
 use crate::fleet::Fleet;
@@ -44,7 +43,11 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
 
 /// For a command that is about to open shards from their disks. If none serves, it signs the list of users
 /// and the manifest again, so that a node which returns from a lost history can spread neither of its own.
-pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers, goal: Goal) -> anyhow::Result<()> {
+pub(crate) fn begin(
+    fleet: &mut Fleet,
+    ledgers: &mut Ledgers,
+    may_restore: bool,
+) -> anyhow::Result<()> {
     let last = fleet.folder().manifest.history;
     ledgers.saved().refuse_if_old(&fleet.survey)?;
     let is_down = !fleet.folder().manifest.shard_ids().any(|it| fleet.survey.has_witnesses(it));
@@ -53,7 +56,7 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers, goal: Goal) -> any
     }
     fleet.outrank_lost_histories();
     if is_down {
-        confirm_if_restoring(fleet, ledgers, goal)?;
+        confirm_if_restoring(fleet, ledgers, may_restore)?;
         ledgers.save_in(fleet.issuer().after(last), ledgers.shards().to_vec())?;
     }
     let history = ledgers.saved().history;
@@ -99,7 +102,7 @@ pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet, flag: &str) -> a
 
 /// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
 /// But a node that is off may have the later disk, and a script that means it has put the later folder aside.
-fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {
+fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, may_restore: bool) -> anyhow::Result<()> {
     let (known, own) =
         (LastSignature::read(fleet.folder()), ledgers.saved().past.epochs.last_epoch());
     if known.last_epoch() <= own {
@@ -112,9 +115,8 @@ fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, goal: Goal) -> anyhow:
     let is_meant = match io::stdin().is_terminal() {
         true => consent::is_typed("restore")?,
         false => {
-            goal == Goal::Salvage
-                || fleet.survey.is_complete()
-                || !known.has_later_folder(fleet.folder(), own)
+            may_restore
+                || (fleet.survey.is_complete() && !known.has_later_folder(fleet.folder(), own))
         }
     };
     ensure!(

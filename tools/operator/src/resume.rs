@@ -12,7 +12,6 @@ use pawl_wire::Status;
 
 use crate::drive::{advice, await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
-use crate::last_signature::LastSignature;
 use crate::ledgers::Ledgers;
 use crate::output::{eprintln, println};
 use crate::survey::Survey;
@@ -99,7 +98,7 @@ fn begin_history(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyho
         history::refuse_if_revocations_are_lost(fleet, "--accept-old-folder")?;
     }
     eprintln!("Resuming from {}.", words::planned_stop(time));
-    history::begin(fleet, ledgers, Goal::Resume)?;
+    history::begin(fleet, ledgers, args.accept_old_folder)?;
     Ok(true)
 }
 
@@ -134,7 +133,6 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     fleet.learn_from_nodes()?;
     let survey = &fleet.survey;
     if !ledgers.saved().is_behind(survey) {
-        LastSignature::note_epoch(fleet.folder(), LastSignature::read(fleet.folder()).last_epoch());
         // A move that was called off before it began has left no sign.
         moves::forget_intent(fleet.folder())?;
         println!(

@@ -117,7 +117,7 @@ impl Attempts<'_> {
         left.iter().for_each(|&it| choices.tell(&mut told[usize::from(it)], &shown.copies(it)));
         ledgers.saved().refuse_if_old(&fleet.survey)?;
         ledgers.save(told)?;
-        history::begin(fleet, ledgers, Goal::Salvage)?;
+        history::begin(fleet, ledgers, true)?;
         fleet.survey.retain_reports(|node, report| was_agreed_to(shown, node, report));
         let procedure =
             |shard| choices.procedure(fleet.survey.membership(shard), shard, &copies[&shard]);

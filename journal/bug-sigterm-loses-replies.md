@@ -11,11 +11,9 @@ They do not wait for the last acknowledgement, which can be 40 ms late. That wou
 
 Our first fix also waited for a client whose machine had died long before, and independent testing showed that every other client hung for 2.4 s then. A socket now counts only if its other end has been heard in the last 0.4 s.
 
-**The cost.** A client on a narrow link can hold up the exit for the whole limit, which is 2.4 s at a node. The other clients' new requests wait unread for that long, and a proxy's plain `SET` among them ends `UNCERTAIN`.
+That took a live client for a dead one if its socket was full and it read nothing for 0.4 s. Waiting for it would have held up all the others, whose requests were no longer read.
+So a stopping server now closes each client as soon as that one is answered, and waits for a full socket like any other.
 
-**The tests.** The scripts [`sigterm_loses_replies`](../testing/bugs/mended/sigterm_loses_replies.py) and [`dead_client_holds_up_exit`](../testing/bugs/mended/dead_client_holds_up_exit.py).
+**The cost.** A client on a narrow link, or one that does not read, can hold up the exit for the whole limit, which is 2.4 s at a node. Its replies are lost after that.
 
-## What is still open
-
-A live client whose socket is full, and that reads nothing for 0.4 s, is taken for a dead one, and loses its replies. Waiting for it would let any client that does not read hold up all the others.
-[`busy_client_loses_replies`](../testing/bugs/busy_client_loses_replies.py) is expected to show it.
+**The tests.** The scripts [`sigterm_loses_replies`](../testing/bugs/mended/sigterm_loses_replies.py), [`dead_client_holds_up_exit`](../testing/bugs/mended/dead_client_holds_up_exit.py) and [`busy_client_loses_replies`](../testing/bugs/mended/busy_client_loses_replies.py).

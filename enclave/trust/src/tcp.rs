@@ -32,14 +32,15 @@ pub fn connection_age(socket: &impl AsFd) -> Micros {
 /// Whether some bytes that were written have yet to be sent, or may have to be sent again. The kernel drops
 /// them if the socket is closed and the other end sends anything that is not read. Those that have left
 /// on a link that is losing nothing do not count, since their acknowledgement may be 40 ms late.
-/// Nor do those for a machine that has gone silent.
+/// Nor do those for a machine that owes an acknowledgement, and has gone silent.
 pub fn is_delivering(socket: &impl AsFd) -> bool {
     const ESTABLISHED: u8 = 1;
     const CLOSE_WAIT: u8 = 8;
     const UNTROUBLED: u8 = 0;
     let info = tcp_info(socket);
+    let is_heard = 1_000 * Micros::from(info.tcpi_last_ack_recv) < BRIEF_WAIT;
     matches!(info.tcpi_state, ESTABLISHED | CLOSE_WAIT)
-        && 1_000 * Micros::from(info.tcpi_last_ack_recv) < BRIEF_WAIT
+        && (is_heard || info.tcpi_unacked == 0)
         && (info.tcpi_notsent_bytes > 0
             || (info.tcpi_unacked > 0 && info.tcpi_ca_state != UNTROUBLED))
 }

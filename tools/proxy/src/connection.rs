@@ -186,14 +186,15 @@ impl Connection {
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
-        let holds_up_exit = self.operations.worker.is_stopping() && is_delivering(&stream.as_fd());
+        let is_stopping = self.operations.worker.is_stopping();
+        let holds_up_exit = is_stopping && is_delivering(&stream.as_fd());
         self.set_busy(holds_up_exit || !(self.session.is_idle() && self.output.is_empty()));
         if self.activity.is_busy() {
             return Poll::Pending;
         }
         self.output.shrink_to(IDLE_OUTPUT_BYTES);
         self.operations.running.shrink_to(IDLE_OPERATIONS);
-        let is_over = self.is_finished || self.session.should_close();
+        let is_over = is_stopping || self.is_finished || self.session.should_close();
         if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 

@@ -143,16 +143,21 @@ impl Clients {
         Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
 
-    pub fn are_answered(&self) -> bool {
-        let mut clients = self.all.iter().map(|(_, client)| client);
-        !self.requests.any_peeks(|it| it.replies.count() > 0)
-            && clients.clone().all(|client| client.session.is_idle() && client.output.is_empty())
-            && !clients.any(|client| client.stream.as_ref().is_some_and(|it| it.is_delivering()))
-    }
-
-    /// For a node that is stopping, once they [are answered](Self::are_answered).
-    pub fn close_all(&mut self) {
-        self.all.iter_mut().for_each(|(_, client)| client.close());
+    /// For a node that is stopping, so that no client waits for another that is slow. True once none is left.
+    pub fn close_answered(&mut self) -> bool {
+        let mut are_all_closed = true;
+        for (slot, client) in &mut self.all {
+            if client.session.is_idle()
+                && client.output.is_empty()
+                && !self.requests.any_peeks(|it| it.has_any_for(slot))
+                && !client.stream.as_ref().is_some_and(|it| it.is_delivering())
+            {
+                client.close();
+            } else {
+                are_all_closed = false;
+            }
+        }
+        are_all_closed
     }
 
     /// Reads once each of the clients that have waited longest, and starts their requests.

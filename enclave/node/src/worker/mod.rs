@@ -99,8 +99,7 @@ impl Worker {
                 &self.node.worker_count,
             );
         }
-        if self.node.is_stopping.load(Relaxed) && self.clients.are_answered() {
-            self.clients.close_all();
+        if self.node.is_stopping.load(Relaxed) && self.clients.close_answered() {
             self.draining = None;
         }
         now

@@ -133,7 +133,7 @@ fn a_restore_brings_back_forgotten_registers_and_can_be_undone_after_it_has_forg
         cluster.nodes().for_each(|node| _ = put_back(node).unwrap());
     }
     restart_replicas(&cluster, &backups);
-    run(restored.path(), "resume");
+    run(restored.path(), "resume --accept-old-folder");
     let mut client = connect(&cluster, 0);
     for (command, reply) in [("GET m:1", "saved"), ("GET gone:1", "nil"), ("GET later", "nil")] {
         heals(&mut client, command, reply);

@@ -1,7 +1,7 @@
 //! How long a connection's input has been held up by its own earlier commands.
 //!
-//! Only the time behind watches and failures counts. A bulk load waits as long behind commands that succeed,
-//! so such a wait ends only when its client [hangs up or goes silent](crate::hang_up).
+//! Only the time behind watches, scans and failures counts. A bulk load waits as long behind commands that
+//! succeed, so such a wait ends only when its client [hangs up or goes silent](crate::hang_up).
 
 use pawl_core::{LONGEST_UNREAD, Micros};
 

@@ -167,6 +167,7 @@ impl Session {
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
             let is_keyed = matches!(running, Running::Keyed(_));
+            let is_a_scan = matches!(running, Running::Scan(_));
             let result = match running {
                 Running::Keyed(asked) if asked.verb.writes() => {
                     answer(&asked, steps, None, replies).map_err(|refusal| match refusal {
@@ -207,7 +208,9 @@ impl Session {
                 Running::PutOff(refusal) => Err(refusal),
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
-            is_held_up |= self.hold_up.on_answer(is_open, || server.now());
+            if unfinished.is_none() {
+                is_held_up |= self.hold_up.on_answer(is_open || is_a_scan, || server.now());
+            }
             result.unwrap_or_else(|refusal| {
                 denial::report(&refusal, &[], login, server);
                 replies.error(refusal)

@@ -167,7 +167,7 @@ impl Session {
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
             let is_keyed = matches!(running, Running::Keyed(_));
-            let is_a_scan = matches!(running, Running::Scan(_));
+            let mut is_a_wait = matches!(running, Running::Scan(_));
             let result = match running {
                 Running::Keyed(asked) if asked.verb.writes() => {
                     answer(&asked, steps, None, replies).map_err(|refusal| match refusal {
@@ -202,14 +202,16 @@ impl Session {
                     // Writes that began any later could be ranked after their client had given up.
                     let is_late = server.now() > began + LONGEST_UNREAD;
                     let in_time = if is_late { Err(Refusal::HeldUp) } else { Ok(()) };
-                    self.rights = Some(keyed::check_rights(steps).and(in_time).map_err(Box::new));
+                    let rights = keyed::check_rights(steps).and(in_time);
+                    is_a_wait = rights.as_ref().is_err_and(Refusal::is_open);
+                    self.rights = Some(rights.map_err(Box::new));
                     Ok(())
                 }
                 Running::PutOff(refusal) => Err(refusal),
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
             if unfinished.is_none() {
-                is_held_up |= self.hold_up.on_answer(is_open || is_a_scan, || server.now());
+                is_held_up |= self.hold_up.on_answer(is_open || is_a_wait, || server.now());
             }
             result.unwrap_or_else(|refusal| {
                 denial::report(&refusal, &[], login, server);
@@ -513,7 +515,11 @@ impl Session {
                 (self.start(words, is_alone, server, out), None)
             }
             Request::Oversized(Refusal::RequestTooLarge(limit), rest) if self.is_anonymous() => {
-                (Err(Refusal::TooLargeBeforeLogin(*limit).into()), Some(*rest))
+                let refusal = match self.connection.login.last_user() {
+                    Some(_) => Refusal::NotAuthenticated,
+                    None => Refusal::TooLargeBeforeLogin(*limit),
+                };
+                (Err(refusal.into()), Some(*rest))
             }
             Request::Oversized(refusal, remainder) => {
                 (Err(refusal.clone().into()), Some(*remainder))

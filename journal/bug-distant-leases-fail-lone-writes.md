@@ -21,4 +21,4 @@ Most writes now take 11 to 13 round trips, and a connection's first up to 17. Th
 
 **Not tried.** The second query could leave with the limit's confirmation, which would save two more.
 
-**The test** is [`distant_leases_fail_lone_writes`](../testing/bugs/mended/distant_leases_fail_lone_writes.py). With two or three clusters on two cores, three of nine first rounds still had failures, so it now asks for one clean round of four.
+**The test** is [`distant_leases_fail_lone_writes`](../testing/bugs/mended/distant_leases_fail_lone_writes.py).

@@ -84,7 +84,6 @@ A bug script that ends otherwise than expected keeps its logs, histories and led
 
 Independent readings found the first five.
 
-- `distant_leases_fail_lone_writes` needs only one clean round of four, and only the first has cold links.
 - `restore_elsewhere_with_clocks_set_back` empties the returning node, even in its control.
 - The audit's `duel` pauses the old copies if no clone has had its turn in 10 s.
 - The clearing's mutation removes the whole second look, so its comparison is untested.

@@ -17,6 +17,8 @@ CHAOS_CORES = 5
 SCRIPT_CORES = 3
 LOADED_SCRIPT_CORES = 6
 LOADED_SCRIPTS = {
+    "distant_leases_fail_in_a_restart",
+    "distant_leases_fail_lone_writes",
     "large_cluster_maps_keep_dead_node",
     "lost_node_leaves_lone_writes_in_doubt",
     "restarted_peer_not_dialled",

@@ -72,6 +72,11 @@ pub trait Replicas {
         0
     }
 
+    /// It then begins nothing more, but takes the acceptances of its offers.
+    fn is_stopping(&self) -> bool {
+        false
+    }
+
     /// A hint that peeks of these keys will follow.
     fn prefetch(&self, _keys: &[(ShardId, Key)]) {}
 
@@ -128,6 +133,8 @@ pub(crate) struct Direct {
     listings: usize,
     /// By shard.
     follows: BTreeMap<ShardId, u8>,
+    /// The calls whose last reply was an offer, and when.
+    offers: BTreeMap<CallId, Micros>,
     /// How many of the next calls have been looked at for keys to prefetch.
     prefetched: usize,
     /// How many nodes' addresses the client has been given.
@@ -223,6 +230,7 @@ impl Direct {
                 calls: Slab::new(),
                 listings: 0,
                 follows: BTreeMap::new(),
+                offers: BTreeMap::new(),
                 prefetched: 0,
                 addresses_given,
                 advice,
@@ -252,6 +260,12 @@ impl Direct {
 
     pub fn unanswered(&self) -> usize {
         self.calls.len()
+    }
+
+    /// To fall silent now would leave the client to find out from another node what became of its write.
+    pub fn has_a_write_under_way(&self, now: Micros) -> bool {
+        self.calls.iter().any(|(_, (_, pending))| *pending == Pending::Write)
+            || self.offers.values().any(|&made_at| is_recent(made_at, now))
     }
 
     /// Deals with the first call in `input` and returns its length, if it has all come. After an
@@ -296,8 +310,10 @@ impl Direct {
         let is_listing = matches!(ask, Ask::Run(Operation::List { .. }));
         let has_room = self.has_room() && !(is_listing && self.listings >= MAX_LISTINGS);
         // To shed an acceptance would waste its round, and to shed an inquiry would leave a write in doubt.
-        let is_under_way = matches!(&ask, Ask::Run(Operation::Write(it))
-            if it.accepts().is_some() || !it.attempts().is_empty());
+        let accepts = matches!(&ask, Ask::Run(Operation::Write(it)) if it.accepts().is_some());
+        let is_under_way =
+            accepts || matches!(&ask, Ask::Run(Operation::Write(it)) if !it.attempts().is_empty());
+        self.offers.remove(&id);
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {
             Ask::Peek { ref key, .. } if !login.covers(key) => {
@@ -336,6 +352,7 @@ impl Direct {
             Ask::Run(Operation::Write(Write { relayed: None, .. })) if is_held_up => {
                 refusal(Failure::NoQuorum)
             }
+            Ask::Run(_) if !accepts && replicas(server).is_stopping() => refusal(Failure::NoQuorum),
             Ask::Run(Operation::Follow(_))
                 if self.follows.get(&shard) == Some(&MAX_FOLLOWS_PER_SHARD) =>
             {
@@ -392,6 +409,10 @@ impl Direct {
                 let user = author(record.as_ref(), server.access()).map(String::from);
                 Outcome::Inspected { record, user }
             }
+            offer @ Outcome::Offer(_) => {
+                self.note_offer(self.calls[ticket as usize].0, server.now());
+                offer
+            }
             outcome => outcome,
         };
         let (id, Pending::Peek { shard, key, wants_value }) = self.calls[ticket as usize].clone()
@@ -420,6 +441,15 @@ impl Direct {
         if out.len() > unsent {
             replicas(server).hold_back(id, login.password_id(), out, unsent);
         }
+    }
+
+    fn note_offer(&mut self, id: CallId, now: Micros) {
+        while self.offers.first_key_value().is_some_and(|(_, &made_at)| !is_recent(made_at, now))
+            || self.offers.len() >= MAX_CALLS
+        {
+            self.offers.pop_first();
+        }
+        self.offers.insert(id, now);
     }
 
     fn complete(
@@ -520,6 +550,11 @@ fn replicas(server: &mut impl Server) -> &mut dyn Replicas {
 
 fn addresses(server: &dyn Topology) -> Vec<(String, u16)> {
     (0..server.node_count() as NodeId).map(|node| server.client_address(node)).collect()
+}
+
+/// That is longer than any round trip which a plan allows.
+fn is_recent(offered_at: Micros, now: Micros) -> bool {
+    now.abs_diff(offered_at) < pawl_core::MEMORY
 }
 
 /// A key in the wrong shard would be a second register of the same name.

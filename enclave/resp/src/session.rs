@@ -394,6 +394,11 @@ impl Session {
         self.direct.as_ref().map_or(self.pipeline.step_count(), |direct| direct.unanswered())
     }
 
+    /// Only a direct client's can need more input before it ends.
+    pub fn has_a_write_under_way(&self, now: Micros) -> bool {
+        self.direct.as_ref().is_some_and(|it| it.has_a_write_under_way(now))
+    }
+
     /// Whether its client is the library, which follows a node's advice.
     pub fn is_direct(&self) -> bool {
         self.direct.is_some()

@@ -44,6 +44,8 @@ struct Link {
     mended_at: Micros,
     /// When it last stored a record of any shard, unless it has since lacked memory or been backlogged.
     stored_at: Option<Micros>,
+    /// When the node said on it that it is stopping.
+    leaving_since: Option<Micros>,
 }
 
 impl Choice {
@@ -95,7 +97,18 @@ impl Choice {
     pub fn on_unreachable(&mut self, node: NodeId, now: Micros) {
         if let Some(link) = self.links.get_mut(usize::from(node)) {
             (link.broken_at, link.failures) = (Some(now), link.failures.wrapping_add(1));
+            link.leaving_since = None;
         }
+    }
+
+    pub fn on_leaving(&mut self, node: NodeId, now: Micros) {
+        if let Some(link) = self.links.get_mut(usize::from(node)) {
+            link.leaving_since = Some(now);
+        }
+    }
+
+    pub fn was_leaving_before(&self, node: NodeId, time: Micros) -> bool {
+        self.links[usize::from(node)].leaving_since.is_some_and(|since| since < time)
     }
 
     /// The members, best first for a read. Among the replicas that are within a factor of two of the
@@ -177,6 +190,7 @@ impl Choice {
     pub fn is_absent(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
         self.is_refusing(shard, node, now)
             || self.broken_at(node).is_some()
+            || self.was_leaving_before(node, now)
             || self.peers.is_away(node, now)
     }
 

@@ -16,11 +16,11 @@ use std::hint::black_box;
 use smallvec::SmallVec;
 
 use super::round::{Context, Reply};
-use crate::timing::SLOW_ROUND;
+use crate::timing::{BRIEF_WAIT, SLOW_ROUND};
 use crate::voters::Voters;
 use crate::{
-    Answer, Confirmation, Epoch, Incarnation, Key, Limits, Membership, Message, NodeId, Parent,
-    Record, Request, RoundId, Tag,
+    Answer, Confirmation, Epoch, Incarnation, Key, Limits, Membership, Message, Micros, NodeId,
+    Parent, Record, Request, RoundId, Tag,
 };
 
 type Stores = SmallVec<[(NodeId, Incarnation); 8]>;
@@ -37,6 +37,9 @@ pub(super) struct Finish {
     store_round: RoundId,
     /// The members that have promised above the record, and the highest counter that they named.
     outbid: (Voters, u64),
+    /// How long the first of those took to reply.
+    outbid_after: Micros,
+    began_at: Micros,
     /// The store replies in hand, in order of node, one for each.
     stored: Stores,
     /// The members that owe a reply to the store.
@@ -84,6 +87,8 @@ impl Finish {
             attempt,
             store_round: attempt,
             outbid: Default::default(),
+            outbid_after: 0,
+            began_at: context.now,
             stored: Stores::new(),
             awaited: Voters::default(),
             spare: choose_spare(context),
@@ -114,6 +119,10 @@ impl Finish {
 
     /// At a timeout: whether the members that still seem to answer are too few without those that have outbid it.
     pub fn needs_an_outbidder(&self, context: &Context) -> bool {
+        // Between distant nodes, timers end before replies can come.
+        if context.retry.age_of_round(context.now) < (2 * self.outbid_after).min(BRIEF_WAIT) {
+            return false;
+        }
         let has_answered = |node| match &self.confirm {
             Some(confirm) if confirm.has(node) => confirm.counts_on(node),
             _ => self.has_stored(node),
@@ -153,10 +162,15 @@ impl Finish {
             refusal => {
                 if let Some((epoch, Answer::Outbid(promised))) = refusal {
                     context.note_minimum(epoch, self.record.tag().version, promised.minimum);
+                    if self.outbid.0.is_empty() {
+                        self.outbid_after = context.now.abs_diff(self.began_at);
+                    }
                     self.outbid.0.insert(from);
                     self.outbid.1 = self.outbid.1.max(promised.counter);
                 }
-                if self.is_outbid(membership, |node| !context.is_absent(node)) {
+                let is_likely =
+                    |it| !context.is_absent(it) || (self.has_stored(it) && context.may_answer(it));
+                if self.is_outbid(membership, is_likely) {
                     return Some(Finished::Outbid);
                 }
                 self.decider.take_if(|decider| *decider == from);

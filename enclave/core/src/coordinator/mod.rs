@@ -287,7 +287,9 @@ impl Coordinator {
         } else {
             let context =
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
-            let reply = Reply { from, round, answer: reply.ok() };
+            let is_shunned = task.work.is_write()
+                && context.shared.choice.was_leaving_before(from, task.started);
+            let reply = Reply { from, round, answer: reply.ok().filter(|_| !is_shunned) };
             if task.is_patient
                 && matches!(&task.work, Work::List(it) if it.is_further(&reply, context.settings))
             {
@@ -402,6 +404,11 @@ impl Coordinator {
         self.tasks.iter().any(|(_, task)| task.is_marked)
     }
 
+    /// The node waits only for the writes that have begun. Until it is unreachable, later ones do not count on it.
+    pub fn on_leaving(&mut self, node: NodeId, now: Micros) {
+        self.shared.choice.on_leaving(node, now);
+    }
+
     pub fn has_a_write_begun_by(&self, time: Micros) -> bool {
         self.tasks.iter().any(|(_, task)| task.work.is_write() && task.started <= time)
     }
@@ -430,7 +437,7 @@ impl Coordinator {
                 continue;
             }
             if matches!(self.tasks[slot].work, Work::Prepared(..)) {
-                self.forget(slot);
+                self.await_announced(slot, now, out);
                 continue;
             }
             let task = &mut self.tasks[slot];

@@ -12,7 +12,7 @@ use super::work::Work;
 use super::write::Writing;
 use super::{Coordinator, Ticket};
 use crate::rounds::Place;
-use crate::timing::INTERVAL;
+use crate::timing::{BRIEF_WAIT, INTERVAL};
 use crate::{CallId, Failure, Micros, Operation, Outbox, Outcome, ShardId};
 
 /// Names one write of one client: a number that the node gave its connection, and its call.
@@ -80,6 +80,17 @@ impl Coordinator {
         self.prepared.remove(&name);
         self.on_begun(usize::from(true), key, slot);
         self.after_step(slot, outcome, now, out);
+    }
+
+    /// A distant client's peek outlasts a timer.
+    pub(super) fn await_announced(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
+        let task = &mut self.tasks[slot];
+        if now.abs_diff(task.started) >= BRIEF_WAIT {
+            return self.forget(slot);
+        }
+        self.shared
+            .context(&self.settings, slot, task.shard, &mut task.retry, now, out)
+            .retry_in(INTERVAL);
     }
 
     /// Drops a query whose write has not come.

@@ -30,6 +30,10 @@ impl Retry {
         self.interval >= INTERVAL
     }
 
+    pub fn age_of_round(&self, now: Micros) -> Micros {
+        now.abs_diff(self.began_at)
+    }
+
     /// Waits longer than last time, but not past `checkpoint` if that is still to come.
     pub fn back_off(&mut self, now: Micros, checkpoint: Micros) {
         self.timeouts = self.timeouts.saturating_add(1);

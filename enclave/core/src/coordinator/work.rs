@@ -57,7 +57,7 @@ impl Work {
             Work::List(list) => list.on_reply(reply, context),
             Work::Follow(follow) => follow.on_reply(reply, context),
             Work::Prepared(_, write) => {
-                write.hear(reply, context);
+                write.on_early_reply(reply, context);
                 None
             }
             Work::Held(..) => None,

@@ -107,7 +107,7 @@ impl Writing {
         writing
     }
 
-    /// For a write that has only been announced. See [`Writing::hear`] and [`Writing::take_up`].
+    /// For a write that has only been announced. See [`Writing::on_early_reply`] and [`Writing::take_up`].
     pub fn prepare(write: Write, context: &mut Context) -> Writing {
         let mut writing = Writing::new(write.key.clone(), Batch::new([write]), context);
         writing.propose(context);
@@ -264,8 +264,20 @@ impl Writing {
         if let Stage::Finishing(finish, _) = self.stage { Some(finish) } else { None }
     }
 
+    /// While it has only been announced, it goes no further than to raise the limit and query again.
+    pub fn on_early_reply(&mut self, reply: Reply, context: &mut Context) {
+        if matches!(self.stage, Stage::RaisingLimit(_)) {
+            self.on_reply(reply, context);
+            return;
+        }
+        self.hear(reply, context);
+        if self.querying().is_some_and(|it| matches!(self.decide(it, context), Step::RaiseLimit)) {
+            self.advance(context);
+        }
+    }
+
     /// Takes in a reply to its query, and does nothing about it.
-    pub fn hear(&mut self, reply: Reply, context: &mut Context) {
+    fn hear(&mut self, reply: Reply, context: &mut Context) {
         if let Stage::Querying(query) = &mut self.stage {
             query.hear(reply, context.membership);
             let promised = &mut query.seen.promised;

@@ -311,8 +311,8 @@ impl Relay {
         let wait = (patience << self.awaited.iter().count().min(3))
             + for_distance
             + 2 * context.nodes.pace(context.now);
-        self.expected_at =
-            context.now.saturating_add(PEEKS_PER_WRITE * context.nodes.peers.newest_took());
+        let peek_time = context.nodes.peers.slowest_usual(context.membership.replicas());
+        self.expected_at = context.now.saturating_add(PEEKS_PER_WRITE * peek_time);
         self.awaited.insert(node);
         self.copies += 1;
         context.call(node, Ask::Run(copy));

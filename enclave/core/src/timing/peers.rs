@@ -112,6 +112,11 @@ impl Peers {
         self.newest.map_or(0, |(_, took)| took.min(DEADLINE))
     }
 
+    /// How long the slowest of these nodes usually takes. The newest reply may be a refusal, which waits for no check.
+    pub fn slowest_usual(&self, nodes: &[NodeId]) -> Micros {
+        nodes.iter().map(|&it| self.of(it).round_trip.usual()).fold(self.newest_took(), Micros::max)
+    }
+
     /// How long its next reply is likely to take.
     pub fn expected(&self, node: NodeId, now: Micros) -> Micros {
         self.overdue(node, now).unwrap_or(self.of(node).round_trip.usual()).min(DEADLINE)

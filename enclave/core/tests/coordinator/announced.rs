@@ -31,7 +31,9 @@ fn stores_at_once(rig: &mut Rig, name: WriteName, write: Operation) -> bool {
 #[test]
 fn an_announcement_stores_nothing() {
     let mut rig = prepared();
-    rig.wake();
+    while rig.now < START + pawl_core::BRIEF_WAIT {
+        rig.wake();
+    }
     assert!(rig.asked.iter().all(|(_, _, request)| matches!(request, Request::Query { .. })));
     assert_eq!((rig.outcome(), rig.coordinator.wake_at()), (None, None));
 }
@@ -110,4 +112,20 @@ fn a_write_that_was_not_announced_is_refused_in_an_earlier_epoch_too() {
         rig.answer(&rig.waiting(), &answer);
         assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
     }
+}
+
+#[test]
+fn the_limit_is_raised_while_a_distant_client_peeks() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.coordinator.prepare(NAME, 1, versioned(1, None), rig.now, &mut rig.out);
+    rig.collect();
+    let Answer::Newest(given) = unwritten(false) else { unreachable!() };
+    rig.answer(&[0], &Answer::Newest(Newest { promise: Promise::OverLimit, ..given }));
+    for answer in [STORED, Answer::Confirmed, unwritten(false)] {
+        rig.wake();
+        let asked = Vec::from_iter((0..4).filter(|it| rig.waiting().contains(it)));
+        rig.answer(&asked, &answer);
+        assert!(!rig.asked.iter().any(|it| matches!(it.2, Request::Store { .. })));
+    }
+    assert!(stores_at_once(&mut rig, NAME, versioned(1, Some(1))));
 }

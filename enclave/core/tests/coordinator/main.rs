@@ -10,6 +10,7 @@ mod moves;
 mod notaries;
 mod offers;
 mod reads;
+mod restarts;
 mod sharing;
 mod writes;
 

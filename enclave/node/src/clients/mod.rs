@@ -150,6 +150,7 @@ impl Clients {
             if client.session.is_idle()
                 && client.output.is_empty()
                 && !self.requests.any_peeks(|it| it.has_any_for(slot))
+                && !client.session.has_a_write_under_way(self.node.now())
                 && !client.stream.as_ref().is_some_and(|it| it.is_delivering())
             {
                 client.close();
@@ -183,7 +184,8 @@ impl Clients {
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
                 client.session.resume(server, &mut client.output);
             } else if client.can_read()
-                && !self.node.is_stopping.load(Relaxed)
+                && (!self.node.is_stopping.load(Relaxed)
+                    || client.session.has_a_write_under_way(since))
                 && let Client { stream: Some(stream), session, output, backlog, activity, .. } =
                     client
             {
@@ -386,7 +388,9 @@ impl Clients {
                 client.leave(&self.registry, now);
                 self.node.hand_over(client, worker);
             } else if !client.is_ready
-                && (client.can_resume() || (client.can_read() && !is_stopping))
+                && (client.can_resume()
+                    || (client.can_read()
+                        && (!is_stopping || client.session.has_a_write_under_way(now))))
             {
                 client.is_ready = true;
                 self.ready.push_back((slot, now));

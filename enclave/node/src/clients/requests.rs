@@ -321,6 +321,10 @@ impl pawl_resp::Replicas for Serving<'_> {
         self.requests.node.logins.check()
     }
 
+    fn is_stopping(&self) -> bool {
+        self.requests.node.is_stopping.load(Relaxed)
+    }
+
     fn round_trip_ms(&self) -> u16 {
         self.exchange.layout.manifest().round_ms()
     }

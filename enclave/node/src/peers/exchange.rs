@@ -338,7 +338,10 @@ impl Exchange {
                 }
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
                 (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
-                (Identity::Node(_), Frame::Leaving) => {
+                (Identity::Node(from), Frame::Leaving) => {
+                    if self.links.sends_by(route) {
+                        self.coordinator.on_leaving(from, self.links.now);
+                    }
                     self.departures.on_leaving(route, self.links.now)
                 }
                 (Identity::Node(_), Frame::Delegate { number, shard, access_version, write })
@@ -419,6 +422,7 @@ impl Exchange {
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
 
                 Mail::Gone(peer) => self.links.give_up(peer),
+                Mail::Back(peer) => self.links.dial_again(peer),
                 Mail::Leave(waiting) => self.departures.begin(waiting, &mut self.links),
                 Mail::News(shard) => self.send_hints(shard),
                 Mail::ReleaseMemory => {

@@ -76,6 +76,7 @@ impl LeaseLoop {
                 Mail::Accepted(link) => self.links.on_accepted(*link),
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
                 Mail::Gone(_)
+                | Mail::Back(_)
                 | Mail::CutOff
                 | Mail::Leave(_)
                 | Mail::News(_)

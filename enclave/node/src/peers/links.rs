@@ -17,7 +17,7 @@ use slab::Slab;
 use super::handshake;
 use crate::connection::{Link, OwedReplies};
 use crate::layout::Layout;
-use crate::state::Node;
+use crate::state::{Mail, Node};
 
 /// The tokens below this are left to the event loop's other sockets.
 pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
@@ -87,9 +87,16 @@ struct Open {
 
 #[derive(Clone)]
 enum Outgoing {
-    Closed { redial_at: Micros },
-    Dialling { output: Vec<u8> },
-    Open { slot: usize },
+    /// At 0 if this loop has never had a use for the peer.
+    Closed {
+        redial_at: Micros,
+    },
+    Dialling {
+        output: Vec<u8>,
+    },
+    Open {
+        slot: usize,
+    },
 }
 
 impl Links {
@@ -210,6 +217,14 @@ impl Links {
         }
     }
 
+    /// Replaces a link or a dial that has failed. A distant write has no time left for a handshake.
+    pub(super) fn dial_again(&mut self, peer: NodeId) {
+        let outgoing = self.outgoing.get(usize::from(peer));
+        if matches!(outgoing, Some(Outgoing::Closed { redial_at: 1.. })) && !self.has_link(peer) {
+            self.dial(peer);
+        }
+    }
+
     fn send_when_dialled(&mut self, to: NodeId, frame: &Frame) {
         self.dial(to);
         if let Outgoing::Dialling { output } = &mut self.outgoing[usize::from(to)]
@@ -224,6 +239,14 @@ impl Links {
         route.link.is_none_or(|(slot, serial)| {
             self.open.get(slot).is_some_and(|open| open.serial == serial)
         })
+    }
+
+    /// Whether this loop's own requests go by that link, so that its end would count as a loss.
+    pub(super) fn sends_by(&self, route: Route) -> bool {
+        let (Identity::Node(peer), Some((slot, _))) = (route.from, route.link) else {
+            return false;
+        };
+        self.is_open(route) && self.knows(peer) && self.slot_to(peer) == Some(slot)
     }
 
     pub fn reply(&mut self, route: Route, frame: Frame) {
@@ -262,6 +285,9 @@ impl Links {
                 self.close(slot, &"it was replaced");
             }
             self.node.reach.on_call(peer, self.now);
+            if self.lane == Lane::Status {
+                self.node.mailboxes().for_each(|mailbox| mailbox.post(Mail::Back(peer)));
+            }
         }
         if link.peer == Identity::Observer {
             self.make_room_for_observer();
@@ -558,8 +584,9 @@ impl Links {
         let Some(shared) = self.shared.get_mut(usize::from(peer)) else { return };
         let was_in_use = shared.map_or(is_dialled, |shared| shared == slot);
         shared.take_if(|shared| *shared == slot);
-        if is_dialled {
-            self.outgoing[usize::from(peer)] = Outgoing::Closed { redial_at: self.now };
+        let outgoing = &mut self.outgoing[usize::from(peer)];
+        if is_dialled || (was_in_use && matches!(outgoing, Outgoing::Closed { .. })) {
+            *outgoing = Outgoing::Closed { redial_at: self.now };
         }
         self.lost.extend(was_in_use.then_some(peer));
     }

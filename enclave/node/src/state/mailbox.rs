@@ -33,6 +33,8 @@ pub(crate) enum Mail {
     Dialled(NodeId, Option<Box<Link>>),
     /// The peer has been silent for so long that the link to it is given up.
     Gone(NodeId),
+    /// The peer has dialled the status loop, so it has most likely been restarted.
+    Back(NodeId),
     /// This node has been cut off from some shards.
     CutOff,
     /// This node is stopping. Drop this once the writes that peers have under way have ended.

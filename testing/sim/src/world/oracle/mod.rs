@@ -54,6 +54,8 @@ struct Register {
     bucket: u16,
     /// The highest tag of a complete record.
     complete: Tag,
+    /// The membership under which each record was first complete.
+    completed_under: std::collections::BTreeMap<Tag, pawl_core::MembershipNumber>,
     contents: Contents,
 }
 
@@ -83,7 +85,14 @@ impl Oracle {
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
             let (shard, bucket) = ((index % shards) as ShardId, bucket_of(settings, &key));
-            Register { key, shard, bucket, complete: Tag::NONE, contents: Contents::default() }
+            Register {
+                key,
+                shard,
+                bucket,
+                complete: Tag::NONE,
+                completed_under: Default::default(),
+                contents: Contents::default(),
+            }
         };
         Oracle {
             value_bytes,
@@ -292,6 +301,11 @@ impl Oracle {
             return;
         }
         register.complete = register.complete.max(tag);
+        // A settle that is passed on in a move says nothing of the new members. `assert_on_disks` judges those.
+        let first = *register.completed_under.entry(tag).or_insert(membership.number());
+        if first < membership.number() {
+            return;
+        }
         let is_holder = |id| membership.is_notary(id) || register.is_on_disk(tag, machines, id);
         assert!(membership.is_write_quorum(is_holder), "{tag:x?} is on too few disks");
     }

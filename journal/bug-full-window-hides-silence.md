@@ -18,3 +18,9 @@
 **The cost.** On a kernel without that option, a healthy client gets refusals if it neither reads nor sends for 1.8 s.
 
 **The test.** [`full_window_hides_silence`](../testing/bugs/mended/full_window_hides_silence.py) and [`unread_pipeline_refused`](../testing/bugs/mended/unread_pipeline_refused.py), at a node and at a proxy.
+
+## A window that had filled earlier
+
+Independent testing found that a healthy client's writes were still refused if its window had filled 3.5 s before it sent them. We set the option only once the connection had been busy for a second, and it does not shorten a timer that is running.
+It is now set at a connection's first pipeline. We do not set it on every connection, since it also caps the wait before a retransmission, which the links between nodes need under congestion.
+The test is [`window_filled_earlier_refuses_writes`](../testing/bugs/mended/window_filled_earlier_refuses_writes.py).

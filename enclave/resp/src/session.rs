@@ -399,6 +399,10 @@ impl Session {
         self.direct.as_ref().is_some_and(|it| it.has_a_write_under_way(now))
     }
 
+    pub(crate) fn is_in_a_pipeline(&self) -> bool {
+        self.connection.is_in_a_pipeline
+    }
+
     /// Whether its client is the library, which follows a node's advice.
     pub fn is_direct(&self) -> bool {
         self.direct.is_some()

@@ -123,7 +123,7 @@ fn the_limit_is_raised_while_a_distant_client_peeks() {
     rig.answer(&[0], &Answer::Newest(Newest { promise: Promise::OverLimit, ..given }));
     for answer in [STORED, Answer::Confirmed, unwritten(false)] {
         rig.wake();
-        let asked = Vec::from_iter((0..4).filter(|it| rig.waiting().contains(it)));
+        let asked = Vec::from_iter((0..5).filter(|it| rig.waiting().contains(it)));
         rig.answer(&asked, &answer);
         assert!(!rig.asked.iter().any(|it| matches!(it.2, Request::Store { .. })));
     }

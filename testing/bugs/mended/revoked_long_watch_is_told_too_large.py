@@ -10,7 +10,10 @@ def scenario(rig):
     rig.form()
     client = rig.client(0, "reader")
     cursors = {f"m:{{{it}}}:fence": "0" for it in range(10 if CONTROL else 150)}
-    watch = lambda: client("PAWL.WATCH", 100, *(word for pair in cursors.items() for word in pair))
+
+    def watch():
+        return client("PAWL.WATCH", 100, *(word for pair in cursors.items() for word in pair))
+
     cursors.update((key, cursor) for key, cursor, *_ in watch())
     assert watch() == []
     rig.must("user", "rotate", "reader")

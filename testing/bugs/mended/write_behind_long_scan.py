@@ -14,7 +14,7 @@ from rig import CONTROL, Client, flag, ip, main, option, say, until
 def is_at_rest(rig):
     before = [rig.bytes_into(node) for node in rig.nodes]
     time.sleep(3)
-    return all(rig.bytes_into(node) - count < 200_000 for node, count in zip(rig.nodes, before))
+    return all(rig.bytes_into(node) - count < 200_000 for node, count in zip(rig.nodes, before, strict=True))
 
 
 def scenario(rig):

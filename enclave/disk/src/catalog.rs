@@ -61,6 +61,8 @@ pub(crate) struct Catalog {
     pub foreign: HashMap<PathBuf, Instant>,
     /// Files that may hold records which are not in memory. They stay for the next start to load.
     pub aside: HashSet<PathBuf>,
+    /// Some of those were found after the load, so no [commit](crate::provisional) leaves them out.
+    pub has_strays: bool,
     pub partial_run: Option<PartialRun>,
     /// The shards that have recovered or gathered in this run. That takes off the disk all that their sources
     /// lack, so it would have done the same with any segment that was not loaded.

@@ -317,7 +317,10 @@ impl Task {
         let has_gained = shared.with_reserve(|| {
             let before_bytes = shared.catalog.lock().closed_bytes();
             let free_bytes = shared.folder.free_bytes().unwrap_or(u64::MAX);
-            let lent_bytes = free_bytes.saturating_sub(sizes.largest_bytes).max(free_bytes / 9);
+            // Even if this part frees nothing, there is room for another, and then to shrink any segment.
+            let lent_bytes = Some(free_bytes.saturating_sub(sizes.largest_bytes) / 2)
+                .filter(|&it| it >= SMALLEST_PART_BYTES)
+                .unwrap_or(free_bytes / 9);
             // Records that the disk lacks supersede nothing, so they would keep the reserve's room.
             let room_bytes =
                 sizes.part_bytes().min(if self.makes_good { spare_bytes } else { lent_bytes });
@@ -329,13 +332,18 @@ impl Task {
                 shared.delete_dead(&census, Pace::hurried())?;
                 shared.shrink(&self.census(), self.round.as_ref(), &*self.live);
             }
-            io::Result::Ok(has_written || shared.catalog.lock().closed_bytes() < before_bytes)
+            let after_bytes = shared.catalog.lock().closed_bytes();
+            // No segment can shrink for keys that came after the round began, so it would spend the whole reserve.
+            if after_bytes > before_bytes.saturating_add(spare_bytes) {
+                self.round.take_if(|round| round.is_behind(&census));
+            }
+            io::Result::Ok(has_written || after_bytes < before_bytes)
         })?;
         let is_waiting = shared.queue.backlog_bytes() > 0 || !self.lacking().is_empty();
         let is_jammed = !self.makes_good && (was_full || shared.health.is_full());
         if has_gained
             || (is_waiting && shared.remove_foreign(true))
-            || (is_jammed && shared.unjam(&self.census(), sizes, &self.must_stop)?)
+            || (is_jammed && shared.unjam(&self.census(), sizes, &*self.live, &self.must_stop)?)
         {
             return Ok(());
         }

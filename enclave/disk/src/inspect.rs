@@ -56,6 +56,7 @@ impl Shared {
                     self.begin_segment_from(number.saturating_add(1));
                     catalog.foreign.remove(&path);
                     catalog.aside.insert(path);
+                    catalog.has_strays = true;
                 });
                 self.demand_rebuild();
             }

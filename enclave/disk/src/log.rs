@@ -231,10 +231,14 @@ impl DiskLog {
     }
 
     /// Like [`DiskLog::is_failing`], but not for a full disk that is freeing itself. And also when
-    /// a checkpoint is stuck, while writes are held back for it or a shard is behind.
+    /// the checkpointer is stuck, while writes are held back for it or a shard is behind.
     pub fn needs_help(&self) -> bool {
-        let Shared { health, room_bytes, behind, .. } = &*self.shared;
-        health.needs_help(|| room_bytes.load(Relaxed) < 0 || behind.shards().next().is_some())
+        let Shared { health, room_bytes, behind, has_unflushed, .. } = &*self.shared;
+        health.needs_help(|| {
+            has_unflushed.load(SeqCst)
+                || room_bytes.load(Relaxed) < 0
+                || behind.shards().next().is_some()
+        })
     }
 
     /// The whole process has just been held up for this long, so that time does not count toward a hang.
@@ -248,8 +252,8 @@ impl DiskLog {
     }
 
     /// Whether segments that were not loaded may hold records that memory lacks. That ends once
-    /// `is_memory_complete` says so. They may also hold entries that would drop loaded records at the
-    /// next start, so the log is then written afresh after them, and is not whole until it has been.
+    /// `is_memory_complete` says so. Those that no commit has left out may also hold entries that would drop loaded
+    /// records at the next start, so the log is then written afresh after them, and is not whole until it has been.
     ///
     /// Doing that any sooner would bring back, from memory, records that they rightly drop.
     pub fn lacks_records(&self, is_memory_complete: impl FnOnce() -> bool) -> bool {
@@ -258,7 +262,7 @@ impl DiskLog {
         if lacks() && is_memory_complete() {
             // Both at once, or the rebuild might spare a shard as if it were still partly loaded.
             let catalog = self.shared.catalog.lock();
-            self.shared.losses.fetch_add(1, SeqCst);
+            self.shared.losses.fetch_add(catalog.has_strays.into(), SeqCst);
             self.shared.unloaded_made_good.fetch_max(unloaded, SeqCst);
             catalog.wake_checkpointer();
         }

@@ -11,10 +11,10 @@ use pawl_core::{DiskStamp, Entry, Record, ScanPosition, ShardId};
 
 use crate::Live;
 use crate::catalog::Closed;
-use crate::format::BadHeader;
 use crate::log::Shared;
 use crate::section::{Entries, sections};
 use crate::superseded::Superseded;
+use crate::upkeep::check_readable;
 
 /// What a start would find of some registers of one shard.
 pub(crate) struct Replayed {
@@ -87,9 +87,7 @@ impl Shared {
                 frames += 1;
             }
             if frames < segment.contents.frames && !segment.is_lost {
-                if reader.map_or_else(|bad| bad == BadHeader::Unreadable, |it| it.has_failed) {
-                    return Err(io::Error::other("a segment cannot be read"));
-                }
+                check_readable(segment, &reader)?;
                 self.note_damaged(segment);
             }
             self.health.checkpoint.start();

@@ -35,7 +35,7 @@ impl Shared {
     }
 
     fn loan_bytes(&self) -> u64 {
-        self.catalog.lock().largest_bytes().min(LARGEST_SEGMENT_BYTES) / 8 * 9
+        self.catalog.lock().largest_bytes().min(LARGEST_SEGMENT_BYTES) / 4 * 5
     }
 
     /// How much it could lose, and still have room to shrink any segment.

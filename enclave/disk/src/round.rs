@@ -69,6 +69,13 @@ impl Round {
         (self.follows(segment) && self.next > ScanPosition::default()).then_some((shard, self.next))
     }
 
+    /// Whether the log has had entries of the present shard since the round began.
+    pub fn is_behind(&self, census: &Census) -> bool {
+        let mut later = census.segments.iter().filter(|it| it.is_log() && !self.follows(it));
+        self.shard()
+            .is_some_and(|shard| later.any(|it| it.contents.shard_bytes.contains_key(&shard)))
+    }
+
     pub fn scan(&self, live: &dyn Live, census: &Census, full_bytes: u64, mut pace: Pace) -> Part {
         let mut part = Part {
             items: Vec::new(),

@@ -6,15 +6,18 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use pawl_core::{Entry, Key, ShardId};
+use pawl_core::{DiskStamp, Entry, Key, ShardId, Tag};
 
+use crate::Live;
 use crate::census::Census;
 use crate::log::Shared;
+use crate::replay::Replayed;
 use crate::sizes::Sizes;
 
 impl Shared {
@@ -23,6 +26,7 @@ impl Shared {
         &self,
         census: &Census,
         sizes: &Sizes,
+        live: &dyn Live,
         must_stop: &AtomicBool,
     ) -> io::Result<bool> {
         let wasteful = census.wasteful();
@@ -51,8 +55,22 @@ impl Shared {
             return Ok(true);
         }
         let changed =
-            provisional.into_iter().find(|it| self.catalog.lock().logged_shards.contains(it));
-        changed.map_or(Ok(false), |shard| self.commit_early(shard).map(|()| true))
+            provisional.into_iter().filter(|it| self.catalog.lock().logged_shards.contains(it));
+        let shard = self.one_without_horizon(changed, live)?;
+        shard.map_or(Ok(false), |shard| self.commit_early(shard).map(|()| true))
+    }
+
+    /// A power cut after an early commit would cost any other shard the only trace of its forgotten deletes.
+    fn one_without_horizon(
+        &self,
+        shards: impl Iterator<Item = ShardId>,
+        live: &dyn Live,
+    ) -> io::Result<Option<ShardId>> {
+        let mut found = shards.map(|it| (it, Replayed::new(Range::default()))).collect();
+        self.replay(&self.segments_at_rest().unwrap_or_default(), live, &mut found)?;
+        // A shard with no stamp may have its last in the segment that was not read.
+        found.retain(|_, it| it.stamp != DiskStamp::default() && it.stamp.horizon == Tag::NONE);
+        Ok(found.into_keys().next())
     }
 
     /// Gives the log what the reserve can spare. Once memory is not ahead of the log, a checkpoint reads no segment.
@@ -83,7 +101,7 @@ impl Shared {
         }));
         segments.sort_by_cached_key(|it| Reverse(it.replay_order()));
         for segment in segments {
-            let Some(mut items) = self.read_whole(segment) else { continue };
+            let Ok(Some(mut items)) = self.read_whole(segment) else { continue };
             let before = items.len();
             items.reverse();
             items.retain(|&(shard, ref entry)| match entry {

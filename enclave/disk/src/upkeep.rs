@@ -21,6 +21,7 @@ use crate::folder::remove;
 use crate::format::{BadHeader, Checkpoint, Cipher, FORMAT_VERSION, Header, Number};
 use crate::log::Shared;
 use crate::pace::Pace;
+use crate::reader::Reader;
 use crate::round::Round;
 use crate::section::{Item, decode_frame};
 use crate::segment::ZEROS_AHEAD_BYTES;
@@ -89,6 +90,7 @@ impl Shared {
         }
         self.health.checkpoint.start();
         if matches!(reader, Err(BadHeader::Replaced)) || frames > segment.contents.frames {
+            self.catalog.lock().has_strays = true;
             self.set_aside(segment);
             return false;
         }
@@ -142,7 +144,7 @@ impl Shared {
             if !has_garbage && progress.is_none() {
                 continue;
             }
-            let Some(mut items) = self.read_whole(segment) else { continue };
+            let Ok(Some(mut items)) = self.read_whole(segment) else { continue };
             let before = items.len();
             // An entry that drops records stays, so it does not matter in what order segments shrink.
             items.retain(|(shard, entry)| match (entry, progress) {
@@ -164,11 +166,20 @@ impl Shared {
         if !self.account_for(segment) {
             return Ok(());
         }
-        match self.read_whole(segment) {
+        match self.read_whole(segment).inspect_err(|_| self.do_without(segment))? {
             Some(items) => return self.replace(segment, &items),
             None => self.note_damaged(segment),
         }
         Ok(())
+    }
+
+    /// A segment that cannot be read is not damaged, and counts until checkpoints from memory supersede it. Those
+    /// must wait for one that is not flushed, since their stamps would count its records.
+    fn do_without(&self, segment: &Closed) {
+        if segment.is_flushed {
+            tracing::warn!(path = ?segment.path, "a segment cannot be read");
+            self.demand_rebuild();
+        }
     }
 
     pub fn note_damaged(&self, segment: &Closed) {
@@ -186,22 +197,38 @@ impl Shared {
     }
 
     /// The segment's entries, unless it is no longer as the catalog has it.
-    pub fn read_whole(&self, segment: &Closed) -> Option<Vec<Item>> {
+    pub fn read_whole(&self, segment: &Closed) -> io::Result<Option<Vec<Item>>> {
         // A segment whose first write has failed may lack even its header.
         if segment.contents.frames == 0 && !segment.may_hold_more {
-            return Some(Vec::new());
+            return Ok(Some(Vec::new()));
         }
-        let (mut reader, mut items, mut frames) = (self.folder.read(segment).ok()?, Vec::new(), 0);
-        while let Some(frame) = reader.next_frame() {
+        let (mut reader, mut items, mut frames) = (self.folder.read(segment), Vec::new(), 0);
+        while let Some(frame) = reader.as_mut().ok().and_then(|it| it.next_frame()) {
             items.extend(decode_frame(frame));
             frames += 1;
         }
-
-        // In a segment of this run, any further frames are of a write that failed and was made again.
-        let may_have_more = !segment.may_hold_more && !reader.is_damaged;
         let expected = segment.contents.frames;
-        (frames == expected || (frames > expected && may_have_more)).then_some(items)
+        if frames < expected || reader.is_err() {
+            return check_readable(segment, &reader).map(|()| None);
+        }
+        // In a segment of this run, any further frames are of a write that failed and was made again.
+        let is_as_expected =
+            |it: Reader<_>| frames == expected || !(segment.may_hold_more || it.is_damaged);
+        Ok(reader.is_ok_and(is_as_expected).then_some(items))
     }
+}
+
+/// For a segment that has given too few frames. Unless the disk merely refused a call, it is damaged or gone.
+pub(crate) fn check_readable<R>(
+    segment: &Closed,
+    reader: &Result<Reader<R>, BadHeader>,
+) -> io::Result<()> {
+    let has_failed =
+        reader.as_ref().map_or_else(|bad| *bad == BadHeader::Unreadable, |it| it.has_failed);
+    if has_failed && !segment.id.is_some_and(|id| id.has_left(&segment.path)) {
+        return Err(io::Error::other("a segment cannot be read"));
+    }
+    Ok(())
 }
 
 /// Neither waits on a FIFO nor follows a link.

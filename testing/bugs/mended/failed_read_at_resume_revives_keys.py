@@ -1,4 +1,4 @@
-"""One failed read at a planned restart lets a much later salvage with two intact disks revive deleted keys.
+"""One unread file at a planned restart lets a much later salvage with two intact disks revive deleted keys.
 
 Node 3 fails to read one segment as it starts for a plain `pawl resume`, and is then ready by /readyz/disk. Node 4 goes
 off, keys are deleted and forgotten, and the power fails. Nodes 3 and 4 have their own disks, and the rest are rolled back.
@@ -21,7 +21,7 @@ def scenario(rig):
     restarted = [3] if CONTROL else rig.nodes
     rig.kill(*restarted)
     segment = max(rig.state(3).glob("*.seg"), key=lambda it: len(it.read_bytes().rstrip(b"\0")))
-    inject = ["-P", segment, "-e", "trace=read", "-e", "inject=read:error=EIO:when=1..2"]
+    inject = ["-P", segment, "-e", "trace=read", "-e", "inject=read:error=EIO"]
     rig.start(3, under=["strace", "-f", "-D", "--seccomp-bpf", "-o", "/dev/null", *inject])
     rig.start(*(it for it in restarted if it != 3))
     rig.await_listening(*rig.nodes)

@@ -1,4 +1,4 @@
-"""After one failed read at a start, a full disk does not free itself, and its node never serves.
+"""After a start that cannot read one file, a full disk does not free itself, and its node never serves.
 
 Node 4 is away while every register is written again. It starts on its own disk, which has room for 2.2 times the data.
 With --control no read fails. --call=fdatasync fails that call instead.
@@ -22,7 +22,7 @@ def scenario(rig):
     rig.load(COUNT, 4000, version=3)
     segment, call = max(rig.state(4).glob("*.seg"), key=lambda it: it.stat().st_size), option("call", "read")
     inject = ["strace", "-f", "-D", "--seccomp-bpf", "-o", "/dev/null", "-P", segment]
-    inject += ["-e", f"trace={call}", "-e", f"inject={call}:error=EIO:when=1..2"]
+    inject += ["-e", f"trace={call}", "-e", f"inject={call}:error=EIO" + ("" if call == "read" else ":when=1..2")]
     rig.start(4, under=() if CONTROL else inject)
     began = time.monotonic()
     is_ready = rig.await_ready(4, seconds=option("wait", 40))

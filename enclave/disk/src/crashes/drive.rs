@@ -147,12 +147,16 @@ impl Drive {
 
     /// Some fail at their headers, and some further on. Those that were spoilt before are mended.
     pub fn spoil_some_files(&mut self) {
-        self.reads_left.clear();
+        self.mend_files();
         for (path, _) in &self.names {
             if self.random.random_ratio(1, 4) {
                 self.reads_left.insert(path.clone(), self.random.random_range(0..9));
             }
         }
+    }
+
+    pub fn mend_files(&mut self) {
+        self.reads_left.clear();
     }
 
     pub fn spoil(&mut self, path: PathBuf) {

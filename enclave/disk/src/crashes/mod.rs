@@ -106,14 +106,41 @@ fn so_does_one_whose_start_could_not_read_it() {
 
 #[test]
 fn so_does_one_that_has_no_room_for_a_shard_twice() {
-    free_a_spoilt_disk(false, |node| node.recover_with_no_room_for_both_states(true));
+    assert!(frees_room_for_a_recovery(false, true));
+}
+
+#[test]
+fn a_power_cut_leaves_even_that_shard_whole_if_it_has_a_horizon() {
+    frees_room_for_a_recovery(true, false);
 }
 
 /// A known issue.
 #[test]
 #[should_panic = "does not match its stamp"]
-fn a_power_cut_leaves_even_that_shard_whole() {
-    free_a_spoilt_disk(false, |node| node.recover_with_no_room_for_both_states(false));
+fn a_power_cut_leaves_it_whole_without_one() {
+    frees_room_for_a_recovery(false, false);
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "it stays full"]
+fn a_disk_with_no_room_for_a_shard_twice_frees_itself_though_that_has_a_horizon() {
+    assert!(frees_room_for_a_recovery(true, true), "it stays full");
+}
+
+/// Panics if a power cut would spoil a shard.
+fn frees_room_for_a_recovery(has_horizon: bool, may_mismatch: bool) -> bool {
+    let has_freed = seeds(4).map(|seed| {
+        let mut node = Node::new(seed, None);
+        node.forgets_keys = has_horizon;
+        node.fill();
+        node.overwrite_and_spoil(false);
+        let (mut node, has_freed) = node.recover_with_no_room_for_both_states(may_mismatch);
+        node.write_to_a_full_disk();
+        node.finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
+        has_freed
+    });
+    !Vec::from_iter(has_freed).contains(&false)
 }
 
 /// A known issue.
@@ -150,12 +177,22 @@ fn a_full_disk_does_not_miss_the_frames_of_a_flush_that_failed() {
 
 #[test]
 fn a_power_cut_while_a_full_disk_renews_its_segments_leaves_every_shard_whole() {
-    for seed in seeds(2) {
+    for (seed, reads_fail) in seeds(2).flat_map(|it| [(it, false), (it, true)]) {
         let mut node = Node::new(seed, None);
         node.fill();
         node.overwrite_until_a_shared_checkpoint_is_partly_dead();
-        node.renew_on_a_full_disk().finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
+        node.renew_on_a_full_disk(reads_fail)
+            .finish()
+            .unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
     }
+}
+
+#[test]
+fn a_new_key_replaces_even_segments_that_cannot_be_read() {
+    let mut node = Node::new(0, None);
+    node.fill();
+    node.rotate_key_on_a_spoilt_disk();
+    node.finish().unwrap();
 }
 
 #[test]

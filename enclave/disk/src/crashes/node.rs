@@ -31,6 +31,8 @@ pub struct Node {
     random: StdRng,
     /// Its shards are rebuilt by a salvage, and not by a recovery.
     is_salvaged: bool,
+    /// Some of its writes remove keys, and raise the horizon.
+    pub forgets_keys: bool,
 }
 
 struct Memory {
@@ -147,8 +149,8 @@ impl Node {
         node
     }
 
-    /// The disk is full until the first shard has had a checkpoint.
-    pub fn recover_with_no_room_for_both_states(self, may_mismatch: bool) -> Node {
+    /// The disk is full for a while, and says whether the first shard has had a checkpoint meanwhile.
+    pub fn recover_with_no_room_for_both_states(self, may_mismatch: bool) -> (Node, bool) {
         let peers = self.shards();
         let mut node = self.cut_power();
         node.drive.lock().histories[0].is_catching_up = may_mismatch;
@@ -156,7 +158,8 @@ impl Node {
         node.until(|node| node.log.flush(Duration::ZERO));
         node.drive.lock().is_full = true;
         node.set(0, 0);
-        node.until(|node| {
+        node.until(|node| node.log.shared.health.is_full());
+        let has_freed = (0..100).any(|_| {
             let segments = node.log.shared.catalog.lock().closed.clone();
             let mut checkpoints = segments.iter().filter_map(|it| it.header.checkpoint.as_ref());
             node.step_unless(checkpoints.any(|it| it.completes.contains(&0)))
@@ -165,11 +168,12 @@ impl Node {
         node.recover(&peers, SHARDS);
         node.drive.lock().histories[0].is_catching_up = false;
         node.settle();
-        node
+        (node, has_freed)
     }
 
     /// The start cannot flush the folder, so every segment is written again, while the disk is full.
-    pub fn renew_on_a_full_disk(self) -> Node {
+    /// If `reads_fail`, none can be read at first.
+    pub fn renew_on_a_full_disk(self, reads_fail: bool) -> Node {
         let Node { drive, random, log, checkpointer, .. } = self;
         drop((log, checkpointer));
         drive.lock().fails_next = vec![Call::FlushFolder];
@@ -179,6 +183,15 @@ impl Node {
             |node: &Node| node.log.shared.catalog.lock().closed.iter().all(|it| it.is_flushed);
         assert!(!is_renewed(&node));
         node.burst(20);
+        if reads_fail {
+            let segments = node.log.shared.catalog.lock().closed.clone();
+            segments.into_iter().for_each(|it| node.drive.lock().spoil(it.path));
+            for _ in 0..30 {
+                node.step();
+                _ = node.log.flush(Duration::from_millis(5));
+            }
+            node.drive.lock().mend_files();
+        }
         node.until(|node| node.step_unless(is_renewed(node)));
         node.drive.lock().is_full = false;
         node.settle();
@@ -206,6 +219,12 @@ impl Node {
         self.log.shared.folder.keys.set(KEYS[1], KEYS.into());
         self.settle();
         assert_eq!(self.log.needs_other_keys(), self.log.unloaded_segments() > 0);
+    }
+
+    /// Its segments can no longer be read, so it can only write them afresh.
+    pub fn rotate_key_on_a_spoilt_disk(&mut self) {
+        self.close_segment().into_iter().for_each(|it| self.drive.lock().spoil(it.path));
+        self.rotate_key();
     }
 
     /// The power fails before the log has been written afresh, and the next start cannot read some files.
@@ -282,7 +301,16 @@ impl Node {
         let (log, shards) = (0..10).find_map(|_| load(&path, KEYS[0]).ok()).unwrap();
         let memory = Arc::new(Memory { shards: shards.into() });
         let (checkpointer, appended) = (Task::new(&log, memory.clone()), log.loaded_position());
-        Node { drive, log, checkpointer, memory, appended, random, is_salvaged: false }
+        Node {
+            drive,
+            log,
+            checkpointer,
+            memory,
+            appended,
+            random,
+            is_salvaged: false,
+            forgets_keys: true,
+        }
     }
 
     /// From peers that have this, and have since forgotten some keys. Only so many shards get to the end.
@@ -345,7 +373,7 @@ impl Node {
         for _ in 0..writes {
             let shard = usize::from(self.random.random_ratio(1, 4));
             let key = self.random.random_range(0..REGISTERS[shard]);
-            if self.random.random_ratio(1, 6) {
+            if self.random.random_ratio(1, 6) && self.forgets_keys {
                 self.append(shard, Entry::Replace(Key::new(&[key]), None));
             } else {
                 self.set(shard, key);

@@ -136,12 +136,29 @@ fn writing_the_log_afresh_takes_no_room_for_a_second_copy() {
 }
 
 #[test]
-fn the_log_says_that_it_may_lack_records_until_it_has_been_written_afresh() {
+fn a_log_whose_shards_have_committed_lacks_nothing_and_is_not_written_afresh() {
     let state = tempdir().unwrap();
     Store::open(state.path()).write([0], 1);
     log_alone(state.path(), 0, Entry::Clear);
     let store = open_without(state.path(), &files(state.path())[1]);
     commit(&store);
+    assert!(store.log.may_lack_records());
+    assert!(!store.log.lacks_records(|| true) && !store.log.may_lack_records());
+    store.assert_survives_restart(state.path());
+}
+
+#[test]
+fn a_log_that_finds_a_stray_may_lack_records_until_it_has_been_written_afresh() {
+    let state = tempdir().unwrap();
+    Store::open(state.path()).write([0], 1);
+    log_alone(state.path(), 0, Entry::Clear);
+    let (segment, stray) = (&files(state.path())[1], state.path().join("stray"));
+    fs::rename(segment, &stray).unwrap();
+    let store = Store::open(state.path());
+    fs::rename(stray, segment).unwrap();
+    let checkpointer = store.checkpoint();
+    wait_until(|| store.log.losses() > 0 && store.log.is_whole());
+    drop(checkpointer);
     assert!(store.log.may_lack_records());
     assert!(!store.log.lacks_records(|| true) && store.log.may_lack_records());
     let _checkpointer = store.checkpoint();

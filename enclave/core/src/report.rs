@@ -45,8 +45,8 @@ pub struct Report {
     pub disk_epoch: Epoch,
     /// Of its [horizon](crate::horizon), or 0.
     pub horizon_epoch: Epoch,
-    /// The first and the last epoch of any files that an earlier salvage could not read. The other fields leave
-    /// their records out.
+    /// The first and the last epoch of any files that an earlier salvage could not read. If they are whole, the first
+    /// is that of their stamp. The other fields leave their records out.
     pub unsalvaged: Option<(Epoch, Epoch)>,
     /// Its memory has recovered records that its disk still lacks, so the disk is not yet true.
     pub is_disk_behind: bool,

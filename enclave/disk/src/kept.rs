@@ -3,6 +3,9 @@
 //! They may be the only true copy, which `salvage --redo` needs. Yet the shard was rebuilt without them, so replayed
 //! in their place they would drop its records, or bring back keys whose tombstones it has forgotten. So they are
 //! given last, after [`Entry::Unsalvaged`], and the shard gets no checkpoint until it serves.
+//!
+//! With them come the segments that the salvage did read, if those are still there. Only all together match a stamp,
+//! and so show the deletes that the disk had forgotten.
 
 use pawl_core::{Entry, ShardId};
 

@@ -16,7 +16,7 @@ use pawl_core::{Entry, Position, ShardId};
 use crate::calls::Call;
 use crate::catalog::{Catalog, Closed, Contents};
 use crate::folder::{FileId, number_in_name, open_segment, remove};
-use crate::format::{BadHeader, Number, advance, manifest_serial};
+use crate::format::{BadHeader, Number, advance, count_of, manifest_serial};
 use crate::kept::Kept;
 use crate::load_queue::{LoadQueue, Sorted, Source, Task, total_bytes};
 use crate::log::Shared;
@@ -246,20 +246,23 @@ impl Loader {
     }
 
     fn pass(&self, deliver: impl Fn(ShardId, Entries) + Sync, finish: impl Fn(ShardId) + Sync) {
+        let salvages = self.superseded.salvages(&self.segments);
         let take = |shard, sections: &[u8]| deliver(shard, Entries::of(sections));
         let replay = |shard, sources: Vec<Source>| {
             for source in sources {
                 match source {
                     Source::Sections(sections) => take(shard, &sections),
                     Source::Own(segment) => {
-                        self.read(segment, |shard, section, _| take(shard, section));
+                        self.read(segment, &salvages, |shard, section, _| take(shard, section));
                     }
                 }
                 self.shared.folder.note_progress();
             }
         };
         let sort = |place: usize| {
-            self.read(&self.segments[place], |_, section, kept| kept.extend_from_slice(section))
+            self.read(&self.segments[place], &salvages, |_, section, kept| {
+                kept.extend_from_slice(section)
+            })
         };
         let (queue, changed) =
             (Mutex::new(LoadQueue::new(&self.segments, cores())), Condvar::new());
@@ -297,13 +300,19 @@ impl Loader {
     /// A later pass could not take back what is kept, so that waits until now.
     fn finish(&self, shard: ShardId, deliver: impl Fn(ShardId, Entries), finish: impl Fn(ShardId)) {
         let kept = self.kept.lock().remove(&shard);
-        kept.into_iter().for_each(|it| it.deliver(shard, &deliver));
+        let has_any = |it: &Kept| it.sections.iter().any(|it| self.superseded.keeps(&it.0, shard));
+        kept.into_iter().filter(has_any).for_each(|it| it.deliver(shard, &deliver));
         finish(shard);
     }
 
     /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.
     /// `take` also gets a buffer of the section's shard, and those that it has used are returned.
-    fn read(&self, segment: &Closed, take: impl Fn(ShardId, &[u8], &mut Vec<u8>)) -> Sorted {
+    fn read(
+        &self,
+        segment: &Closed,
+        salvages: &HashMap<ShardId, u64>,
+        take: impl Fn(ShardId, &[u8], &mut Vec<u8>),
+    ) -> Sorted {
         let (folder, mut contents) = (&self.shared.folder, Contents::default());
         let source = |file| -> Box<dyn Read> {
             if segment.is_log() { Box::new(Uncached::new(file)) } else { Box::new(file) }
@@ -314,8 +323,13 @@ impl Loader {
         while let Some(frame) = reader.as_mut().and_then(|it| it.next_frame()) {
             for (shard, section) in sections(frame) {
                 let (bytes, live, kept) = shards.entry(shard).or_insert_with(|| {
-                    let kept = self.superseded.keeps(segment, shard).then(Vec::new);
-                    (0, self.superseded.counts(segment, shard).then(Vec::new), kept)
+                    let counts = self.superseded.counts(segment, shard);
+                    let is_earlier = salvages
+                        .get(&shard)
+                        .is_some_and(|&it| count_of(segment.header.number) < it);
+                    let was_on_disk =
+                        self.superseded.keeps(segment, shard) || (counts && is_earlier);
+                    (0, counts.then(Vec::new), was_on_disk.then(Vec::new))
                 });
                 *bytes += section.len() as u64;
                 live.iter_mut().for_each(|buffer| take(shard, section, buffer));

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use hashbrown::HashMap;
 use pawl_core::ShardId;
 
 use crate::catalog::Closed;
@@ -72,6 +73,16 @@ impl Superseded {
             && !self.keeps(segment, shard)
     }
 
+    /// For each shard that keeps some of these segments, the count of the first recovery that left one out.
+    pub fn salvages(&self, segments: &[Closed]) -> HashMap<ShardId, u64> {
+        let first = |(shard, of_shard): (ShardId, &OfShard)| {
+            let kept = segments.iter().filter(|it| self.keeps(it, shard));
+            Some((shard, kept.flat_map(|it| of_shard.left_out_at(&it.header)).min()?))
+        };
+        let shards = (0..=ShardId::MAX).zip(&self.by_shard);
+        shards.filter(|_| self.kept_below > 0).filter_map(first).collect()
+    }
+
     /// Whether the segment is left out of this shard, but [kept](crate::kept).
     pub fn keeps(&self, segment: &Closed, shard: ShardId) -> bool {
         self.by_shard.get(usize::from(shard)).is_some_and(|it| it.leaves_out(&segment.header))
@@ -81,7 +92,12 @@ impl Superseded {
 
 impl OfShard {
     fn leaves_out(&self, header: &Header) -> bool {
-        let count = count_of(header.number);
-        self.recoveries.iter().any(|(it, below)| count < *below && !it.builds_on(header.name))
+        self.left_out_at(header).next().is_some()
+    }
+
+    fn left_out_at(&self, header: &Header) -> impl Iterator<Item = u64> {
+        let (count, name) = (count_of(header.number), header.name);
+        let recoveries = self.recoveries.iter();
+        recoveries.filter(move |(it, below)| count < *below && !it.builds_on(name)).map(|it| it.1)
     }
 }

@@ -7,7 +7,7 @@ use super::rebuild::Rebuild;
 use super::unsalvaged::Unsalvaged;
 use crate::register::Summary;
 use crate::table::Table;
-use crate::{DiskStamp, Entry, Epoch, Forgotten, Parts, Position, Settings, Tag};
+use crate::{Content, DiskStamp, Entry, Epoch, Forgotten, Parts, Position, Record, Settings, Tag};
 
 const KEPT_AT_ONCE: usize = 64;
 
@@ -23,6 +23,8 @@ pub struct Cache {
     first_epoch: Option<Epoch>,
     /// What came before [`Entry::Unsalvaged`], if that has come.
     rest: Option<Box<Cache>>,
+    /// The tombstones that have been removed since then. Files that are not whole have no horizon to stand for them.
+    removed: Vec<Record>,
 }
 
 impl Cache {
@@ -35,6 +37,7 @@ impl Cache {
             forgotten: None,
             first_epoch: None,
             rest: None,
+            removed: Vec::new(),
         }
     }
 
@@ -47,6 +50,11 @@ impl Cache {
                 Entry::Replace(key, record) => {
                     self.keep(&mut kept);
                     self.logged.note(&key, self.table.newest_tag(&key), Tag::NONE);
+                    if self.rest.is_some() && record.is_none() {
+                        let held = self.table.newest(&key).filter(|it| it.tag().version == 0);
+                        self.removed
+                            .extend(held.filter(|it| it.parts().content == Content::Tombstone));
+                    }
                     self.table.remove(&key);
                     kept.extend(record);
                 }
@@ -92,8 +100,12 @@ impl Cache {
     pub(super) fn finish(mut self, position: Position) -> Rebuild {
         let (rest, first) = (self.rest.take(), self.first_epoch.unwrap_or(0));
         let last = self.last_stamp.epoch.max(self.table.highest_epoch());
-        let (table, logged) = self.verify(position);
+        let removed = std::mem::take(&mut self.removed);
+        let (mut table, logged) = self.verify(position);
         let Some(rest) = rest else { return Rebuild::new(table, logged) };
+        removed.iter().for_each(|it| _ = table.insert(it, true));
+        // Whole files have been through all that came before their last stamp.
+        let first = first.max(logged.stamp.epoch);
         let mut rebuild = rest.finish(position);
         rebuild.unsalvaged = Some(Unsalvaged::new(&table, (first, last), rebuild.cached()).into());
         rebuild

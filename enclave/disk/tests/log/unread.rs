@@ -86,6 +86,20 @@ fn a_segment_that_a_salvage_did_without_is_held_apart_and_outlasts_checkpoints_u
 }
 
 #[test]
+fn it_comes_with_the_rest_of_the_disk_as_that_was_before_the_salvage() {
+    for unread in 0..3 {
+        let state = tempdir().unwrap();
+        (0..3).for_each(|it| Store::open(state.path()).write([0, 4 + 4 * it], u64::from(it) + 1));
+        let before = Store::open(state.path()).records();
+        let store = open_without(state.path(), &files(state.path())[unread]);
+        commit(&store);
+        store.write([0, 40], 9);
+        drop(store);
+        assert!(Store::open(state.path()).unsalvaged.lock()[&0] == before);
+    }
+}
+
+#[test]
 fn a_recovery_that_can_have_no_checkpoint_is_not_held_back_for_one() {
     let state = tempdir().unwrap();
     Store::open(state.path()).write([0], 1);

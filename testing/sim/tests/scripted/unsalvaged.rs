@@ -61,18 +61,44 @@ fn a_key_that_was_erased_since_stays_erased_even_if_a_redo_is_cut_short() {
 
 #[test]
 fn a_redo_takes_a_delete_that_they_have_forgotten() {
+    redo_after_a_lost_delete(Script::serving(5, 4), true, false);
+}
+
+#[test]
+fn it_does_so_after_an_earlier_salvage() {
     let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    redo_after_a_lost_delete(shard, true, false);
+}
+
+#[test]
+fn it_does_so_from_a_part_of_the_disk_that_had_the_tombstone() {
+    redo_after_a_lost_delete(Script::serving(5, 4), false, true);
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "the delete stays lost"]
+fn it_does_so_from_any_part_of_the_disk() {
+    redo_after_a_lost_delete(Script::serving(5, 4), true, true);
+}
+
+fn redo_after_a_lost_delete(mut shard: Script, has_checkpoint: bool, is_part: bool) {
     let wrong = shard.disks();
     assert_eq!(shard.delete(0, &ALL), WRITTEN);
     collect_among(&mut shard, &ALL);
-    shard.compact(A);
-    let unread = shard.disk(A);
+    let mut stamps = shard.disk(A);
+    stamps.retain(|it| matches!(it.1, Entry::Stamp(_)));
+    has_checkpoint.then(|| shard.compact(A));
+    let unread = [stamps, shard.disk(A)].concat();
+    let unread = if is_part { crate::without_stamps(unread) } else { unread };
     shard.roll_back(&ALL, &wrong);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("old"));
     cut_power_and_mend(&mut shard, A, unread);
     mend(&mut shard);
-    assert_eq!(shard.read(&ALL), value("nil"));
+    assert_eq!(shard.read(&ALL), value("nil"), "the delete stays lost");
 }
 
 #[test]

@@ -146,6 +146,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [One failed read at a resume let a later salvage revive deleted keys](bug-failed-read-at-resume-revives-keys.md).
 - [After a failed read at the start, a tight disk never freed itself](bug-unread-file-jams-full-disk.md).
 - [A full disk with an unreadable segment never freed itself](bug-bad-sector-jams-full-disk.md).
+- [Passing read faults set most of a disk aside, and kept its node unready](bug-passing-read-faults-keep-node-out.md).
+- [A segment whose flush and read had both failed was taken for damaged](bug-failed-read-taken-for-damage.md).
+- [A checkpoint spent the whole reserve, and the disk stayed full for good](bug-old-round-spends-the-reserve.md).
+- [A redo missed the forgotten deletes of mended files](bug-redo-misses-deletes-of-mended-files.md).
 - [A node was ready before its disk had the data](bug-ready-before-its-disk.md).
 - [Writes stopped for a minute after a full and slow disk was mended](bug-checkpointer-sleeps.md).
 - [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.

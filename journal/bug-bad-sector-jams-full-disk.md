@@ -17,6 +17,6 @@
 
 At first each failed read also ended the round, so under steady writes the disk kept filling. An earlier script, whose disk could fill in the middle of a checkpoint, also jammed once in 47 runs. That was not traced. The round now goes on, and the present script held in 18 of 18.
 
-**What is left.** If nothing can be pruned and the queue is larger than the reserve can spare, the disk stays full until a read succeeds or some room is freed.
+**What is left.** If nothing can be pruned and the queue is larger than the reserve can spare, the disk stays full until a read succeeds or some room is freed. The bad segment may have the last acknowledged record of a key that is in the queue, and memory no longer has that record. So the segment cannot go before the queue is flushed, and the queue has no room until it goes.
 
 **The tests** are [`bad_sector_jams_full_disk`](../testing/bugs/mended/bad_sector_jams_full_disk.py), and `a_full_disk_frees_itself_though_a_segment_cannot_be_read` in [the crash test](crash-test.md).

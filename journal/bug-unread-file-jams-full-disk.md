@@ -8,10 +8,24 @@
 
 **The fix.** The log has no limit while a shard is provisional. A full disk *prunes* its segments: it takes out each record that a later one outranks, and what checkpoints supersede. That leaves what a start would load as it was. If there is still no room for a shard both as it was and as it is being recovered, that shard is committed early, and gets checkpoints.
 
-We did not retry the read instead, since that does nothing for a bad sector.
+[Retrying the read](bug-passing-read-faults-keep-node-out.md) came later. It does nothing for a bad sector.
 
 **The cost.** In the script, on a debug build and shared cores, the node was ready after 4 to 18 s. With no failed read it took 0.8 s.
 
-**What is left.** From an early commit until that shard's recovery ends, a power cut leaves it matching no stamp, as in release 0.4.1. With no room for both states, and a part of the old one unreadable, the only other choice is never to serve. Pruning can do the same if the unread file is the commit of an earlier run, which itself could not read the outranking record.
+## No room for both states
+
+From an early commit until that shard's recovery ends, a power cut leaves it matching no stamp. That cost it its horizon, so a salvage could revive deleted keys.
+
+Both cannot be had with these stamps. The old state's digest is of each key's highest tag, over the files that were read and the one that was not. Nobody knows which keys that one has, so the check needs every old tag, and with small values those are most of the old state.
+
+| Option | Verdict |
+|---|---|
+| Never commit early | Built, and taken out. With 40 MB of data, disks of 72 to 85 MiB had not served after 15 s in three layouts, where they had taken 3 to 7 s |
+| Keep the old tags without their values | Not built. It frees nothing if the values are small |
+| Commit early only if the shard has no horizon | Chosen. It is the rule by which a recovery may leave records to a checkpoint |
+
+So a shard without a horizon may still be shown as incomplete, though it has every record and tombstone. One with a horizon stays whole, and waits for room. A disk of [the stated size](../docs/deployment.md) has room for both states. The crash test is expected to show each.
+
+Pruning can also spoil a stamp, if the unread file is the commit of an earlier run, which itself could not read the outranking record.
 
 **The tests** are [`unread_file_jams_full_disk`](../testing/bugs/mended/unread_file_jams_full_disk.py), two in [the crash test](crash-test.md), and one in [unread.rs](../enclave/disk/tests/log/unread.rs).

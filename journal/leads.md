@@ -27,8 +27,6 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - To retire a newcomer that has died in mid-move, the command may first finish the move to it.
 - A client that closes a pipeline which is larger than the sockets' buffers has its end stuck behind the data, so a write may begin after the close.
 - A member that has skipped five memberships sponsors nobody even after a resume, which could only cost time.
-- Once, a disk of 72 MiB with 38 MiB of data in 64 shards was all segments after two imports and a kill, with no reserve, and its node never served again. In 13 more tries it did not jam, but the reserve was once down to 656 KiB. Perhaps a round's parts copy keys that came after it began, for which no segment can shrink.
-- A segment whose flush and then whose read have both failed is taken for damaged. A full disk's checkpoint then does without it, so a power cut before the log is written afresh could lose its records from that disk.
 - An import remembers a shard's trouble until that shard answers, so one passing refusal much later may have it pass over 1.9 s of lines, which it names.
 - The simulator excuses any listing that is refused as overloaded after 1.4 s, so it would miss a node that had leaked its slots for listings.
 - With `--yes`, a salvage's second attempt after a cut does not ask again whether a member that is now out of sight may remember the shard.
@@ -71,7 +69,5 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 
 ## From the testing of unread files and called-off writes
 
-- With 5% of reads failing, each pass of a load set more segments aside, until 44 of 47 were unread. The node was still recovering 40 s after the faults ended.
-- With 200 ms flushes, `/readyz` failed for over 40 s after one unread file.
 - Without leases, held peeks wait for a read of one fixed key. If a user can write that key, a caught write of it could hold up the peeks of a shard that only reads.
 - A node dials its peers ahead only once, even if they are down then.

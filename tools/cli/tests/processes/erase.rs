@@ -3,6 +3,7 @@
 use std::fs;
 
 use pawl_chaos::cluster::{Cluster, Disk};
+use pawl_core::Entry;
 
 use crate::support::*;
 use crate::two_folders::{copy_of, run};
@@ -50,6 +51,51 @@ fn erased_registers_are_freed_and_a_member_that_was_away_brings_none_back() {
     heals(&mut client, "PAWL.SET m:{10}:key 8 late", "STALE");
     cluster.nodes().for_each(|node| await_registers(&cluster, node, 1));
     heals(&mut client, "PAWL.SET m:{1}:key 1 anew", "OK");
+}
+
+#[test]
+fn no_file_has_an_erased_value_once_checkpoints_have_replaced_the_log() {
+    let cluster = launch();
+    let overwrite_until = |is_done: &dyn Fn(usize) -> bool| {
+        let mut client = connect(&cluster, 0);
+        for round in (0..).take_while(|_| !cluster.nodes().all(is_done)) {
+            assert!(round < 50, "20 MB of writes were not enough");
+            (0..100)
+                .for_each(|_| heals(&mut client, &format!("SET busy {}", "x".repeat(4000)), "OK"));
+        }
+    };
+    let write_secrets = |prefix| {
+        let mut client = connect(&cluster, 0);
+        (0..10).for_each(|it| heals(&mut client, &format!("PAWL.SET {prefix}{it} 1 secret"), "OK"));
+    };
+    write_secrets("m:early");
+    overwrite_until(&|node| {
+        files_with_a_secret(&cluster, node).iter().any(|it| it.contains("checkpoint"))
+    });
+    write_secrets("m:late");
+
+    // Node 4 learns of the erasure only in its recovery.
+    cluster.kill(&[4]);
+    succeeds(&cluster, "erase m: --yes");
+    assert!(!files_with_a_secret(&cluster, 4).is_empty());
+    start(&cluster, &[4]);
+    overwrite_until(&|node| files_with_a_secret(&cluster, node).is_empty());
+    cluster.kill(&[0, 1, 2, 3, 4]);
+    cluster.nodes().for_each(|node| assert_eq!(files_with_a_secret(&cluster, node), [""; 0]));
+}
+
+/// Opens them with the node's key, since a copy of a segment has other bytes.
+fn files_with_a_secret(cluster: &Cluster, node: usize) -> Vec<String> {
+    let enclave = fs::read(cluster.node_dir(node).join("enclave.json")).unwrap();
+    let key = serde_json::from_slice::<pawl_trust::EnclaveFile>(&enclave).unwrap().sealing_key;
+    let has_secret = |file: &fs::DirEntry| {
+        let entries = pawl_disk::decode_segment(&key, &fs::read(file.path()).unwrap_or_default());
+        entries.iter().any(|(_, entry)| {
+            matches!(entry, Entry::Keep(it) | Entry::Replace(_, Some(it)) if it.value() == Some(b"secret"))
+        })
+    };
+    let files = fs::read_dir(cluster.state_dir(node)).unwrap().map(Result::unwrap);
+    files.filter(has_secret).map(|it| it.file_name().into_string().unwrap()).collect()
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::sync::mpsc::Sender;
 
-use pawl_core::{Coordinator, Marks, Micros};
+use pawl_core::{Coordinator, Marks, Micros, NodeId};
 use pawl_wire::Frame;
 
 use super::{Links, Route};
@@ -16,6 +16,8 @@ pub(super) struct Departures {
     own: Option<Sender<()>>,
     /// The peers that wait for this loop's writes, each since when.
     others: Vec<(Route, Micros)>,
+    /// The peers on which later writes do not count, each for as long as requests go by this link.
+    shunned: Vec<(NodeId, Route)>,
 }
 
 impl Departures {
@@ -24,12 +26,25 @@ impl Departures {
         self.own = Some(waiting);
     }
 
-    pub fn on_leaving(&mut self, route: Route, now: Micros) {
-        self.others.push((route, now));
+    pub fn on_leaving(
+        &mut self,
+        peer: NodeId,
+        route: Route,
+        coordinator: &mut Coordinator,
+        links: &Links,
+    ) {
+        self.others.push((route, links.now));
+        if links.sends_by(route) {
+            coordinator.on_leaving(peer, links.now);
+            self.shunned.push((peer, route));
+        }
     }
 
     /// At the end of each turn.
-    pub fn follow(&mut self, coordinator: &Coordinator, links: &mut Links) {
+    pub fn follow(&mut self, coordinator: &mut Coordinator, links: &mut Links) {
+        for (peer, _) in self.shunned.extract_if(.., |it| !links.sends_by(it.1)) {
+            coordinator.on_unreachable(peer, links.now);
+        }
         let is_free = |it: &mut (Route, Micros)| !coordinator.has_a_write_begun_by(it.1);
         for (route, _) in self.others.extract_if(.., is_free) {
             links.reply(route, Frame::Marked);

@@ -132,7 +132,7 @@ impl Exchange {
     /// Ends a turn: what it has stored goes to the disk in one batch, and its frames to the peers.
     pub fn flush(&mut self) {
         self.follow_clearing();
-        self.departures.follow(&self.coordinator, &mut self.links);
+        self.departures.follow(&mut self.coordinator, &mut self.links);
         self.node.shards.log.begin_flush();
         let newest = self.awaited_checks().map(|(_, newest)| newest).max();
         if newest.is_some_and(|check| self.node.leasing.want(check)) {
@@ -339,10 +339,7 @@ impl Exchange {
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
                 (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
                 (Identity::Node(from), Frame::Leaving) => {
-                    if self.links.sends_by(route) {
-                        self.coordinator.on_leaving(from, self.links.now);
-                    }
-                    self.departures.on_leaving(route, self.links.now)
+                    self.departures.on_leaving(from, route, &mut self.coordinator, &self.links)
                 }
                 (Identity::Node(_), Frame::Delegate { number, shard, access_version, write })
                     if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes(_)) =>

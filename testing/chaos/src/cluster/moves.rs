@@ -34,10 +34,10 @@ impl Cluster {
         self.await_step(self.begin(args)?, &before)
     }
 
-    /// Without its serial, since to sign it again unchanged is no step.
+    /// Without its serials, since to sign it again unchanged is no step.
     pub fn content_of_manifest(&self) -> anyhow::Result<Manifest> {
         let mut manifest = Manifest::clone(&OperatorFolder::open(&self.dir())?.manifest);
-        manifest.serial = 0;
+        (manifest.serial, manifest.made_from) = (0, None);
         Ok(manifest)
     }
 

@@ -15,6 +15,8 @@
 | The library sent a second copy early, since it had timed a refusal, which waits for no check | It goes by the replicas' usual times too |
 | An announced write was forgotten before its client's peek ended, and only then raised the limit | It is kept for 0.4 s, and raises the limit meanwhile |
 
+Independent testing found that a restarted peer [stayed shunned](../testing/bugs/mended/restarted_peer_stays_shunned.py) if it dialled before its old link had ended. That now ends as soon as requests go by another link.
+
 Waiting by each member's estimated round trip did not help. We suspect that the reply to a request is timed from its repetition.
 
 **The cost.** A direct client's connection remembers its open offers. A stop can take a second longer if such a client has died.

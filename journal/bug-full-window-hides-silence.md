@@ -21,6 +21,7 @@
 
 ## A window that had filled earlier
 
-Independent testing found that a healthy client's writes were still refused if its window had filled 3.5 s before it sent them. We set the option only once the connection had been busy for a second, and it does not shorten a timer that is running.
-It is now set at a connection's first pipeline. We do not set it on every connection, since it also caps the wait before a retransmission, which the links between nodes need under congestion.
-The test is [`window_filled_earlier_refuses_writes`](../testing/bugs/mended/window_filled_earlier_refuses_writes.py).
+Independent testing found that a healthy client's writes are still refused if its window filled 3.5 s before it sent them, and they then wait for 1.8 s. We set the option only once the connection has been busy for a second, and it does not shorten a timer that is running.
+This is open, and [`window_filled_earlier_refuses_writes`](../testing/bugs/window_filled_earlier_refuses_writes.py) is expected to show it.
+
+We tried setting the option at a connection's first pipeline, and undid that. Linux then gives up on a closed socket with a full window after about 1.5 s, which [loses the replies of writes that were made](../testing/bugs/mended/closed_pipeline_loses_replies.py). A next attempt should put the option back before it closes the socket.

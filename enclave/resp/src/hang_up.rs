@@ -12,7 +12,6 @@ pub struct Activity {
     busy_since: Option<Micros>,
     read_at: Option<Micros>,
     next_check_at: Micros,
-    has_pipelined: bool,
 }
 
 impl Activity {
@@ -37,11 +36,6 @@ impl Activity {
     /// Whether its client has waited for so long that it may have given up.
     pub fn has_long_been_busy(&self, now: Micros) -> bool {
         self.busy_since.is_some_and(|since| now > since + LONGEST_UNREAD)
-    }
-
-    /// Whether to have its window probed often from now on. Once that has filled, it would be too late.
-    pub fn take_first_pipeline(&mut self, session: &crate::Session) -> bool {
-        session.is_in_a_pipeline() && !std::mem::replace(&mut self.has_pipelined, true)
     }
 
     /// Whether to ask the socket if its client has gone silent, before more of its commands start.

@@ -1,6 +1,6 @@
 //! How long a connection's input has been held up by its own earlier commands.
 //!
-//! Only the time behind watches, scans and failures counts. A bulk load waits as long behind commands that
+//! Only the time behind watches, long scans and failures counts. A bulk load waits as long behind commands that
 //! succeed, so such a wait ends only when its client [hangs up or goes silent](crate::hang_up).
 
 use pawl_core::{LONGEST_UNREAD, Micros};
@@ -19,6 +19,11 @@ impl HoldUp {
 
     pub fn set_waiting(&mut self, is_waiting: bool, now: impl FnOnce() -> Micros) {
         self.since = if is_waiting { self.since.min(now()) } else { NEVER };
+    }
+
+    /// Whether the wait for the oldest command is too long by itself.
+    pub fn is_long(&self, now: Micros) -> bool {
+        now.saturating_sub(self.since) > LONGEST_UNREAD
     }
 
     /// The oldest command has been answered. Says whether the writes that wait are now to be refused.

@@ -167,7 +167,8 @@ impl Session {
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
             let is_keyed = matches!(running, Running::Keyed(_));
-            let mut is_a_wait = matches!(running, Running::Scan(_));
+            let mut is_a_wait =
+                matches!(running, Running::Scan(_)) && self.hold_up.is_long(server.now());
             let result = match running {
                 Running::Keyed(asked) if asked.verb.writes() => {
                     answer(&asked, steps, None, replies).map_err(|refusal| match refusal {
@@ -397,10 +398,6 @@ impl Session {
     /// Only a direct client's can need more input before it ends.
     pub fn has_a_write_under_way(&self, now: Micros) -> bool {
         self.direct.as_ref().is_some_and(|it| it.has_a_write_under_way(now))
-    }
-
-    pub(crate) fn is_in_a_pipeline(&self) -> bool {
-        self.connection.is_in_a_pipeline
     }
 
     /// Whether its client is the library, which follows a node's advice.

@@ -51,13 +51,16 @@ pub fn has_gone_silent(socket: &impl AsFd) -> bool {
     let info = tcp_info(socket);
     let unheard_for = 1_000 * Micros::from(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
     let is_window_full = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0;
+    if is_window_full {
+        probe_each_second(socket);
+    }
     (info.tcpi_retransmits > 0 && unheard_for >= BRIEF_WAIT)
         || (is_window_full && unheard_for >= DEADLINE)
 }
 
-/// TCP would probe a full window ever more seldom. Older kernels lack the option, and none takes less than a second.
+/// TCP would probe ever more seldom. Older kernels lack the option, and none takes less than a second.
 #[allow(unsafe_code)]
-pub fn probe_each_second(socket: &impl AsFd) {
+fn probe_each_second(socket: &impl AsFd) {
     const TCP_RTO_MAX_MS: libc::c_int = 44;
     let (socket, most): (_, libc::c_int) = (socket.as_fd().as_raw_fd(), 1_000);
     let (place, length) = ((&raw const most).cast(), size_of_val(&most) as libc::socklen_t);

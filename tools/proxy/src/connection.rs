@@ -15,7 +15,7 @@ use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGE
 use pawl_resp::{
     Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
 };
-use pawl_trust::{Address, has_gone_silent, is_delivering, probe_each_second};
+use pawl_trust::{Address, has_gone_silent, is_delivering};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
@@ -188,9 +188,6 @@ impl Connection {
         }
         let is_stopping = self.operations.worker.is_stopping();
         let holds_up_exit = is_stopping && is_delivering(&stream.as_fd());
-        if self.activity.take_first_pipeline(&self.session) {
-            probe_each_second(&stream.as_fd());
-        }
         self.set_busy(holds_up_exit || !(self.session.is_idle() && self.output.is_empty()));
         if self.activity.is_busy() {
             return Poll::Pending;

@@ -142,9 +142,6 @@ impl Client {
         }
         let is_busy = !self.session.is_idle() || self.can_read();
         self.activity.set_busy(is_busy, || now);
-        if self.activity.take_first_pipeline(&self.session) {
-            self.stream.iter().for_each(Stream::probe_each_second);
-        }
     }
 
     pub fn can_resume(&self) -> bool {

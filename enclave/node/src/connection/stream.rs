@@ -108,10 +108,6 @@ impl Stream {
         self.unsent_bytes() > 0 || pawl_trust::is_delivering(&self.socket)
     }
 
-    pub fn probe_each_second(&self) {
-        pawl_trust::probe_each_second(&self.socket)
-    }
-
     pub fn has_gone_silent(&self) -> bool {
         pawl_trust::has_gone_silent(&self.socket)
     }

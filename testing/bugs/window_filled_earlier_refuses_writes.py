@@ -6,19 +6,15 @@ Flushes take 60 ms. The control has no gap.
 
 import socket
 import time
-from pathlib import Path
 
 from rig import CONTROL, Client, ip, main, option, say, until
-
-# An older kernel is the documented exception, so there the window does not fill.
-SIZE = 4000 if Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() else 1
 
 
 def scenario(rig):
     rig.form()
     rig.remote_proxy(5, 6379)
     clients = {"node": rig.client(0, timeout=30), "proxy": Client(socket.create_connection((ip(5), 6379), 30))}
-    assert until(lambda: clients["proxy"]("SET", "big", "x" * SIZE) == "OK", 20)
+    assert until(lambda: clients["proxy"]("SET", "big", "x" * 4000) == "OK", 20)
     for node in rig.nodes:
         rig.spoil_flushes(node, "delay_enter=60ms")
     for client in clients.values():

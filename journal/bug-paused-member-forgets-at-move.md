@@ -21,7 +21,11 @@ The member now counts on a sponsor that is out of sight. `a_shard_has_not_halted
 **Which test shows it.** `a_member_that_was_away_for_a_move_has_not_restarted` and the three tests after it, in [clones.rs](../testing/sim/tests/scripted/clones.rs), each with a mutation.
 The script [`paused_member_forgets_at_move`](../testing/bugs/mended/paused_member_forgets_at_move.py) plays the case on real processes.
 
-## What is still open
+## When a command was cut short
 
-A fenced member sponsors nobody, and one that is fenced before it has a sponsor loses its claim to remember the epoch. So if a `reset` or a `stop` is cut short while that member is still away, and three others then restart, only a salvage helps.
-We have not tried to mend that. A fenced life has not had to cross, so the argument for sponsors does not cover it. [`fenced_member_sponsors_nobody`](../testing/bugs/fenced_member_sponsors_nobody.py) is expected to show it.
+A fenced member sponsored nobody, and one that was fenced before it had a sponsor lost its claim to remember the epoch. So if a `reset` or a `stop` was cut short while that member was away, and three others then restarted, only a salvage helped.
+
+We had thought that the argument for sponsors did not cover a fenced life. It does: such a life begins again rather than cross to a new side, so its roll is that of a life which was paused in its place. It now sponsors.
+And a member that may yet find a sponsor puts off a fence for 3 s. A command leaves it out if it can, and otherwise waits that long. If the member reaches no sponsor in that time, it is fenced and counts as restarted.
+
+`a_fenced_member_sponsors_one_that_was_away_for_a_move` has a mutation for each rule. [`fenced_member_sponsors_nobody`](../testing/bugs/mended/fenced_member_sponsors_nobody.py) plays the case on real processes.

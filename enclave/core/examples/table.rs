@@ -128,6 +128,7 @@ fn serve(mut replica: Replica) -> Replica {
             erased: Default::default(),
             outdated: None,
             may_open: true,
+            any_will_do: false,
         },
         Action::Vouch { digest, lives: None, era: FIRST_ERA },
     ] {

@@ -209,6 +209,7 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
             erased: Default::default(),
             outdated: None,
             may_open: true,
+            any_will_do: false,
         },
         Action::Vouch { digest: 0, lives: None, era: FIRST_ERA },
     ] {

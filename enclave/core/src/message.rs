@@ -199,7 +199,7 @@ pub enum Pull {
     /// Asks for the roll, and that the sender's life be put on it.
     Enrol(Option<Life>),
     /// Asks for the roll, if that has every life which the shard's earlier sides admitted.
-    Sponsor,
+    Sponsor { epoch: Epoch, membership: MembershipNumber },
     /// As `Fingerprint`, from a replica that first promises to store no plain record up to this counter.
     Promise(u64),
 }

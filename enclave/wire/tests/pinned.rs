@@ -215,7 +215,7 @@ fn messages() -> impl Iterator<Item = Message> {
             Source::Fenced { ballot: 5 },
             Pull::Ranges(vec![(HashRange::new(1 << 63, 6), Question::Parts { bits: 2 })], 2),
         ),
-        (Source::Any, Pull::Sponsor),
+        (Source::Any, Pull::Sponsor { epoch: 7, membership: 3 }),
         (Source::Any, Pull::Promise(5)),
         (Source::Any, Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: vec![7] })], 2)),
     ];
@@ -405,6 +405,7 @@ fn orders() -> Orders {
             erased: vec![(7, ["m:"].into_iter().collect())],
             outdated: Some((7, vec![8])),
             may_open: true,
+            any_will_do: false,
         },
         Action::Vouch { digest: 7, lives: Some(vec![(10, 11)]), era: 12 },
         Action::Confirm { membership: 8 },

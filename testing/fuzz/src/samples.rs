@@ -49,7 +49,7 @@ pub fn amendment() -> Amendment {
 pub fn orders() -> Orders {
     let actions = [
         Action::Fence { opened: 9, abandoned: pawl_core::Abandoned { salvages: vec![3], epochs: vec![1..6, 7..8], horizons: vec![1..2, 5..9], unsalvaged: Some(Default::default()) } },
-        Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], erased: Default::default(), outdated: None, may_open: true },
+        Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], erased: Default::default(), outdated: None, may_open: true, any_will_do: false },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
         Action::Vouch { digest: 1, lives: Some(vec![(0, 1)]), era: 1 },

@@ -1,46 +1,46 @@
 //! Sharing out a resume among the disks that match the stop.
 //!
-//! A member must hear from every source that it is given, so each is given one. Any whole disk that matches
-//! would do as the resume's source, and what each member ends with is checked against the stop's record.
+//! Any whole disk that matches would do as the resume's source, and what each member ends with is checked against
+//! the stop's record. So a member that has to copy is given them all, and no one link can hold it up.
 
-use super::{Goal, Ledger, Procedure, Reports};
-use crate::{NodeId, Report};
+use super::{Ledger, Procedure, Reports};
+use crate::NodeId;
+
+/// Whose state the members are to gather.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Sources {
+    pub nodes: Vec<NodeId>,
+    /// Otherwise a member must hear from them all.
+    pub any_will_do: bool,
+}
+
+impl Sources {
+    pub fn all_of(nodes: Vec<NodeId>) -> Sources {
+        Sources { nodes, any_will_do: false }
+    }
+}
 
 impl Procedure {
-    /// The members that are to gather from an equal of `source`, each with that equal. An equal gathers from
-    /// itself, and has at most one other member, which a write quorum can do without. So a bad link on
-    /// an equal holds up nothing, and nor does one on `source` if there are equals enough.
-    pub(super) fn stand_ins(
-        &self,
-        ledger: &Ledger,
-        source: NodeId,
-        members: Reports,
-    ) -> Vec<(NodeId, NodeId)> {
-        if self.goal != Goal::Resume || ledger.stopped.is_none() {
-            return Vec::new();
+    /// In the order in which this member is to ask them.
+    pub(super) fn sources_for(&self, member: NodeId, sources: &Sources) -> Vec<NodeId> {
+        let mut nodes = sources.nodes.clone();
+        if sources.any_will_do && nodes.contains(&member) {
+            nodes = vec![member];
+        } else if sources.any_will_do {
+            nodes
+                .rotate_left((usize::from(member) + usize::from(self.shard)) % sources.nodes.len());
+            // A rack's links fail together, so a member begins within its own if it can.
+            nodes.sort_by_key(|&it| !self.membership.share_a_rack(member, it));
         }
-        let others = members.iter().copied().filter(|it| it.0 != source);
-        let is_equal = |(node, report): &(NodeId, Report)| {
-            self.membership.is_replica(*node)
-                && ledger.proves_whole(report)
-                && members.iter().any(|it| it.0 == source && it.1.has_tags_of(report))
-        };
-        let (mut unused, mut copiers): (Vec<_>, Vec<_>) = others.partition(is_equal);
-        let mut pairs = Vec::from_iter(unused.iter().map(|it| (it.0, it.0)));
-        // A rack's links fail together, so a member copies within its own if it can.
-        let is_near = |one, other| self.membership.share_a_rack(one, other);
-        copiers.sort_by_key(|copier| !unused.iter().any(|it| is_near(copier.0, it.0)));
-        for (copier, _) in copiers {
-            let has_near = is_near(copier, source) || unused.iter().any(|it| is_near(copier, it.0));
-            let will_do =
-                |equal| self.reaches(copier, &[equal]) && (!has_near || is_near(copier, equal));
-            let rest = Vec::from_iter(members.iter().copied().filter(|it| it.0 != copier));
-            if self.require_disks(&rest).is_ok()
-                && let Some(place) = unused.iter().position(|it| will_do(it.0))
-            {
-                pairs.push((copier, unused.remove(place).0));
-            }
-        }
-        pairs
+        nodes
+    }
+
+    /// `None` if no replica matches the stop.
+    pub(super) fn matching_disks(&self, ledger: &Ledger, reports: Reports) -> Option<Sources> {
+        let replicas = reports.iter().filter(|it| self.membership.is_replica(it.0));
+        let any_will_do = replicas.clone().any(|it| ledger.proves_whole(&it.1));
+        let counts = if any_will_do { Ledger::proves_whole } else { Ledger::matches_stop };
+        let nodes = Vec::from_iter(replicas.filter(|it| counts(ledger, &it.1)).map(|it| it.0));
+        (!nodes.is_empty()).then_some(Sources { nodes, any_will_do })
     }
 }

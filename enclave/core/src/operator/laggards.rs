@@ -26,7 +26,7 @@ impl Procedure {
         ledger: &Ledger,
         members: Reports,
     ) -> Option<Vec<(NodeId, Report)>> {
-        let sources = self.sources(ledger, members).ok()?;
+        let sources = self.sources(ledger, members).ok()?.nodes;
         let (_, usual) =
             members.iter().find(|it| sources.contains(&it.0) && self.is_usual(it, members))?;
         let stays = |(node, report): &(NodeId, Report)| {

@@ -45,6 +45,8 @@ pub enum Action {
         outdated: Option<(Epoch, Vec<NodeId>)>,
         /// A vouch may follow, so the disk must name this ballot. A stop has none, and may need no write at all.
         may_open: bool,
+        /// The sources hold the same records, so it is enough to have all that one of them has.
+        any_will_do: bool,
     },
     /// Serve in this era, if what you have gathered has this digest. With `lives`, the epoch is safe against
     /// clones, and they are its roll.

@@ -6,7 +6,7 @@
 //!
 //! A link may pass heartbeats and lose large packets. So one also counts as broken if a member's pages do not arrive by it.
 
-use super::{Attempt, Goal, Ledger, Procedure, Reports};
+use super::{Attempt, Goal, Ledger, Procedure, Reports, Sources};
 use crate::{NodeId, Report, Standing};
 
 impl Procedure {
@@ -48,7 +48,7 @@ impl Procedure {
         let ends = self.lossy_links.iter().map(|it| it.1).filter(|_| self.passed_over.is_none());
         let worst = ends.clone().max_by_key(|&end| ends.clone().filter(|&it| it == end).count())?;
         let trial = Procedure { passed_over: Some(worst), ..self.clone() };
-        (!trial.sources(ledger, reports).ok()?.contains(&worst)).then_some(worst)
+        (!trial.sources(ledger, reports).ok()?.nodes.contains(&worst)).then_some(worst)
     }
 
     fn cuts(&self) -> impl Iterator<Item = &(NodeId, NodeId)> {
@@ -104,15 +104,17 @@ impl Procedure {
         };
         // A resume may need nobody left out, but only other sources than it has named.
         let can_copy = |&(node, _): &(NodeId, Report)| {
-            attempt.sources_of(node).is_none_or(|sources| self.reaches(node, &sources))
+            attempt.sources.as_ref().is_none_or(|sources| self.reaches(node, sources))
         };
         let able = Vec::from_iter(members.iter().copied().filter(can_copy));
         let has_cut_source = self.require_disks(&able).is_err();
         !left_out.is_empty() || (has_cut_source && self.require_disks(members).is_ok())
     }
 
-    pub(super) fn reaches(&self, node: NodeId, sources: &[NodeId]) -> bool {
-        sources.iter().all(|&source| !self.cuts().any(|&it| it == (node, source)))
+    fn reaches(&self, node: NodeId, sources: &Sources) -> bool {
+        let is_linked = |&source: &NodeId| !self.cuts().any(|&it| it == (node, source));
+        let mut nodes = sources.nodes.iter();
+        if sources.any_will_do { nodes.any(is_linked) } else { nodes.all(is_linked) }
     }
 
     /// Whether this member holds nothing, or just what a replica among the others holds. A digest does
@@ -133,15 +135,11 @@ impl Procedure {
         })
     }
 
-    pub(super) fn sources_if_quorate(
-        &self,
-        ledger: &Ledger,
-        reports: Reports,
-    ) -> Option<Vec<NodeId>> {
+    pub(super) fn sources_if_quorate(&self, ledger: &Ledger, reports: Reports) -> Option<Sources> {
         self.require_disks(reports).and_then(|()| self.sources(ledger, reports)).ok()
     }
 
-    pub(super) fn can_gather(&self, sources: &[NodeId], members: Reports) -> bool {
+    pub(super) fn can_gather(&self, sources: &Sources, members: Reports) -> bool {
         let able = Vec::from_iter(members.iter().copied().filter(|it| self.reaches(it.0, sources)));
         self.require_disks(&able).is_ok()
     }

@@ -27,6 +27,7 @@ mod salvage;
 mod unsteady;
 mod wait;
 
+use self::equals::Sources;
 pub use self::issuer::{Issuer, date_of};
 use self::ledger::Vouch;
 pub use self::ledger::{Abandoned, Action, Ledger, Order};
@@ -143,9 +144,7 @@ pub struct Procedure {
 struct Attempt {
     ballot: Epoch,
     members: Vec<(NodeId, Incarnation)>,
-    sources: Option<Vec<NodeId>>,
-    /// The members that gather from a replica that is equal to the source, each with that replica.
-    stand_ins: Vec<(NodeId, NodeId)>,
+    sources: Option<Sources>,
     salvage: Option<Salvage>,
     /// A salvage first tries to do without. See [`Ledger::has_unmixed_member`].
     lifts: bool,
@@ -157,13 +156,6 @@ struct Attempt {
     cut: Stopwatch,
     slow: Stopwatch,
     has_left_out_laggards: bool,
-}
-
-impl Attempt {
-    fn sources_of(&self, member: NodeId) -> Option<Vec<NodeId>> {
-        let stand_in = self.stand_ins.iter().find(|it| it.0 == member);
-        stand_in.map(|it| vec![it.1]).or_else(|| self.sources.clone())
-    }
 }
 
 type Reports<'a> = &'a [(NodeId, Report)];
@@ -446,7 +438,7 @@ impl Procedure {
         if attempt.cut.measure(is_cut, self.now) > LATE_MEMBER_WAIT {
             return Ok(Step::Send(Vec::new()));
         }
-        let sources = attempt.sources.as_deref().unwrap_or_default();
+        let sources = attempt.sources.as_ref().map_or(&[][..], |it| &it.nodes);
         let is_slow = !has_quorum && self.may_have_laggards(sources, &present);
         if attempt.slow.measure(is_slow, self.now) > LATE_MEMBER_WAIT && !self.skips_laggards {
             self.skips_laggards = true;
@@ -462,9 +454,6 @@ impl Procedure {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),
             };
-            if let Some(&[source]) = attempt.sources.as_deref() {
-                attempt.stand_ins = self.stand_ins(ledger, source, &present);
-            }
             attempt.lifts |= !ledger.has_unmixed_member(&present);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
@@ -472,8 +461,9 @@ impl Procedure {
         let lifts = |salvage| attempt.lifts && !ledger.lacks_a_reset(salvage);
         let lift_below =
             salvage.map(|it| if lifts(it) { ledger.highest_possible_epoch() } else { 0 });
-        let gather = |sources| Action::Gather {
-            sources,
+        let gather = |member, sources: &Sources| Action::Gather {
+            sources: self.sources_for(member, sources),
+            any_will_do: sources.any_will_do,
             lift_below,
             resets: ledger.resets(salvage, attempt.ballot),
             erased: ledger.erasures(salvage, attempt.ballot),
@@ -482,7 +472,7 @@ impl Procedure {
         };
         let order = |&member: &(NodeId, Incarnation)| {
             let fence = || ledger.fence(salvage, member.0);
-            let action = attempt.sources_of(member.0).map_or_else(fence, gather);
+            let action = attempt.sources.as_ref().map_or_else(fence, |it| gather(member.0, it));
             self.orders(&[member], attempt.ballot, &action)
         };
         let orders = attempt.members.iter().flat_map(order).collect();
@@ -568,8 +558,7 @@ impl Procedure {
         self.membership.is_write_quorum(can_flush).then_some(()).ok_or(Obstacle::FailingDisks)
     }
 
-    /// Whose state the members are to gather, in order.
-    fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Vec<NodeId>, Obstacle> {
+    fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Sources, Obstacle> {
         let among = |members: &[NodeId], test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
             let passes = |node: &NodeId| reports.iter().any(|it| it.0 == *node && test(&it.1));
             members.iter().copied().filter(passes).collect()
@@ -577,14 +566,9 @@ impl Procedure {
         let (members, replicas) = (self.membership.members(), self.membership.replicas());
         match (self.goal, ledger.stopped) {
             (Goal::Init, _) if ledger.is_initialised() => Err(Obstacle::AlreadyInitialised),
-            (Goal::Init, _) => Ok(Vec::new()),
+            (Goal::Init, _) => Ok(Sources::all_of(Vec::new())),
             (Goal::Resume, Some(_)) => {
-                let mut matching = among(members, &|report| ledger.matches_stop(report));
-                matching.retain(|&node| self.membership.is_replica(node));
-                let mut whole = among(&matching, &|report| ledger.proves_whole(report));
-                whole.sort_by_key(|&node| Some(node) == self.passed_over);
-                let sources = whole.first().map_or(matching, |&node| vec![node]);
-                if sources.is_empty() { Err(Obstacle::NoMatchingDisk) } else { Ok(sources) }
+                self.matching_disks(ledger, reports).ok_or(Obstacle::NoMatchingDisk)
             }
             // A read quorum that has never forgotten holds every complete write.
             (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {
@@ -612,13 +596,13 @@ impl Procedure {
                     // A fence around a life that was never admitted does not stop the one before it.
                     Err(Obstacle::NotAdmitted)
                 } else {
-                    Ok(self.without_passed_over(intact))
+                    Ok(Sources::all_of(self.without_passed_over(intact)))
                 }
             }
             (Goal::Salvage, _) => {
                 let mut all = among(members, &|_| true);
                 all.sort_by_key(|&node| self.membership.is_notary(node));
-                Ok(all)
+                Ok(Sources::all_of(all))
             }
         }
     }

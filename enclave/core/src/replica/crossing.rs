@@ -8,7 +8,10 @@ use super::Context;
 use super::serving::Serving;
 use crate::timing::{INTERVAL, is_due};
 use crate::voters::Voters;
-use crate::{Message, Micros, NodeId, Page, Pull, Report, RoundId};
+use crate::{Epoch, Message, Micros, NodeId, Page, Pull, Report, RoundId, Source};
+
+/// A command that can do without this member has gone on by then. One that cannot is held up no longer.
+const LONGEST_DELAY_OF_A_FENCE: Micros = 2 * crate::LATE_MEMBER_WAIT;
 
 #[derive(Clone, Hash)]
 pub(super) struct Crossing {
@@ -18,12 +21,23 @@ pub(super) struct Crossing {
     asked_at: Option<Micros>,
     refused: Voters,
     pub lacks_sponsor: bool,
+    /// The last ballot that it has put off, and since when.
+    put_off: (Epoch, Micros),
 }
 
 impl Crossing {
     pub fn new(serving: Serving) -> Crossing {
         let (round, asked_at, refused) = Default::default();
-        Crossing { serving, round, asked_at, refused, lacks_sponsor: false }
+        Crossing { serving, round, asked_at, refused, lacks_sponsor: false, put_off: (0, 0) }
+    }
+
+    /// A fence would end its claim to remember the epoch, as a restart does. Orders are repeated, so it can
+    /// wait for a sponsor first.
+    pub fn puts_off_fence(&mut self, ballot: Epoch, now: Micros) -> bool {
+        if self.put_off.0 < ballot {
+            self.put_off = (ballot, now);
+        }
+        !self.lacks_sponsor && now.abs_diff(self.put_off.1) < LONGEST_DELAY_OF_A_FENCE
     }
 
     pub fn on_new_membership(&mut self) {
@@ -42,22 +56,23 @@ impl Crossing {
 
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let (epoch, membership, now) = (self.serving.epoch(), context.membership, context.now);
-        let serving = peers.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
+        let intact = peers.iter().filter(|it| it.1.remembered_epoch() == Some(epoch));
         // One that is out of sight may yet be a sponsor, and then the shard needs no salvage.
         let may_sponsor = |&node: &NodeId| {
-            let is_serving = serving.clone().any(|it| it.0 == node);
+            let is_intact = intact.clone().any(|it| it.0 == node);
             let is_in_sight = peers.iter().any(|it| it.0 == node);
-            node != context.me.node && !self.refused.contains(node) && (is_serving || !is_in_sight)
+            node != context.me.node && !self.refused.contains(node) && (is_intact || !is_in_sight)
         };
         self.lacks_sponsor = !membership.side().members().iter().any(may_sponsor);
         if self.asked_at.is_some_and(|at| !is_due(at.saturating_add(INTERVAL), INTERVAL, now)) {
             return;
         }
         let round = *self.round.get_or_insert_with(|| context.unique.draw());
-        let (shard, source) = (context.me.shard, context.serving_in(epoch));
-        for &(node, _) in serving.filter(|it| it.1.membership == membership.number()) {
+        let (shard, source) = (context.me.shard, Source::Any);
+        for &(node, _) in intact.filter(|it| it.1.membership == membership.number()) {
             self.asked_at = Some(now);
-            context.out.send(node, Message::Pull { round, shard, source, pull: Pull::Sponsor });
+            let pull = Pull::Sponsor { epoch, membership: membership.number() };
+            context.out.send(node, Message::Pull { round, shard, source, pull });
         }
     }
 }

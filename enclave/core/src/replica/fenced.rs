@@ -32,6 +32,8 @@ pub(super) struct Fenced {
     pub may_be_brief: bool,
     /// Its gathering may be vouched for.
     pub may_open: bool,
+    /// Its gathering ends with the first source that it has all of.
+    pub any_will_do: bool,
     /// Its gathering erases some keys.
     pub is_erasing: bool,
     pub is_salvage: bool,
@@ -97,6 +99,7 @@ impl Fenced {
             ordered_at: intact.map(|_| now),
             may_be_brief: intact.is_some(),
             may_open: false,
+            any_will_do: false,
             is_erasing: false,
             is_salvage: false,
             was_unmixed: false,
@@ -291,21 +294,29 @@ impl Fenced {
         } = &mut self.stage
         {
             let takes_turns = !rivals.as_ref().is_some_and(|it| it.is_further_look());
+            // Among equals each has as long a turn as the others, or a slow one could have most of the time.
+            let departures_per_doubling =
+                if self.any_will_do { sources.len().max(1) as u32 } else { 1 };
             let next = transfer.as_ref().filter(|_| takes_turns).zip(*turned_at).and_then(
                 |(transfer, turned_at)| {
-                    next_source(transfer, sources, turned_at, *departures, context)
+                    let doublings = *departures / departures_per_doubling;
+                    next_source(transfer, sources, turned_at, doublings, context)
                 },
             );
             // The slow source's turn comes again, and by then it may have nothing to add.
             if let Some(place) = sources.iter().position(|&peer| Some(peer) == next) {
                 sources.rotate_left(place + 1);
                 *departures += 1;
-                (*transfer, *turned_at, *fewest_left) = (None, None, u128::MAX);
+                (*transfer, *turned_at) = (None, None);
+                if !self.any_will_do {
+                    *fewest_left = u128::MAX;
+                }
             }
             while let Some(&peer) = sources.last() {
                 let since = *turned_at.get_or_insert(context.now);
-                let is_over =
-                    takes_turns && sources.len() > 1 && is_turn_over(since, *departures, context);
+                let is_over = takes_turns
+                    && sources.len() > 1
+                    && is_turn_over(since, *departures / departures_per_doubling, context);
                 let current = transfer.get_or_insert_with(|| {
                     Transfer::new(Puller::new(
                         peer,
@@ -329,7 +340,12 @@ impl Fenced {
                     Progress::TimedOut => {
                         *failures = failures.saturating_add(1);
                         self.lost_page_from = Some(peer);
+                        if self.any_will_do {
+                            sources.rotate_right(1);
+                            *turned_at = None;
+                        }
                     }
+                    Progress::Done if self.any_will_do => sources.clear(),
                     Progress::Done => {
                         sources.pop();
                         (*turned_at, *fewest_left) = (None, u128::MAX);
@@ -420,20 +436,20 @@ fn next_source(
     transfer: &Transfer,
     sources: &[NodeId],
     turned_at: Micros,
-    departures: u32,
+    doublings: u32,
     context: &Context,
 ) -> Option<NodeId> {
     let mut others = sources.iter().rev().copied().filter(|&it| it != transfer.peer());
-    if transfer.is_between_pages() && is_turn_over(turned_at, departures, context) {
+    if transfer.is_between_pages() && is_turn_over(turned_at, doublings, context) {
         others.next()
     } else {
-        transfer.puller().quicker(others, departures, context)
+        transfer.puller().quicker(others, doublings, context)
     }
 }
 
-/// Each of the `departures` has doubled the turn, so that in the end one is long enough for any source.
-fn is_turn_over(turned_at: Micros, departures: u32, context: &Context) -> bool {
-    let turn = BRIEF_WAIT.saturating_mul(Micros::saturating_pow(2, departures));
+/// Departures double the turn, so that in the end one is long enough for any source.
+fn is_turn_over(turned_at: Micros, doublings: u32, context: &Context) -> bool {
+    let turn = BRIEF_WAIT.saturating_mul(Micros::saturating_pow(2, doublings));
     context.now.abs_diff(turned_at) >= turn
 }
 

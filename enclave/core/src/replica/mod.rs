@@ -246,6 +246,17 @@ impl Replica {
         self.membership.side().members().contains(&self.me.node) && !self.may_have_missed_moves
     }
 
+    /// A fenced life begins again rather than cross to a new side. So its roll is as good as that of a life
+    /// which was paused in its place, and still serves.
+    fn has_roll_of(&self, epoch: Epoch) -> bool {
+        let (State::Serving(Serving { lives: Some(lives), .. })
+        | State::Fenced(Fenced { lives: Some(lives), .. })) = &self.state
+        else {
+            return false;
+        };
+        lives.epoch() == epoch
+    }
+
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
     pub fn receive(&mut self, from: NodeId, message: Message, log: &dyn Log) -> Option<Response> {
         let log = self.own(log);
@@ -352,9 +363,18 @@ impl Replica {
         if let (&Pull::Ranges(_, restarts), State::Serving(serving)) = (&pull, &mut self.state) {
             serving.hold.on_pull(restarts);
         }
-        let is_witnessed =
-            matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
-        let is_willing = pull != Pull::Sponsor || self.can_sponsor();
+        let is_witnessed = matches!(
+            (source, &pull),
+            (Source::Serving { .. }, _) | (_, Pull::Enrol(_) | Pull::Sponsor { .. })
+        );
+        let is_willing = match pull {
+            Pull::Sponsor { epoch, membership } => {
+                self.has_roll_of(epoch)
+                    && membership == self.membership.number()
+                    && self.can_sponsor()
+            }
+            _ => true,
+        };
         let mut page = self.offer(source).map(|table| serve(table, self, pull));
         page.take_if(|_| !is_willing);
         PageDraft { round, shard: self.me.shard, page, roll: self.roll().filter(|_| is_witnessed) }
@@ -472,7 +492,13 @@ impl Replica {
         match (&order.action, &mut self.state) {
             (Action::Fence { opened, abandoned }, state) => {
                 let intact = match state {
-                    State::Recovering(_) | State::Crossing(_) => None,
+                    State::Recovering(_) => None,
+                    State::Crossing(crossing) => {
+                        if crossing.puts_off_fence(order.ballot, now) {
+                            return None;
+                        }
+                        None
+                    }
                     // A resume has called it off, and said that the shard serves.
                     State::Serving(serving) if order.ballot <= serving.obeyed => return None,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
@@ -491,10 +517,18 @@ impl Replica {
             }
             // A gathering may take tombstones off the disk, and the operator takes its end for proof that the disk is whole.
             (
-                Action::Gather { sources, lift_below, resets, erased, outdated, may_open },
+                Action::Gather {
+                    sources,
+                    lift_below,
+                    resets,
+                    erased,
+                    outdated,
+                    may_open,
+                    any_will_do,
+                },
                 State::Fenced(fenced),
             ) if fenced.ballot() == order.ballot && !log.is_behind(self.me.shard) => {
-                fenced.may_open = *may_open;
+                (fenced.may_open, fenced.any_will_do) = (*may_open, *any_will_do);
                 fenced.gather(
                     self.me,
                     sources,

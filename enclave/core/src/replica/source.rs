@@ -60,7 +60,7 @@ pub(super) fn serve(table: &Table, replica: &Replica, pull: Pull) -> Draft {
             questions.truncate(most_questions(table.settings()));
             Draft::Ranges(table.share(questions.iter().map(|it| it.0.positions())), questions)
         }
-        Pull::Enrol(_) | Pull::Sponsor => Draft::Done(Page::Enrolled),
+        Pull::Enrol(_) | Pull::Sponsor { .. } => Draft::Done(Page::Enrolled),
     }
 }
 

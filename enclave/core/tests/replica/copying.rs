@@ -135,7 +135,18 @@ fn only_a_salvage_has_the_disk_keep_its_unread_files() {
     rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Default::default() });
     let (sources, (resets, erased, outdated)) = (vec![ME], Default::default());
     let (lift_below, may_open) = (Some(1), true);
-    rig.obey(EPOCH, Action::Gather { sources, lift_below, resets, erased, outdated, may_open });
+    rig.obey(
+        EPOCH,
+        Action::Gather {
+            sources,
+            lift_below,
+            resets,
+            erased,
+            outdated,
+            may_open,
+            any_will_do: false,
+        },
+    );
     (0..10).for_each(|_| rig.poll(&[]));
     assert_eq!(rig.disk.committed_salvage.get(), Some(true));
 }

@@ -33,6 +33,7 @@ fn gathering(own: &[Record], theirs: &[Record]) -> (Rig, [(NodeId, Rig); 1]) {
             erased: Default::default(),
             outdated: None,
             may_open: true,
+            any_will_do: false,
         },
     );
     (rig, peers)

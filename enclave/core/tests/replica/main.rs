@@ -113,6 +113,7 @@ impl Rig {
                 erased: Default::default(),
                 outdated: None,
                 may_open: true,
+                any_will_do: false,
             },
         );
         rig.poll(&[]);

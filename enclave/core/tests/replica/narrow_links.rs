@@ -154,6 +154,10 @@ fn a_catch_up_whose_links_keep_failing_does_not_leave_its_peers_afresh_each_time
 
 /// An empty replica that has been told to gather, and its sources, which hold these records.
 fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
+    told_to_gather(held, false)
+}
+
+fn told_to_gather(held: [&[Record]; 2], any_will_do: bool) -> (Rig, [(NodeId, Rig); 2]) {
     let mut rig = Rig::recovering(ME, &[]);
     let mut peers = [(1, held[0]), (2, held[1])].map(|(node, it)| (node, Rig::serving(node, it)));
     for member in peers.iter_mut().map(|it| &mut it.1).chain([&mut rig]) {
@@ -168,6 +172,7 @@ fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
             erased: Default::default(),
             outdated: None,
             may_open: true,
+            any_will_do,
         },
     );
     (rig, peers)
@@ -207,6 +212,20 @@ fn a_gathering_puts_off_a_slow_source_though_none_of_its_pages_is_late() {
     assert!(links.run(&mut rig, &mut peers, 8 * SECOND, has_gathered), "{:?}", links.asked);
     links.asked.dedup();
     assert!(links.asked.starts_with(&[1, 2, 1]), "{:?}", links.asked);
+}
+
+#[test]
+fn a_gathering_from_equals_waits_for_no_slow_one() {
+    let delays: [fn(NodeId) -> Micros; 2] = [
+        |node| if node == 1 { 60 * SECOND } else { 0 },
+        |node| if node == 2 { 60 * SECOND } else { 0 },
+    ];
+    let held = many_records(1);
+    for mut links in delays.map(|delay| Links::new(delay, &[])) {
+        let (mut rig, mut peers) = told_to_gather([&held, &held], true);
+        assert!(links.run(&mut rig, &mut peers, 10 * SECOND, has_gathered), "{:?}", links.asked);
+        assert_eq!(rig.report().fingerprint, peers[0].1.report().fingerprint);
+    }
 }
 
 #[test]

@@ -19,6 +19,7 @@ fn what_no_source_has_is_taken_off_the_disk_in_turns() {
             erased: Default::default(),
             outdated: None,
             may_open: true,
+            any_will_do: false,
         },
     );
     take_turns(&mut rig);
@@ -38,6 +39,7 @@ fn a_fence_takes_back_what_was_gathered_in_turns() {
             erased: Default::default(),
             outdated: None,
             may_open: true,
+            any_will_do: false,
         },
     );
     take_turns(&mut rig);

@@ -461,6 +461,48 @@ fn a_member_that_was_away_for_a_move_has_not_restarted() {
 }
 
 #[test]
+fn a_fenced_member_sponsors_one_that_was_away_for_a_move() {
+    for is_sent_a_fence in [false, true] {
+        let (mut shard, nodes) = (five_of_seven(), [A, B, C, D, 5]);
+        move_among(&mut shard, &nodes, &[B, C, D, E, 5]);
+        assert_eq!(shard.write(0, "new", &nodes[1..]), WRITTEN);
+        shard.take_up_latest(A);
+        let fenced = if is_sent_a_fence { &nodes[..] } else { &nodes[1..] };
+        let fences = shard.next_orders(&mut shard.procedure(Goal::Stop), fenced);
+        assert_eq!(fences.len(), fenced.len());
+        shard.hand_over(&fences);
+
+        shard.roll_back(&[B, C, D], &[EMPTY; 4]);
+        shard.announce(&nodes);
+        heal(&mut shard, &nodes);
+        assert_eq!(shard.readmit(&[B, C, D], &nodes), Step::Done);
+        assert_eq!(shard.read(&[A, B]), value("new"));
+    }
+}
+
+#[test]
+fn a_member_that_finds_no_sponsor_takes_its_fence_in_the_end() {
+    let (mut shard, nodes) = (five_of_seven(), [A, B, C, D, 5]);
+    move_among(&mut shard, &nodes, &[B, C, D, E, 5]);
+    shard.take_up_latest(A);
+    let fences = shard.next_orders(&mut shard.procedure(Goal::Stop), &nodes);
+    shard.hand_over(&fences);
+    shard.wait(5_000_000);
+    shard.hand_over(&fences);
+    assert!(matches!(standing(&shard, A), Standing::Fenced { intact: None, .. }));
+}
+
+#[test]
+fn a_life_that_was_fenced_on_the_old_side_sponsors_nobody() {
+    let mut shard = preparing();
+    let fences = shard.next_orders(&mut shard.procedure(Goal::Stop), &NODES);
+    shard.obey(&fences, &[X]);
+    move_behind_the_backs_of_x_and_y(&mut shard);
+    heal(&mut shard, &[X, Y]);
+    assert!(!shard.is_serving(Y));
+}
+
+#[test]
 fn a_sponsor_tells_an_earlier_life_that_it_has_been_outlived() {
     let mut shard = moving_to(&NEW);
     shard.take_up_latest(X);

@@ -281,6 +281,7 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
         erased: Default::default(),
         outdated: None,
         may_open: true,
+        any_will_do: false,
     };
 
     assert!(!order(3, Action::Fence { opened: 0, abandoned: Default::default() }));

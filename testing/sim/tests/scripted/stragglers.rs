@@ -1,7 +1,9 @@
 //! The operator's commands, when one member is slow, silent or cut off.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Entry, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, Tag};
+use pawl_core::{
+    Entry, Micros, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, TICK, Tag,
+};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -73,11 +75,17 @@ fn a_resume_does_without_pages_from_any_one_matching_disk() {
 }
 
 #[test]
-fn members_that_a_resume_cannot_do_without_all_copy_from_one_disk() {
-    for mute in [B, C, D, E] {
+fn members_that_a_resume_cannot_do_without_turn_to_another_disk() {
+    for mute in ALL {
         let (mut shard, mut members) = stopped_with_notaries();
         members.retain(|&node| node != NOTARIES[0]);
-        resume_without_pages_from(&mut shard, mute, &members);
+        resume_at_pace(&mut shard, mute, &members, TICK);
+    }
+    for mute in [A, B] {
+        let mut shard = stopped();
+        [C, D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
+        resume_at_pace(&mut shard, mute, &[A, B, C, D], TICK);
+        assert_eq!(shard.read(&[C, D]), value("old"));
     }
 }
 
@@ -109,11 +117,17 @@ fn a_resume_goes_on_when_a_link_between_matching_disks_is_cut() {
 
 /// No link is reported as broken.
 fn resume_without_pages_from(shard: &mut Script, mute: NodeId, members: &[NodeId]) {
+    resume_at_pace(shard, mute, members, 0);
+}
+
+/// The nodes' clocks move on by `pace` at each step.
+fn resume_at_pace(shard: &mut Script, mute: NodeId, members: &[NodeId], pace: Micros) {
     let mut resume = shard.procedure(Resume);
     shard.cuts = members.iter().filter(|&&node| node != mute).map(|&node| (node, mute)).collect();
     for _ in 0..100 {
         let reports = shard.reports(members);
         shard.tick(&mut resume);
+        shard.wait(pace);
         match resume.step(&mut shard.ledger, &reports) {
             Step::Send(orders) => shard.obey(&orders, members),
             end => return assert_eq!(end, Step::Done),

@@ -188,8 +188,15 @@ fn open_epoch_by_hand(cluster: &Cluster) {
     let fence = Action::Fence { opened: 0, abandoned: Default::default() };
     order_all(fence, &|it| matches!(it, Standing::Fenced { .. }));
     let (lift_below, resets, erased, outdated) = Default::default();
-    let gather =
-        Action::Gather { sources: vec![0], lift_below, resets, erased, outdated, may_open: true };
+    let gather = Action::Gather {
+        sources: vec![0],
+        lift_below,
+        resets,
+        erased,
+        outdated,
+        may_open: true,
+        any_will_do: false,
+    };
     order_all(gather, &|it| matches!(it, Standing::Fenced { gathered: true, .. }));
     order_all(Action::Vouch { digest, lives: None, era }, &|it| it.serving_epoch() == Some(ballot));
 }

@@ -149,6 +149,7 @@ fn a_replayed_reset_does_nothing() {
                 erased: Default::default(),
                 outdated: None,
                 may_open: true,
+                any_will_do: false,
             },
             Action::Vouch { digest: report.digest, lives: None, era: report.era },
         ];

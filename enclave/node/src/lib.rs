@@ -25,6 +25,7 @@ mod http;
 mod loading;
 mod peers;
 mod rekeying;
+mod retirement;
 
 mod capacity;
 

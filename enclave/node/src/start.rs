@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{env, io, process, thread};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use mio::Poll;
 use pawl_core::{BEAT, BRIEF_WAIT};
 use pawl_disk::Folder;
@@ -32,7 +32,7 @@ use crate::state::{Mail, Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
 use crate::status_loop::{CALM_TICK, StatusLoop};
 use crate::worker::Worker;
 use crate::write_loop::WriteLoop;
-use crate::{adoption, clients, http, loading, peers, rekeying};
+use crate::{adoption, clients, http, loading, peers, rekeying, retirement};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
 
@@ -122,10 +122,8 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     // A closed terminal or a log rotation may signal every node at once, and must not halt their shards.
     signal_hook::flag::register(SIGHUP, Arc::default())?;
-    let folder = NodeFolder::open(&args.dir)?;
+    let folder = retirement::refuse_unless_undone(NodeFolder::open(&args.dir)?)?;
     check_format(&folder.manifest)?;
-    let is_retired = folder.manifest.is_retired(folder.node);
-    ensure!(!is_retired, "this node has been retired for good; its folder can be deleted");
     for error in NodeFolder::flush(&args.dir) {
         tracing::warn!(%error, "cannot flush part of the node's folder; run `sync` if it is new");
     }

@@ -14,8 +14,8 @@ use rustls::{ServerConfig, crypto::CryptoProvider};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addresses, Authority, Enclave, Error, FileEnclave, Listen, Manifest, PublicKey, Roster,
-    Verified, VerifiedAccess,
+    Addresses, Authority, Enclave, Error, FileEnclave, Listen, Manifest, PublicKey, Relocations,
+    Roster, Verified, VerifiedAccess,
     files::{self, Visibility},
     legacy, tls,
 };
@@ -146,6 +146,13 @@ impl NodeFolder {
         if let Some(later) = later {
             roster = roster.following(later)?;
         }
+        for peer in Vec::from_iter(roster.manifest.active_node_ids()) {
+            let path = saved_file(&state_dir, &outranked_manifest(peer));
+            if let Some(old) = path.and_then(|it| Manifest::load(&it, &authority).ok()) {
+                let moved = roster.with_relocations(old.history, &Relocations::signed_in(&old));
+                roster = moved.unwrap_or(roster);
+            }
+        }
         Ok(NodeFolder {
             node,
             access: access.unwrap_or(planned),
@@ -218,8 +225,17 @@ impl NodeFolder {
     pub fn remember_manifest(&self, manifest: &Verified<Manifest>) -> Result<(), Error> {
         let saved = saved_file(&self.state_dir, MANIFEST)
             .and_then(|it| Manifest::load(&it, &self.authority).ok());
-        if saved.is_some_and(|saved| saved.serial > manifest.serial) {
-            return Ok(());
+        if let Some(saved) = saved {
+            if saved.serial > manifest.serial {
+                return Ok(());
+            }
+            for (&node, count) in &saved.relocations {
+                if saved.history == manifest.history
+                    && manifest.relocations.get(&node) < Some(count)
+                {
+                    self.remember(&outranked_manifest(node), &Manifest::to_json(saved.signed()))?;
+                }
+            }
         }
         self.remember(MANIFEST, &Manifest::to_json(manifest.signed()))
     }
@@ -236,6 +252,12 @@ impl NodeFolder {
         files::create_dir(&self.state_dir, Visibility::Public)?;
         files::write(&self.state_dir.join(name), text, Visibility::Public)
     }
+}
+
+/// The file of a manifest that gave this node a new host, and that lost to another operator's. The address alone
+/// would not do: the operator signs it again, so a host must be unable to forge it.
+fn outranked_manifest(node: NodeId) -> String {
+    format!("manifest-moving-{node}.json")
 }
 
 fn has_node_folders(dir: &Path) -> bool {

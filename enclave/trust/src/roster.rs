@@ -40,6 +40,15 @@ pub struct Roster {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Relocations(pub BTreeMap<NodeId, (u32, NodeAddresses)>);
 
+impl Relocations {
+    pub(crate) fn signed_in(manifest: &Manifest) -> Relocations {
+        let signed = manifest.relocations.iter().filter_map(|(&node, &count)| {
+            Some((node, (count, manifest.nodes.get(usize::from(node))?.addresses.clone()?)))
+        });
+        Relocations(signed.collect())
+    }
+}
+
 impl Roster {
     /// `listed` is from the `addresses.toml` in `dir`.
     pub fn new(
@@ -114,27 +123,32 @@ impl Roster {
         if !self.manifest.nodes.iter().any(|it| Some(it.key) == rekeyed.peer_tls.shown) {
             return Err(refuse("they lack the key that its manifest has in use"));
         }
-        Ok(rekeyed.with_relocations(self.manifest.history, &self.outranked).unwrap_or(rekeyed))
+        Ok(Roster {
+            addresses: self.addresses.clone(),
+            outranked: self.outranked.clone(),
+            ..rekeyed
+        })
     }
 
-    /// With the node where the manifest has it, if that is another host than `addresses.toml` has. Either may
-    /// be the later word, since a rotation replaces a folder's manifest and leaves its addresses.
+    /// If `addresses.toml` and the operator's signature give the node different hosts, with the one that is not
+    /// in use. Either may be the later word: a rotation replaces a folder's manifest and leaves its addresses,
+    /// and the file is edited when too few nodes answer for a signature.
     pub fn with_other_addresses(&self, node: NodeId) -> Option<Roster> {
         let place = usize::from(node);
         let member = self.manifest.nodes.get(place).filter(|it| !it.retired)?;
+        let signed = self.outranked.0.get(&node).map(|it| &it.1).or(member.addresses.as_ref())?;
         let host = &self.addresses[place].client.host;
-        let signed = member.addresses.as_ref().filter(|it| it.client.host != *host)?;
+        let other =
+            [signed, self.listed.get(place)?].into_iter().find(|it| it.client.host != *host)?;
         let mut roster = self.clone();
-        *roster.listed.get_mut(place)? = signed.clone();
-        roster.addresses[place] = signed.clone();
+        roster.addresses[place] = other.clone();
         Some(roster)
     }
 
     pub fn relocations(&self) -> Relocations {
-        let signed = self.manifest.relocations.iter().filter_map(|(&node, &count)| {
-            Some((node, (count, self.manifest.nodes.get(usize::from(node))?.addresses.clone()?)))
-        });
-        Relocations(signed.chain(self.outranked.0.clone()).collect())
+        let mut all = Relocations::signed_in(&self.manifest);
+        all.0.extend(self.outranked.0.clone());
+        all
     }
 
     /// Those that the operator has yet to sign into this manifest.
@@ -172,24 +186,20 @@ impl Roster {
     }
 
     /// `addresses.toml` was written beside an earlier manifest. If the operator has given a node a new
-    /// address since, that is the later word.
+    /// address since, that is most likely the later word. A restore may take it back.
     pub(crate) fn following(&self, later: Verified<Manifest>) -> Result<Roster, Error> {
-        let (mut listed, keys) = (self.listed.clone(), self.own_keys.clone());
-        for (listed, (old, new)) in
-            listed.iter_mut().zip(self.manifest.nodes.iter().zip(&later.nodes))
+        let (listed, keys) = (self.listed.clone(), self.own_keys.clone());
+        let provider = self.provider.clone();
+        let mut next = Roster::with_keys(&self.dir, self.authority, later, listed, keys, provider)?;
+        for (place, (old, new)) in self.manifest.nodes.iter().zip(&next.manifest.nodes).enumerate()
         {
-            if let Some(moved) = new.addresses.as_ref().filter(|_| new.addresses != old.addresses) {
-                *listed = moved.clone();
+            if new.addresses == old.addresses && !self.outranked.0.contains_key(&(place as NodeId))
+            {
+                next.addresses[place] = self.addresses[place].clone();
+            } else if let Some(signed) = &new.addresses {
+                next.addresses[place] = signed.clone();
             }
         }
-        let next = Roster::with_keys(
-            &self.dir,
-            self.authority,
-            later,
-            listed,
-            keys,
-            self.provider.clone(),
-        )?;
         Ok(next.with_relocations(self.manifest.history, &self.relocations()).unwrap_or(next))
     }
 

@@ -93,7 +93,7 @@ impl ClientSettings {
 }
 
 impl ClusterFile {
-    pub(crate) fn load(dir: &Path) -> Result<ClusterFile, Error> {
+    pub fn load(dir: &Path) -> Result<ClusterFile, Error> {
         files::read_json(&dir.join(CLIENT_CLUSTER))
     }
 

@@ -76,22 +76,36 @@ fn reissue(dir: &Path, node: NodeId, hosts: &[String]) -> anyhow::Result<()> {
         );
     }
 
-    let old = &folder.addresses[usize::from(node)].client.host;
-    if hosts.contains(&old.as_str()) || folder.manifest.is_retired(node) {
+    let listed = folder.addresses[usize::from(node)].client.host.as_str();
+    if folder.manifest.is_retired(node) {
         return Ok(());
     }
-    let mut fleet = Fleet::connect_to_sign(dir, Subject::Cluster).context(
-        "the node's new address cannot be signed now, so correct addresses.toml here and on every node",
-    )?;
-    if fleet.survey.status(node).is_ok() {
-        println!("Node {node} still answers at {old}, so its address was not changed.");
-        return Ok(());
+    let connect = || Fleet::connect_to_sign(dir, Subject::Cluster);
+    if !hosts.contains(&listed) {
+        let fleet = connect().context(
+            "the node's new address cannot be signed now, so correct addresses.toml here and on every node",
+        )?;
+        if fleet.survey.status(node).is_err() {
+            return relocate(fleet, node, listed, hosts[0]);
+        }
+        println!("Node {node} still answers at {listed}, so its address was not changed.");
+    } else if let Some(old) = folder.published_host(node).filter(|it| !hosts.contains(&it.as_str()))
+    {
+        match connect() {
+            Ok(fleet) => return relocate(fleet, node, &old, listed),
+            Err(cause) => println!(
+                "The other nodes were not told of {listed}, so each needs it in its addresses.toml: {cause:#}"
+            ),
+        }
     }
-    fleet.sign_unconfirmed(|folder| folder.relocate(node, hosts[0]))?;
+    Ok(())
+}
+
+fn relocate(mut fleet: Fleet, node: NodeId, old: &str, new: &str) -> anyhow::Result<()> {
+    fleet.sign_unconfirmed(|folder| folder.relocate(node, new))?;
     println!(
-        "Node {node} has moved from {old} to {}. The other nodes need no edit and no restart.\n\
-         Back up the operator's folder, and give the proxies the new clients/cluster.json.",
-        hosts[0]
+        "Node {node} has moved from {old} to {new}. The other nodes need no edit and no restart.\n\
+         Back up the operator's folder, and give the proxies the new clients/cluster.json."
     );
     Ok(())
 }

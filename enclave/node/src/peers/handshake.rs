@@ -6,17 +6,17 @@ use std::mem::discriminant;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{Clearable, NodeId, ProcessId, fork_may_spread};
 use pawl_trust::{Address, Identity, Roster};
 use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Frame, Hello, Lane, Opening, introduction};
+use socket2::SockRef;
 use tokio::io::Interest;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::{self, Runtime};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
 use super::pending_handshakes::PendingHandshakes;
 use super::porch::{Caller, Porch};
@@ -26,6 +26,8 @@ use crate::state::{Mail, Node};
 
 /// Name lookups and introductions block, so each has a thread while it lasts.
 const MOST_BLOCKING_THREADS: usize = 64;
+/// The size that Linux falls back to if it is set to look for black holes. The SYN names it, so it binds both ends.
+const SMALL_SEGMENT_BYTES: u32 = 1024;
 const WAITING_PER_PLACE: usize = 2;
 /// The most files that callers can hold, for each of the places that [`accept`] is given.
 pub(crate) const FILES_PER_PLACE: usize =
@@ -43,9 +45,7 @@ pub(crate) fn accept(node: &Arc<Node>, listener: TcpListener, places: usize) -> 
     // Each has its own places, so no flood of strangers takes one from a member.
     let [members, strangers] =
         [places; 2].map(|it| Arc::new(Mutex::new(PendingHandshakes::new(it))));
-    for peer in node.folder.manifest.active_node_ids() {
-        node.handshakes.spawn(find_if_moved(Arc::clone(node), peer));
-    }
+    node.handshakes.spawn(super::moved::follow_peers(Arc::clone(node)));
     loop {
         for caller in porch.take_turn()? {
             let pending = if caller.has_knocked { &members } else { &strangers };
@@ -93,19 +93,19 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
 }
 
 /// The result comes to `lane`'s mailbox.
-pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) {
+pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane, has_small_packets: bool) {
     let (runtime, node) = (&node.handshakes, Arc::clone(node));
     runtime.spawn(async move {
-        let link = call(&node, peer, lane).await;
+        let link = call(&node, peer, lane, has_small_packets).await;
         node.mailbox(lane).post(Mail::Dialled(peer, link));
     });
 }
 
-async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
+async fn call(node: &Node, peer: NodeId, lane: Lane, has_small_packets: bool) -> Option<Box<Link>> {
     let (layout, clearings) = (node.layout(), node.clearings());
     let address = &layout.roster.addresses.get(usize::from(peer))?.peer;
     let opened = async {
-        let socket = connect(address).await?;
+        let socket = connect(address, has_small_packets).await?;
         open(socket, Opening::dial(&layout.roster, peer, || node.hello(lane, &layout))?).await
     };
     let opened = opened.await;
@@ -123,26 +123,9 @@ async fn call(node: &Node, peer: NodeId, lane: Lane) -> Option<Box<Link>> {
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
 }
 
-/// Where `addresses.toml` and the manifest name different hosts, the file yields only if the peer answers
-/// at the manifest's alone. This waits for no dial, since the slot map also names peers that are never dialled.
-async fn find_if_moved(node: Arc<Node>, peer: NodeId) {
-    loop {
-        let roster = Arc::clone(&node.layout().roster);
-        let Some(moved) = roster.with_other_addresses(peer) else { return };
-        let has_moved = answers(&moved, peer).await.is_ok();
-        if answers(&roster, peer).await.is_ok() {
-            return;
-        } else if has_moved {
-            spawn_blocking(move || node.take_up_other_addresses(peer));
-            return;
-        }
-        sleep(Duration::from_micros(pawl_core::TICK)).await;
-    }
-}
-
 /// Hangs up once the peer has proved its key, since a whole link would replace one that is in use.
-async fn answers(roster: &Roster, peer: NodeId) -> Result<(), Error> {
-    let socket = connect(&roster.addresses[usize::from(peer)].peer).await?;
+pub(super) async fn answers(roster: &Roster, peer: NodeId) -> Result<(), Error> {
+    let socket = connect(&roster.addresses[usize::from(peer)].peer, false).await?;
     let mut tls = roster.peer_tls.dial(peer)?;
     let handshake = async {
         while tls.is_handshaking() {
@@ -162,7 +145,7 @@ fn interest(wants_write: bool) -> Interest {
 }
 
 /// Tries each of the peer's addresses until its machine answers. A refusal is an answer: the node is off.
-async fn connect(address: &Address) -> io::Result<TcpStream> {
+async fn connect(address: &Address, has_small_packets: bool) -> io::Result<TcpStream> {
     let found = match address.host.parse() {
         Ok(ip) => vec![SocketAddr::new(ip, address.port)],
         Err(_) => {
@@ -172,7 +155,14 @@ async fn connect(address: &Address) -> io::Result<TcpStream> {
     };
     let mut outcome = Err(ErrorKind::AddrNotAvailable.into());
     for next in found {
-        outcome = timeout(CONNECT_TIMEOUT, TcpStream::connect(next))
+        let connecting = async {
+            let socket = if next.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            if has_small_packets {
+                SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES).ok();
+            }
+            socket.connect(next).await
+        };
+        outcome = timeout(CONNECT_TIMEOUT, connecting)
             .await
             .unwrap_or_else(|elapsed| Err(elapsed.into()));
         if outcome.as_ref().err().is_none_or(|it| it.kind() == ErrorKind::ConnectionRefused) {

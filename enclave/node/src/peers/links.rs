@@ -41,6 +41,8 @@ pub(crate) struct Links {
     outgoing: Vec<Outgoing>,
     /// Indexed by node: the slot of a link that it has dialled, and that this loop sends on too.
     shared: Vec<Option<usize>>,
+    /// The peers whose last link or dial failed while their heartbeats passed, as when a path loses large packets.
+    may_lose_large_packets: BTreeSet<NodeId>,
     readable: Vec<usize>,
     /// Those that have been read, and may have frames that are not in the inbox yet.
     undecoded: VecDeque<usize>,
@@ -111,6 +113,7 @@ impl Links {
             outgoing: vec![Outgoing::Closed { redial_at: 0 }; layout.roster.addresses.len()],
             shared: vec![None; layout.roster.addresses.len()],
             layout,
+            may_lose_large_packets: BTreeSet::new(),
             readable: Vec::new(),
             undecoded: VecDeque::new(),
             unflushed: Vec::new(),
@@ -187,12 +190,26 @@ impl Links {
         }
         let silent = *peer;
         self.close(slot, &"it has gone silent");
+        if let Identity::Node(peer) = silent {
+            self.note_outcome(peer, true);
+        }
         // The heartbeat takes a lost link for a reset by the peer, and so for no sign of a cut.
         // After a stall of this node, that news would come before it had judged the silence.
         if self.lane == Lane::Status {
             self.lost.retain(|&peer| Identity::Node(peer) != silent);
         }
         false
+    }
+
+    /// Only pages can halt a shard by being lost, since a command may need those of every member. A request
+    /// needs only a quorum, and a wrong guess would cost it packets.
+    fn note_outcome(&mut self, peer: NodeId, has_failed: bool) {
+        if has_failed && matches!(self.lane, Lane::Recovery(_)) && !self.node.reach.is_absent(peer)
+        {
+            self.may_lose_large_packets.insert(peer);
+        } else {
+            self.may_lose_large_packets.remove(&peer);
+        }
     }
 
     /// The link that this loop's requests to a peer go by, if it is open.
@@ -212,7 +229,7 @@ impl Links {
         if matches!(*outgoing, Outgoing::Closed { redial_at } if is_due(redial_at))
             && !self.layout.manifest().is_retired(to)
         {
-            handshake::dial(&self.node, to, self.lane);
+            handshake::dial(&self.node, to, self.lane, self.may_lose_large_packets.contains(&to));
             *outgoing = Outgoing::Dialling { output: Vec::new() };
         }
     }
@@ -317,6 +334,7 @@ impl Links {
     }
 
     pub(super) fn on_dialled(&mut self, peer: NodeId, link: Option<Link>) {
+        self.note_outcome(peer, link.is_none());
         let closed = Outgoing::Closed { redial_at: self.now + INTERVAL };
         let waiting = std::mem::replace(&mut self.outgoing[usize::from(peer)], closed);
         match (link.and_then(|link| self.add(link, true)), waiting) {

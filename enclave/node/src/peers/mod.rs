@@ -6,6 +6,7 @@ mod exchange;
 mod handshake;
 mod lease_loop;
 mod links;
+mod moved;
 mod pending_handshakes;
 mod porch;
 

@@ -297,11 +297,19 @@ impl Node {
         self.shards.change_if(shard, |replica| replica.rekey(&self.layout().settings, log));
     }
 
-    /// Goes by the manifest's addresses for this peer from now on, and tells clients those.
-    pub fn take_up_other_addresses(&self, peer: NodeId) {
+    /// Goes by this peer's other addresses from now on, and tells clients those. It does nothing if the roster
+    /// that was `tried` has been replaced.
+    pub fn take_up_other_addresses(&self, peer: NodeId, tried: &Arc<pawl_trust::Roster>) {
         let (_manifest, before) = (self.adopting.lock(), self.layout());
-        if let Some(roster) = before.roster.with_other_addresses(peer) {
-            tracing::info!(peer, "found a peer where the manifest has it, and not addresses.toml");
+        if Arc::ptr_eq(&before.roster, tried)
+            && let Some(roster) = tried.with_other_addresses(peer)
+        {
+            let host = &roster.addresses[usize::from(peer)].peer.host;
+            tracing::info!(
+                peer,
+                host,
+                "found a peer on which the manifest and addresses.toml disagree"
+            );
             self.publish(Arc::new(before.rekeyed(roster)));
         }
     }

@@ -1,5 +1,6 @@
 //! A node that keeps its identity on a machine with another name.
 
+use pawl_client::folder::ClusterFile;
 use pawl_core::NodeId;
 use pawl_trust::{Addresses, Error, NodeAddresses};
 
@@ -22,6 +23,15 @@ impl OperatorFolder {
             Ok(())
         })?;
         self.list_at(node, host)
+    }
+
+    /// The host that the nodes and the clients were last given. This folder's `addresses.toml` may have been
+    /// edited since.
+    pub fn published_host(&self, node: NodeId) -> Option<String> {
+        let place = usize::from(node);
+        let signed = self.manifest.nodes[place].addresses.as_ref().map(|it| it.client.clone());
+        let planned = || ClusterFile::load(&self.dir).ok()?.addresses.get(place).cloned();
+        signed.or_else(planned).map(|it| it.host)
     }
 
     /// Corrects the node's host in the files that are here, and signs nothing.

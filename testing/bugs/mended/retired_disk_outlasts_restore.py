@@ -25,7 +25,7 @@ def scenario(rig):
     backup.rename(rig.dir)
     rig.restore("backup", *rig.nodes[1:])
     rig.start(*rig.nodes[1:])
-    rig.must("resume")
+    rig.must("resume", "--accept-old-folder")
     rig.start(0)
     if not rig.await_ready(0):
         say(rig.log("node-0").splitlines()[-1])

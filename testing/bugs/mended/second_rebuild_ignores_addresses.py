@@ -1,8 +1,7 @@
 """Nodes 3 and 4 were once rebuilt on other hosts. Now they move again while too few nodes run for a signature, and their
 peers ignore the corrected addresses.toml.
 
-With --wiped, node 0 learns of the first rebuild only from its peers. With --signed-later, only the operator's file is
-corrected, and `pawl certificate` must then tell the nodes. In the control there was no earlier rebuild.
+With --wiped, node 0 learns of the first rebuild only from its peers. In the control there was no earlier rebuild.
 """
 
 import shutil
@@ -10,7 +9,7 @@ import shutil
 from rig import CONTROL, flag, ip, main, say, until
 
 
-def scenario(rig):
+def scenario(rig, is_signed_later=False):
     rig.form()
     rig.put(0, "key", 1, "one")
     machines = list(rig.nodes)
@@ -32,7 +31,7 @@ def scenario(rig):
         old = machines[node]
         assert rig.tell("certificate", "--node", node, "--host", ip(50 + node)) == 1
         install(node, 50 + node)
-        for path in [rig.dir / "addresses.toml"] if flag("signed-later") else rig.root.rglob("addresses.toml"):
+        for path in [rig.dir / "addresses.toml"] if is_signed_later else rig.root.rglob("addresses.toml"):
             text = path.read_text()
             for machine in node, old:
                 text = text.replace(f"{ip(machine)}:", f"{ip(50 + node)}:")
@@ -41,11 +40,12 @@ def scenario(rig):
         rig.restore(None, 0)
     rig.start(*machines)
     rig.must("resume")
-    for node in (3, 4) if flag("signed-later") else ():
+    for node in (3, 4) if is_signed_later else ():
         rig.must("certificate", "--node", node, "--host", ip(50 + node))
     replies = [rig.ask(node, "PAWL.SET", "key", 2, "two", seconds=10) for node in (0, 1, 2)]
     say(replies)
     return replies != ["OK"] * 3
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

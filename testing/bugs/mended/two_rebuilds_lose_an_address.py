@@ -4,11 +4,12 @@ The control has no partition.
 """
 
 import shutil
+import time
 
 from rig import CONTROL, ip, main, say, sh, until
 
 
-def scenario(rig):
+def scenario(rig, has_power_cut=False):
     rig.form("abcdef", flags=["--notaries", 0])
     replicas = [it["node"] for it in rig.status()["shards"][0]["replicas"]]
     sides, lost = (replicas[:2], replicas[2:4]), [it for it in rig.nodes if it not in replicas[:4]]
@@ -27,9 +28,17 @@ def scenario(rig):
     def callers(side):
         return sh(*rig.machine(50 + side), "ss", "-tn", "state", "established", f"sport = {7001 + 3 * lost[side]}")
 
-    if not until(lambda: all(ip(node) in callers(side) for node in replicas[:4] for side in (0, 1)), 40, 0.5):
+    def are_called():
+        return all(ip(node) in callers(side) for node in replicas[:4] for side in (0, 1))
+
+    if not until(are_called, 40, 0.5):
         say("with no further command, some nodes do not call a rebuilt one")
         return True
+    if has_power_cut:
+        time.sleep(1)
+        rig.kill(*replicas[:4], 50, 51)
+        rig.start(*replicas[:4], 50, 51)
+        return not until(are_called, 15, 0.5)
     for side in 0, 1, 0:
         rig.tell("resume", dir=folders[side])
     manifest = (folders[0] / "manifest.json").read_text()
@@ -37,4 +46,5 @@ def scenario(rig):
     return not all(found)
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

@@ -28,7 +28,7 @@ def scenario(rig):
     backup.rename(rig.dir)
     rig.restore("backup", 1, 2, 3, 4)
     rig.start(1, 2, 3, 4)
-    rig.must("resume")
+    rig.must("resume", "--accept-old-folder")
     rig.start(0)
     return not rig.await_ready(0)
 

@@ -43,20 +43,16 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
 
 /// For a command that is about to open shards from their disks. If none serves, it signs the list of users
 /// and the manifest again, so that a node which returns from a lost history can spread neither of its own.
-pub(crate) fn begin(
-    fleet: &mut Fleet,
-    ledgers: &mut Ledgers,
-    may_restore: bool,
-) -> anyhow::Result<()> {
+/// [`confirm_if_restoring`] must come first.
+pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
     let last = fleet.folder().manifest.history;
     ledgers.saved().refuse_if_old(&fleet.survey)?;
-    let is_down = !fleet.folder().manifest.shard_ids().any(|it| fleet.survey.has_witnesses(it));
+    let is_down = fleet.survey.is_down();
     if !is_down && ledgers.saved().history == last {
         return Ok(());
     }
     fleet.outrank_lost_histories();
     if is_down {
-        confirm_if_restoring(fleet, ledgers, may_restore)?;
         ledgers.save_in(fleet.issuer().after(last), ledgers.shards().to_vec())?;
     }
     let history = ledgers.saved().history;
@@ -91,7 +87,7 @@ pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet, flag: &str) -> a
     let ahead = survey.present().filter(|it| it.1.logged_access_version > own);
     let ahead = Vec::from_iter(ahead.map(|it| it.0));
     ensure!(
-        ahead.is_empty() || survey.roster.manifest.shard_ids().any(|it| survey.has_witnesses(it)),
+        ahead.is_empty() || !survey.is_down(),
         "a later list of users than this folder's is missing from {}, so a revoked password could work again. \
          No shard was opened.\n  Use the newest copy of the operator's folder, or put back a node's latest \
          state/access.json. If those are lost, add {flag}, and then repeat every revocation.",
@@ -100,14 +96,24 @@ pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet, flag: &str) -> a
     Ok(())
 }
 
+/// Whether this machine has opened an epoch that this folder lacks.
+pub(crate) fn is_known_to_be_old(fleet: &Fleet, ledgers: &Ledgers) -> bool {
+    LastSignature::read(fleet.folder()).last_epoch() > ledgers.saved().past.epochs.last_epoch()
+}
+
 /// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
 /// But a node that is off may have the later disk, and a script that means it has put the later folder aside.
-fn confirm_if_restoring(fleet: &Fleet, ledgers: &Ledgers, may_restore: bool) -> anyhow::Result<()> {
-    let (known, own) =
-        (LastSignature::read(fleet.folder()), ledgers.saved().past.epochs.last_epoch());
-    if known.last_epoch() <= own {
+pub(crate) fn confirm_if_restoring(
+    fleet: &Fleet,
+    ledgers: &Ledgers,
+    may_restore: bool,
+) -> anyhow::Result<()> {
+    ledgers.saved().refuse_if_old(&fleet.survey)?;
+    if !(fleet.survey.is_down() && is_known_to_be_old(fleet, ledgers)) {
         return Ok(());
     }
+    let (known, own) =
+        (LastSignature::read(fleet.folder()), ledgers.saved().past.epochs.last_epoch());
     eprintln!(
         "This folder and these disks are from before a resume, salvage or reset that this machine has made. \
          To go on is a RESTORE, which loses every write since."

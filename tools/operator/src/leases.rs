@@ -4,8 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, Ledger, NodeId, Voter};
+use pawl_core::{
+    Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, Ledger, NodeId, Obstacle, Voter,
+};
 
+use crate::drive::advice;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
@@ -98,6 +101,15 @@ impl Survey {
             && self.with_lease(LeaseState::is_admitted).is_empty()
     }
 
+    /// If so, readmission would bring nothing back.
+    fn has_forgotten_every_shard(&self) -> bool {
+        self.roster.manifest.shard_ids().all(|shard| {
+            self.has_write_quorum(shard)
+                && !self.is_remembered(shard)
+                && !self.may_be_remembered_out_of_sight(shard)
+        })
+    }
+
     fn lease_reports(&self) -> Vec<(NodeId, LeaseReport)> {
         self.present().filter_map(|(node, status)| Some((node, status.lease.clone()?))).collect()
     }
@@ -105,13 +117,32 @@ impl Survey {
 
 /// A node obeys no order without its lease, so this comes before any. It assumes nothing.
 pub(crate) fn establish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
-    // A power cut in a stop or a resume leaves only some shards stopped.
-    let is_cut_short = ledgers.shards().iter().any(|it| it.stopped().is_some())
-        && fleet.survey.has_all_restarted();
-    if !(is_cut_short || ledgers.shards().iter().all(Ledger::is_at_rest)) {
-        return if fleet.survey.is_quorate() { Ok(()) } else { refuse(&fleet.survey) };
+    let survey = &fleet.survey;
+    if may_begin_generation(survey, ledgers) {
+        begin_generation(fleet, ledgers)
+    } else if survey.is_quorate() {
+        Ok(())
+    } else if survey.has_forgotten_every_shard()
+        && ledgers.shards().iter().all(|it| it.stopped().is_none())
+    {
+        bail!(
+            "too few nodes stayed up to remember any shard.\n  {}",
+            advice(survey, Obstacle::NotRemembered, "this again")
+        )
+    } else {
+        refuse(survey)
     }
-    begin_generation(fleet, ledgers)
+}
+
+pub(crate) fn can_establish(survey: &Survey, ledgers: &Ledgers) -> bool {
+    survey.is_quorate() || (survey.has_majority_in_sight() && may_begin_generation(survey, ledgers))
+}
+
+fn may_begin_generation(survey: &Survey, ledgers: &Ledgers) -> bool {
+    // A power cut in a stop or a resume leaves only some shards stopped.
+    let is_cut_short =
+        ledgers.shards().iter().any(|it| it.stopped().is_some()) && survey.has_all_restarted();
+    is_cut_short || ledgers.shards().iter().all(Ledger::is_at_rest)
 }
 
 fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {

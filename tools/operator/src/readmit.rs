@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, ShardState, Standing, Step};
 
-use crate::drive::{drive_procedures, rehearse};
+use crate::drive::{advice, drive_procedures, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
@@ -156,11 +156,19 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::
     fleet.wait_until(RECOVERY, |survey| {
         !ailing(survey).iter().any(|&it| survey.has_witnesses(it) && survey.has_write_quorum(it))
     });
-    let ailing = ailing(&fleet.survey);
+    let survey = &fleet.survey;
+    let (others, short): (Vec<_>, Vec<_>) =
+        ailing(survey).into_iter().partition(|&it| survey.has_write_quorum(it));
     ensure!(
-        ailing.is_empty(),
+        short.is_empty(),
+        "the voters need no more readmission, but too few members of {} answer for a write quorum.\n  {}",
+        words::list("shard", short),
+        advice(survey, Obstacle::NoWriteQuorum, &format!("`{status}`"))
+    );
+    ensure!(
+        others.is_empty(),
         "readmission cannot help {}. See `{status}`",
-        words::list("shard", ailing)
+        words::list("shard", others)
     );
     Ok(())
 }

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use pawl_core::{Goal, Ledger, Obstacle, Report, Step};
+use pawl_core::{Goal, Ledger, Obstacle, Report, ShardId, Step};
 use pawl_plan::{CLONE_SAFE_FORMAT, CloneGuard, OperatorFolder};
 use pawl_trust::Roster;
 use pawl_wire::Status;
@@ -63,28 +63,113 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "this cluster has never served: run `{}`",
         words::command("init", &fleet.folder().dir)
     );
-    fleet.muster(start.patience(), GRACE);
+    let deadline = Instant::now() + start.patience();
+    // The defence against clones changes only while every shard is stopped. And a node that has yet to
+    // start may show that a restore is a mistake.
+    let is_plain = !has_chosen
+        && !accept_old_folder
+        && fleet.folder().clone_guard()? != CloneGuard::Undecided
+        && !history::is_known_to_be_old(&fleet, &ledgers);
+    while is_plain && let Some(shards) = await_some_shards(&mut fleet, &ledgers, deadline) {
+        history::catch_up(&mut fleet, &mut ledgers)?;
+        refuse_mistakes(&mut fleet, &ledgers, args)?;
+        open(&mut fleet, &mut ledgers, args, shards.clone())?;
+        history::conclude(&mut fleet, &ledgers);
+        println!("Back in service: {}. Waiting for the rest ...", words::list("shard", shards));
+    }
+    fleet.muster(deadline.saturating_duration_since(Instant::now()), GRACE);
     history::catch_up(&mut fleet, &mut ledgers)?;
     await_disks(&mut fleet, &ledgers, Goal::Resume);
     unread.apply(&mut fleet);
     history::catch_up(&mut fleet, &mut ledgers)?;
-    choose_guard(&mut fleet, &ledgers, args)?;
-    if !begin_history(&mut fleet, &mut ledgers, args)? {
-        // More nodes may arrive meanwhile, and no shard may open outside a new history.
-        leases::establish(&mut fleet, &ledgers)?;
-        begin_history(&mut fleet, &mut ledgers, args)?;
+    let guard = choose_guard(&mut fleet, &ledgers, args)?;
+    refuse_mistakes(&mut fleet, &ledgers, args)?;
+    if let Some(guard) = guard {
+        change_guard(&mut fleet, &ledgers, guard)?;
     }
-    let shards = fleet.folder().manifest.shard_ids();
-    drive(&mut fleet, &mut ledgers, Goal::Resume, shards).map_err(|failure| {
+    let shards = fleet.folder().manifest.shard_ids().collect();
+    open(&mut fleet, &mut ledgers, args, shards).map_err(|failure| {
         // Some shards may have opened under it.
         let choice = "\nThe choice about clones is on record, and holds for the next resume.";
         anyhow!("{failure:#}{}", if has_chosen { choice } else { "" })
     })?;
+    if let Some(guard) = guard {
+        println!("{}", pawl_plan::second_copies(&fleet.folder().manifest, guard));
+    }
     history::conclude(&mut fleet, &ledgers);
     let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
     Ok(())
+}
+
+/// Once no node has come for a while, gives the stopped shards that need not wait for the rest. It gives `None`
+/// when every shard has a write quorum, or the time is up.
+fn await_some_shards(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    deadline: Instant,
+) -> Option<Vec<ShardId>> {
+    let mut announced = None;
+    loop {
+        let (absent, left) =
+            (fleet.survey.absent().count(), deadline.checked_duration_since(Instant::now())?);
+        if fleet
+            .wait_until(GRACE.min(left), |it| it.has_write_quorums() && it.has_majority_in_sight())
+            || left < GRACE
+        {
+            return None;
+        }
+        let survey = &fleet.survey;
+        if survey.absent().count() != absent {
+            continue;
+        }
+        let can_begin = |(shard, step): &(ShardId, Step)| {
+            ledgers.shards()[usize::from(*shard)].stopped().is_some()
+                && matches!(step, Step::Send(orders) if !orders.is_empty())
+        };
+        let ready = rehearse(survey, ledgers, Goal::Resume).into_iter().filter(can_begin);
+        let ready = Vec::from_iter(ready.map(|it| it.0));
+        if !ready.is_empty()
+            && leases::can_establish(survey, ledgers)
+            && !ledgers.saved().is_behind(survey)
+        {
+            return Some(ready);
+        }
+        if absent > 0 && announced.replace(absent) != Some(absent) {
+            eprintln!("Waiting for {} ...", words::list("node", survey.absent()));
+        }
+    }
+}
+
+/// Nodes may yet arrive, so this does not ask whether any shard could open now.
+fn refuse_mistakes(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Result<()> {
+    if ledgers.shards().iter().all(|it| it.stopped().is_none()) {
+        return Ok(());
+    }
+    refuse_lost_revocations(fleet, args)?;
+    history::confirm_if_restoring(fleet, ledgers, args.accept_old_folder)
+}
+
+fn refuse_lost_revocations(fleet: &mut Fleet, args: &Args) -> anyhow::Result<()> {
+    if args.accept_old_folder {
+        return Ok(());
+    }
+    history::refuse_if_revocations_are_lost(fleet, "--accept-old-folder")
+}
+
+fn open(
+    fleet: &mut Fleet,
+    ledgers: &mut Ledgers,
+    args: &Args,
+    shards: Vec<ShardId>,
+) -> anyhow::Result<()> {
+    if !begin_history(fleet, ledgers, args)? {
+        // More nodes may arrive meanwhile, and no shard may open outside a new history.
+        leases::establish(fleet, ledgers)?;
+        begin_history(fleet, ledgers, args)?;
+    }
+    drive(fleet, ledgers, Goal::Resume, shards)
 }
 
 /// Says whether any stopped shard can be resumed, and does nothing if not.
@@ -94,11 +179,9 @@ fn begin_history(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyho
     let resumed = steps.iter().map(|&(shard, _)| &ledgers.shards()[usize::from(shard)]);
     let stops = resumed.filter(|it| it.stopped().is_some()).map(Ledger::stopped_at);
     let Some(time) = stops.min() else { return Ok(false) };
-    if !args.accept_old_folder {
-        history::refuse_if_revocations_are_lost(fleet, "--accept-old-folder")?;
-    }
+    refuse_lost_revocations(fleet, args)?;
     eprintln!("Resuming from {}.", words::planned_stop(time));
-    history::begin(fleet, ledgers, args.accept_old_folder)?;
+    history::begin(fleet, ledgers)?;
     Ok(true)
 }
 
@@ -169,7 +252,12 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
 }
 
 /// An epoch keeps the rules that it was opened with, so the choice can change only between two of them.
-fn choose_guard(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Result<()> {
+/// Gives `None` if it stays.
+fn choose_guard(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    args: &Args,
+) -> anyhow::Result<Option<CloneGuard>> {
     let folder = fleet.folder();
     let default = CloneGuard::default_for(&folder.manifest, &folder.addresses);
     let is_stopped = ledgers.shards().iter().all(|ledger| ledger.stopped().is_some());
@@ -196,8 +284,12 @@ fn choose_guard(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Re
                 .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
             guard
         }
-        _ => return Ok(()),
+        _ => return Ok(None),
     };
+    Ok(Some(guard))
+}
+
+fn change_guard(fleet: &mut Fleet, ledgers: &Ledgers, guard: CloneGuard) -> anyhow::Result<()> {
     let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
     let format = if guard == CloneGuard::CloneSafe { CLONE_SAFE_FORMAT } else { 0 };
     // Even if nothing in it changes, its serial shows up a copy of the folder with the other choice.
@@ -208,7 +300,6 @@ fn choose_guard(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Re
         Ok(())
     })?;
     fleet.folder().set_clone_safe(guard == CloneGuard::CloneSafe)?;
-    println!("{}", pawl_plan::second_copies(&fleet.folder().manifest, guard));
 
     // A process that has held a lease starts afresh when leases end.
     fleet.wait_until(GRACE, |survey| {

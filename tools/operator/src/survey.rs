@@ -147,6 +147,10 @@ impl Survey {
         self.membership(shard).is_read_quorum(|node| serving.contains(&node))
     }
 
+    pub fn is_down(&self) -> bool {
+        !self.roster.manifest.shard_ids().any(|shard| self.has_witnesses(shard))
+    }
+
     /// If so, the nodes in sight have every manifest that a move has relied on. None was rolled back past that.
     pub fn has_all_witnesses(&self) -> bool {
         self.roster.manifest.shard_ids().all(|shard| self.has_witnesses(shard))

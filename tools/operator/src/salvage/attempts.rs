@@ -117,7 +117,8 @@ impl Attempts<'_> {
         left.iter().for_each(|&it| choices.tell(&mut told[usize::from(it)], &shown.copies(it)));
         ledgers.saved().refuse_if_old(&fleet.survey)?;
         ledgers.save(told)?;
-        history::begin(fleet, ledgers, true)?;
+        history::confirm_if_restoring(fleet, ledgers, true)?;
+        history::begin(fleet, ledgers)?;
         fleet.survey.retain_reports(|node, report| was_agreed_to(shown, node, report));
         let procedure =
             |shard| choices.procedure(fleet.survey.membership(shard), shard, &copies[&shard]);

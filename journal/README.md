@@ -175,9 +175,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A pause after a fence made every member forget](bug-pause-after-fence.md).
 - [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
 - [One slow link held up `stop`, `reset`, `resume` and `salvage`](bug-slow-source-holds-up-commands.md): a member now puts off a slow source, and a command leaves out one that has fallen behind.
-- [One bad link on any matching disk made `resume` fail](bug-resume-needs-every-disk.md): each member is now given one source.
+- [One bad link on any matching disk made `resume` fail](bug-resume-needs-every-disk.md): any one matching disk will now do.
 - [A reset failed if a disk went bad after a laggard was left out](bug-laggard-not-called-back.md).
-- [A link that loses only large packets keeps a `stop` frozen](bug-black-hole-freezes-a-stop.md): still open.
+- [A link that loses only large packets kept a `stop` frozen](bug-black-hole-freezes-a-stop.md).
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
 - [A salvage nearly doubled every node's memory](bug-salvage-doubles-memory.md): it lifted all the shards at once.
 - [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
@@ -228,6 +228,12 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [No critical alert fired for a shard whose members were all off](bug-silent-shard.md).
 - [`/readyz` passed on an added node that had recovered nothing](bug-ready-too-soon.md).
 - [A copy of the observer's folder called a whole cluster down](bug-observer-forgets.md).
+- [Nodes ignored a corrected `addresses.toml`](bug-edited-address-ignored.md).
+- [After a restore, a node kept a peer's later host](bug-restore-keeps-lost-address.md).
+- [A retirement outlasted the restore that undid it](bug-retirement-outlasts-restore.md).
+- [A power cut lost the address of one of two rebuilds](bug-outranked-address-forgotten.md).
+- [A resume kept every shard closed while one lacked nodes](bug-resume-waits-for-every-shard.md).
+- [With leases, three commands named the wrong cause](bug-commands-name-the-wrong-cause.md).
 - [A `resume` that failed still changed the choice about clones](bug-failed-resume-changes-choice.md).
 - [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).

@@ -20,7 +20,10 @@ The command's advice names the members that wait, and not the one that they wait
 Leaving the source out is not enough if a write quorum needs it. It then stays as a member and copies from the others, which must still be a read quorum.
 That makes it forget its epoch, so a command does it to one member only.
 
-**What is left.** A shard stays frozen until the link is mended if it has no member to spare and either a member cannot receive large packets, or two cannot send them.
-A salvage must read every disk, so it fails after 60 s. In those cases the command names the link.
+**With no member to spare,** the shard still stayed frozen if a member could not receive large packets, or two could not send them. A salvage must read every disk, so it failed after 60 s.
+No choice of members helps there, so the pages now get through. If a link for pages falls silent, or its dial fails, while the peer's heartbeats pass, the next dial asks for segments of 1,024 bytes. Linux can do the like by itself, but only by a setting of the whole host.
 
-**The tests** are [`lost_pages`](../testing/sim/tests/scripted/lost_pages.rs) and [`black_hole_freezes_a_stop`](../testing/bugs/mended/black_hole_freezes_a_stop.py).
+**The cost** is about 3 s for each such link before it is found out, and more packets until a link that was wrongly suspected is next dialled. Requests keep their full packets, since they need only a quorum.
+A path that loses even packets of 1,100 bytes is still handled by leaving a member out, and otherwise the command names the link.
+
+**The tests** are [`lost_pages`](../testing/sim/tests/scripted/lost_pages.rs), [`black_hole_freezes_a_stop`](../testing/bugs/mended/black_hole_freezes_a_stop.py) and [`black_hole_with_no_member_to_spare`](../testing/bugs/mended/black_hole_with_no_member_to_spare.py).

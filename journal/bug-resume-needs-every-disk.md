@@ -17,8 +17,16 @@ We could have named one source, and begun again with another if it was slow. But
 Independent testing then found that this ignored racks. With one rack on 5 Mbit/s, another rack's notary was told to copy from it, and a resume took 45 s. A member now copies within its own rack if a disk there matches.
 The script [`slow_rack_holds_up_resume`](../testing/bugs/mended/slow_rack_holds_up_resume.py) tests that.
 
-## What is still open
+## The second fix
 
-If a write quorum needs every member that has to copy, as when a notary is away, they all copy from the first matching disk. So do most of them if only one or two disks match. A slow or bad link on that disk then holds up the resume, as it did in 0.2.0, until its node is stopped.
+If a write quorum needed every member that had to copy, as when a notary was away, they all copied from the first matching disk. So did most of them if only two disks matched. A slow link on that disk still held up the resume.
 
-**The tests** are the resumes in `scripted/stragglers.rs`.
+An order to gather can now say that any one source will do. A member is given every whole disk that matches, those of its own rack first. It asks them in turns, keeps what it has copied, and ends with the first that it has all of.
+The result is still checked against the stop's fingerprint. The operator's pairing of members with disks is gone.
+
+A stop doubles the turn at each change of source. Among equals that could give a slow one most of the time, so a turn doubles only once each has had one. We also thought of measuring each source's rate, but a distant source shows no gain in a short turn.
+
+**The cost** is a field in the order, and a slow disk's share of the time even for a member that has a quick one in its rack. A member also copies across racks once its first turn of 0.4 s is over.
+With 16 MB and one disk on 2 Mbit/s, a debug build resumed in 6.6 s, which includes the wait for an absent notary. Before, it had not ended after 30 s.
+
+**The tests** are the resumes in `scripted/stragglers.rs`, `a_gathering_from_equals_waits_for_no_slow_one` and [`slow_disk_holds_up_resume`](../testing/bugs/mended/slow_disk_holds_up_resume.py).

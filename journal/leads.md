@@ -51,7 +51,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.
 - `pawl_shard_state` says `halted` during a reset, which in three trials lasted 0.2 to 0.9 s, so a scrape just then fires `PawlShardHalted`. The shard does wait for the operator, and a node cannot tell whether the command still runs. A stop and a resume do the same.
 - An `addresses.toml` that is half edited ends `stop`, `resume` and the like, and a move that is just signing a manifest. Those must read the folder again, and can be run again.
-- `pawl resume` waits its whole two minutes for every shard's write quorum before it opens the shards that have one.
 - A proxy that can reach only nodes that are notaries alone serves nothing, since it never dials them.
 - Scans in a pipeline take 2.8 s each to fail at a silent cluster, so a `SET` behind four waited 11 s for its refusal.
 - A revoked password's stranded write did not come back in a resume that was given the old disk, nor in a salvage from true disks. It [does in a salvage with that disk](bug-removed-users-write-lands.md#what-is-still-open).

@@ -434,7 +434,7 @@ An informed life has stopped if it was outlived before the move, and the argumen
 Two kinds of life serve without being informed, and so sponsor nobody. One is a leaver. The other has skipped five memberships or more and finds its side unchanged, since the shard may have left and come back.
 A read quorum of the second kind cannot agree, because a complete membership ends those before it.
 
-The copiers are a write quorum of the new side. So any read quorum of members that have not restarted includes a copier, which can sponsor the rest unless it too has since missed several steps, or [has been fenced](bug-paused-member-forgets-at-move.md#what-is-still-open). Otherwise a member that was only paused or cut off does not count as restarted.
+The copiers are a write quorum of the new side. So any read quorum of members that have not restarted includes a copier, which can sponsor the rest unless it too has since missed several steps. Otherwise a member that was only paused or cut off does not count as restarted.
 
 **Past the bound,** a shard reads for as long as a read quorum serves. A new life waits, and reports that once a read quorum has enrolled it. `pawl readmit` then gives the operator's word that no other life of that
 node is running, in place of the rest of its admitters. Whoever admits a life of that node later meets the read quorum, and so knows of this one. The ledger passes it on to those that are readmitted in their turn.

@@ -17,13 +17,13 @@ def scenario(rig):
     rig.put(1, "key", 1, "one")
     rig.must("add", ip(5), "--rack", "e")
     rig.install(5), rig.nodes.append(5), rig.start(5), rig.await_listening(5)
-    move = lambda: rig.must("retire", "--node", 4, "--yes")
+    move = ("retire", "--node", 4, "--yes")
     if CONTROL:
-        move()
+        rig.must(*move)
     rig.pause(0), rig.rule(f"ip daddr {ip(0)} drop")
     time.sleep(3.5)
     if not CONTROL:
-        move()
+        rig.must(*move)
     rig.put(1, "key", 2, "two")
     reset = rig.begin_slowly("reset", "other", "x", "--version", 1, "--yes")
     assert until(lambda: not rig.ready(5), 30, 0.005)

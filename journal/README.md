@@ -231,7 +231,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Nodes ignored a corrected `addresses.toml`](bug-edited-address-ignored.md).
 - [After a restore, a node kept a peer's later host](bug-restore-keeps-lost-address.md).
 - [A retirement outlasted the restore that undid it](bug-retirement-outlasts-restore.md).
-- [A power cut lost the address of one of two rebuilds](bug-outranked-address-forgotten.md).
+- [The address of an outranked rebuild was kept only in memory](bug-outranked-address-forgotten.md).
 - [A resume kept every shard closed while one lacked nodes](bug-resume-waits-for-every-shard.md).
 - [With leases, three commands named the wrong cause](bug-commands-name-the-wrong-cause.md).
 - [A `resume` that failed still changed the choice about clones](bug-failed-resume-changes-choice.md).

@@ -1,8 +1,8 @@
-# A power cut lost the address of one of two rebuilds
+# The address of an outranked rebuild was kept only in memory
 
 **Found by** following a lead of independent testing. No release had it.
 
-**How it showed.** Operators on both sides of a partition each rebuilt a node. After the partition, and before any other command, every node restarted. Some no longer called one of the rebuilt nodes.
+**How it would show.** Operators on both sides of a partition each rebuild a node. If every node then restarts before any other command, one new address could be lost. This was read from the code, and has not been seen.
 
 **The cause.** Nodes kept the addresses of an outranked manifest only in memory.
 
@@ -10,4 +10,4 @@
 
 **The cost** is one more file for each such rebuild. Once a rotation has dropped its signer it is ignored, but by then a command has signed the address.
 
-**The test** is [`power_cut_loses_an_outranked_address`](../testing/bugs/mended/power_cut_loses_an_outranked_address.py).
+**No test fails without the fix.** [`power_cut_loses_an_outranked_address`](../testing/bugs/mended/power_cut_loses_an_outranked_address.py) holds either way, most likely because the rebuilt node was installed with the outranked manifest, and tells its peers again.

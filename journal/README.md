@@ -291,6 +291,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A salvage went ahead on disks that its ledger proved old](bug-salvage-of-provably-old-disks.md).
 - [One disk that was not restored undid a restore](bug-unrestored-disk-undoes-restore.md).
 - [A redone salvage, or the one after it, revived deleted keys](bug-redo-revives-deleted-keys.md).
+- [Deleted keys stayed in memory and in scans for a day after a salvage](bug-salvage-keeps-tombstones.md).
+- [A node on an empty disk let a lost history into a restored cluster](bug-blank-node-bridges-histories.md).
 - [A second folder took an erasure for a salvage](bug-erasure-taken-for-a-salvage.md).
 - [Two flags of a salvage implied `--redo`](bug-flags-imply-redo.md).
 - [A salvage revived an earlier release's revoked write without listing it](bug-authorless-write-revived.md).

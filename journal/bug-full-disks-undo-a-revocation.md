@@ -14,7 +14,12 @@ We did not wait for every disk, since one that has failed would then keep a leak
 
 **Which test shows it.** [`full_disks_undo_a_revocation`](../testing/bugs/mended/full_disks_undo_a_revocation.py).
 
-## What is still open
+## Old lists on true disks
 
-After a power cut, a host can put back every node's old `state/access.json`. If the salvage is then given from a copy of the folder that is as old, nothing in sight knows of the revocation. A revocation changes no other file, so unless something was written since, that is the very state from before it.
-If something was, the log could tell, had it named the list that it was written under, as it names the manifest. That was not built. [`old_lists_undo_a_revocation`](../testing/bugs/old_lists_undo_a_revocation.py) is expected to show it.
+After a power cut, a host could put back every node's old `state/access.json`. If the salvage was then given from a copy of the folder that was as old, nothing in sight knew of the revocation.
+
+Each segment's header now names the version of the list, and a revocation waits until one does. A salvage or a resume refuses if a log names a later list than its own, and no shard serves.
+We did not have the node wait for that list, as it does for a manifest, since no command could then open a cluster that had truly lost it. The cost is a new segment at each change of users, once any password has been revoked.
+[`old_lists_undo_a_revocation`](../testing/bugs/mended/old_lists_undo_a_revocation.py) tests it.
+
+A host that also takes every log back to before the revocation has made [an old folder with old disks](bug-old-ledger-with-old-disks.md).

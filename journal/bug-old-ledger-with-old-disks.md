@@ -8,13 +8,13 @@
 **The cause.** A folder is known to be old only by a node that remembers a later epoch, or by a disk that has a write from one. The host can hide both.
 
 **The fix.** The operator's machine keeps, outside the folder, the last epoch that each copy's ledger has had. If any is later than this folder's, `resume` says that to go on is a restore. At a terminal it asks.
-Without one it refuses if some node is off and the later folder is still in its place, unless it has `--accept-old-folder`. A salvage has its `--yes`.
-We first refused every copy that had not been put in a later one's place. That broke a restore into a new path, and the second use of a stored copy.
+Without one it refuses if some node is off, or if the later folder is still in its place, unless it has `--accept-old-folder`. A salvage has its `--yes`.
+For a time it took both, so as to break no script that restores into a new path. Such a script now needs the flag.
 
 **What is left.** In two cases the command's whole input is that of a run in which it must succeed.
 
 1. *On a machine that has seen no later folder.* Take a run in which the cluster is stopped, its folder is carried to that machine, and nothing else happens. The folder, the machine's files and the nodes' disks are the same, byte for byte, and no process remembers anything. That resume must succeed, with a node off too.
-2. *In a script, with every node running or the later folder gone.* Those are the files and the command of the documented restore. The command prints that it is a restore. A flag would close this case, at the price of every script that follows the guide, so it is a choice.
+2. *In a script, with every node running and the later folder gone.* Those are the files and the command of the documented restore. The command prints that it is a restore. We built a refusal here too. All three scripts of independent testing that restore a stop by the guide then failed at that `resume`, so it was taken out.
 
 Only a witness that no host can roll back, and that every operator consults, could tell the runs of the first case apart. The design has none.
 

@@ -33,17 +33,17 @@ On another machine no date will do. One that goes by the operator's clock fails 
 |---|---|
 | Refuse every fork | After a sound restore the restored manifest is the fork, so no other node could join |
 | Refuse it while this node serves | A paused node of the lost history would go on serving, and a power cut would end the protection |
-| Refuse it unless its sender serves, and this node sees some shard that does not | Chosen. A node that was turned off serves nothing, and a paused one meets a cluster that serves |
+| Refuse it unless its sender serves, and this node sees some shard that does not | Built first. A paused node of the lost history won if it woke in a power cut |
+| The same, but the sender must see a read quorum of every shard serve, and have just heard from one | Chosen. A node that was not restored now stays out while any shard is halted, until a command hands it the manifest |
 
-A command hands no fork to a node that serves, and takes none from a node that does not. A node that is left behind with the higher serial has to be installed afresh. To sign above it was the alternative, but its disk has later epochs too, which the ledger would take for its own.
+A command hands no fork to a node that serves, and takes none from a node that does not. Nor does it hand one to halted nodes, unless a write quorum is of its own history or the operator has said which history to keep. A node that is left behind with the higher serial has to be installed afresh. To sign above it was the alternative, but its disk has later epochs too, which the ledger would take for its own.
 [`restore_elsewhere_with_clocks_set_back`](../testing/bugs/mended/restore_elsewhere_with_clocks_set_back.py) brings back a node and a folder, and the node again in a power cut.
 
-**What is left** takes the wrong clocks, another machine, and one of two further faults.
+[`lost_folder_outranks_a_restore`](../testing/bugs/mended/lost_folder_outranks_a_restore.py) has the folder's commands and a paused node in a power cut.
 
-- *A node of the lost history was never turned off, and meets restored nodes while some shard of theirs does not serve.* With the two histories exchanged, that is a sound restore which meets paused nodes. Each side sees the same in both, and there the lower must give way.
-- *A copy of the lost folder gives a command while restored nodes serve nothing.* That is also how a later backup is restored after an earlier one. Its salvage asks before it drops any register, but its list of users is in force by then. [`lost_folder_outranks_a_restore`](../testing/bugs/lost_folder_outranks_a_restore.py) is expected to show that.
-
-This shows that neither side can know which should win. Both could halt until the operator chose, at the price of halting sound restores. That was not built.
+**What is left** takes the wrong clocks, another machine, and a lost history that still serves every shard, on nodes to which it had moved them. The guide's first step turns those off.
+A restored node that meets it during an outage sees a higher manifest, all of whose shards serve, and its own history down. That is all that a node which was not restored sees in the guide's sixth step, where it must give way. So any fix would refuse that step.
+[`serving_history_outranks_a_restore`](../testing/bugs/serving_history_outranks_a_restore.py) is expected to show it.
 
 ## A step that was never sent
 
@@ -58,5 +58,10 @@ While a shard is halted, a command may not sign by the clock, since it may be an
 
 An old copy gains 10 ms with each command that signs, where it gained up to one before.
 
-Nodes keep the date in memory. If all those in sight restart between the two commands, the step still wins, as [`unsent_step_outlasts_restarts`](../testing/bugs/unsent_step_outlasts_restarts.py) is expected to show. A salvage ended such halts in the earlier testing.
-Nodes could save the date. But a host that kept it and rolled the manifest back would then lift an old copy over a step that was sent, which loses data.
+Nodes keep the date in memory, so the step still won if they all restarted between the two commands.
+They could save the date. But a host that kept it and rolled the manifest back would then lift an old copy over a step that was sent, which loses data.
+
+So each manifest now names the one that it was made from, and a command looks before it hands out anything. If the nodes have one that its own passed over, it takes theirs. That costs every command one more poll.
+[`unsent_step_outlasts_restarts`](../testing/bugs/mended/unsent_step_outlasts_restarts.py) tests it.
+
+**What is left.** If the step did reach one node, and that is off during the abandonment, it brings the step back, as [`half_sent_step_outlasts_restarts`](../testing/bugs/half_sent_step_outlasts_restarts.py) is expected to show. A salvage ended such halts in the earlier testing. We have not tried to mend that.

@@ -10,7 +10,7 @@
 | Have nodes report what opened each era | A halted node knows only its disk |
 | Ask whenever a disk missed a salvage | Most such questions would be false |
 | Tell a lost key from a deleted one by its age | Wrong if it was written again and then deleted |
-| Keep every tombstone after a salvage | Memory has no bound. They are kept for a day, within a limit, and `--redo` lists the keys in doubt after that |
+| Keep every tombstone after a salvage | Memory has no bound |
 
 **A wrong guess.** We first only ignored the horizons that followed a mistake. Seed 857 of the chains lost a write, since a member that copies another holds real tombstones at that one's horizon. The fence now drops both.
 
@@ -27,9 +27,12 @@
 
 | Option | Outcome |
 |---|---|
-| Only list the keys in doubt | One forgotten delete puts every lost plain key of its shard in doubt, so nearly every `--redo` would need the operator to sort them by hand |
+| Only list the keys in doubt | One forgotten delete puts every lost plain key of its shard in doubt, so nearly every `--redo` would need the operator to sort them by hand. Built, and a script of independent testing was refused its `--redo` |
 | Only keep tombstones | They must go at some time, and an erasure forgets them at once. `--redo` would then guess, or be refused for good |
-| Both | Chosen. For a day after a salvage, a plain delete frees its value but not its key, up to 131,072 keys and one for every four live registers |
+| Both, with tombstones for a day | Built first. It [broke the promise](bug-salvage-keeps-tombstones.md) that a delete is forgotten in about a minute |
+| Hide those tombstones from scans | Their memory would still not be freed |
+| A filter in the horizon's tag | It would travel for nothing, but has only 64 bits to spare |
+| List the keys, less those that a set of hashes shows were never deleted | Chosen. It takes at most 4 KiB a shard, in memory, in the log at each rise of the horizon, and in the first page of a transfer |
 
 A `DEL` of a key that the mistake had lost writes nothing and answers 0, so `--redo` brings that key back.
 

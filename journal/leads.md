@@ -22,8 +22,6 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 - A proxy's connections share one question about epochs, so one that is just newer than a reset may be closed as if it were older.
 - A proxy's waits for one write could add up to more than a client's 3 s, after several well-timed stalls.
-- After a `rebalance --racks` that has not finished, a salvage goes by the racks' old names, and `pawl status` shows the new.
-- A restore from backups can give out a membership's number again while a proxy keeps its old map. The proxy went on serving in one trial.
 - To retire a newcomer that has died in mid-move, the command may first finish the move to it.
 - A client that closes a pipeline which is larger than the sockets' buffers has its end stuck behind the data, so a write may begin after the close.
 - A member that has skipped five memberships sponsors nobody even after a resume, which could only cost time.
@@ -48,6 +46,7 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 
 ## Seen, and no broken promise
 
+- After a `rebalance --racks` that has not finished, a salvage goes by the racks' old names, and `pawl status` shows the new. The old ones are those by which the writes were made.
 - A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.
 - `pawl_shard_state` says `halted` during a reset, which in three trials lasted 0.2 to 0.9 s, so a scrape just then fires `PawlShardHalted`. The shard does wait for the operator, and a node cannot tell whether the command still runs. A stop and a resume do the same.
 - An `addresses.toml` that is half edited ends `stop`, `resume` and the like, and a move that is just signing a manifest. Those must read the folder again, and can be run again.
@@ -61,10 +60,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - On busy cores, a salvage of 16,384 shards with 10,000 commands on record took 120 s, and one `stop` lost sight of four nodes. On four cores of their own, with 20,000 registers and one old disk, it took 10.8 s with 1,400 entries in the log and 9.8 s with none, in one run each.
 - The node's holding of peeks has a script, and no mutation.
 - On starved cores, one plain write of a hot key ran out of time in `move-in-outage`.
-
-## From a mutated build
-
-- At `61d361b4`, with the mutation "a replica keeps a reservation", seed 6998 had a salvage serve a lifted reset's version 1, though a source had version 8 of a later epoch. The mutation seems unrelated, and the cause was not traced.
 
 ## From the testing of unread files and called-off writes
 

@@ -40,7 +40,8 @@ def scenario(rig):
         return until(lambda: any(rig.metrics(node).get("pawl_access_serial") == unwanted for node in rig.nodes), 4)
 
     for command in ["resume"], ["salvage", "--yes"], ["user", "add", "other", "--role", "reader"]:
-        assert rig.tell(*command, dir=lost) != 0 or has_lost_list()
+        if rig.tell(*command, dir=lost) == 0:
+            return True
     say("after the folder's commands, a node has the lost list:", by_folder := has_lost_list())
     rig.mend()
     rig.wake(4)

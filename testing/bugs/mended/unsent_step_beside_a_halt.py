@@ -14,7 +14,7 @@ from rig import CONTROL, main, say, until
 OTHERS = [10, 11, 12, 13, 14]
 
 
-def scenario(rig, restarts=False):
+def scenario(rig, restarts=False, holder=None):
     (rig.root / "placement").write_text(str([OTHERS, [0, 1, 2, 3, 4]]))
     rig.form(racks="abcde" * 3, shards=2, flags=["--placement", rig.root / "placement", "--notaries=0"])
     first, second = rig.dir, shutil.copytree(rig.dir, rig.root / "second")
@@ -24,6 +24,9 @@ def scenario(rig, restarts=False):
 
     for node in range(10 * restarts):
         rig.kill(node)
+        if node == holder:  # As if the step had reached this one alone.
+            shutil.copy(first / "manifest.json", rig.state(node))
+            continue
         rig.start(node)
         assert rig.await_ready(node, seconds=30)
     rig.dir = second
@@ -35,6 +38,9 @@ def scenario(rig, restarts=False):
         rig.must("salvage", "--yes")
     rig.must("rebalance", "--abandon", "--yes")
     rig.put(0, "key", 2, "current")
+    if holder:
+        rig.start(holder)
+        rig.await_listening(holder)
     rig.tell("resume", "--wait=1", dir=first)
     say("the shard that was moving reads", seen := rig.ask(0, "GET", "key", seconds=5))
     return seen != "current" or bool(rig.status()["shards"][1].get("move"))

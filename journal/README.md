@@ -293,6 +293,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A redone salvage, or the one after it, revived deleted keys](bug-redo-revives-deleted-keys.md).
 - [Deleted keys stayed in memory and in scans for a day after a salvage](bug-salvage-keeps-tombstones.md).
 - [A node on an empty disk let a lost history into a restored cluster](bug-blank-node-bridges-histories.md).
+- [A node that was off through a restore brought back the lost list of users](bug-off-node-brings-lost-users.md).
+- [The newest folder could not salvage a write quorum that had an unrestored node](bug-unrestored-node-blocks-salvage.md).
 - [A second folder took an erasure for a salvage](bug-erasure-taken-for-a-salvage.md).
 - [Two flags of a salvage implied `--redo`](bug-flags-imply-redo.md).
 - [A salvage revived an earlier release's revoked write without listing it](bug-authorless-write-revived.md).

@@ -13,7 +13,7 @@ For a time it took both, so as to break no script that restores into a new path.
 
 **What is left.** In two cases the command's whole input is that of a run in which it must succeed.
 
-1. *On a machine that has seen no later folder.* Take a run in which the cluster is stopped, its folder is carried to that machine, and nothing else happens. The folder, the machine's files and the nodes' disks are the same, byte for byte, and no process remembers anything. That resume must succeed, with a node off too.
+1. *On a machine that has seen no later folder.* Take a run in which the cluster is stopped, its folder is carried to that machine, and nothing else happens. The folder, the machine's files and the nodes' disks are the same, byte for byte, and no process remembers anything. That resume must succeed. If a node is off, it could ask, as independent testing points out. We have not built that: it would take back the promise that a write quorum is enough, and a host need only give that node its old disk too.
 2. *In a script, with every node running and the later folder gone.* Those are the files and the command of the documented restore. The command prints that it is a restore. We built a refusal here too. All three scripts of independent testing that restore a stop by the guide then failed at that `resume`, so it was taken out.
 
 Only a witness that no host can roll back, and that every operator consults, could tell the runs of the first case apart. The design has none.

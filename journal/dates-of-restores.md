@@ -36,13 +36,13 @@ On another machine no date will do. One that goes by the operator's clock fails 
 | Refuse it unless its sender serves, and this node sees some shard that does not | Built first. A paused node of the lost history won if it woke in a power cut |
 | The same, but the sender must see a read quorum of every shard serve, and have just heard from one | Chosen. A node that was not restored now stays out while any shard is halted, until a command hands it the manifest |
 
-A command hands no fork to a node that serves, and takes none from a node that does not. Nor does it hand one to halted nodes, unless a write quorum is of its own history or the operator has said which history to keep. A node that is left behind with the higher serial has to be installed afresh. To sign above it was the alternative, but its disk has later epochs too, which the ledger would take for its own.
+A command hands no fork to a node that serves, and takes none from a node that does not. Nor does it hand one to halted nodes, unless its own history has the quorums or the operator has said which history to keep. A node that is left behind with the higher serial has to be installed afresh. To sign above it was the alternative, but its disk has later epochs too, which the ledger would take for its own.
 [`restore_elsewhere_with_clocks_set_back`](../testing/bugs/mended/restore_elsewhere_with_clocks_set_back.py) brings back a node and a folder, and the node again in a power cut.
 
 [`lost_folder_outranks_a_restore`](../testing/bugs/mended/lost_folder_outranks_a_restore.py) has the folder's commands and a paused node in a power cut.
 
 **What is left** takes the wrong clocks, another machine, and a lost history that still serves every shard, on nodes to which it had moved them. The guide's first step turns those off.
-A restored node that meets it during an outage sees a higher manifest, all of whose shards serve, and its own history down. That is all that a node which was not restored sees in the guide's sixth step, where it must give way. So any fix would refuse that step.
+A restored node that meets it during an outage sees a higher manifest, all of whose shards serve, and its own history down. That is all that a node which was not restored sees in the guide's sixth step, where it must give way. So any fix would have that step wait for the operator's word. Independent testing counts that as a cost and no proof, and we have not built it.
 [`serving_history_outranks_a_restore`](../testing/bugs/serving_history_outranks_a_restore.py) is expected to show it.
 
 ## A step that was never sent

@@ -1,4 +1,5 @@
-"""A move's step that only one node has undoes a colleague's abandonment, if that node was off, the others have restarted and a shard is halted.
+"""A move's step that only one node has undoes a colleague's abandonment, if that node was off, the
+others have restarted and a shard is halted.
 
 In the control the colleague salvages the halted shard first.
 """

@@ -17,7 +17,7 @@ pub(crate) const MOST_HASHES: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Forgotten {
     salvage: Epoch,
-    /// The horizon that the salvage opened with.
+    /// The horizon that the salvage opened with, unless there have been too many deletes since.
     from: Tag,
     to: Tag,
     /// In order. Each key whose delete was forgotten between those horizons has one.
@@ -39,24 +39,30 @@ impl Forgotten {
     }
 
     pub(crate) fn accounts_for(&self, horizon: Tag) -> bool {
-        horizon == self.from || (horizon.epoch >= self.salvage && horizon <= self.to)
+        self.from.epoch < self.salvage
+            && (horizon == self.from || (horizon.epoch >= self.salvage && horizon <= self.to))
     }
 
     /// For a member whose horizon it accounts for, and that holds tombstones with these hashes.
-    pub(crate) fn extended(&self, to: Tag, mut hashes: BTreeSet<u32>) -> Option<Forgotten> {
+    pub(crate) fn extended(&self, to: Tag, mut hashes: BTreeSet<u32>) -> Forgotten {
         hashes.extend(&self.hashes);
-        (hashes.len() <= MOST_HASHES).then(|| Forgotten {
-            to,
-            hashes: Vec::from_iter(hashes),
-            ..*self
-        })
+        if hashes.len() > MOST_HASHES {
+            return self.ended_at(to);
+        }
+        Forgotten { to, hashes: Vec::from_iter(hashes), ..*self }
+    }
+
+    /// Any key may have been deleted up to this horizon.
+    pub(crate) fn ended_at(&self, horizon: Tag) -> Forgotten {
+        Forgotten { from: horizon, to: horizon, hashes: Vec::new(), ..*self }
+    }
+
+    pub(crate) fn may_include(&self, key: &[u8], tag: Tag) -> bool {
+        tag <= self.from || self.hashes.binary_search(&Forgotten::hash_of(key)).is_ok()
     }
 
     /// Whether a member with this horizon lacks this record because the salvage did, and not for any delete.
     pub(crate) fn was_lost(&self, key: &[u8], tag: Tag, horizon: Tag) -> bool {
-        self.accounts_for(horizon)
-            && self.from < tag
-            && tag.epoch < self.salvage
-            && self.hashes.binary_search(&Forgotten::hash_of(key)).is_err()
+        self.accounts_for(horizon) && tag.epoch < self.salvage && !self.may_include(key, tag)
     }
 }

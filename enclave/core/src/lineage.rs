@@ -21,6 +21,12 @@ impl Lineage {
         self.history != other.history && self.last_epoch != other.last_epoch
     }
 
+    /// Whether a node with this lineage has a `list` of users that would undo a later `history`, whose own list is
+    /// the `current` one. A history is dated above every list before it, unless clocks have gone back.
+    pub fn has_lost_list(self, list: u64, history: u64, current: u64) -> bool {
+        self.history < history && list > history.max(current)
+    }
+
     /// Whether the manifest with this lineage and this `log` went on without what the `other` has opened.
     pub fn forks_from(self, log: &EpochLog, other: Lineage) -> bool {
         let mut spans = log.openings().iter().map(|it| it.first..=it.last);

@@ -42,6 +42,11 @@ impl Signable for UserList {
 }
 
 impl SignedAccess {
+    /// Unverified. It serves only to refuse a peer.
+    pub fn claimed_serial(&self) -> u64 {
+        self.list.claimed().serial
+    }
+
     pub fn verify(self, authority: &Authority) -> Result<VerifiedAccess, BadSignature> {
         let list = self.list.verify(authority)?;
         let revocations = self.revocations.into_iter().map(|it| it.verify(authority));

@@ -23,7 +23,7 @@ def scenario(rig, elsewhere=False):
     rig.put(0, "key", 2, "current")
     if elsewhere:
         shutil.rmtree(os.environ["XDG_STATE_HOME"])
-    for nodes, is_replaced in (rig.nodes[:4], False), (rig.nodes, False), (rig.nodes[:4], True):
+    for nodes, is_replaced in (rig.nodes, False), (rig.nodes[:4], False), (rig.nodes[:4], True):
         rig.kill(*rig.nodes)
         rig.restore("old", *nodes)
         rig.start(*nodes)

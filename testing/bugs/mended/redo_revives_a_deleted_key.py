@@ -26,7 +26,9 @@ def scenario(rig):
     code, report = rig.pawl("salvage", "--yes", "--redo")
     if code != 0:
         assert not CONTROL and re.findall("LOST OR DELETED: (.*)", report) == ["deleted"], report
-        return not str(rig.ask(0, "GET", "deleted")).startswith("CLUSTERDOWN")
+        assert str(rig.ask(0, "GET", "deleted")).startswith("CLUSTERDOWN")
+        rig.must("salvage", "--yes", "--redo", "--revive-deleted")
+        assert rig.ask(0, "DEL", "deleted", seconds=10) == 1
     say("MGET lost deleted ->", found := rig.ask(0, "MGET", "lost", "deleted", seconds=10))
     return found != ["value", None]
 

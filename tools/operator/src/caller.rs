@@ -15,6 +15,8 @@ use pawl_wire::{
 use crate::survey::Contact;
 use crate::turn::{Vote, unix_time};
 
+pub(crate) const LEFT_BEHIND: &str = "it runs, but in a history that a restore has left behind. Stop it, delete its state \
+     folder, and install it afresh from the restored operator's folder";
 const SERVES_ANOTHER_HISTORY: &str = "it serves another history than this folder's. Use a copy of the folder that made the last restore, or restart the node if this is that folder";
 const OF_ANOTHER_HISTORY: &str = "it is of another history than this folder's. Use a copy of the folder that made the last restore, or start the restored nodes if this is that folder";
 const PASSED_OVER: &str =
@@ -65,8 +67,8 @@ pub(crate) struct Caller {
     channel: Option<Channel>,
     /// The serial of a manifest that the process at the other end of the channel has.
     known_serial: u64,
-    /// From that process's hello, until it has first been handed anything.
-    outlook: Option<Outlook>,
+    /// From that process's hello, with its list's serial, until it has first been handed anything.
+    outlook: Option<(Outlook, u64)>,
 }
 
 impl Credential {
@@ -89,10 +91,20 @@ impl Credential {
         Credential { roster: Arc::clone(&folder.roster), folder: Some(Arc::new(folder)), ..*self }
     }
 
+    /// See [`Lineage::has_lost_list`](pawl_core::Lineage::has_lost_list).
+    pub fn has_left_behind(&self, list: u64, outlook: &Outlook) -> bool {
+        let history = self.roster.manifest.history;
+        self.folder
+            .as_ref()
+            .is_some_and(|it| outlook.lineage.has_lost_list(list, history, it.access.serial))
+    }
+
     /// Why a node that has said this in its hello must be handed nothing.
-    fn refusal(&self, serial: u64, outlook: &Outlook) -> Option<&'static str> {
+    fn refusal(&self, serial: u64, list: u64, outlook: &Outlook) -> Option<&'static str> {
         let own = &self.roster.manifest;
-        if serial >= own.serial || !own.forks_from(outlook.lineage) {
+        if self.has_left_behind(list, outlook) {
+            Some(LEFT_BEHIND)
+        } else if serial >= own.serial || !own.forks_from(outlook.lineage) {
             let is_new = own.serial != self.first_serial;
             (is_new && own.passes_over(serial, outlook.lineage)).then_some(PASSED_OVER)
         } else if outlook.serves {
@@ -272,15 +284,16 @@ impl Caller {
                     hello
                 })?;
                 (self.known_serial, self.news.access) = (theirs.manifest_serial, theirs.access);
-                self.outlook = Some(theirs.outlook);
-                self.news.outlook.clone_from(&self.outlook);
+                let list = self.news.access.as_ref().map_or(0, SignedAccess::claimed_serial);
+                self.outlook = Some((theirs.outlook.clone(), list));
+                self.news.outlook = Some(theirs.outlook);
                 channel
             }
         };
         if let Some(folder) = folder
-            && let Some(outlook) = self.outlook.take()
+            && let Some((outlook, list)) = self.outlook.take()
         {
-            if let Some(refusal) = self.credential.refusal(self.known_serial, &outlook) {
+            if let Some(refusal) = self.credential.refusal(self.known_serial, list, &outlook) {
                 return Err(io::Error::other(refusal).into());
             }
             channel.send(&Frame::Access(Box::new(folder.access.signed().clone())))?;

@@ -81,7 +81,7 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
 
 /// A node that serves has every confirmed revocation. If none does, only the logs can tell of a list of users that
 /// the host has taken away, and that this folder has missed.
-pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet, flag: &str) -> anyhow::Result<()> {
+pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet) -> anyhow::Result<()> {
     fleet.reread_folder()?;
     let (survey, own) = (&fleet.survey, fleet.folder().access.version);
     let ahead = survey.present().filter(|it| it.1.logged_access_version > own);
@@ -90,7 +90,7 @@ pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet, flag: &str) -> a
         ahead.is_empty() || !survey.is_down(),
         "a later list of users than this folder's is missing from {}, so a revoked password could work again. \
          No shard was opened.\n  Use the newest copy of the operator's folder, or put back a node's latest \
-         state/access.json. If those are lost, add {flag}, and then repeat every revocation.",
+         state/access.json. If those are lost, add --revive-revoked, and then repeat every revocation.",
         words::list("node", ahead)
     );
     Ok(())

@@ -44,6 +44,9 @@ pub struct Args {
     /// shows it to be old, this restores its stop
     #[arg(long)]
     pub accept_old_folder: bool,
+    /// Go on though the disks name a later list of users than the nodes or this folder have
+    #[arg(long)]
+    pub revive_revoked: bool,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -152,10 +155,10 @@ fn refuse_mistakes(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow:
 }
 
 fn refuse_lost_revocations(fleet: &mut Fleet, args: &Args) -> anyhow::Result<()> {
-    if args.accept_old_folder {
+    if args.revive_revoked {
         return Ok(());
     }
-    history::refuse_if_revocations_are_lost(fleet, "--accept-old-folder")
+    history::refuse_if_revocations_are_lost(fleet)
 }
 
 fn open(

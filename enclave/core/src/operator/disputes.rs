@@ -180,7 +180,9 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
             let is_doubted = |epoch| !salvage.goes_by_horizon(*node, epoch);
             members.contains(node)
                 && salvage.epochs[node] > 0
-                && (is_doubted(it.horizon_epoch) || is_doubted(it.highest_epoch))
+                && [it.horizon_epoch, it.highest_epoch, salvage.epochs[node]]
+                    .into_iter()
+                    .any(is_doubted)
         });
         let doubted = Vec::from_iter(doubted.map(|it| it.0));
         if doubted.is_empty() {
@@ -211,21 +213,30 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
                 let (mut held_in, mut lacked) = (BTreeMap::new(), BTreeSet::new());
                 for &node in &members {
                     let (theirs, epoch) = (self.look_up(node, &records)?, salvage.epochs[&node]);
-                    records.retain(|record| match theirs.get(&record.key) {
-                        Some(absent) if absent.tag.is_horizon() && absent.tag > record.tag => {
-                            let was_lost = forgotten
-                                .get(&node)
-                                .is_some_and(|it| it.was_lost(&record.key, record.tag, absent.tag));
-                            if !was_lost && held_in.get(&record.key).is_none_or(|&it| it <= epoch) {
-                                lacked.insert(record.key.clone());
+                    let forgotten = forgotten.get(&node);
+                    // That has dropped the horizons and the hashes of the mistake before it.
+                    let last_redo = past.last_redo_up_to(epoch);
+                    records.retain(|record| {
+                        let RecordHeader { key, tag, .. } = record;
+                        let (stays, may_be_deleted) = match theirs.get(key) {
+                            Some(absent) if absent.tag.is_horizon() && absent.tag > *tag => (
+                                !salvage.goes_by_horizon(node, absent.tag.epoch),
+                                !forgotten.is_some_and(|it| it.was_lost(key, *tag, absent.tag)),
+                            ),
+                            Some(same) if same.first_tag == record.first_tag => {
+                                held_in.entry(key.clone()).or_insert(epoch);
+                                return true;
                             }
-                            !salvage.goes_by_horizon(node, absent.tag.epoch)
+                            Some(other) => return record.replaces(other),
+                            // A redo that was cut short may have dropped its horizon.
+                            None => (true, forgotten.is_some_and(|it| it.may_include(key, *tag))),
+                        };
+                        if (may_be_deleted || tag.epoch < last_redo)
+                            && held_in.get(key).is_none_or(|&it| it <= epoch)
+                        {
+                            lacked.insert(key.clone());
                         }
-                        Some(same) if same.first_tag == record.first_tag => {
-                            held_in.entry(record.key.clone()).or_insert(epoch);
-                            true
-                        }
-                        other => other.is_none_or(|other| record.replaces(other)),
+                        stays
                     });
                 }
                 found.extend(records.into_iter().map(|it| it.key).filter(|it| lacked.contains(it)));

@@ -209,6 +209,12 @@ impl ShardPast {
         })
     }
 
+    /// 0 if there is none.
+    pub fn last_redo_up_to(&self, epoch: Epoch) -> Epoch {
+        let is_redo = |it: &&Opening| matches!(it.cause, Cause::Redo { .. }) && it.first <= epoch;
+        self.since(0).rfind(is_redo).map_or(0, |it| it.first)
+    }
+
     /// Nothing else removes a version.
     pub fn may_have_reset_after(&self, epoch: Epoch) -> bool {
         self.since(epoch + 1).any(|it| matches!(it.cause, Cause::Reset | Cause::Unknown))

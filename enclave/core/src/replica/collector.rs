@@ -243,9 +243,8 @@ impl Serving {
             {
                 return Stage::Hashing(next, counter, hashes);
             }
-            if let Some(extended) = known.extended(horizon, hashes) {
-                keep_if_later(context.forgotten, extended.into(), shard, context.log);
-            }
+            let extended = known.extended(horizon, hashes);
+            keep_if_later(context.forgotten, extended.into(), shard, context.log);
         }
         self.raise_horizon(horizon, shard, context.log);
         let pause = self.table.settings().collection_period / PAUSE_PART;

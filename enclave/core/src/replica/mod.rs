@@ -553,6 +553,13 @@ impl Replica {
                     }
                     // Every member begins with the same keys, and a client's counters begin at 1.
                     if fenced.is_erasing {
+                        if let Some(ended) = self
+                            .forgotten
+                            .as_ref()
+                            .map(|it| it.ended_at(Tag::horizon(order.ballot, 0)))
+                        {
+                            keep_if_later(&mut self.forgotten, ended.into(), self.me.shard, log);
+                        }
                         serving.raise_horizon(Tag::horizon(order.ballot, 0), self.me.shard, log);
                     }
                     let left = std::mem::replace(&mut self.state, State::Serving(serving));
@@ -643,9 +650,8 @@ impl Replica {
         }
     }
 
-    /// Unless its horizon has passed that.
     pub fn forgotten(&self) -> Option<Arc<Forgotten>> {
-        self.forgotten.clone().filter(|it| it.accounts_for(self.tables().0.horizon()))
+        self.forgotten.clone()
     }
 
     /// Answers from the copy that its report describes.

@@ -237,6 +237,10 @@ fn admit(
             }
             return Err(Error::OtherHistory);
         }
+        let list = hello.access.as_ref().map_or(0, |it| it.claimed_serial());
+        if theirs.lineage.has_lost_list(list, layout.manifest().history, node.access().serial) {
+            return Err(Error::OtherHistory);
+        }
         // Its lives would end all of these. Another link brings it the manifest.
         let is_later =
             layout.manifest().generation().is_some_and(|own| theirs.generation > Some(own));

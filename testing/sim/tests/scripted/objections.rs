@@ -218,6 +218,39 @@ fn a_key_that_a_mistake_lost_is_not_in_doubt_though_other_deletes_are_forgotten(
 }
 
 #[test]
+fn a_deleted_key_is_still_in_doubt_once_an_earlier_redo_has_dropped_the_horizon() {
+    for is_cut_short in [false, true] {
+        let mut shard = Script::new(Script::serving(5, 4).membership().clone());
+        assert_eq!(shard.operate(Init, &ALL), Step::Done);
+        let wrong = shard.disks();
+        let [better, right] = [OTHER, KEY].map(|key| {
+            put(&mut shard, key, Some("lost"), &ALL);
+            shard.disks()
+        });
+        shard.roll_back(&ALL, &wrong);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        [Some("anew"), None].into_iter().for_each(|it| put(&mut shard, KEY, it, &ALL));
+        collect_among(&mut shard, &ALL);
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&[D, E], &better);
+        if is_cut_short {
+            let fences =
+                shard.next_orders(&mut Procedure::redo_salvage(shard.membership(), 0), &ALL);
+            shard.obey(&fences, &ALL);
+        } else {
+            redo_salvage(&mut shard);
+        }
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&[D, E], &right);
+        let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
+        assert_eq!(
+            shard.objections(redo, &ALL),
+            [Objection::MayReviveDeleted(vec![Key::new(KEY)])]
+        );
+    }
+}
+
+#[test]
 fn a_key_whose_delete_was_forgotten_before_the_salvage_is_in_doubt() {
     let mut shard = crate::tombstones::forgotten();
     shard.roll_back(&ALL, &shard.disks());

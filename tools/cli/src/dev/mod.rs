@@ -55,6 +55,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             no_clone_safe: false,
             trust_single_copies: false,
             accept_old_folder: false,
+            revive_revoked: false,
         })
     }) {
         ensure!(nodes.reap()? == folder.manifest.active_node_ids().count(), nodes.where_to_look());

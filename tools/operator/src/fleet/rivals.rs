@@ -7,16 +7,14 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use pawl_core::{NodeId, Report};
 use pawl_trust::Roster;
-use pawl_wire::introduction;
+use pawl_wire::{Status, introduction};
 
 use super::Fleet;
+use crate::caller::LEFT_BEHIND;
 use crate::ledgers::old_folder_advice;
 use crate::output::eprintln;
 use crate::survey::Contact;
 use crate::words;
-
-const LEFT_BEHIND: &str = "it runs, but in a history that a restore has left behind. Stop it, delete its state \
-     folder, and install it afresh from the restored operator's folder";
 
 /// What the operator has said of nodes whose history is not this folder's.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,10 +28,18 @@ pub(crate) enum Forks {
 
 impl Fleet {
     /// A restore gives its manifest to a write quorum of every shard. So unless their disks have been put back
-    /// since, a folder that it left behind finds no write quorum of its own history.
+    /// since, a folder that it left behind finds no read quorum of its own history, and no write quorum without a fork.
     pub(super) fn may_replace_forks(&self) -> bool {
         let forked = self.lower_forks();
+        let (own, survey) = (self.survey.roster.manifest.history, &self.survey);
+        let is_ours = |it| {
+            survey.status(it).is_ok()
+                && self.outlooks.get(&it).is_some_and(|it| it.lineage.history == own)
+        };
+        let shards = || survey.roster.manifest.memberships().iter();
         self.forks != Forks::Undecided
+            || (shards().all(|it| !it.is_read_quorum(|node| forked.contains(&node)))
+                && shards().all(|it| it.is_read_quorum(is_ours)))
             || self.has_a_write_quorum(|it| self.survey.status(it).is_ok() && !forked.contains(&it))
     }
 
@@ -107,7 +113,12 @@ impl Fleet {
             .manifests
             .iter()
             .filter(|(_, it)| serving.iter().any(|&of| it.claims_to_fork_from(of)));
-        let forks = BTreeSet::from_iter(forks.map(|it| *it.0));
+        let has_lost_list = |(node, status): &(NodeId, &Status)| {
+            let outlook = self.outlooks.get(node).filter(|_| self.survey.lacks_manifest(*node));
+            outlook.is_some_and(|it| self.credential.has_left_behind(status.access_serial, it))
+        };
+        let with_lost_lists = self.survey.present().filter(has_lost_list).map(|it| it.0);
+        let forks = BTreeSet::from_iter(forks.map(|it| *it.0).chain(with_lost_lists));
         for node in &forks {
             self.access_lists.remove(node);
             self.survey.record(*node, Contact::Failed(LEFT_BEHIND.to_owned()));

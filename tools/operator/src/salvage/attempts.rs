@@ -96,7 +96,7 @@ impl Attempts<'_> {
         report::show_assumptions(shown, ledgers, left);
         objections::refuse_if_any(fleet, ledgers, left, *choices)?;
         if !args.revive_revoked {
-            history::refuse_if_revocations_are_lost(fleet, "--revive-revoked")?;
+            history::refuse_if_revocations_are_lost(fleet)?;
         }
         let revivals = Revivals::find(fleet, ledgers, left, *choices)?;
         revivals.show(fleet);

@@ -50,7 +50,8 @@ pub struct Args {
     /// The last salvage was right, or was a restore, so drop all that the disks from before it would add
     #[arg(long, conflicts_with = "redo")]
     pub no_redo: bool,
-    /// With --yes, also salvage the shards in which that could bring back a revoked password's write
+    /// With --yes, also salvage the shards in which that could bring back a revoked password's write. Also go on
+    /// though the disks name a later list of users than the nodes or this folder have
     #[arg(long)]
     pub revive_revoked: bool,
     /// Go on though that may undo a reset or an erasure, or with --redo, a delete that followed the mistake

@@ -1,0 +1,14 @@
+# A node that was off through a restore brought back the lost list of users
+
+**Found by** independent testing.
+
+**How it showed.** A user was added after a backup. That was restored from another machine, by clocks that were two hours behind. When an unrestored node started, the lost user could write, and a new one could not.
+
+**The cause.** A change of users opens no epoch, so that node's manifest was no fork. Lists go by their serials alone.
+
+**The fix.** A history is dated above every list before it. So a node of an earlier history whose list is above both that date and the list in force counts as left behind. Its peers and the commands refuse it.
+A list could name its history instead. But that node would then have to go back to a lower list, and the checks of revocations rest on versions that only rise.
+
+**The cost.** The node must be installed afresh, as `pawl status` says.
+
+**The test.** [`off_node_brings_lost_users`](../testing/bugs/mended/off_node_brings_lost_users.py).

@@ -126,7 +126,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.
 - [Testing key rotation](keys-independent-test.md): what independent testing found, and what held.
 - [Testing watches, salvages and large recoveries](testing-watches-and-salvages.md): the same for those.
-- [A scan during a catch-up](scan-during-a-catch-up.md): an open bug on narrow links.
+- [A scan during a catch-up](scan-during-a-catch-up.md): its own later listings made its first one late.
 - [A test that raced its own pipeline](flaky-pipeline-test.md): why it failed once in CI, and what replaced it.
 
 ## Bugs
@@ -277,6 +277,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Distant watches read all their keys again and again](bug-distant-watches-read-again.md).
 - [A list that was given up after a part failed the next](bug-abandoned-part-fails-next-watch.md).
 - [Scripts that ran side by side took each other's semaphores](bug-scripts-share-semaphores.md).
+- [The checks of leases filled a crowd's links](bug-lease-checks-fill-links.md).
+- [After a flood, a small crowd stayed collapsed](bug-small-crowd-collapses.md).
+- [The requests that a crowd is still refused](crowd-refusals.md), which are open.
 - [Watches failed for minutes after an outage](bug-watches-outlast-an-outage.md).
 - [After a burst, a light load kept narrow links full](bug-burst-jams-links.md).
 - [A sick shard made a node refuse pipelines for healthy ones](bug-sick-shard-sheds-pipelines.md).

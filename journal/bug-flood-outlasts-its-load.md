@@ -69,10 +69,12 @@ In the eleventh and twelfth seconds after the flood, 17,892 requests had failed,
 
 The cost is in a large crowd, where a read whose first two replicas are both dead waits up to 0.9 s before it asks others.
 
+Each of the rules has a test and a mutation, in [floods.toml](../testing/mutations/rules/floods.toml). With a longer tail, the last failure came in the twelfth second.
+
 These gained too little to keep: advice that gives a queue's whole length, refusals on older advice, faster easing, and follow-ups that expire in the simulator as they do in a real node.
 
 ## In the real rig
 
 These are single runs of `testing/crowd/run --small` on five busy cores, before those rules. A new crowd failed no read. When all 450 proxies restarted, 4 reads were refused besides those on the broken connections, and the backlog was gone in 8 s. So neither the refusals of a new crowd nor the deploys that did not recover showed, and their causes are still unknown.
 
-At the usual load, release 0.4.1 sent 4.2 packets a request, and its busiest node 2,000 of its 3,000 a second. With [leases that need no clock](leases-without-clocks.md) it was 8.2, and every link was full. We suspect their checks, which the simulated crowd does not have.
+At the usual load, release 0.4.1 sent 4.2 packets a request, and its busiest node 2,000 of its 3,000 a second. With [leases that need no clock](leases-without-clocks.md) it was 8.2, and every link was full. [That was their checks](bug-lease-checks-fill-links.md).

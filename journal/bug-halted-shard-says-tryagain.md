@@ -16,3 +16,5 @@ A coordinator that has not yet heard all the refusals in time still says `TRYAGA
 It could wait for the slow members, but would then hold every write for 2 s while a shard is unavailable, and use up its clients' connections.
 
 A write that has waited for a second behind others in its pipeline is refused without asking the shard. With the fix, a debug build on three busy cores showed both kinds in one `no-bound:zones`. The audit excuses neither.
+
+[A patch](patches/hear-slow-members.patch) has a request wait only while a halt could still be proved, and passes that test. It is not applied, since it changes the simulator's schedules and [one seed then fails](leads.md#from-a-build-with-other-timing).

@@ -12,6 +12,9 @@ Urgency alone was worse on three shared cores. The recovery loops then polled hu
 
 **The cost.** Other shards' reads may be slower during such a recovery. A salvage across a real cut fails 1.5 s later.
 
-**The tests.** `nor_does_it_give_way_to_a_peer_that_sheds_load` and `the_pages_of_small_shards_share_the_room_of_one`, in [page_window.rs](../enclave/node/src/state/page_window.rs). No test in CI times the whole salvage.
+**The tests.** `nor_does_it_give_way_to_a_peer_that_sheds_load` and `the_pages_of_small_shards_share_the_room_of_one`, in [page_window.rs](../enclave/node/src/state/page_window.rs). [`small_salvage_heals_late`](../testing/bugs/mended/small_salvage_heals_late.py) times the whole salvage. On four cores a debug build took 3.5 to 4.2 s in three runs, and release 0.4.1 took 26.8 s.
 
-**What is left.** With nine nodes on three or five shared cores, a probe had written to every shard 6.7 to 11.8 s after the command, though each of its writes that began after 10 s succeeded. In one of the slowest runs the leases took 0.8 s, the fences about 2.5 and the gathering 4.5, with the cores 96% busy. Longer pauses between the loops' passes gained nothing.
+**The margin.** The first script delays every packet in one Python thread, and there a salvage still took 6.7 to 11.8 s on busy cores. A profile put over 40% of the nodes' time in their status loops.
+Each polled all its neighbours ten times a second, for reports that change with every page and that a fenced member does not need. It now polls at the calm pace while all its members that do not serve are fenced.
+In two runs each on four cores, that script went from 6.4 and 6.5 s to 5.4 and 5.5, and one node's input from 15 and 18 MB to 10 and 11. Through the lighter relays of CI's script it made no difference.
+With 90 ms between the nodes, it took 9.4 s in one run. Longer pauses between the recovery loops' passes gained nothing.

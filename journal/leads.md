@@ -65,3 +65,7 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 
 - Without leases, held peeks wait for a read of one fixed key. If a user can write that key, a caught write of it could hold up the peeks of a shard that only reads.
 - A node dials its peers ahead only once, even if they are down then.
+
+## From a build with other timing
+
+- At `7c32b3c1` with [this patch](patches/hear-slow-members.patch), which only delays some refusals, seed 5135 fails the check of buried versions. A salvage past the bound served nothing for a key, though an outdated source had version 1 of the first epoch. Two erasures, some abandoned resets and an abandoned salvage came before it. We have not traced whether the salvage or the check is wrong.

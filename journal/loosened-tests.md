@@ -8,7 +8,7 @@ Each of these changes made a test demand less, and none had had an independent c
 | `c7f9999a` | `total-rollback` and `write-in-outage` demand less with leases | **Stands.** Both still run whole with `--trust-single-copies`. The runs with leases are added ones, and restart half of the voters, which is past the stated bound |
 | `1fcab84f` | An open bug's script passed either way | **Put back.** It must show |
 | `1fcab84f` | `mutations/run --check` compiled nothing | **Replaced.** It compiles every mutation. It at once found one that did not compile, so that no mutation at all could be run |
-| `66b76b02` | A scan waits for idle links | **Stands for its own bug,** which needs no catch-up. But the case that it left out is [open](scan-during-a-catch-up.md), and CI does not play it |
+| `66b76b02` | A scan waits for idle links | **Put back.** The script scans on idle links, and then [during a catch-up](scan-during-a-catch-up.md) |
 | `4aa6e1dc` | A lease test reconnected until it worked | **Replaced.** The old test was wrong, since a node may hold its lease before it takes clients. Now the node must be ready within 10 s of the cut's end, and its first connection must then serve |
 | `c0a9e45d` | A run no longer turned clocks back | **Put back,** and it passes. The mutation rightly stays with the versioned write, since any plain write outranks an earlier epoch |
 | `43ed62c1`, `4e700f5f` | An overtaken versioned write may be uncertain | **Stands.** A higher version must have been first acknowledged while it was under way, in a fault. Nothing then shows whether it was ever in force, so `OK` and `STALE` could each be false |

@@ -6,13 +6,14 @@ The script narrows every link to 10 Mbit/s straight after an import. In 15 more 
 We then paused a node for 20,000 more keys, and woke it just before the narrowing. Both such runs failed, one after 0.1 s at the node and 2.3 s at the proxy, with four of the five links full.
 So the import had probably left a member behind. The failed run kept no logs, so that is an inference.
 
-The script now waits until the links are at rest, and its scan, links and verdict are unchanged.
+**The cause.** A scan ran eight listings at once, and each asked every replica for a page of 32 KB. That is 1 MB at a time, or 0.85 s of such a link, and a catch-up took more of it.
+The first listing alone decides whether the call is refused, and it has 1.8 s for each page. The proxy's hedges did the same to the other nodes.
 
-**The other case is open.** A catch-up that fills narrow links gets a scan refused, and we have not traced which request gives up. Add `--missed=20000` to the script to see it.
-With [the page window](page-window.md), the node answered in both of two runs, but the proxy still refused.
+**The fix.** A scan's later listings now begin only when its first has ended. In one run at 4 Mbit/s with a catch-up, the node had refused. In one with the fix, both it and the proxy answered.
 
-The refusals mostly come after 1.8 s. A scan's first listing has that long for each page, and each waits in its link behind a page of up to seven other listings, while the catch-up takes the rest of the link.
-A build whose first listing went on while its members answered anything held in one run, where the same build without that had failed in one. It was not kept, since a page that comes again would then count as progress.
+**What we tried first.** Letting the first listing go on while its members answered anything would count a repeated page as progress. Letting it wait while they gave pages to other listings left two of four runs refused.
 
-A later build let the first listing wait while its members gave new pages to other listings. The proxy still refused in two of four runs, after 1.8 and 2.0 s, so that queue is not the whole cause and the rule was not kept.
-The proxy also hedges each listing to other nodes, which fills their links too. We have not tried it without those hedges.
+**The cost.** A call that lists several buckets takes one more round trip between nodes.
+
+**The tests.** The script now scans again during the catch-up. At its 10 Mbit/s the old code failed only sometimes, and in none of our last four runs, which had [the catch-up's own fix](bug-narrow-catch-up-gains-nothing.md).
+`a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages_come` fails every time without the rule.

@@ -211,6 +211,64 @@ fn a_deploy_fails_no_request() {
     assert!(run.worst_read_p99(seconds(4..11)) < 50 * MILLISECOND);
 }
 
+/// The open bugs of `journal/crowd-refusals.md`.
+mod refusals {
+    use super::*;
+
+    fn assert_none_fails(trial: Trial) {
+        let whole = seconds(0..(trial.seconds + trial.tail) as usize);
+        let failed = play(trial).over(whole).failed();
+        assert!(failed == 0, "{failed} requests failed");
+    }
+
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn a_stall_of_half_a_second_fails_nothing() {
+        assert_none_fails(Trial { tail: 1, ..Trial::of(Case::Stall, 1) });
+    }
+
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn nor_do_noisy_machines() {
+        assert_none_fails(Trial { packets: 0, tail: 0, ..Trial::of(Case::Noisy, 8) });
+    }
+
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn nor_does_a_zone_that_is_lost_when_the_links_are_nearly_full() {
+        assert_none_fails(Trial { packets: 4_300, tail: 1, ..Trial::of(Case::ZoneRestarts, 3) });
+    }
+
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn nor_does_a_deploy_of_clients_that_are_short_of_cores() {
+        assert_none_fails(Trial { client_cores: 1, tail: 0, ..Trial::of(Case::Deploy, 2) });
+    }
+
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn nodes_with_leases_carry_as_much_as_others() {
+        assert_none_fails(Trial { leases: true, load: 1.4, tail: 0, ..Trial::of(Case::Steady, 2) });
+    }
+
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn and_as_quiet_a_crowd() {
+        assert_none_fails(Trial {
+            leases: true,
+            clients: 40_000,
+            tail: 0,
+            ..Trial::of(Case::Steady, 3)
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "requests failed")]
+    fn and_bear_as_slow_a_network() {
+        assert_none_fails(Trial { leases: true, tail: 0, ..Trial::of(Case::Delay, 2) });
+    }
+}
+
 fn assert_has_its_share(run: &Seconds, node: usize, second: Range<usize>) {
     let [before, after] = [LEAD_IN - 1..LEAD_IN, second].map(|it| run.over(it).packets[node]);
     assert!(after > before * 3 / 4, "it sent {before} packets a second, and now sends {after}");

@@ -223,6 +223,26 @@ fn reading_everything_again_takes_one_pass_and_holds_up_no_short_list() {
     }
 }
 
+/// An open bug: see `journal/bug-watches-outlast-an-outage.md`.
+#[test]
+#[should_panic(expected = "got errors")]
+fn nor_does_it_fail_a_long_one() {
+    let mut site = Site::new(80 * GRANULE, GRANULE / 2, 16);
+    (0..20).for_each(|it| site.add(Way::Stream, 1000 * it..1000 * (it + 1)));
+    site.catch_up(30 * MEMORY);
+    let mut errors_in = |time, loses_bookmarks| {
+        site.programs.iter_mut().for_each(|it| it.answers.clear());
+        if loses_bookmarks {
+            site.followed_at.clear();
+        }
+        let ends_at = site.now + time;
+        site.run_until(2 * time, |site| site.now > ends_at);
+        site.programs.iter().flat_map(|it| &it.answers).filter(|it| it.1.is_none()).count()
+    };
+    assert_eq!(errors_in(2 * PROMISE, false), 0);
+    assert!(errors_in(2 * PROMISE, true) == 0, "the lists got errors");
+}
+
 #[test]
 fn a_list_that_is_given_up_after_a_part_fails_no_other() {
     let mut site = Site::new(40 * GRANULE, 5 * GRANULE, 16);

@@ -264,7 +264,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A proxy's watch missed changes once its user had lost a prefix](bug-watch-outlives-its-prefix.md).
 - [A long watch never gave a value, and watchers starved each other](bug-long-watch-never-answers.md).
 - [A proxy that died in a bulk write held up other clients' writes](bug-dead-proxy-blocks-shard.md).
-- [Between distant nodes, racing writes of one key run out of time](bug-hot-key-starves-distant-writers.md), which is open.
+- [Between distant nodes, racing writes of one key run out of time](bug-hot-key-starves-distant-writers.md), which is mended but for a sudden start.
 - [The chart missed an unlisted node, and an uninstall removed the budgets](bug-chart-misses-unlisted-nodes.md).
 - [A catch-up over a narrow link gained nothing](bug-narrow-catch-up-gains-nothing.md).
 - [After an erasure, nodes delete the files that a redo needs](bug-erase-makes-redo-lose-mended-files.md), which is open.

@@ -10,6 +10,17 @@
 
 Ordering the `DEL` just before the `SET` fails on paper, since two `DEL`s could then count one value.
 
-**What is left.** It can still happen if a node stalls, clocks differ by 0.1 s, or a restart has just put the counters ahead of the clock.
+**After a restart or a move** it still happened, since those put the minimum ahead of the clock, and no write can bid behind that. It broke the promise that they leave no racing write uncertain.
+A `SET` now goes on as a change while that is so, which is for up to 1.8 s in a shard that has lately had changes or relayed writes. That can cost a stock client's `SET` four more rounds.
 
-**The test** is `a_blind_write_does_not_hide_what_became_of_a_delete_that_it_raced` in [offers.rs](../testing/sim/tests/scripted/offers.rs).
+These are the uncertain writes in 100 seeds of each of three restarts and three moves, with `pawl-sim races --deletes of-new-keys`. There are about 630,000 writes.
+
+| Rule | Uncertain |
+|---|---|
+| Replicas remember through a move that the key has had changes | 163 |
+| Changes also bid 1 ms above the minimum | 16 |
+| In place of both, no write is blind while the minimum is ahead | 0 |
+
+**What is left.** It can still happen if the `DEL`'s own node stalls or fails, or clocks differ by 0.1 s.
+
+**The tests** are `a_blind_write_does_not_hide_what_became_of_a_delete_that_it_raced` in [offers.rs](../testing/sim/tests/scripted/offers.rs), and `no_set_leaves_a_delete_uncertain_in_a_restart_or_a_move` in [races.rs](../testing/sim/tests/races.rs).

@@ -82,4 +82,4 @@ Real nodes gained less, under a harder load. Eight were 300 ms apart, and a clie
 
 So twice as many are written, and as many are uncertain as before. In the simulator, all that still fail have run out of time. A bid wins only if no higher one comes within a round trip, which allows about one change in 0.8 s for each key.
 Of 25 settings of the pause and of a loser's lead, the best failed 41 where this one fails 130. We did not take it, since it was fitted to one simulated load.
-The cure is to send a contended key's writes to one coordinator, which applies them in one round.
+The cure is to send a contended key's writes to one coordinator, which applies them in one round. [That is now done](bug-hot-key-starves-distant-writers.md) for writes with no version.

@@ -73,7 +73,7 @@ mod watch;
 
 pub use clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use command::{Applied, Command, Contents, Test, Value};
-pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
+pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket, WriteName};
 pub use direct::{
     Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, LinkChange, MAX_LISTINGS,
     Peeked,

@@ -72,7 +72,8 @@ pub enum Promise {
     None,
     /// With what the member knows of its newest record.
     Given(Descent),
-    Outbid,
+    /// With what it knows of its settled record, unless that is below some attempt. This can never change.
+    Outbid(Descent),
     OverLimit,
 }
 

@@ -7,18 +7,19 @@
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::EntryRef;
+use smallvec::SmallVec;
 
 use crate::Key;
 
 /// With fewer, reads would wait where the replicas have time to spare.
-const READS_UNDER_WAY: u32 = 4;
+const READS_UNDER_WAY: usize = 4;
 
 /// The owner's name for a round. It must not be used again until the round has ended.
 type Id = u64;
 
 #[derive(Clone)]
 pub(crate) struct Rounds {
-    most_under_way: u32,
+    most_under_way: usize,
     of_keys: HashMap<Key, OfKey>,
     /// How many times messages have left.
     sendings: u64,
@@ -26,7 +27,7 @@ pub(crate) struct Rounds {
 
 #[derive(Clone, Default)]
 struct OfKey {
-    under_way: u32,
+    under_way: SmallVec<[Id; 2]>,
     /// The round that began last, and the count of sendings then.
     newest: Option<(Id, u64)>,
     held: Option<Id>,
@@ -54,14 +55,13 @@ impl Rounds {
         match (of_key.newest, of_key.held) {
             (Some((id, sendings)), _) if sendings == self.sendings => Place::Join(id),
             (_, Some(id)) => Place::Join(id),
-            _ if of_key.under_way >= self.most_under_way => Place::Hold,
+            _ if of_key.under_way.len() >= self.most_under_way => Place::Hold,
             _ => Place::Begin,
         }
     }
 
-    /// The round of this key that began last, unless it has ended.
-    pub fn newest(&self, key: &Key) -> Option<Id> {
-        Some(self.of_keys.get(key)?.newest?.0)
+    pub fn under_way(&self, key: &Key) -> &[Id] {
+        self.of_keys.get(key).map_or(&[], |it| &it.under_way)
     }
 
     pub fn on_held(&mut self, key: &Key, id: Id) {
@@ -70,7 +70,7 @@ impl Rounds {
 
     pub fn on_begun(&mut self, key: &Key, id: Id) {
         let of_key = self.of_keys.entry_ref(key).or_default();
-        of_key.under_way += 1;
+        of_key.under_way.push(id);
         of_key.newest = Some((id, self.sendings));
         of_key.held.take_if(|held| *held == id);
     }
@@ -79,11 +79,11 @@ impl Rounds {
     pub fn on_ended(&mut self, key: &Key, id: Id, had_begun: bool) -> Option<Id> {
         let EntryRef::Occupied(mut entry) = self.of_keys.entry_ref(key) else { return None };
         let of_key = entry.get_mut();
-        of_key.under_way -= u32::from(had_begun);
+        of_key.under_way.retain(|it| *it != id);
         of_key.newest.take_if(|(newest, _)| *newest == id);
         of_key.held.take_if(|held| *held == id);
         let held = of_key.held.filter(|_| had_begun);
-        if of_key.under_way == 0 && of_key.held.is_none() {
+        if of_key.under_way.is_empty() && of_key.held.is_none() {
             entry.remove();
         }
         held

@@ -73,8 +73,8 @@ pub enum Frame {
         latest: pawl_core::Dates,
         unix_time: pawl_core::Micros,
     },
-    /// Asks for `Delegated`. The sender cannot reach a write quorum, so the receiver is to coordinate this
-    /// write, whose rank is fixed, and which the access list of this version allowed.
+    /// Asks for `Delegated`. The receiver is better placed to coordinate this
+    /// write, which the access list of this version allowed.
     Delegate {
         number: u64,
         shard: ShardId,
@@ -106,6 +106,8 @@ pub enum Frame {
     KeyProof(Box<KeyProof>),
     /// The sender is stopping. It asks for `Marked`, once the writes that the receiver has under way have ended.
     Leaving,
+    /// The sender will never accept this offer, which came in a `Delegated`. There is no reply.
+    Decline(Box<pawl_core::OfferId>),
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.

@@ -72,6 +72,7 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Mark => "mark",
         Frame::Marked => "marked",
         Frame::Leaving => "leaving",
+        Frame::Decline(_) => "decline",
         Frame::Dismissal(_) => "dismissal",
         Frame::Delegate { .. } => "delegate",
         Frame::Delegated { .. } => "delegated",
@@ -188,6 +189,7 @@ fn frames() -> Vec<Frame> {
         Frame::Mark,
         Frame::Marked,
         Frame::Leaving,
+        Frame::Decline(Box::new(id)),
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
         Frame::Claim {
             claim: pawl_core::Claim { subject: pawl_core::Subject::Users, folder: 1 },

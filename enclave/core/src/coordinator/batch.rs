@@ -53,6 +53,10 @@ impl Batch {
         self.writes().next().map_or(0, |write| write.version)
     }
 
+    pub fn is_an_inquiry(&self) -> bool {
+        self.writes().any(|it| !it.attempts().is_empty())
+    }
+
     pub fn is_blind(&self) -> bool {
         self.writes().all(Write::is_blind)
     }
@@ -136,9 +140,7 @@ impl Batch {
     pub fn clean_failure(&self, place: usize, failure: Failure) -> Failure {
         let is_leader = self.leader().is_some_and(|leader| leader.0 == place);
         match failure {
-            Failure::Uncertain if self.writes().all(|it| it.attempts().is_empty()) => {
-                Failure::NoQuorum
-            }
+            Failure::Uncertain if !self.is_an_inquiry() => Failure::NoQuorum,
             Failure::OutOfMemory | Failure::NoRoomInReach if !is_leader => Failure::NoQuorum,
             failure => failure,
         }

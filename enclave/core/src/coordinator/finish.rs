@@ -40,6 +40,8 @@ pub(super) struct Finish {
     /// How long the first of those took to reply.
     outbid_after: Micros,
     began_at: Micros,
+    /// One of those has promised another change, and has not merely restarted.
+    pub has_a_rival: bool,
     /// The store replies in hand, in order of node, one for each.
     stored: Stores,
     /// The members that owe a reply to the store.
@@ -89,6 +91,7 @@ impl Finish {
             outbid: Default::default(),
             outbid_after: 0,
             began_at: context.now,
+            has_a_rival: false,
             stored: Stores::new(),
             awaited: Voters::default(),
             spare: choose_spare(context),
@@ -166,6 +169,7 @@ impl Finish {
                         self.outbid_after = context.now.abs_diff(self.began_at);
                     }
                     self.outbid.0.insert(from);
+                    self.has_a_rival |= promised.counter > promised.minimum;
                     self.outbid.1 = self.outbid.1.max(promised.counter);
                 }
                 let is_likely =

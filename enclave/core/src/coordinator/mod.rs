@@ -3,6 +3,7 @@
 
 mod batch;
 mod choice;
+mod contests;
 mod finish;
 mod follow;
 mod list;
@@ -25,6 +26,8 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use self::choice::Choice;
+use self::contests::Contests;
+pub use self::contests::HandedOver;
 use self::listings::{Listings, Turn};
 pub use self::preparing::WriteName;
 use self::round::{Context, Reply, Retry};
@@ -82,6 +85,7 @@ struct Shared {
     choice: Choice,
     /// For each shard, what counters must pass in an epoch. It only saves writes from being outbid.
     minimums: Vec<(Epoch, Limits)>,
+    contests: Contests,
     read_counts: ReadCounts,
 }
 
@@ -117,6 +121,8 @@ struct Task {
     is_marked: bool,
     /// See [`Coordinator::call_off`].
     is_called_off: bool,
+    /// It had stored something when the others were [withdrawn](Coordinator::withdraw_writes).
+    has_old_rights: bool,
     work: Work,
 }
 
@@ -130,6 +136,7 @@ impl Coordinator {
                 unique: Unique::new(entropy),
                 choice: Choice::new(settings),
                 minimums: vec![Default::default(); settings.memberships.len()],
+                contests: Contests::new(settings.deadline),
                 read_counts: ReadCounts::default(),
             },
             tasks: Slab::new(),
@@ -379,6 +386,7 @@ impl Coordinator {
         for slot in slots {
             self.end(slot, Outcome::Failed(Failure::Withdrawn));
         }
+        self.tasks.iter_mut().for_each(|(_, task)| task.has_old_rights = true);
     }
 
     /// The client of these writes has given up, so they are ranked no more. Nor are those that share their rounds.
@@ -432,8 +440,11 @@ impl Coordinator {
             .map(|(slot, _)| slot)
             .collect();
         for slot in due {
+            if self.awaits_its_turn(slot, now) {
+                continue;
+            }
             if matches!(self.tasks[slot].work, Work::Held(..)) {
-                self.on_hold_expired(slot, now, out);
+                self.release(slot, now, out);
                 continue;
             }
             if matches!(self.tasks[slot].work, Work::Prepared(..)) {
@@ -580,6 +591,7 @@ impl Coordinator {
             roll,
             is_marked,
             is_called_off: false,
+            has_old_rights: false,
             work,
         });
         self.wake_for(slot);

@@ -8,7 +8,8 @@ use super::work::Work;
 use super::{Coordinator, Task, Ticket};
 use crate::timing::{BRIEF_WAIT, INTERVAL};
 use crate::{
-    Micros, Offer, OfferId, Outbox, Outcome, Parent, Period, Proposal, Record, Settings, Write,
+    Failure, Micros, Offer, OfferId, Outbox, Outcome, Parent, Period, Proposal, Record, Settings,
+    Write,
 };
 
 /// A record that is stored once every relayed write that it shows has been accepted. It is stored whole or not at
@@ -22,6 +23,8 @@ pub(super) struct Offering {
     pub made_at: Micros,
     /// The places of the writes whose senders have yet to accept.
     pub awaited: Each<usize>,
+    /// By some sender, so that the record can never be stored.
+    pub is_declined: bool,
 }
 
 impl Offering {
@@ -65,6 +68,18 @@ impl Coordinator {
         {
             self.admission.on_ended(task.shard);
         }
+    }
+
+    /// The sender will never accept this offer, so the other writes of the register need not wait for that.
+    pub fn on_declined(&mut self, id: OfferId, now: Micros, out: &mut dyn Outbox) {
+        let slot = id.slot as usize;
+        let Some(Task { shard, retry, work: Work::Write(writing), .. }) = self.tasks.get_mut(slot)
+        else {
+            return;
+        };
+        let context = &mut self.shared.context(&self.settings, slot, *shard, retry, now, out);
+        let end = (!writing.on_declined(id, context)).then_some(Outcome::Failed(Failure::NoQuorum));
+        self.after_step(slot, end, now, out);
     }
 
     /// False unless `write` accepts an offer that is still open.

@@ -44,6 +44,8 @@ pub(super) struct Seen {
     /// The one with that tag, if the write may need it.
     pub record: Option<Record>,
     pub descent: Descent,
+    /// That of a complete record which is below no attempt.
+    pub final_descent: Descent,
     /// A record of a version above the highest that counts is complete.
     pub is_overtaken: bool,
 }
@@ -144,7 +146,8 @@ impl Query {
                 (newest.tag, newest.is_settled, newest.has_value, newest.record);
         }
         match newest.promise {
-            Promise::Outbid => seen.is_outbid = true,
+            Promise::Outbid(Descent::Unknown) => seen.is_outbid = true,
+            Promise::Outbid(descent) => (seen.is_outbid, seen.final_descent) = (true, descent),
             Promise::OverLimit => seen.is_over_limit = true,
             Promise::Given(descent) if newest.tag == seen.newest && descent != Descent::Unknown => {
                 seen.descent = descent

@@ -4,11 +4,10 @@
 //! back, and has sent nothing. Reads all get that round's answer. Writes are applied in turn, and
 //! stored as one record.
 
-use super::offering::offer_timeout;
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
 use crate::rounds::Place;
-use crate::timing::{BRIEF_WAIT, SLOW_ROUND};
+use crate::timing::{BRIEF_WAIT, INTERVAL, SLOW_ROUND};
 use crate::{Key, Micros, Operation, Outbox, Outcome, ShardId, Write};
 
 impl Coordinator {
@@ -53,21 +52,28 @@ impl Coordinator {
         }
     }
 
-    /// The rounds ahead of a held one may be stuck where a new one would not be. But if each round began before the
-    /// last one's offer could be accepted, a distant client would never write a hot register.
-    pub(super) fn on_hold_expired(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
-        let (task, settings) = (&self.tasks[slot], &self.settings);
-        let key = task.work.key().filter(|_| task.work.is_write());
-        let ahead = key.and_then(|key| self.rounds[usize::from(true)].newest(&key));
-        let ahead = ahead.and_then(|slot| self.tasks[slot as usize].work.writing());
-        if ahead.is_some_and(|it| it.is_worth_waiting_for(settings, now))
-            && now.abs_diff(task.started) < offer_timeout(settings)
-        {
-            let Task { shard, retry, .. } = &mut self.tasks[slot];
-            self.shared.context(settings, slot, *shard, retry, now, out).retry_in(SLOW_ROUND);
-        } else {
-            self.release(slot, now, out);
+    /// Says whether a round that is about to bid must wait for another, and if so sets its timer. It does not wait
+    /// for ever, since the other may be stuck where this one would not be.
+    pub(super) fn awaits_its_turn(&mut self, slot: usize, now: Micros) -> bool {
+        let must_wait = now.abs_diff(self.tasks[slot].started) < self.settings.deadline / 2
+            && self.would_outbid_another(slot);
+        if must_wait {
+            self.tasks[slot].retry.at = now.saturating_add(SLOW_ROUND);
         }
+        must_wait
+    }
+
+    /// A node's rounds of one register would go on outbidding each other, and a distant client could never accept
+    /// an offer in time. A round that pauses goes ahead of a held one. Each goes by its own timer.
+    fn would_outbid_another(&self, slot: usize) -> bool {
+        let Task { work, retry, .. } = &self.tasks[slot];
+        let is_about_to_bid = work.is_write() && work.writing().is_none_or(|it| it.is_pausing());
+        let Some(key) = is_about_to_bid.then(|| work.key()).flatten() else { return false };
+        let ahead = self.rounds[usize::from(true)].under_way(&key).iter();
+        ahead
+            .filter_map(|&slot| self.tasks[slot as usize].work.writing())
+            .filter(|it| !(it.is_pausing() && work.writing().is_some()))
+            .any(|it| it.is_worth_waiting_for(&self.settings, retry.at))
     }
 
     /// Begins a round that has been held.
@@ -96,7 +102,8 @@ impl Coordinator {
             &mut self.rounds[usize::from(task.work.is_write())],
             !matches!(task.work, Work::Held(..)),
         );
-        Some(rounds.on_ended(&task.work.key()?, slot as u64, had_begun)? as usize)
+        let held = rounds.on_ended(&task.work.key()?, slot as u64, had_begun)? as usize;
+        (!self.would_outbid_another(held)).then_some(held)
     }
 
     pub(super) fn on_begun(&mut self, kind: usize, key: Option<Key>, slot: usize) {
@@ -111,7 +118,7 @@ impl Task {
         let Work::Held(held, _) = &self.work else { return false };
         self.shard == shard
             && (came_at.abs_diff(self.started) <= BRIEF_WAIT / 2
-                || came_at.abs_diff(self.retry.at) <= SLOW_ROUND)
+                || came_at.abs_diff(self.retry.at) <= INTERVAL)
             && match (held, new) {
                 (Operation::Write(held), Operation::Write(new)) => kind_of(held) == kind_of(new),
                 _ => !new.is_write(),

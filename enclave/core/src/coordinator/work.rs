@@ -120,6 +120,16 @@ impl Work {
         }
     }
 
+    /// Plain ones are in the order in which they came.
+    pub fn writes(&self) -> impl Iterator<Item = &Write> {
+        let (begun, first, riders) = match self {
+            Work::Write(writing) => (Some(writing), None, &[][..]),
+            Work::Held(Operation::Write(first), riders) => (None, Some(first), &riders[..]),
+            _ => (None, None, &[][..]),
+        };
+        begun.into_iter().flat_map(|it| it.writes()).chain(first).chain(riders)
+    }
+
     pub fn is_write(&self) -> bool {
         matches!(self, Work::Write(_)) || matches!(self, Work::Held(held, _) if held.is_write())
     }

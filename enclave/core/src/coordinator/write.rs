@@ -42,6 +42,10 @@ pub(super) struct Writing {
     losses: u32,
     /// Its age at the end of its last wait for another's offer. It grows even if the clock does not.
     waited: Micros,
+    /// It need only learn what became of its attempts, since it is an inquiry or is to be handed over.
+    pub is_leaving: bool,
+    /// Until this age it bids nothing, and only asks whether a rival's record has settled that.
+    watches_until: Option<Micros>,
     limits: (Epoch, Limits),
     /// Once it has sent a record, it goes on in no other.
     epoch: Option<Epoch>,
@@ -95,9 +99,11 @@ impl Writing {
         }));
         let batch = Batch::new([first].into_iter().chain(others));
         let mut writing = Writing { epoch, attempts, ..Writing::new(key, batch, context) };
-        if !(writing.attempts.is_empty()
-            && writing.batch.writes().all(|it| it.is_blind() || it.only_seeks_epoch()))
-        {
+        let may_be_blind = can_bid_blind(context)
+            && context.shared.contests.touch(&writing.key, context.now).is_none();
+        let needs_no_promise =
+            |it: &Write| (it.is_blind() && may_be_blind) || it.only_seeks_epoch();
+        if !(writing.attempts.is_empty() && writing.batch.writes().all(needs_no_promise)) {
             writing.propose(context);
         } else if writing.reserves() {
             writing.bid(context);
@@ -131,6 +137,8 @@ impl Writing {
         Writing {
             key,
             version: batch.version(),
+            is_leaving: batch.is_an_inquiry(),
+            watches_until: None,
             batch,
             began: context.now,
             is_a_change: false,
@@ -184,6 +192,11 @@ impl Writing {
         &self.key
     }
 
+    /// Its writes in the order in which they came, if they are plain.
+    pub fn writes(&self) -> impl Iterator<Item = &Write> {
+        self.batch.writes()
+    }
+
     pub fn is_finishing(&self) -> bool {
         matches!(self.stage, Stage::Finishing(..))
     }
@@ -200,7 +213,7 @@ impl Writing {
     /// Whether it is a plain change that has yet to store, so that the register's next round would outbid it.
     pub fn is_worth_waiting_for(&self, settings: &Settings, now: Micros) -> bool {
         match &self.stage {
-            _ if self.version > 0 || !self.is_a_change => false,
+            _ if self.version > 0 || !self.is_a_change || self.watches_until.is_some() => false,
             Stage::Offering(offering) => !offering.is_overdue(settings, now),
             _ => !self.is_finishing(),
         }
@@ -232,6 +245,22 @@ impl Writing {
         };
         offering.awaited.remove(index);
         self.store_once_accepted(context);
+        true
+    }
+
+    /// The round goes on without that write, under a new proposal. False if it has no other.
+    pub fn on_declined(&mut self, id: OfferId, context: &mut Context) -> bool {
+        if let Stage::Offering(offering) = &mut self.stage
+            && id.proposal == offering.proposal()
+            && let Ok(index) = offering.awaited.binary_search(&(id.place as usize))
+        {
+            offering.is_declined = true;
+            self.batch.drop_places(&[offering.awaited.remove(index)]);
+            if self.writes().next().is_none() {
+                return false;
+            }
+            self.store_once_accepted(context);
+        }
         true
     }
 
@@ -344,6 +373,11 @@ impl Writing {
                 }
             }
             Stage::GivingWay => self.query(context),
+            Stage::Pausing(0) if self.is_leaving && !self.attempts.is_empty() => {
+                self.watches_until = Some(self.age(context.now) + offer_timeout(context.settings));
+                self.proposal = Some(Proposal::default());
+                self.query(context);
+            }
             Stage::Pausing(0) => self.propose(context),
             &mut Stage::Pausing(left) => self.pause_for(left, context),
             Stage::Ended(_) => {}
@@ -366,8 +400,14 @@ impl Writing {
     /// Does what the replies to its query so far call for.
     fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
         self.floor = self.floor.or(self.querying()?.seen.floor(context.membership));
-        let step = self.decide(self.querying()?, context);
-        let gives_way = self.gives_way(&self.querying()?.seen, context);
+        if self.querying()?.seen.final_descent == Descent::Apart && !self.batch.is_an_inquiry() {
+            self.attempts.clear();
+        }
+        let query @ Query { seen, .. } = self.querying()?;
+        if seen.is_outbid && seen.has_changes() {
+            self.on_rival(context);
+        }
+        let (step, gives_way) = (self.decide(query, context), self.gives_way(seen, context));
         let Stage::Querying(query) = &mut self.stage else { unreachable!("it has just decided") };
         let period @ Period { epoch, .. } = query.seen.period();
         self.above = self.above.max(query.seen.highest_counter(self.version));
@@ -388,7 +428,7 @@ impl Writing {
                 self.stage = Stage::RaisingLimit(finish);
             }
             Step::Propose(_) | Step::Pause if gives_way => {
-                let age = self.waited.max(context.now.abs_diff(self.began));
+                let age = self.age(context.now);
                 let wait = (age / 4).clamp(GRANULE, SLOW_ROUND);
                 (self.waited, self.stage) = (age.saturating_add(wait), Stage::GivingWay);
                 context.retry_in(wait);
@@ -406,8 +446,15 @@ impl Writing {
                 let awaited = effect.shown.iter().copied().filter(needs_an_offer).collect();
                 let made_at = context.now;
                 self.unused.retain(|it| Some(*it) != self.proposal);
-                self.stage =
-                    Stage::Offering(Offering { period, record, parent, effect, made_at, awaited });
+                self.stage = Stage::Offering(Offering {
+                    period,
+                    record,
+                    parent,
+                    effect,
+                    made_at,
+                    awaited,
+                    is_declined: false,
+                });
                 self.store_once_accepted(context);
             }
         }
@@ -418,6 +465,9 @@ impl Writing {
     fn store_once_accepted(&mut self, context: &mut Context) {
         match std::mem::replace(&mut self.stage, Stage::Pausing(0)) {
             Stage::Offering(offering) if offering.awaited.is_empty() => {
+                if offering.is_declined {
+                    return self.bid(context);
+                }
                 let (proposal, epoch) = (offering.proposal(), offering.period.epoch);
                 let Offering { record, parent, effect, .. } = offering;
                 let limits = self.proposal.map(|_| self.next_limits(context)).unwrap_or_default();
@@ -439,9 +489,14 @@ impl Writing {
         let (membership, seen) = (context.membership, &query.seen);
         if self.epoch.is_some_and(|epoch| epoch != seen.epoch) {
             return Step::Fail(Failure::NoQuorum);
+        } else if seen.final_descent == Descent::Apart {
+            let resolved = || Step::Answer([Outcome::Resolved(None)].into());
+            return if self.batch.is_an_inquiry() { resolved() } else { Step::Pause };
         } else if seen.is_overtaken && self.version == 0 && self.batch.is_blind() {
             // If nobody saw it, it can be ordered just before the first version.
             return Step::Answer(self.attempts[0].1.outcomes.clone());
+        } else if let Ok(Some(outcomes)) = self.attempt_in(seen.final_descent) {
+            return Step::Answer(outcomes);
         } else if !membership.is_read_quorum(|node| seen.told.contains(node)) {
             // This node's own replica answers at once, so a quiet spell costs only the limit's two rounds.
             let is_ahead = seen.is_over_limit
@@ -451,6 +506,8 @@ impl Writing {
             } else {
                 self.if_in_doubt(seen.is_overtaken, query, context)
             };
+        } else if self.watches_until.is_some() {
+            return Step::Propose(self.version);
         }
         let refusals = self.batch.refusals(seen);
         if self.epoch.is_none() && refusals.iter().all(Option::is_some) {
@@ -473,7 +530,7 @@ impl Writing {
             },
         };
         let found = seen.record.as_ref().map(Record::authorship).unwrap_or_default();
-        let (effect, authorship) = match self.attempt_in(seen) {
+        let (effect, authorship) = match self.attempt_in(seen.descent) {
             Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
             Ok(None) => self.batch.apply(&mut contents, seen, refusals),
             Err(()) => {
@@ -546,10 +603,10 @@ impl Writing {
         }
     }
 
-    /// The outcomes of the earlier attempt that the newest record shows, if it shows one. An error if there is
+    /// The outcomes of the earlier attempt that a record of this descent shows, if it shows one. An error if there is
     /// no telling. A versioned write knows itself by its value.
-    fn attempt_in(&self, seen: &Seen) -> Result<Option<Each<Outcome>>, ()> {
-        let attempt = match seen.descent {
+    fn attempt_in(&self, descent: Descent) -> Result<Option<Each<Outcome>>, ()> {
+        let attempt = match descent {
             _ if self.version > 0 || self.attempts.is_empty() => None,
             Descent::Apart => None,
             Descent::From(proposal) => self.attempts.iter().find(|it| it.0 == proposal),
@@ -568,7 +625,7 @@ impl Writing {
         seen: &Seen,
         context: &mut Context,
     ) -> Result<(Proposal, Parent), Step> {
-        if !self.is_a_change && seen.has_changes() {
+        if !self.is_a_change && (seen.has_changes() || !can_bid_blind(context)) {
             return Err(Step::Propose(version));
         }
         let Some(proposal) = self.proposal else {
@@ -598,6 +655,11 @@ impl Writing {
     /// Whether to leave another's promise alone while its offer goes to the sender and back. A change that has lost
     /// bids ahead of the clock, and is given until then. But its sender or its node may have died.
     fn gives_way(&self, seen: &Seen, context: &Context) -> bool {
+        if let Some(until) = self.watches_until {
+            return seen.has_changes()
+                && self.age(context.now) < until
+                && !self.attempts.is_empty();
+        }
         let offered = seen.promised.reserved;
         let is_open = seen.has_a_change_under_way()
             && offered.is_of_a_change()
@@ -608,6 +670,18 @@ impl Writing {
             && is_anothers
             && context.now < offered.counter
             && self.waited < offer_timeout(context.settings)
+    }
+
+    fn age(&self, now: Micros) -> Micros {
+        self.waited.max(now.abs_diff(self.began))
+    }
+
+    /// Another change has outbid it. While turns are quick, that is no reason to depend on another node.
+    fn on_rival(&self, context: &mut Context) {
+        if self.version == 0 && self.writes().next().is_some() && self.age(context.now) >= INTERVAL
+        {
+            context.shared.contests.add(&self.key, context.now);
+        }
     }
 
     /// A change that is under way is left to finish.
@@ -631,6 +705,13 @@ impl Writing {
         let clock = self.counter_at(context.now) + age.min(context.settings.deadline / 4) * 2;
         self.above = self.above.max(context.minimum(self.version));
         self.above = clock.max(self.above + 1 + u64::from(self.losses));
+        if let Some(contest) =
+            context.shared.contests.touch(&self.key, context.now).filter(|_| self.version == 0)
+        {
+            // A counter that a wrong clock has put far ahead must not outlive its epoch.
+            self.above = self.above.max(contest.counter.min(clock + context.settings.deadline) + 1);
+            contest.counter = self.above;
+        }
         let (counter, writer) = (self.above, context.shared.unique.draw());
         self.proposal = Some(if self.is_a_change {
             Proposal::for_a_change(counter, writer)
@@ -638,7 +719,7 @@ impl Writing {
             Proposal { counter, writer }
         });
         self.unused.extend(self.proposal.filter(|_| self.reserves()));
-        self.proposed_at = context.now;
+        (self.proposed_at, self.watches_until) = (context.now, None);
         self.query(context);
     }
 
@@ -674,6 +755,9 @@ impl Writing {
     fn pause(&mut self, context: &mut Context) {
         if let Stage::Finishing(finish, _) = std::mem::replace(&mut self.stage, Stage::Pausing(0)) {
             self.above = self.above.max(finish.outbid_by());
+            if finish.has_a_rival {
+                self.on_rival(context);
+            }
             finish.retract(context);
         }
         let most = INTERVAL + context.settings.for_distance() / 2;
@@ -701,6 +785,12 @@ impl Writing {
         self.stage = Stage::Ended(outcomes);
         Outcome::Read(record)
     }
+}
+
+/// A restart or a move puts the minimum ahead of the clock. A blind write would then land above the changes that
+/// it races, and hide from them what had become of their attempts.
+fn can_bid_blind(context: &Context) -> bool {
+    context.minimum(0) <= context.now.saturating_sub(INTERVAL)
 }
 
 /// Nothing is stored until a write quorum seems to be up, so that an outage gives a clean refusal and not an

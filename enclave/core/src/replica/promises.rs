@@ -127,14 +127,24 @@ impl Promises {
     }
 
     /// `newest` is the tag that the reply will give.
-    pub fn prepare(&mut self, key: &[u8], version: u64, prepare: &Prepare, newest: Tag) -> Promise {
+    pub fn prepare(
+        &mut self,
+        key: &[u8],
+        version: u64,
+        prepare: &Prepare,
+        newest: Tag,
+        settled: Tag,
+    ) -> Promise {
         let &Prepare { proposal, is_a_change, reserves, limits: (epoch, limits), ref attempts } =
             prepare;
         self.on_complete(epoch, limits);
         let (limit, newest) = (self.complete_limits.of(version), Proposal::of(newest, self.epoch));
+        let settled = Some(Proposal::of(settled, self.epoch)).filter(|it| {
+            version == 0 && settled.version == 0 && attempts.last().is_some_and(|last| it >= last)
+        });
         let entry = self.entry(key, version);
         if proposal < entry.promised {
-            Promise::Outbid
+            Promise::Outbid(settled.map_or(Descent::Unknown, |it| entry.descent(it, attempts)))
         } else if proposal.counter >= limit {
             Promise::OverLimit
         } else {

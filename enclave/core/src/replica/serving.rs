@@ -377,7 +377,8 @@ impl Serving {
         let tag = newest.map_or(Tag::NONE, |(tag, _)| tag);
         // A write need not outrank its own reservation.
         let reserved = self.promises.promised(key, version).reserved;
-        let promise = prepare.map(|prepare| self.promises.prepare(key, version, prepare, tag));
+        let settled = register.map_or(Tag::NONE, |it| it.settled_tag());
+        let promise = prepare.map(|it| self.promises.prepare(key, version, it, tag, settled));
         Newest {
             tag,
             is_settled,

@@ -3,6 +3,7 @@
 
 mod admission;
 mod announced;
+mod contests;
 mod follows;
 mod limits;
 mod listings;

@@ -79,6 +79,24 @@ fn a_round_goes_on_without_senders_that_never_accept_and_under_another_proposal(
 }
 
 #[test]
+fn a_round_goes_on_at_once_without_a_sender_that_declines() {
+    let command = |value: &str| Command::PutIf {
+        test: Test::Always,
+        value: Some(value.as_bytes().into()),
+        returns_old: false,
+    };
+    let write = |value, accepts| Write { command: command(value), ..relayed("", accepts) };
+    let mut rig = sharing([write("kept", None), write("declined", None)]);
+    let offers = rig.offers();
+    rig.coordinator.on_declined(offers[1].1.id, rig.now, &mut rig.out);
+    rig.add(3, write("kept", Some(offers[0].1.id)).into());
+    assert_eq!(rig.serve_writes(0), []);
+    let [(3, offer)] = &rig.offers()[..] else { panic!("there is not one offer") };
+    rig.add(4, write("kept", Some(offer.id)).into());
+    assert_eq!(values(&rig.serve_writes(0)), ["kept"]);
+}
+
+#[test]
 fn an_acceptance_of_another_write_or_of_an_offer_that_has_lapsed_stores_nothing() {
     for (value, wait) in [("other", 0), ("a", 2_000 * MILLISECOND)] {
         let mut rig = sharing([relayed("a", None)]);

@@ -257,7 +257,7 @@ fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
 
 #[test]
 fn a_change_stores_nothing_without_its_promises() {
-    for promise in [Promise::Outbid, Promise::OverLimit] {
+    for promise in [Promise::Outbid(Default::default()), Promise::OverLimit] {
         let mut rig = Rig::new(OUTSIDER);
         rig.submit(Operation::write(b"key", 7, None));
         let refusal = Answer::Newest(Newest { promise, is_settled: true, ..Newest::default() });

@@ -27,7 +27,7 @@ fn no_offer_is_accepted_once_the_link_has_broken_or_the_time_has_gone() {
         if is_broken {
             forwarder.on_link_failed(PEER);
         }
-        assert_eq!(forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), now), None);
+        assert_eq!(forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 0, now), None);
         assert_eq!(failure(&mut forwarder), Failure::NoQuorum);
     }
 }
@@ -36,7 +36,7 @@ fn no_offer_is_accepted_once_the_link_has_broken_or_the_time_has_gone() {
 fn nor_is_one_once_the_write_has_been_called_off() {
     let (mut forwarder, sent) = forwarding();
     forwarder.call_off(&[7].into());
-    assert_eq!(forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 1), None);
+    assert_eq!(forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 0, 1), None);
     assert_eq!(failure(&mut forwarder), Failure::NoQuorum);
 }
 
@@ -49,13 +49,34 @@ fn a_forwarded_write_is_uncertain_while_an_offer_that_it_accepted_may_take_effec
         (Some(Outcome::Failed(Failure::Overloaded)), Failure::Overloaded),
     ] {
         let (mut forwarder, sent) = forwarding();
-        let acceptance = forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 1).unwrap();
+        let acceptance = forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 0, 1).unwrap();
         assert_eq!(acceptance.write.accepts().unwrap().proposal.counter, 40);
         assert_eq!(
-            answer.and_then(|it| forwarder.on_answer(PEER, sent.number, it, DEADLINE)),
+            answer.and_then(|it| forwarder.on_answer(PEER, sent.number, it, 0, DEADLINE)),
             None
         );
         forwarder.tick(DEADLINE);
         assert_eq!(failure(&mut forwarder), expected);
+    }
+}
+
+#[test]
+fn a_write_whose_peer_fails_goes_to_one_other_and_names_what_it_has_accepted() {
+    for is_silent in [false, true] {
+        let (mut forwarder, sent) = forwarding();
+        let accepted = forwarder.on_answer(PEER, sent.number, offer(1, 40, &[]), 0, 1).unwrap();
+        let fail = |forwarder: &mut Forwarder, peer| {
+            forwarder.leave_silent_peers(|it| is_silent && it == peer);
+            forwarder.on_link_failed(if is_silent { 9 } else { peer });
+            forwarder.reroute(|failed, _| Some(failed + 1), 2)
+        };
+        let [(2, inquiry)] = &fail(&mut forwarder, PEER)[..] else { panic!("it was not sent on") };
+        let attempt = accepted.write.accepts().unwrap().proposal;
+        assert_eq!((inquiry.write.accepts(), inquiry.write.attempts()), (None, &[attempt][..]));
+        assert_eq!(forwarder.on_answer(PEER, sent.number, offer(1, 50, &[]), 0, 3), None);
+
+        assert_eq!(fail(&mut forwarder, 2), []);
+        forwarder.tick(DEADLINE);
+        assert_eq!(failure(&mut forwarder), Failure::Uncertain);
     }
 }

@@ -10,9 +10,9 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    Check, Clearable, Coordinator, Failure, Forward, Forwarder, Hints, Key, LeaseReport, Log,
-    LoopClearing, Message, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS, Position, Prospect,
-    Released, Response, ShardId, Ticket, Unchecked, Write, WriteName,
+    BEAT, Check, Clearable, Coordinator, Failure, Forward, Forwarder, HandedOver, Hints, Key,
+    LeaseReport, Log, LoopClearing, Message, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS,
+    Position, Prospect, Released, Response, ShardId, Ticket, Unchecked, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -113,6 +113,7 @@ impl Exchange {
         }
         if let Some(advice) = self.node.reach.advice_since(&mut self.advice_serial) {
             self.coordinator.on_advice(&advice);
+            self.forwarder.leave_silent_peers(|peer| self.node.reach.is_absent(peer));
             self.links.advice = advice;
         }
         let mut was_called = false;
@@ -164,7 +165,7 @@ impl Exchange {
             return self.refused.extend(ticket.map(|ticket| (ticket, Outcome::Failed(failure))));
         }
         if let Some(ticket) = ticket.filter(|_| operation.is_write())
-            && let Some(peer) = self.deputy(shard)
+            && let Some(peer) = self.peer_for(shard, &operation)
             && let Operation::Write(write) = operation
         {
             let now = self.links.now;
@@ -208,13 +209,48 @@ impl Exchange {
         }
     }
 
-    /// The peer to forward the shard's writes to, if any is better placed than this node.
-    fn deputy(&self, shard: ShardId) -> Option<NodeId> {
-        self.node.needs_a_deputy(shard, self.layout.settings.membership(shard)).then_some(())?;
+    /// The peer to forward a write to, if any is better placed than this node.
+    fn peer_for(&mut self, shard: ShardId, write: &Operation) -> Option<NodeId> {
+        let (membership, now) = (self.layout.settings.membership(shard), self.links.now);
+        if matches!(write, Operation::Write(it) if self.coordinator.is_contested(it, now))
+            && self.forwarder.has_room()
+        {
+            return self.node.first_writer(shard, None).filter(|&it| it != self.node.id);
+        }
+        self.node.needs_a_deputy(shard, membership).then_some(())?;
         // What waits for a dial may be dropped.
         let merit =
             |&(peer, prospect): &(NodeId, Prospect)| Reverse((prospect, self.links.has_link(peer)));
         self.node.deputies(shard).into_iter().min_by_key(merit).map(|(peer, _)| peer)
+    }
+
+    /// Forwards the writes that keep being outbid here, and those that their peers have failed.
+    fn redirect_writes(&mut self) {
+        let (has_room, now) = (self.forwarder.has_room(), self.links.now);
+        let peer_for = |shard| {
+            self.node.first_writer(shard, None).filter(|&it| has_room && it != self.node.id)
+        };
+        for HandedOver { ticket, peer, shard, write, began } in
+            self.coordinator.hand_over(peer_for, now, &mut self.links)
+        {
+            let forward =
+                self.forwarder.submit(ticket, peer, shard, write, self.announced_version, began);
+            self.forward(peer, forward);
+        }
+        for (peer, forward) in
+            self.forwarder.reroute(|failed, shard| self.node.first_writer(shard, Some(failed)), now)
+        {
+            self.forward(peer, Some(forward));
+        }
+    }
+
+    fn on_forwarded_answer(&mut self, from: NodeId, number: u64, outcome: Outcome) {
+        let offer = self.forwarder.offer_to_answer(number, &outcome);
+        let (round_trip, now) = (self.node.reach.distance_to(from), self.links.now);
+        match (self.forwarder.on_answer(from, number, outcome, round_trip, now), offer) {
+            (None, Some(offer)) => self.links.send_frame(from, Frame::Decline(Box::new(offer))),
+            (again, _) => self.forward(from, again),
+        }
     }
 
     fn forward(&mut self, peer: NodeId, forward: Option<Forward>) {
@@ -273,6 +309,7 @@ impl Exchange {
         // Only now, so that a pause of this process is not taken for the silence of others.
         self.coordinator.tick(self.links.now, &mut self.links);
         self.forwarder.tick(self.links.now);
+        self.redirect_writes();
         std::mem::take(&mut self.others)
     }
 
@@ -348,8 +385,10 @@ impl Exchange {
                     self.deputise(ticket, shard, *write, access_version);
                 }
                 (Identity::Node(from), Frame::Delegated { number, outcome }) => {
-                    let again = self.forwarder.on_answer(from, number, *outcome, self.links.now);
-                    self.forward(from, again);
+                    self.on_forwarded_answer(from, number, *outcome)
+                }
+                (Identity::Node(_), Frame::Decline(offer)) => {
+                    self.coordinator.on_declined(*offer, self.links.now, &mut self.links)
                 }
                 (_, frame) => self.others.push((route, frame)),
             }
@@ -408,7 +447,9 @@ impl Exchange {
         if is_checked || self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
             return Some(0);
         }
-        let due = [self.coordinator.wake_at(), self.forwarder.wake_at(), self.links.flush_at()];
+        // Nothing else wakes this loop when the heartbeat finds a forwarded write's peer silent.
+        let forwarded = self.forwarder.wake_at().map(|at| at.min(self.links.now + BEAT));
+        let due = [self.coordinator.wake_at(), forwarded, self.links.flush_at()];
         due.into_iter().flatten().min().map(|at| at.saturating_sub(self.links.now))
     }
 

@@ -176,7 +176,10 @@ impl Links {
         }
         self.follow_manifest();
         let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
-        let expects_reply = !matches!(&frame, Frame::Message(it) if !it.expects_reply());
+        let expects_reply = match &frame {
+            Frame::Message(message) => message.expects_reply(),
+            frame => !matches!(frame, Frame::Decline(_)),
+        };
         if !expects_reply || self.await_reply(slot) {
             self.queue(slot, &frame);
         }

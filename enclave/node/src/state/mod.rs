@@ -392,6 +392,19 @@ impl Node {
         membership.members().iter().copied().filter(is_at_hand).filter_map(judge).collect()
     }
 
+    /// Where the writes of a contested register meet: at the first replica that can make them, as the library's do.
+    /// That may be this node, which is also the last resort.
+    pub fn first_writer(&self, shard: ShardId, except: Option<NodeId>) -> Option<NodeId> {
+        let (layout, deputies) = (self.layout(), self.deputies(shard));
+        let membership = layout.settings.membership(shard);
+        let can_write = |node| {
+            deputies.contains(&(node, Prospect::Good))
+                || (node == self.id && !self.needs_a_deputy(shard, membership))
+        };
+        let mut nodes = membership.replicas().iter().copied().chain([self.id]);
+        nodes.find(|&node| Some(node) != except && can_write(node))
+    }
+
     pub fn access(&self) -> Arc<VerifiedAccess> {
         Arc::clone(&self.access.read())
     }

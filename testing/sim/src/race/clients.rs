@@ -6,13 +6,14 @@ use pawl_check::NIL;
 use pawl_check::changes::{Call, Command, FIELDS, Held, Reply, Test, is_linearizable};
 use pawl_core::{Failure, Key, Micros, Operation, Outcome, Ticket, Write};
 
-use super::{MILLISECOND, Race, Tally};
+use super::{Deletes, MILLISECOND, Race, Tally};
 use crate::Dice;
 use crate::calls::{command_of, reply_of};
 
 pub struct Clients {
     /// Requests begin together, this often.
     beat: Micros,
+    deletes: Option<Deletes>,
     /// By ticket.
     requests: Vec<Request>,
 }
@@ -40,7 +41,7 @@ struct Request {
 impl Clients {
     pub fn new(race: Race) -> Clients {
         let beat = (25 + 3 * Micros::from(race.round_trip_ms)) * MILLISECOND;
-        Clients { beat, requests: Vec::new() }
+        Clients { beat, deletes: race.deletes, requests: Vec::new() }
     }
 
     pub fn begin(&mut self, now: Micros, dice: &mut Dice) -> (Ticket, Operation) {
@@ -53,6 +54,9 @@ impl Clients {
             _ if dice.chance(0.25) => Command::Read,
             Versioned => Command::Put { version: beat, value },
             Fresh if dice.chance(0.25) => Command::Put { version: beat, value },
+            Plain if self.deletes.is_some() && dice.chance(0.3) => {
+                Command::Put { version: 0, value: Held::Nothing }
+            }
             Plain | Fresh => Command::Put { version: 0, value },
             Conditional => {
                 let tests =
@@ -65,7 +69,11 @@ impl Clients {
                 Command::SetField { field, value, overwrites: true }
             }
         };
-        let key = format!("{family:?}{}", if matches!(family, Fresh) { beat / 3 } else { 0 });
+        let key = match family {
+            Fresh => format!("Fresh{}", beat / 3),
+            Plain if self.deletes == Some(Deletes::OfNewKeys) => format!("Plain{beat}"),
+            _ => format!("{family:?}0"),
+        };
         let operation = if command == Command::Read {
             Operation::Read { key: Key::new(key.as_bytes()) }
         } else {

@@ -9,6 +9,7 @@ use pawl_core::{
 };
 
 use super::clients::Clients;
+use super::forwarding::{Forwarding, Frame};
 use super::{FIRST_REPLICAS, MILLISECOND, NODES, Race, WITH_DISKS};
 use crate::agenda::Agenda;
 use crate::node::{Node, Sent};
@@ -36,6 +37,7 @@ pub struct Cluster {
 
 struct Machine {
     node: Node,
+    forwarding: Forwarding,
     settings: Arc<Settings>,
     /// What has come while it stands still.
     backlog: Option<Vec<Event>>,
@@ -46,6 +48,7 @@ struct Machine {
 enum Event {
     /// A link passes its sender's manifest on ahead of each message.
     Message(NodeId, Arc<Settings>, Message),
+    Forwarded(NodeId, Frame),
     Manifest(Arc<Settings>),
     Order(Order),
     Request,
@@ -101,9 +104,14 @@ impl Cluster {
     pub fn restart(&mut self, victims: &[NodeId]) {
         let now = CLOCK_AT_START + self.agenda.now();
         for &id in victims {
-            let Machine { node, .. } = Machine::new(&self.settings, id, self.dice.entropy());
+            let Machine { node, forwarding, .. } =
+                Machine::new(&self.settings, id, self.dice.entropy());
             self.machines[usize::from(id)].node = node;
-            self.machines.iter_mut().for_each(|it| it.node.coordinator.on_unreachable(id, now));
+            self.machines[usize::from(id)].forwarding = forwarding;
+            for machine in &mut self.machines {
+                machine.node.coordinator.on_unreachable(id, now);
+                machine.forwarding.forwarder.on_link_failed(id);
+            }
         }
         self.operate(|cluster, _, _| {
             let serves = |&id: &NodeId| cluster.machines[usize::from(id)].node.is_serving(0);
@@ -173,6 +181,11 @@ impl Cluster {
             Event::Poll | Event::Order(_) | Event::Message(.., Message::Page { .. })
         );
         let peers = polls.then(|| self.reports());
+        let replicas =
+            self.machines[usize::from(id)].settings.membership(0).replicas().iter().copied();
+        let writers =
+            replicas.filter(|&it| self.machines[usize::from(it)].node.is_serving(0)).collect();
+        self.machines[usize::from(id)].forwarding.writers = writers;
         let (machine, agenda) = (&mut self.machines[usize::from(id)], &mut self.agenda);
         if let Event::Message(_, settings, _) | Event::Manifest(settings) = &event
             && settings.membership(0).number() > machine.settings.membership(0).number()
@@ -182,12 +195,25 @@ impl Cluster {
         }
         match event {
             Event::Message(from, _, message) => machine.node.receive(from, message, now, &mut out),
+            Event::Forwarded(from, frame) => machine.forwarding.receive(
+                from,
+                frame,
+                &mut machine.node.coordinator,
+                now,
+                &mut out,
+            ),
             Event::Manifest(_) => {}
             Event::Order(order) => machine.node.obey(&order, now),
             Event::Request if self.is_ending => {}
             Event::Request => {
                 let (ticket, operation) = self.clients.begin(agenda.now(), &mut self.dice);
-                machine.node.coordinator.submit(ticket, 0, operation, now, &mut out);
+                machine.forwarding.submit(
+                    ticket,
+                    operation,
+                    &mut machine.node.coordinator,
+                    now,
+                    &mut out,
+                );
             }
             Event::Tick => {
                 machine.tick_at.take_if(|at| *at <= now);
@@ -216,12 +242,24 @@ impl Cluster {
             peers.retain(|&(peer, _)| peer != id);
             machine.node.poll(0, now, &peers, &mut out);
         }
+        for (ticket, outcome) in
+            machine.forwarding.end_turn(&mut machine.node.coordinator, now, &mut out)
+        {
+            let pause = self.clients.end(ticket, outcome, agenda.now(), &mut self.dice);
+            agenda.add(pause, (id, Event::Request));
+        }
         self.set_timers(id, now);
-        out.into_iter().for_each(|(to, message)| self.send(id, to, message));
+        let machine = &mut self.machines[usize::from(id)];
+        let (settings, frames) =
+            (Arc::clone(&machine.settings), std::mem::take(&mut machine.forwarding.sent));
+        for (to, message) in out {
+            self.send(id, to, Event::Message(id, Arc::clone(&settings), message));
+        }
+        frames.into_iter().for_each(|(to, frame)| self.send(id, to, Event::Forwarded(id, frame)));
     }
 
     fn set_timers(&mut self, id: NodeId, now: Micros) {
-        let (machine, mut outcomes) = (&mut self.machines[usize::from(id)], Vec::new());
+        let machine = &mut self.machines[usize::from(id)];
         if machine.node.disk.unflushed() > 0 && !std::mem::replace(&mut machine.is_flushing, true) {
             self.agenda.add(MILLISECOND + self.dice.span(8 * MILLISECOND), (id, Event::Flush));
         }
@@ -231,19 +269,13 @@ impl Cluster {
             machine.tick_at = Some(at);
             self.agenda.add(at.saturating_sub(now), (id, Event::Tick));
         }
-        machine.node.coordinator.take_outcomes(&mut outcomes);
-        for (ticket, outcome) in outcomes {
-            let pause = self.clients.end(ticket, outcome, self.agenda.now(), &mut self.dice);
-            self.agenda.add(pause, (id, Event::Request));
-        }
     }
 
-    fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+    fn send(&mut self, from: NodeId, to: NodeId, event: Event) {
         let (now, delay) = (self.agenda.now(), if from == to { 0 } else { self.delay() });
         let arrival = self.links.entry((from, to)).or_default();
         *arrival = (now + delay).max(*arrival);
-        let settings = Arc::clone(&self.machines[usize::from(from)].settings);
-        self.agenda.add(*arrival - now, (to, Event::Message(from, settings, message)));
+        self.agenda.add(*arrival - now, (to, event));
     }
 }
 
@@ -252,6 +284,7 @@ impl Machine {
         let mut node = Node::start(settings, id, entropy, Image::new());
         node.load(settings);
         let settings = Arc::clone(settings);
-        Machine { node, settings, backlog: None, tick_at: None, is_flushing: false }
+        let forwarding = Forwarding::new(id, settings.deadline);
+        Machine { node, forwarding, settings, backlog: None, tick_at: None, is_flushing: false }
     }
 }

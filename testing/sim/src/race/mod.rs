@@ -5,6 +5,7 @@
 
 mod clients;
 mod cluster;
+mod forwarding;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -32,6 +33,16 @@ pub struct Race {
     /// Each node stands still for up to this long, a few times a second, as on a machine that lacks cores
     #[arg(long, default_value_t = 50)]
     pub stall_ms: u64,
+    /// The register of plain SETs also gets DELs
+    #[arg(long)]
+    pub deletes: Option<Deletes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Deletes {
+    OfOneKey,
+    /// Each volley of requests has a new key.
+    OfNewKeys,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]

@@ -12,7 +12,7 @@ use crate::{WRITTEN, value};
 #[test]
 fn a_plain_write_comes_just_before_a_blind_one_that_no_member_has_noted() {
     let (mut shard, slow) = with_an_outbid_write();
-    assert_eq!(shard.write(0, "quick", &ALL), WRITTEN);
+    assert_eq!(shard.at_time(1 << 30).write(0, "quick", &ALL), WRITTEN);
     assert_eq!(shard.finish(slow, &ALL), WRITTEN);
     assert_eq!(shard.read(&ALL), value("quick"));
 }

@@ -183,6 +183,20 @@ fn an_attempt_is_buried_before_an_inquiry_says_that_it_will_never_take_effect() 
     assert_eq!(run(&mut shard, swap("buried", "seen"), &[E, B, C, D]), NO);
 }
 
+/// The inquiry is outbid, and must not take the settled record below its attempt for the last word.
+#[test]
+fn an_inquiry_that_is_outbid_is_answered_only_by_a_settled_record_above_its_attempt() {
+    let (mut shard, write) = (Script::serving(5, 4), swap("old", "first"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    shard.deliver_for(job, Store, &[A]);
+    let rival = shard.at_time(1 << 20).begin_change(swap("first", "second"), &ALL);
+    let inquiry = shard.submit(inquiry(&write, &offer).into());
+    shard.deliver_for(inquiry, Query, &ALL);
+    assert_eq!(shard.finish(rival, &ALL), YES);
+    assert_eq!(shard.finish(inquiry, &ALL), Outcome::Resolved(Some(offer.id.proposal)));
+}
+
 /// The new epoch knows nothing of what its records were built on.
 #[test]
 fn an_inquiry_is_answered_in_no_other_epoch() {

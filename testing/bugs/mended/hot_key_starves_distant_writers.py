@@ -1,4 +1,4 @@
-"""With leases, 20 ms between the nodes and no fault, plain SETs and DELs of one key at several nodes run out of time.
+"""With leases, 20 ms between the nodes and no fault, plain SETs and DELs of one key at several nodes ran out of time.
 
 In the control all are SETs.
 """
@@ -11,12 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from rig import CONTROL, Error, main, option, say
 
 
-def scenario(rig):
+def scenario(rig, ms=20):
     racks = option("racks", "abcabcabc")
     relays = rig.relay(range(len(racks)), range(len(racks)))
     rig.form(racks)
     clients = [rig.client(node) for node in 2 * rig.nodes]
-    relays.round_trip = option("ms", 20) / 1000
+    relays.round_trip = option("ms", ms) / 1000
     time.sleep(2)
     ends_at = time.monotonic() + 10
 
@@ -34,4 +34,5 @@ def scenario(rig):
     return set(counts) != {"ok"}
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

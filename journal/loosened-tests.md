@@ -42,6 +42,7 @@ These were judged by another review, which had no part in them either. It also r
 
 Two histories of 1,400 seeds outlasted ten million steps. Each has dozens of writes that wait together through an outage. No weight for uncertain calls, from 0 to 1,000, decided either in a million steps.
 The search now drops an order that replaces a value before every call that saw it, if only one call wrote that value. Both are linearizable, which takes 0.7 and 10 ms to find.
+When rounds came to be shared more widely, seed 1134 had one of about 70 writes. The search now also drops an order that leaves no hash for a call that needs one.
 
 ## The mutations
 

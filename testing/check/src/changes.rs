@@ -101,6 +101,13 @@ struct Queue(BTreeMap<isize, Vec<(Point, BTreeSet<usize>)>>);
 /// For each value that only one call writes, the answered calls that found it.
 struct Sightings(HashMap<u64, Vec<usize>>);
 
+/// The calls that can make a hash where there was none.
+struct HashMakers {
+    answered: BTreeSet<usize>,
+    /// When the first uncertain one began.
+    uncertain_ns: Option<u64>,
+}
+
 /// Whether some order explains the calls of one register, which began empty. `None` if there are too many to try.
 pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
     let mut calls = with_unseen_values_alike(calls);
@@ -110,6 +117,7 @@ pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
         calls.into_iter().partition(|call| matches!(call.reply, Reply::Uncertain | Reply::GivenUp));
 
     let sightings = Sightings::new(&answered, &uncertain);
+    let makers = HashMakers::new(&answered, &uncertain);
     let start = Point { unopened: 0, open: Vec::new(), state: (0, Held::Nothing) };
     let mut queue = Queue::default();
     queue.push(start, BTreeSet::new());
@@ -117,6 +125,9 @@ pub fn is_linearizable(calls: &[Call]) -> Option<bool> {
     for _ in 0..MOST_STEPS.0 + MOST_STEPS.1 * answered.len() {
         let Some((mut point, spent)) = queue.pop() else { return Some(false) };
         let Some(deadline) = point.open_more(&answered) else { return Some(true) };
+        if !makers.allow(&point, &answered) {
+            continue;
+        }
         // An order that has spent more uncertain calls to get as far as another is dropped.
         let ways = reached.entry(point.clone()).or_default();
         if ways.iter().any(|way| way.is_subset(&spent)) {
@@ -199,6 +210,27 @@ impl Call {
         matches!(self.reply, Reply::Written | Reply::Counted { .. }).then_some(self.invoked_ns)
     }
 
+    fn needs_a_hash(&self) -> bool {
+        match (self.command, self.reply) {
+            (Command::SetField { value, .. }, Reply::Counted { count, .. }) => {
+                (count == 0) == (value != NIL)
+            }
+            (command, reply) => {
+                matches!(command, Command::PutIf { .. }) && reply == Reply::WrongType
+            }
+        }
+    }
+
+    fn may_make_a_hash(&self) -> bool {
+        matches!(
+            self.command,
+            Command::Put { value: Held::Hash(_), .. }
+                | Command::PutIf { value: Held::Hash(_), .. }
+                | Command::SetField { .. }
+        ) && !self.needs_a_hash()
+            && self.reply != Reply::WrongType
+    }
+
     fn given_up_ns(&self) -> u64 {
         if self.reply == Reply::GivenUp { self.completed_ns } else { u64::MAX }
     }
@@ -237,6 +269,26 @@ impl Sightings {
         let mut after = next.state.1;
         let replaced = before.values().iter().filter(|it| !after.values().contains(it));
         replaced.filter_map(|it| self.0.get(it)).flatten().all(|&index| next.has_placed(index))
+    }
+}
+
+impl HashMakers {
+    fn new(answered: &[Call], uncertain: &[Call]) -> HashMakers {
+        HashMakers {
+            answered: (0..answered.len()).filter(|&it| answered[it].may_make_a_hash()).collect(),
+            uncertain_ns: uncertain.iter().find(|it| it.may_make_a_hash()).map(|it| it.invoked_ns),
+        }
+    }
+
+    /// False if an open call needs a hash, and none can be made before it ends.
+    fn allow(&self, point: &Point, calls: &[Call]) -> bool {
+        let next_ns = self.answered.range(point.unopened..).next().map(|&it| calls[it].invoked_ns);
+        let is_in_time = |call: &Call| {
+            next_ns.iter().chain(&self.uncertain_ns).any(|&at| at <= call.completed_ns)
+        };
+        matches!(point.state.1, Held::Hash(_))
+            || point.open.iter().all(|&it| !calls[it].needs_a_hash() || is_in_time(&calls[it]))
+            || point.open.iter().any(|it| self.answered.contains(it))
     }
 }
 

@@ -10,6 +10,7 @@
 
 **The cost.** A relayed write that changes nothing sends one more message to each replica, and saves two rounds and a flush.
 After a restart, or a write that was really given up, the replicas still cannot tell which key it concerned. Idle writes of missing keys then store tombstones until the horizon has passed that reservation, which takes about a minute.
+At the quota they can use up the margin, and are then refused, as [`idle_writes_pass_quota_after_restart`](../testing/bugs/idle_writes_pass_quota_after_restart.py) is expected to show. A recovery cannot copy its witnesses' reservations instead, since its last life may have given one that has yet to reach them.
 
 **Not built.** If every member promised and had no higher record, none would need storing. But notaries give no promises, and a reader may hold the record and be about to finish it.
 

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::known_epochs::KnownEpochs;
 use crate::offer::Accepted;
-use crate::timing::INTERVAL;
+use crate::timing::{INTERVAL, MINUTE};
 use crate::{
     Failure, Micros, NodeId, Offer, OfferId, Outcome, Period, Relayed, ShardId, Ticket, Write,
 };
@@ -32,6 +32,8 @@ pub struct Forwarder {
     by_age: BTreeSet<(Micros, u64)>,
     /// Those that wait for [`Forwarder::reroute`], each with its outcome if that finds no node.
     stranded: Vec<(Pending, Outcome)>,
+    /// The last peer to leave a write unanswered until its deadline, and when.
+    timed_out: Option<(NodeId, Micros)>,
     count: u64,
     deadline: Micros,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -70,7 +72,12 @@ enum Origin {
 impl Forwarder {
     pub fn new(deadline: Micros) -> Forwarder {
         let (epochs, pending, by_age, stranded, count, outcomes) = Default::default();
-        Forwarder { epochs, pending, by_age, stranded, count, deadline, outcomes }
+        Forwarder { timed_out: None, epochs, pending, by_age, stranded, count, deadline, outcomes }
+    }
+
+    /// A peer that contested writes should not go to, though its heartbeats may pass.
+    pub fn shunned(&self, now: Micros) -> Option<NodeId> {
+        self.timed_out.filter(|it| now.abs_diff(it.1) < MINUTE).map(|it| it.0)
     }
 
     pub fn has_room(&self) -> bool {
@@ -223,6 +230,7 @@ impl Forwarder {
             self.by_age.first().filter(|it| now.abs_diff(it.0) >= self.deadline)
         {
             let due = self.remove(number);
+            self.timed_out = Some((due.peer, now));
             self.outcomes.push((due.ticket, due.unanswered()));
         }
     }

@@ -123,7 +123,9 @@ impl Finish {
     /// At a timeout: whether the members that still seem to answer are too few without those that have outbid it.
     pub fn needs_an_outbidder(&self, context: &Context) -> bool {
         // Between distant nodes, timers end before replies can come.
-        if context.retry.age_of_round(context.now) < (2 * self.outbid_after).min(BRIEF_WAIT) {
+        if context.retry.age_of_round(context.now)
+            < self.outbid_after.saturating_mul(2).min(BRIEF_WAIT)
+        {
             return false;
         }
         let has_answered = |node| match &self.confirm {

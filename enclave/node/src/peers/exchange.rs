@@ -215,7 +215,10 @@ impl Exchange {
         if matches!(write, Operation::Write(it) if self.coordinator.is_contested(it, now))
             && self.forwarder.has_room()
         {
-            return self.node.first_writer(shard, None).filter(|&it| it != self.node.id);
+            return self
+                .node
+                .first_writer(shard, self.forwarder.shunned(now))
+                .filter(|&it| it != self.node.id);
         }
         self.node.needs_a_deputy(shard, membership).then_some(())?;
         // What waits for a dial may be dropped.
@@ -228,7 +231,9 @@ impl Exchange {
     fn redirect_writes(&mut self) {
         let (has_room, now) = (self.forwarder.has_room(), self.links.now);
         let peer_for = |shard| {
-            self.node.first_writer(shard, None).filter(|&it| has_room && it != self.node.id)
+            self.node
+                .first_writer(shard, self.forwarder.shunned(now))
+                .filter(|&it| has_room && it != self.node.id)
         };
         for HandedOver { ticket, peer, shard, write, began } in
             self.coordinator.hand_over(peer_for, now, &mut self.links)

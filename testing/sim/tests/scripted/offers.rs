@@ -1,8 +1,8 @@
 //! Writes that their senders have given up on, or have sent to a second node.
 
 use pawl_core::{
-    Command, Contents, Failure, Goal, NodeId, Offer, OfferId, Outcome, Proposal, Relayed, Step,
-    Test, Value, Write,
+    Command, Contents, Failure, Forwarder, Goal, NodeId, Offer, OfferId, Outcome, Proposal,
+    Relayed, Step, Test, Value, Write,
 };
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
@@ -195,6 +195,30 @@ fn an_inquiry_that_is_outbid_is_answered_only_by_a_settled_record_above_its_atte
     shard.deliver_for(inquiry, Query, &ALL);
     assert_eq!(shard.finish(rival, &ALL), YES);
     assert_eq!(shard.finish(inquiry, &ALL), Outcome::Resolved(Some(offer.id.proposal)));
+}
+
+/// A real sender, whose first node completes the write and then fails before it answers.
+#[test]
+fn a_write_whose_answer_was_lost_is_not_made_again() {
+    let (mut shard, mut sender) = (Script::serving(5, 4), Forwarder::new(pawl_core::DEADLINE));
+    let first = sender.submit(0, A, 0, set(0, "once"), 0, 0).unwrap();
+    let job = shard.submit(first.write.into());
+    let acceptance = sender.on_answer(A, first.number, shard.finish(job, &ALL), 0, 0).unwrap();
+    shard.submit_to(job, acceptance.write.into());
+    assert_eq!(shard.finish(job, &ALL), WRITTEN);
+    assert_eq!(run(&mut shard, swap("once", "later"), &ALL), YES);
+
+    sender.on_link_failed(A);
+    let (mut next, mut outcomes) =
+        (sender.reroute(|_, _| Some(B), 0).pop().map(|it| it.1), Vec::new());
+    let job = shard.begin_read();
+    shard.finish(job, &ALL);
+    while let Some(copy) = next {
+        shard.submit_to(job, copy.write.into());
+        next = sender.on_answer(B, copy.number, shard.finish(job, &ALL), 0, 0);
+    }
+    sender.take_outcomes(&mut outcomes);
+    assert_eq!((outcomes, shard.read(&ALL)), (vec![(0, WRITTEN)], value("later")));
 }
 
 /// The new epoch knows nothing of what its records were built on.

@@ -1,0 +1,231 @@
+//! What a write makes of the replies to its query.
+
+use super::Writing;
+use crate::coordinator::batch::{Each, Effect};
+use crate::coordinator::query::{Query, Seen, holds_a_reservation};
+use crate::coordinator::round::Context;
+use crate::timing::INTERVAL;
+use crate::{
+    Contents, Descent, Failure, Membership, Outcome, Parent, Proposal, Record, Tag, Value,
+};
+
+/// What the replies to a query call for.
+pub(super) enum Step {
+    Wait,
+    Answer(Each<Outcome>),
+    Fail(Failure),
+    RaiseLimit,
+    /// Query again with a higher proposal, for this version.
+    Propose(u64),
+    /// The same for a blind write, which stays one.
+    Reserve,
+    Pause,
+    /// Finish the newest record as it is.
+    Help(Record, Each<Outcome>),
+    Store(Record, Parent, Effect),
+}
+
+impl Writing {
+    pub(super) fn decide(&self, query: &Query, context: &mut Context) -> Step {
+        let (membership, seen) = (context.membership, &query.seen);
+        if self.epoch.is_some_and(|epoch| epoch != seen.epoch) {
+            return Step::Fail(Failure::NoQuorum);
+        } else if seen.final_descent == Descent::Apart {
+            let resolved = || Step::Answer([Outcome::Resolved(None)].into());
+            return if self.batch.is_an_inquiry() { resolved() } else { Step::Pause };
+        } else if seen.is_overtaken && self.version == 0 && self.batch.is_blind() {
+            // If nobody saw it, it can be ordered just before the first version.
+            return Step::Answer(self.attempts[0].1.outcomes.clone());
+        } else if let Ok(Some(outcomes)) = self.attempt_in(seen.final_descent) {
+            return Step::Answer(outcomes);
+        } else if !membership.is_read_quorum(|node| seen.told.contains(node)) {
+            // This node's own replica answers at once, so a quiet spell costs only the limit's two rounds.
+            let is_ahead = seen.is_over_limit
+                && seen.newest.version < self.version.max(self.reserves().into());
+            return if is_ahead {
+                Step::RaiseLimit
+            } else {
+                self.if_in_doubt(seen.is_overtaken, query, context)
+            };
+        } else if self.watches_until.is_some() {
+            return Step::Propose(self.version);
+        }
+        let refusals = self.batch.refusals(seen);
+        if self.epoch.is_none() && refusals.iter().all(Option::is_some) {
+            return Step::Answer(refusals.into_iter().flatten().collect());
+        }
+        let mut contents = match &seen.record {
+            Some(record) if !record.is_bare() => Contents::of(Some(record)),
+            Some(_) if self.batch.needs_value(seen) || refusals.iter().any(Option::is_some) => {
+                return if seen.is_lost(membership) {
+                    Step::Fail(Failure::Lost)
+                } else {
+                    Step::Wait
+                };
+            }
+            None if self.batch.needs_value(seen) && seen.has_value => return Step::Wait,
+            // It is about to be replaced, so all that matters is whether there is a value.
+            _ => Contents {
+                version: seen.newest.version,
+                value: seen.has_value.then(|| Value::String([].into())),
+            },
+        };
+        let found = seen.record.as_ref().map(Record::authorship).unwrap_or_default();
+        let (effect, authorship) = match self.attempt_in(seen.descent) {
+            Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
+            Ok(None) => self.batch.apply(&mut contents, seen, refusals),
+            Err(()) => {
+                let is_final = seen.is_settled || seen.descent == Descent::Overwritten;
+                return self
+                    .lack_of_promises(seen)
+                    .unwrap_or(self.if_in_doubt(is_final, query, context));
+            }
+        };
+
+        // An attempt above the newest record could still take effect, so it must be buried under another.
+        let is_outranked =
+            |(attempt, _): &(Proposal, _)| attempt.tag(seen.epoch, self.version) <= seen.newest;
+        // So must a write that was given up before this one began, whose store may still be on its way. Otherwise a
+        // `SET NX` could take a lock after the `DELIFEQ` that found nothing to release.
+        let is_acknowledged =
+            |it: &Outcome| matches!(it, Outcome::Written { .. } | Outcome::Changed { .. });
+        let must_bury =
+            self.may_miss_a_late_write(seen) && effect.outcomes.iter().any(is_acknowledged);
+        let needs_no_record =
+            authorship.is_none() && !must_bury && self.attempts.iter().all(is_outranked);
+        if needs_no_record && seen.is_settled {
+            return Step::Answer(effect.outcomes);
+        }
+        let step = match (self.choose_proposal(contents.version, seen, context), &seen.record) {
+            (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
+                let tag = proposal.tag(seen.epoch, contents.version);
+                let record = contents.to_record(&self.key, tag, authorship.unwrap_or(found));
+                let record = if authorship.is_none() { self.as_copy(record, seen) } else { record };
+                Step::Store(record, parent, effect)
+            }
+            // The client may act on the answer, so the record that it rests on must be complete.
+            (_, Some(record)) if needs_no_record && self.epoch.is_none() => {
+                Step::Help(record.clone(), effect.outcomes)
+            }
+            (choice, _) => return choice.err().unwrap_or(Step::Wait),
+        };
+        once_members_are_ready(step, authorship.is_some(), query, membership)
+    }
+
+    /// Whether a write that was given up may outrank the newest record. No reservation outlives its epoch, but this
+    /// sender's earlier write may, on a disk that a later salvage takes.
+    fn may_miss_a_late_write(&self, seen: &Seen) -> bool {
+        let newest = Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0);
+        let may_be_on_a_disk = seen.first_tag().epoch < seen.epoch && self.batch.takes_back(seen);
+        self.version == 0 && (Some(newest) < self.floor || may_be_on_a_disk)
+    }
+
+    /// For a record that only repeats the newest. In a salvage that is redone it must bury no lost write, unless it
+    /// is there to bury one that its own sender has given up.
+    fn as_copy(&self, record: Record, seen: &Seen) -> Record {
+        let original = seen.first_tag().max(Tag::LOWEST);
+        let may_hide_a_loss = original.epoch < seen.epoch || original.is_horizon();
+        if original.version == 0 && may_hide_a_loss && !self.batch.takes_back(seen) {
+            record.as_copy_of(original)
+        } else {
+            record
+        }
+    }
+
+    /// For when the replies do not show what has become of its attempts. That is not final while the record
+    /// that hides them is still on its way to the members.
+    fn if_in_doubt(&self, is_final: bool, query: &Query, context: &Context) -> Step {
+        match (!self.attempts.is_empty(), is_final) {
+            (true, true) if query.has_heard_all(context.membership) => {
+                Step::Fail(Failure::Uncertain)
+            }
+            (true, false) if query.has_heard_those_present(context) => Step::Pause,
+            _ => Step::Wait,
+        }
+    }
+
+    /// The outcomes of the earlier attempt that a record of this descent shows, if it shows one. An error if there is
+    /// no telling. A versioned write knows itself by its value.
+    fn attempt_in(&self, descent: Descent) -> Result<Option<Each<Outcome>>, ()> {
+        let attempt = match descent {
+            _ if self.version > 0 || self.attempts.is_empty() => None,
+            Descent::Apart => None,
+            Descent::From(proposal) => self.attempts.iter().find(|it| it.0 == proposal),
+            // If nobody saw it, it can be ordered just before that blind write.
+            Descent::Overwritten if self.batch.is_blind() => self.attempts.first(),
+            Descent::Overwritten | Descent::Unknown => return Err(()),
+        };
+        Ok(attempt.map(|(_, effect)| effect.outcomes.clone()))
+    }
+
+    /// What a record of this version may be stored under now, or else what must come first.
+    #[expect(clippy::result_large_err, reason = "its caller returns a step either way")]
+    fn choose_proposal(
+        &self,
+        version: u64,
+        seen: &Seen,
+        context: &mut Context,
+    ) -> Result<(Proposal, Parent), Step> {
+        if !self.is_a_change && (seen.has_changes() || !can_bid_blind(context)) {
+            return Err(Step::Propose(version));
+        }
+        let Some(proposal) = self.proposal else {
+            let counter = (seen.highest_counter(0) + 1).max(self.counter_at(self.began));
+            return Ok((Proposal { counter, writer: context.shared.unique.draw() }, Parent::None));
+        };
+        let tag = proposal.tag(seen.epoch, version);
+        if version != self.version {
+            Err(if self.attempts.is_empty() { Step::Propose(version) } else { Step::Wait })
+        } else if !self.is_a_change && (seen.is_outbid || Some(tag) <= self.floor) {
+            Err(Step::Reserve)
+        } else if let Some(step) = self.lack_of_promises(seen) {
+            Err(step)
+        } else if self.is_a_change && (tag <= seen.newest || Some(tag) <= self.floor) {
+            Err(Step::Propose(version))
+        } else if self.reserves()
+            && !holds_a_reservation(context.membership, |it| seen.told.contains(it))
+        {
+            Err(Step::Wait)
+        } else if self.is_a_change {
+            Ok((proposal, Parent::Record(Proposal::of(seen.newest, seen.epoch))))
+        } else {
+            Ok((proposal, Parent::None))
+        }
+    }
+
+    /// A change that is under way is left to finish.
+    fn lack_of_promises(&self, seen: &Seen) -> Option<Step> {
+        match (seen.is_outbid, seen.has_a_change_under_way()) {
+            (true, true) => Some(Step::Pause),
+            (true, false) => Some(Step::Propose(self.version)),
+            (false, _) => seen.is_over_limit.then_some(Step::RaiseLimit),
+        }
+    }
+}
+
+/// A restart or a move puts the minimum ahead of the clock. A blind write would then land above the changes that
+/// it races, and hide from them what had become of their attempts.
+pub(super) fn can_bid_blind(context: &Context) -> bool {
+    context.minimum(0) <= context.now.saturating_sub(INTERVAL)
+}
+
+/// Nothing is stored until a write quorum seems to be up, so that an outage gives a clean refusal and not an
+/// uncertain write. A record that holds no write only buries others, and may use the margin above a quota.
+fn once_members_are_ready(
+    step: Step,
+    has_written: bool,
+    query: &Query,
+    membership: &Membership,
+) -> Step {
+    let held_bytes = query.seen.record.as_ref().map(Record::size_bytes);
+    let grows =
+        has_written && matches!(&step, Step::Store(it, ..) if Some(it.size_bytes()) > held_bytes);
+    let has_room = |node| !(grows && query.seen.without_room.contains(node));
+    if !membership.is_write_quorum(has_room) {
+        Step::Fail(Failure::OutOfMemory)
+    } else if membership.is_write_quorum(|node| query.is_up(node, membership) && has_room(node)) {
+        step
+    } else {
+        Step::Wait
+    }
+}

@@ -11,7 +11,7 @@ The options that lost were judged by reasoning, and not built.
 | Flush a line before the write begins | It misses nothing in a crash. But a full or hung log disk would stop key rotation, and each write would wait for a second flush. The host can delete the line anyway |
 | Through `tracing`, with a second writer | One wrong filter would put keys in the ordinary log |
 | At each replica | Five lines for a write, none of which knows the client or the outcome |
-| **Where the write came in, once it has an outcome, through a bounded queue** | Chosen. Stock clients, the library, the proxy and imports all pass one place. A write's reply [now waits for its line](bug-audit-gap-unmarked.md#the-lines-themselves) |
+| **Where the write came in, once it has an outcome, through a bounded queue** | Chosen. Stock clients, the library, the proxy and imports all pass one place. A crash loses the last lines, and a missing `stop` line shows that |
 
 A forwarded write is also logged by the node that makes it, since the first node is the one in trouble and may never learn the outcome.
 

@@ -8,17 +8,11 @@ The known issues admitted it. A crash loses the last lines, and a reader had to 
 
 **Test:** `a_start_records_a_gap_only_if_that_node_did_not_stop`.
 
-## The lines themselves
-
-A node answered a write first, and flushed its line up to a second later. So every crash under load lost lines of acknowledged writes.
-
-**Fix.** A worker holds a successful write's outcome until the log's thread has flushed its line. Writes that wait together share a flush. If a batch takes over 0.2 s, which is what a write's deadline leaves of the promised 2 s, the writes go on without it until a batch is quick again.
-
-**Cost.** With `--audit-log`, a write takes one more flush. The manual used to say that no request waits for the log.
-
-**Test:** `a_write_is_in_the_log_before_it_is_acknowledged`.
-
 ## What is still open
 
-A crash while the file is behind still loses lines, as [`crash_loses_audit_lines`](../testing/bugs/crash_loses_audit_lines.py) is expected to show.
-While a file takes no line, a write is either acknowledged without one or not acknowledged. A line that is kept anywhere but on a disk is lost in a power cut of the whole cluster, and the state folder may be rolled back or emptied, and a notary has none. So the only complete fix lets a full log stop every write of its node, which the manual promises that it does not.
+The lines are still lost, as [`crash_loses_audit_lines`](../testing/bugs/crash_loses_audit_lines.py) is expected to show.
+
+**We built a fix, and undid it.** A worker held each successful write's outcome until the log's thread had flushed its line. So that a full or hung file would stop no write, none waited once a batch had taken over 0.2 s.
+With a quick disk, each of 50 writes was then in the file before its reply. But the script above still showed the bug, since its file is slow. And independent testing found that a log whose flushes take 50 ms had a pipeline of 40 writes of one key refused in part.
+
+**No fix keeps the promise that no request waits for the log.** If a reply may leave before the file has the line, a power cut in between loses it, and every node's memory too. The state folder cannot stand in: it may be rolled back or emptied, and a notary has none. If the reply must wait, a full or hung file stops every write of its node.

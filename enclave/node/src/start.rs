@@ -177,8 +177,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let node = Arc::new(node);
     if let Some(log) = node.audit_log.clone() {
         spawn(&node, "audit", move |node| {
-            let user_of = |password| node.access().user_of(password).map(String::from);
-            log.write_out(user_of, || node.workers.iter().for_each(|it| it.mailbox.wake()));
+            log.write_out(|password| node.access().user_of(password).map(String::from));
             Ok(())
         })?;
     }

@@ -128,10 +128,6 @@ impl Attempt {
 }
 
 impl Entry {
-    pub fn is_of_a_success(&self) -> bool {
-        matches!(self.event, Event::Write { outcome: "ok", .. })
-    }
-
     pub(super) fn now(event: Event) -> Entry {
         Entry { time: super::unix_time(), source: None, event }
     }

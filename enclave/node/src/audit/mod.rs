@@ -1,8 +1,7 @@
 //! The audit log: a JSON line for each write that this node takes, and for each refusal of access.
 //!
 //! Only one thread touches the file. The others leave entries in a queue, and what does not fit there is
-//! dropped and counted. A write is acknowledged only once its line is flushed, unless the file has fallen behind:
-//! a full or hung disk must not stop the writes.
+//! dropped and counted, so no request waits for the file's disk.
 
 mod entry;
 mod file;
@@ -14,7 +13,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{mem, thread};
 
 use anyhow::Context;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use pawl_core::{Micros, NodeId, PasswordId};
 use pawl_metrics::Throttle;
 
@@ -25,18 +24,15 @@ pub(crate) use self::trail::Trail;
 
 /// With the longest keys, these take 40 MB.
 const MOST_QUEUED: usize = 65_536;
-/// Entries that no reply waits for gather this long, so that a flood of refusals costs few flushes.
+/// Entries gather for this long, so that a busy node seldom wakes the thread.
 const GATHERING: Duration = Duration::from_micros(pawl_core::INTERVAL / 2);
-/// A file that takes longer over a batch has fallen behind. A write's deadline leaves this much to spare.
-const LONGEST_WAIT: Micros = 2 * pawl_core::INTERVAL;
+const SYNC_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TICK);
 const CLOSE_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
 /// Anyone who reaches the port can be refused, and must not fill the disk or the queue at the network's speed.
 const MOST_OF_STRANGERS: u32 = 10_000;
 /// Nor must a user, who has a share of its own so that it cannot hide the refusals of others.
 const MOST_OF_A_USER: u32 = 1_000;
 const REFUSALS_PERIOD: Micros = 10_000_000;
-
-type Batch = u64;
 
 pub(crate) struct AuditLog {
     node: NodeId,
@@ -58,13 +54,6 @@ struct Queue {
     refusals: HashMap<Option<Box<str>>, u32>,
     /// When the batch that is not yet in the file was taken from the queue.
     writing_since: Option<Instant>,
-    /// Counts the batches that have been taken from the queue, and those that have been flushed.
-    taken: Batch,
-    flushed: Batch,
-    /// The last that was flushed took over [`LONGEST_WAIT`].
-    was_slow: bool,
-    /// A reply waits for one of the entries.
-    is_awaited: bool,
     is_closing: bool,
     is_closed: bool,
 }
@@ -85,7 +74,7 @@ impl AuditLog {
 
     /// How long the file has kept lines waiting.
     pub fn delay(&self) -> Duration {
-        self.queue.lock().delay()
+        self.queue.lock().writing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub fn add(&self, entries: impl IntoIterator<Item = Entry>) {
@@ -100,34 +89,22 @@ impl AuditLog {
         self.changed.notify_all();
     }
 
-    /// Has all that was added flushed at once, and gives the batch that completes that.
-    fn hurry(&self) -> Batch {
-        let mut queue = self.queue.lock();
-        queue.is_awaited = !queue.entries.is_empty();
-        self.changed.notify_all();
-        queue.taken + Batch::from(queue.is_awaited)
-    }
-
-    /// The last batch that has been flushed, or `None` if the file has fallen behind.
-    fn flushed(&self) -> Option<Batch> {
-        let queue = self.queue.lock();
-        (!queue.was_slow && !queue.is_slow()).then_some(queue.flushed)
-    }
-
     /// The log's thread. It returns once the log has been closed.
-    pub fn write_out(&self, user_of: impl Fn(PasswordId) -> Option<String>, on_flush: impl Fn()) {
+    pub fn write_out(&self, user_of: impl Fn(PasswordId) -> Option<String>) {
         let mut file = self.file.lock();
         let (mut users, mut failures) = (HashMap::new(), Throttle::default());
-        let (mut reported, mut is_closing) = (0, false);
+        let (mut reported, mut sync_at, mut is_closing) = (0, None, false);
         while !is_closing {
             let mut queue = self.queue.lock();
             let is_idle =
                 |it: &mut Queue| it.entries.is_empty() && it.dropped == reported && !it.is_closing;
-            self.changed.wait_while(&mut queue, is_idle);
+            match sync_at {
+                Some(at) => _ = self.changed.wait_while_until(&mut queue, is_idle, at),
+                None => self.changed.wait_while(&mut queue, is_idle),
+            }
             let mut entries = mem::take(&mut queue.entries);
             let count = queue.dropped - mem::replace(&mut reported, queue.dropped);
             (is_closing, queue.writing_since) = (queue.is_closing, Some(Instant::now()));
-            (queue.taken, queue.is_awaited) = (queue.taken + 1, false);
             drop(queue);
 
             entries.extend((count > 0).then(|| Entry::now(Event::Dropped { count })));
@@ -150,14 +127,16 @@ impl AuditLog {
                 warn(error);
                 thread::sleep(GATHERING);
             }
-            file.sync().unwrap_or_else(warn);
+            let due = *sync_at.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
+            if is_closing || due <= Instant::now() {
+                file.sync().unwrap_or_else(warn);
+                sync_at = None;
+            }
             let mut queue = self.queue.lock();
-            (queue.flushed, queue.was_slow) = (queue.taken, queue.is_slow());
             (queue.writing_since, queue.is_closed) = (None, is_closing);
             self.changed.notify_all();
-            MutexGuard::unlocked(&mut queue, &on_flush);
-            let can_gather = |it: &mut Queue| !it.is_awaited && !it.is_closing;
-            self.changed.wait_while_for(&mut queue, can_gather, GATHERING);
+            drop(queue);
+            thread::sleep(GATHERING);
         }
     }
 }
@@ -175,14 +154,6 @@ impl Drop for Closer<'_> {
 }
 
 impl Queue {
-    fn delay(&self) -> Duration {
-        self.writing_since.map_or(Duration::ZERO, |since| since.elapsed())
-    }
-
-    fn is_slow(&self) -> bool {
-        self.delay() > Duration::from_micros(LONGEST_WAIT)
-    }
-
     fn admits(&mut self, entry: &Entry) -> bool {
         let Event::Denied { user, .. } = &entry.event else {
             return self.entries.len() < MOST_QUEUED;

@@ -46,7 +46,7 @@ fn a_file_that_hangs_holds_up_nobody_and_every_entry_is_written_or_counted() {
         let reader = scope.spawn(|| fs::File::open(&path).unwrap());
         let log = std::sync::Arc::new(AuditLog::open(&path, 0).unwrap());
         let (mut reader, writer) = (reader.join().unwrap(), log.clone());
-        scope.spawn(move || writer.write_out(|_| None, || {}));
+        scope.spawn(move || writer.write_out(|_| None));
         // Far more than the pipe takes, and nobody reads it yet.
         log.add((0..MOST_QUEUED / 2).map(|_| write(b"key")));
         (MOST_QUEUED / 2..ENTRIES).for_each(|_| log.add([write(b"key")]));
@@ -136,7 +136,7 @@ fn a_start_records_a_gap_only_if_that_node_did_not_stop() {
         fs::write(&path, &before).unwrap();
         let log = AuditLog::open(&path, 0).unwrap();
         log.queue.lock().is_closing = true;
-        log.write_out(|_| None, || {});
+        log.write_out(|_| None);
         let added = parse(fs::read_to_string(&path).unwrap()[before.len()..].trim());
         assert_eq!(added[0]["after_gap"] == true, has_gap, "{before}");
     }

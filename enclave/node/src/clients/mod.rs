@@ -138,7 +138,6 @@ impl Clients {
         let deadlines = deadlines.chain(self.withheld.first().map(|&(until, _)| until));
         let deadlines = deadlines.chain(self.requests.watching.wake_at());
         let deadlines = deadlines.chain(self.address_round.due_at());
-        let deadlines = deadlines.chain(self.requests.audit.as_ref().and_then(|it| it.deadline()));
         // A longer sleep could not be told from a stall.
         Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
@@ -244,13 +243,12 @@ impl Clients {
         self.requests.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
         exchange.take_outcomes(&mut outcomes);
-        outcomes.iter_mut().for_each(|(ticket, it)| self.requests.qualify(*ticket, it, exchange));
-        self.requests.await_audit_log(&mut outcomes, &self.all, exchange.links.now);
         let were_any = !outcomes.is_empty();
         if were_any {
             self.requests.meter().count_reads(exchange.coordinator.take_read_counts());
         }
         for (ticket, outcome) in outcomes.drain(..) {
+            let outcome = self.requests.qualify(ticket, outcome, exchange);
             let followers = |(slot, ticket): Caller| self.all[slot].session.followers_of(ticket);
             let purpose = self.requests.finish(ticket, &outcome, exchange.links.now, followers);
             let (slot, ticket) = match purpose {

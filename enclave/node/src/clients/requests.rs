@@ -141,30 +141,14 @@ impl Requests {
     }
 
     /// Clients give up on `OOM`. So a write that another node could make is told to try again.
-    pub fn qualify(&self, ticket: Ticket, outcome: &mut Outcome, exchange: &Exchange) {
-        if *outcome != Outcome::Failed(Failure::NoRoomInReach) {
-            return;
+    pub fn qualify(&self, ticket: Ticket, outcome: Outcome, exchange: &Exchange) -> Outcome {
+        if outcome != Outcome::Failed(Failure::NoRoomInReach) {
+            return outcome;
         }
         let membership = exchange.layout.settings.membership(self.pending[ticket as usize].shard);
         let is_lost = |node| self.node.reach.is_absent(node);
         let has_room = self.node.view.read().has_room_beyond_a_cut(membership, is_lost);
-        *outcome = Outcome::Failed(if has_room { Failure::NoQuorum } else { Failure::OutOfMemory });
-    }
-
-    /// See [`Trail::hold_back`].
-    pub fn await_audit_log(
-        &mut self,
-        outcomes: &mut Vec<(Ticket, Outcome)>,
-        clients: &Slab<Client>,
-        now: Micros,
-    ) {
-        let client_of = |ticket| match self.pending[ticket as usize].purpose {
-            Purpose::Client((slot, _)) => clients[slot].session.address(),
-            Purpose::Watches(_) | Purpose::Logins => None,
-        };
-        if let Some(audit) = &mut self.audit {
-            audit.hold_back(outcomes, client_of, now);
-        }
+        Outcome::Failed(if has_room { Failure::NoQuorum } else { Failure::OutOfMemory })
     }
 
     /// Counts an outcome, once more for each read that `followers` says has shared it, and says whose it is.
@@ -176,6 +160,9 @@ impl Requests {
         followers: impl FnOnce(Caller) -> u16,
     ) -> Purpose {
         let Pending { purpose, began, login, .. } = self.pending.remove(ticket as usize);
+        if let Some(audit) = &mut self.audit {
+            audit.on_outcome(ticket as u32, outcome);
+        }
         self.reads_for_logins -= usize::from(matches!(purpose, Purpose::Logins));
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);

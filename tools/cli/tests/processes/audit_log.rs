@@ -184,19 +184,6 @@ fn a_forwarded_write_is_logged_where_it_came_in_and_where_it_was_made() {
 }
 
 #[test]
-fn a_write_is_in_the_log_before_it_is_acknowledged() {
-    // In memory, since replies do not wait for a disk that other tests have made slow.
-    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
-    let log = &dir.path().join("audit.jsonl");
-    let cluster = &Cluster::launch(&plan_with(log)).unwrap();
-    let client = &mut connect(cluster, 0);
-    for key in (0..50).map(|number| format!("key-{number}-")) {
-        heals(client, &format!("SET {key} value"), "OK");
-        assert!(fs::read_to_string(log).unwrap().contains(&key), "a crash would lose {key}");
-    }
-}
-
-#[test]
 fn no_acknowledged_write_is_missing_after_a_full_disk_rotations_and_a_stop() {
     let (dir, log) = &log_file();
     symlink("/dev/full", log).unwrap();

@@ -7,3 +7,5 @@ The known issues admitted it. It did not show in 48 watches on a quiet network, 
 **Fix.** If the password in the client's file is the one that was revoked, that one node's word is enough until some node lets the client in. An old list of users can lack a password, but cannot revoke one by mistake.
 
 **Test.** [`revoked_watch_says_tryagain`](../testing/bugs/mended/revoked_watch_says_tryagain.py).
+
+**What the fix broke.** Independent testing found that the verdict outlasted its password: a client that got a new one during an outage went on saying `NOPERM`. It now forgets every refusal when it dials with another password. [`new_password_called_revoked`](../testing/bugs/mended/new_password_called_revoked.py) shows it.

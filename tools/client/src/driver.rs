@@ -84,6 +84,8 @@ pub(crate) struct Driver {
     /// Since then too, a node has said that the password in the client's file is revoked. No old list can say that
     /// by mistake, so one node's word is enough.
     is_revoked: bool,
+    /// The one in the file, of which those two speak.
+    password: Option<PasswordHash>,
     /// When a node last refused a dial because it could read no shard, and the one that it tried is halted.
     halted_at: Option<Micros>,
     /// When a node last let this client in, or sent it a reply.
@@ -122,6 +124,7 @@ impl Driver {
             dials: JoinSet::new(),
             refusers: BTreeSet::new(),
             is_revoked: false,
+            password: None,
             halted_at: None,
             heard_at: 0,
             inbox,
@@ -393,9 +396,18 @@ impl Driver {
 
     fn on_revoked(&mut self, node: NodeId) {
         let revoked = self.links.password(node);
-        let current = self.config.credentials.as_ref().map(|it| it.password());
-        self.is_revoked |= revoked == current.map(|it| PasswordHash::of(it.as_bytes()));
+        self.follow_password_file();
+        self.is_revoked |= revoked == self.password;
         self.links.on_revoked(revoked);
+    }
+
+    /// What nodes have said of an earlier password must not make an outage seem a refusal of this one.
+    fn follow_password_file(&mut self) {
+        let current = self.config.credentials.as_ref().map(|it| it.password());
+        let current = current.map(|it| PasswordHash::of(it.as_bytes()));
+        if std::mem::replace(&mut self.password, current) != current {
+            (self.refusers, self.is_revoked) = (BTreeSet::new(), false);
+        }
     }
 
     fn on_failed(&mut self, node: NodeId, error: &io::Error, now: Micros) {
@@ -499,6 +511,7 @@ impl Driver {
                         self.refresh.want();
                         continue;
                     };
+                    self.follow_password_file();
                     let digest = Some(self.digest.clone());
                     let dial = dial::dial(address, self.config.credentials.clone(), digest);
                     self.dials.spawn(async move { (node, failures, dial.await) });

@@ -19,6 +19,7 @@ It also let a node report under the old key for half a second after a resume had
 
 A stop is recorded under the key in use, so `rotate-keys` does not switch while a shard is stopped or halted.
 Independent testing found a way round that: a switch that was saved and never sent, and handed out after a colleague's stop. No disk then matched. So a stop at that step first signs the manifest again, as [`unsent_switch_spoils_a_stop`](../testing/bugs/mended/unsent_switch_spoils_a_stop.py) shows.
+It also found that `status` said that no disk matched a stop in mid-rotation, if the nodes had lost their saved manifests and so reported under the old key. It now advises the resume, which sends them the manifest.
 
 **Tests.** Three with `digest_key` in their names in `tools/cli/tests/processes/rotation.rs`, `a_recovery_misses_nothing_whoever_changes_the_digest_key_halfway`, and the table's model check.
 

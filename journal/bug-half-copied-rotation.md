@@ -13,6 +13,8 @@ So `--finish` now puts the manifest and an empty list of users into `enclave.jso
 | Hand out the manifest in a step of its own | Every operator's script would meet one more exit with code 3 |
 | Fetch the manifest from a peer | The node does not know its peers' new keys, and all may be half copied at once |
 
-**Cost.** After a rotation, `enclave.json` grows with the number of shards.
+Independent testing found that `--finish` took such a node for done. It now waits until no node refuses its files.
+
+**Cost.** After a rotation, `enclave.json` grows with the number of shards, which could have taken a folder past a Kubernetes Secret's limit. So `manifest.json` then has each shard on one line, which saves more. `a_manifest_and_its_stand_in_take_less_room_than_an_indented_one` checks that.
 
 **Tests.** `a_node_starts_while_the_last_files_of_a_rotation_are_half_copied`, and the two after it. `old_keys_stay_shut_out_after_a_rollback` demanded that a node with these very files should not start. It now demands that its manifest is one that the new key has signed.

@@ -15,3 +15,4 @@ The remedies are `--finish` and `--forget-disk-keys`, which need every node. But
 ## What is left
 
 Release 0.4.1 recorded an added node's key only in the copy that added it. If another copy retires that node while it is dead, nothing within its reach has the key. The command then fails at its end, and asks for the key or for another authority. It does not refuse sooner, since a rotation needs every node that is not retired, and so could never begin.
+A company's certificate names only hosts, which a live node may share, and no peer ever sees a node's key for clients. So no rule in that copy can tell the retired certificate from a good one. `even_if_no_manifest_has_them` in `stale_keys.rs` is expected to fail.

@@ -271,6 +271,8 @@ impl Command {
                     self.await_delivery(|node, it| it.trusted(issued[&node]) == trusted)?;
                 }
                 RotationStep::Done => {
+                    // A node that has started from half of the last files has the new keys already.
+                    self.await_delivery(|_, it| !finish || it.refusal.is_none())?;
                     folder.renew_observer()?;
                     return Ok(OperatorFolder::open(&folder.dir)?);
                 }

@@ -309,7 +309,7 @@ impl OperatorFolder {
     }
 
     fn save_manifest(&self, manifest: &Signed<Manifest>) -> Result<OperatorFolder, Error> {
-        let text = Manifest::to_json(manifest);
+        let text = self.manifest_text(manifest);
         files::write(&self.dir.join(MANIFEST), &text, Visibility::Public)?;
         let changed = OperatorFolder::open(&self.dir)?;
         changed.copy_to_local_folders(MANIFEST, &text)?;

@@ -11,8 +11,8 @@ use pawl_trust::files::{
     Visibility::{Public, Secret as Private},
 };
 use pawl_trust::{
-    Access, EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, SignedAccess,
-    SpareKeys, StandIns, VerifiedAccess,
+    Access, EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, Signed,
+    SignedAccess, SpareKeys, StandIns, VerifiedAccess,
 };
 use rayon::prelude::*;
 
@@ -182,7 +182,7 @@ impl OperatorFolder {
         let _turn = self.take_turn()?;
         let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority.after_rotation())?;
         let access = self.access_for_hosts(&self.read_access()?);
-        let manifest = Manifest::to_json(latest.signed());
+        let manifest = self.manifest_text(latest.signed());
         // A node learns the true list from its state folder, its peers or the operator.
         let no_users = self.signer.sign_access(Access::default());
         // If another copy added a node, only its folder may have the key that clients are to refuse.
@@ -213,6 +213,16 @@ impl OperatorFolder {
             rename_if_there(&dir, NEXT_CERTIFICATE, CERTIFICATE)?;
             rename_if_there(&dir, NEXT_REQUEST, REQUEST)
         })
+    }
+
+    /// A node's folder must fit in a Kubernetes Secret. So from a rotation on, each shard is on one line, which
+    /// saves more room than the manifest among the [`StandIns`] takes.
+    pub(crate) fn manifest_text(&self, manifest: &Signed<Manifest>) -> String {
+        let text = Manifest::to_json(manifest);
+        if !(self.has_rotated() || self.has_switched_keys()) {
+            return text;
+        }
+        text.replace("\n      }", "}").split("\n        ").map(str::trim_start).collect()
     }
 
     /// Destroys the operator's old keys. No node may still trust them.

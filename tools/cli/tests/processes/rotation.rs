@@ -121,6 +121,18 @@ fn the_plans_digest_key_opens_nothing_after_a_rotation() {
     }
 }
 
+/// Release 0.4.1 indented the manifest, and its folders had to fit in a Kubernetes Secret.
+#[test]
+fn a_manifest_and_its_stand_in_take_less_room_than_an_indented_one() {
+    let cluster = Cluster::launch(&Plan { shards: 200, ..plan(&[]) }).unwrap();
+    let read = |name| fs::read_to_string(cluster.node_dir(0).join(name)).unwrap();
+    [BEGIN, FINISH].iter().for_each(|it| drop(succeeds(&cluster, it)));
+    let manifest: serde_json::Value = serde_json::from_str(&read("manifest.json")).unwrap();
+    assert!(
+        read("manifest.json").len() + read("enclave.json").len() < format!("{manifest:#}").len()
+    );
+}
+
 #[test]
 fn idle_disks_stay_whole_when_the_former_digest_key_is_dropped() {
     let cluster = launch();

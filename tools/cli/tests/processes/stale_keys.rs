@@ -198,6 +198,23 @@ fn a_copy_bans_the_keys_of_retired_nodes_that_it_has_never_heard_from() {
     assert_eq!(keys.map(|key| banned_keys(second.path()).contains(&key)), [true; 2]);
 }
 
+/// An open bug. Release 0.4.1 recorded an added node's key only in the copy that added it.
+#[test]
+#[should_panic(expected = "whose key this folder lacks")]
+fn even_if_no_manifest_has_them() {
+    let (cluster, company) = (launch_secure(), Company::new());
+    company.rotate(&cluster, &cluster.dir()).unwrap();
+    let second = copy_of(&cluster.dir());
+    let added = cluster.add(&[]).unwrap();
+    let forget = |manifest: &mut pawl_trust::Manifest| {
+        manifest.client_keys.clear();
+        Ok(())
+    };
+    OperatorFolder::open(&cluster.dir()).unwrap().change_manifest(forget).unwrap();
+    succeeds(&cluster, "observer");
+    exits(0, second.path(), &format!("retire --node {added} --yes"));
+}
+
 #[test]
 fn a_rotation_finishes_though_every_node_has_lost_its_manifest_before_the_last_files_came() {
     let cluster = launch();
@@ -211,6 +228,14 @@ fn a_rotation_finishes_though_every_node_has_lost_its_manifest_before_the_last_f
         fs::remove_file(cluster.node_dir(node).join("state/manifest.json")).unwrap();
     }
     start(&cluster, &ALL);
+    for node in ALL {
+        eventually("its disk", || {
+            cluster.log(node).matches("read the disk").count() == 2
+                || cluster.log(node).contains("newer manifest")
+        });
+    }
+    let status = String::from_utf8(operate_in(desk.path(), "status").stdout).unwrap();
+    assert!(!status.contains("no disk matches"), "{status}");
     exits(0, desk.path(), "resume");
     see_through(&cluster, desk.path(), FINISH).unwrap();
     heals(&mut connect(&cluster, 0), "GET key", "value");
@@ -255,6 +280,8 @@ fn start_half_copied(disk: &Disk, files: &[&str]) {
             .contains("refused-files")
     });
     eventually("it to serve", || http_get(&cluster, 0, "/readyz") == "ready\n");
+    (1..5).for_each(|node| copy_node_files(desk.path(), &cluster.dir(), node, None));
+    exits(3, desk.path(), FINISH);
     let edited = read(&own, "manifest.json")
         .replace("\"insecure_clients\": false", "\"insecure_clients\": true");
     fs::write(own.join("manifest.json"), edited).unwrap();

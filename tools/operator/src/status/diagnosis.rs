@@ -42,6 +42,12 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     let state = survey.state(shard);
     let ailing = ledger.filter(|_| state != ShardState::Serving);
     let refusal = ailing.and_then(|it| obstacle_to_resume(survey, shard, it));
+    // In a rotation, a node with an older manifest may report under the other digest key. A resume sends it this one.
+    let may_have_other_key = || {
+        survey.roster.authority.next_operator.is_some()
+            && membership.members().iter().any(|&node| survey.lacks_manifest(node))
+    };
+    let refusal = refusal.filter(|&it| it != Obstacle::NoMatchingDisk || !may_have_other_key());
     let resume = || match refusal {
         None | Some(Obstacle::NoWriteQuorum) => run("resume", Goal::Resume),
         Some(obstacle) => {

@@ -86,6 +86,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A second copy of a node](clones.md): the choices behind clone-safe clusters, the faults on the way, and what they cost.
 - [Hashes and conditions](hash-commands.md): their replies, limits and form in an export.
 - [Unknown clients](unknown-clients.md): replies that any library can take, and scans of the whole cluster.
+- [A slot map with one primary, and a tab for every client](one-primary.md): two fixes for cluster clients that were not kept.
 - [Hosts files](hosts-files.md): which slips can be refused, and which cannot.
 - [Whole exports](whole-exports.md): where the proof goes, and how a restore outranks a delete.
 - [Hang-ups, IPv6 and core dumps](hosts-signals-and-names.md).

@@ -8,7 +8,7 @@
 
 **The cost.** A plain client at such an address is refused too, such as `redis-cli --bigkeys`. So is redis-py's cluster client, which asks one node by default.
 
-**What is left.** The sum is still wrong if no node that is asked remembers the fetch: the map came through a load balancer, its node has restarted or gone, or the client first connects to it an hour later. Passing the addresses between nodes would mend only the second. Refusing every `DBSIZE` at nodes would mend all, but refuses ordinary use with no fault. [A map with one primary](proofs-checked.md#a-map-with-one-primary) is left to try.
+**What is left.** The sum is still wrong if no node that is asked remembers the fetch: the map came through a load balancer, its node has restarted or gone, or the client first connects to it an hour later. Passing the addresses between nodes would mend only the second. Refusing every `DBSIZE` at nodes would mend all, but refuses ordinary use with no fault. [A map with one primary](one-primary.md) mends it too, and was not kept.
 
 `SCAN` is unchanged. Redis lets a scan repeat keys, and a refusal would stop programs that get a right answer today.
 

@@ -31,7 +31,7 @@ So a wrong password costs a round trip between nodes. Strangers' reads are all o
 A new password needed a write quorum of only one shard, so a read quorum of another could lack it, and call it wrong.
 
 A node could have heard a write quorum before each verdict, but any stranger could then make it ask every member. So `user add` and `user rotate` now need a write quorum of every shard, which each read quorum meets.
-The cost is that no password can be made while some shard has too few nodes running to write. [`cut_off_pair_refuses_good_password`](../testing/bugs/mended/cut_off_pair_refuses_good_password.py) shows it.
+The cost is that no password can be made while some shard has too few nodes running to write. A leaked one can then be removed, but not replaced. [`cut_off_pair_refuses_good_password`](../testing/bugs/mended/cut_off_pair_refuses_good_password.py) shows it.
 
 ## What is still open
 

@@ -58,12 +58,13 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 ## From the testing of offers, leases and the list of epochs
 
 - On busy cores, a salvage of 16,384 shards with 10,000 commands on record took 120 s, and one `stop` lost sight of four nodes. On four cores of their own, with 20,000 registers and one old disk, it took 10.8 s with 1,400 entries in the log and 9.8 s with none, in one run each.
-- The node's holding of peeks has a script, and no mutation.
 - On starved cores, one plain write of a hot key ran out of time in `move-in-outage`.
 
 ## From the testing of unread files and called-off writes
 
 - Without leases, held peeks wait for a read of one fixed key. If a user can write that key, a caught write of it could hold up the peeks of a shard that only reads.
+- With 5% of reads failing, each pass of a load set more segments aside, until 44 of 47 were unread. The node was still recovering 40 s after the faults ended.
+- With 200 ms flushes, `/readyz` failed for over 40 s after one unread file.
 - A node dials its peers ahead only once, even if they are down then.
 
 ## From a build with other timing

@@ -54,7 +54,7 @@ The whole set was run, for the first time since offers and the checks of leases.
 | A command vouches at most once | Members that have restarted are also refused as not those that were shown | The run also has members that were only fenced |
 | A reset that is cut short is put in force by the next vouch | The later salvage no longer brought the reset back | It names the test that reads the reset's value |
 | A member at its quota stops catching up | The test ended before the transfer had copied anything | It goes on |
-| A clearing counts only if every member has served throughout | We take it that the test's reset, which now signs a manifest, fails the second look by itself | The mutation removes that whole look. **Its comparison of epochs and processes has no test of its own** |
+| A clearing counts only if every member has served throughout | We take it that the test's reset, which now signs a manifest, fails the second look by itself | The mutation removes that whole look. A second removes only its comparison, and `nor_if_its_members_serve_again_in_a_later_epoch` opens an epoch with no manifest |
 
 Later runs, without the slowest tests, found three more. A test of the digest key changed it twice, which hid the first change. A store had come to leave a promise, which guarded the run of a member's own horizon. And one mutation named seeds that had met it only by chance, beside a unit test that catches it.
 One of those runs also met [a real bug](bug-damaged-disk-hides-a-salvage.md).
@@ -89,4 +89,5 @@ Independent readings found the first five.
 - The audit's `duel` pauses the old copies if no clone has had its turn in 10 s.
 - The clearing's mutation removes the whole second look, so its comparison is untested.
 - The mutation with no inquiries is caught by a unit test and a scripted run, but by no seed.
+- The mutation with no inquiries is caught only by a unit test.
 - `unread_file_jams_full_disk` waits 40 s, where the script that found the bug waited 20 s.

@@ -27,7 +27,7 @@ We patched `primaries` in `enclave/resp/src/cluster.rs` to give every slot to th
 | That node alone | 1 | In order | 5 of 7 pass. redis-py, given one address, never finds another node |
 | That node, and the other live ones as its replicas | Not run | In order | 6 of 7 pass. The seventh stops because the test cannot parse a map with replicas |
 
-**The second form is a fix left to try.** It was not kept, because it sends every stock cluster client to one node, where the interface says that the map saves traffic. That load was not measured.
+**The second form is a fix left to try.** It was not kept, because it sends every stock cluster client to one node, where the interface says that the map saves traffic. [Its load has since been measured](one-primary.md).
 When that node goes or returns every slot moves, so more pipelines could split. A primary for each client address would spread the load, but behind a load balancer it would change with no fault.
 
 A [second port](unknown-clients.md#what-a-node-counts-and-lists) would also mend the sum. Refusing a connection that began with `PING` would catch the redis crate, but also every plain pool that pings. Remembering users in place of addresses would refuse their plain clients everywhere.

@@ -16,3 +16,4 @@ The lines are still lost, as [`crash_loses_audit_lines`](../testing/bugs/crash_l
 With a quick disk, each of 50 writes was then in the file before its reply. But the script above still showed the bug, since its file is slow. And independent testing found that a log whose flushes take 50 ms had a pipeline of 40 writes of one key refused in part.
 
 **No fix keeps the promise that no request waits for the log.** If a reply may leave before the file has the line, a power cut in between loses it, and every node's memory too. The state folder cannot stand in: it may be rolled back or emptied, and a notary has none. If the reply must wait, a full or hung file stops every write of its node.
+Independent testing built that form: a write whose line is late ends `UNCERTAIN`. None of its 4 writes was then acknowledged without a line. So this is a choice between two promises, and not a proof that the lines must be lost.

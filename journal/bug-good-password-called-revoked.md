@@ -26,13 +26,15 @@ The cost is that no password is called wrong while no shard has a write quorum o
 It takes up to 1.5 s of its own running time to find that out, and it called a password wrong that was made in that time. Now it first makes a read, and tries the login again with the list that the quorum has brought. If no quorum answers, it says `LOADING`.
 So a wrong password costs a round trip between nodes. Strangers' reads are all of one key, and share their rounds. [`old_list_refuses_good_password`](../testing/bugs/mended/old_list_refuses_good_password.py) shows it.
 
-## A read quorum that has just been cut off together
+## A write quorum with old lists
 
-A new password needed a write quorum of only one shard, so a read quorum of another could lack it, and call it wrong.
-
-A node could have heard a write quorum before each verdict, but any stranger could then make it ask every member. So `user add` and `user rotate` now need a write quorum of every shard, which each read quorum meets.
-The cost is that no password can be made while some shard has too few nodes running to write. A leaked one can then be removed, but not replaced. [`cut_off_pair_refuses_good_password`](../testing/bugs/mended/cut_off_pair_refuses_good_password.py) shows it.
+Such nodes called a later password wrong. We had argued that they cannot know. Independent testing saw that they get old lists only by restarting, and so are halted until a survivor or the operator brings a better one.
+A halted shard now gives no verdict. The cost is that a wrong password gets `LOADING` while every shard is halted, and before `init`. [`old_lists_say_wrongpass`](../testing/bugs/mended/old_lists_say_wrongpass.py) shows it.
 
 ## What is still open
 
-A write quorum whose lists have all been rolled back, and that hears no other node, calls a later password wrong. Its nodes hold just what they would if that password had never been made. So the only fix is to call no password wrong while any node is away.
+A new password needs a write quorum of only one shard. Without leases, a read quorum of another that has just been cut off together still calls it wrong, as [`cut_off_pair_refuses_good_password`](../testing/bugs/cut_off_pair_refuses_good_password.py) is expected to show.
+
+**We built a fix, and undid it.** `user add` and `user rotate` demanded a write quorum of every shard, which each read quorum meets. The script then held. But independent testing showed that a leaked password could not be replaced while one shard only read, which is worse than a refusal for 1.5 s.
+
+A node could instead hear a write quorum after each such login. That needs a new kind of request, which any stranger could cause, and was not built.

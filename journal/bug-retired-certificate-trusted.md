@@ -18,5 +18,8 @@ The library and the proxy [instead](bug-retirement-spoils-certificates.md) refus
 **What is still open.** A certificate that release 0.2.0 issued has no name of its own, so stock clients cannot be told to refuse it. `pawl retire` says so. Excluding its host's name would also shut out any node that has that name among its own,
 now or later, and the operator's folder does not record those names. Such clients are safe behind the proxy. `test_redis_cli_refuses_a_retired_nodes_certificate_of_release_0_2` is expected to fail.
 
-**No file for clients can mend that.** A stock client judges a certificate by `ca.pem` and the host's name alone. Release 0.2.0 gave every node the subject `Pawl node`, so two nodes' certificates for one name differ only in their keys and serial numbers, and no constraint of an authority can name either.
-A `ca.pem` that refuses the retired one thus refuses the live one. The live nodes need certificates from a new authority, which is what `pawl rotate-keys` gives them. The same holds for Java, which ignores the constraints. And a client that keeps its old files and is led to the retired node sees just what it saw before the retirement.
+**What no file can mend.** A client that keeps its old files, and is led to the retired node, sees just what it saw before the retirement. Independent testing agrees.
+
+Release 0.2.0 gave every node the subject `Pawl node`. If a live node also has all the retired one's names, no constraint of an authority tells them apart. `pawl rotate-keys` shuts such a certificate out, and does so for Java too.
+
+**A fix that is left to try.** Nodes on separate hosts have names of their own, and one excluded name refuses the whole certificate. Independent testing showed that with OpenSSL, on certificates made for the purpose. `retire` would have to read the live nodes' names first, and `add` would have to lift the exclusion for a host that is used again. That was not built.

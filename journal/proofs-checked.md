@@ -27,7 +27,7 @@ We patched `primaries` in `enclave/resp/src/cluster.rs` to give every slot to th
 | That node alone | 1 | In order | 5 of 7 pass. redis-py, given one address, never finds another node |
 | That node, and the other live ones as its replicas | Not run | In order | 6 of 7 pass. The seventh stops because the test cannot parse a map with replicas |
 
-**The second form is a fix left to try.** It was not kept, because it sends every stock cluster client to one node, where the interface says that the map saves traffic. [Its load has since been measured](one-primary.md).
+**The second form mends both.** It was not kept, because it sends every stock cluster client to one node, where the interface says that the map saves traffic. [Its load has since been measured](one-primary.md).
 When that node goes or returns every slot moves, so more pipelines could split. A primary for each client address would spread the load, but behind a load balancer it would change with no fault.
 
 A [second port](unknown-clients.md#what-a-node-counts-and-lists) would also mend the sum. Refusing a connection that began with `PING` would catch the redis crate, but also every plain pool that pings. Remembering users in place of addresses would refuse their plain clients everywhere.
@@ -80,9 +80,9 @@ A [second port](unknown-clients.md#what-a-node-counts-and-lists) would also mend
 | [A dead node's key is only in another folder](bug-stale-copy-hands-out-keys.md#what-is-left) | Holds, and it is a refusal | |
 | [Peeks under a slowed clock](bug-revoked-password-peeks.md#without-a-clock) | No proof | A quorum for each batch of peeks costs only speed |
 | [A second copy keeps a revoked write](bug-removed-users-write-lands.md#what-is-still-open) | A failed attempt | A new epoch in every shard was built, and halted shards |
-| [A retired node's certificate](bug-retired-certificate-trusted.md) | Holds for a client with old files, but not for 0.2.0's certificates or Java | A new authority for clients shuts those out |
-| [`WRONGPASS` for a new password](bug-good-password-called-revoked.md#what-is-still-open) | No proof | Refusals could share one quorum read that began after them, once a new password is confirmed by a write quorum |
-| [Stamps under the first digest key](bug-digest-key-stays.md) | No proof | Key them from the disk key, which rotates |
+| [A retired node's certificate](bug-retired-certificate-trusted.md) | Holds for a client with old files, but not for 0.2.0's certificates or Java | A new authority for clients shuts those out. So would excluding a retired host's own name, except for Java |
+| [`WRONGPASS` for a new password](bug-good-password-called-revoked.md#what-is-still-open) | Mended for old lists. No proof for a pair that is cut off | To demand a write quorum of every shard was built, and kept a leaked password from being replaced. A node could hear a write quorum before each verdict |
+| [Stamps under the first digest key](bug-digest-key-stays.md#the-stamps-and-the-seals) | Mended | |
 | The audit log's last lines, and erased records on disks | No proof | Flush before the reply, and make a checkpoint before success |
 
 We found no test that is expected to fail for the last two rows.

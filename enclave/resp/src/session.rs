@@ -642,8 +642,8 @@ impl Session {
             self.pipeline.start(Running::Rights { began: server.now() }, iter::once(read), server);
             return NotRun::Yet;
         } else {
-            // The members of a halted shard have answered too, and so have those that were slow.
-            matches!(&found, Some(Err(it)) if !matches!(**it, Refusal::Halted(_) | Refusal::HeldUp))
+            // Slow members have answered too. Those of a halted shard may all have been given old lists.
+            matches!(&found, Some(Err(it)) if !matches!(**it, Refusal::HeldUp))
         };
         server.on_wrong_password();
         NotRun::Refused(if is_in_doubt { Refusal::UnknownPassword } else { Refusal::WrongPassword })

@@ -79,7 +79,7 @@ pub struct Unconcluded(pub(crate) String);
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Add { user, role, prefixes } => {
-            let unaware = grant(&change(&user, Kind::Grant, |folder, name| {
+            grant(&change(&user, Kind::Grant, |folder, name| {
                 let role = match role {
                     RoleName::Reader => Role::Reader,
                     RoleName::Writer => Role::Writer,
@@ -89,14 +89,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                     "Added {name}. Its password is in {}",
                     folder.password_file(name).display()
                 ))
-            })?)?;
-            ensure!(
-                unaware.is_empty(),
-                "too few members of {} have the new user, so some nodes may refuse its password.\n  \
-                 Start or reconnect their nodes, which then learn of it by themselves.",
-                words::list("shard", unaware)
-            );
-            Ok(())
+            })?)
+            .map(drop)
         }
         Command::Rotate { user, finish: false } => {
             let folder = change(&user, Kind::Grant, |folder, name| {
@@ -155,10 +149,7 @@ fn change(
     let mut fleet = Fleet::connect_to_sign(&user.dir, Subject::Users)?;
     let edit = |folder: &mut OperatorFolder| edit(folder, &user.name);
     let done = match kind {
-        Kind::Grant => {
-            await_write_quorums(&mut fleet)?;
-            fleet.sign(edit)?
-        }
+        Kind::Grant => fleet.sign(edit)?,
         Kind::Revocation => fleet.sign_unconfirmed(edit)?,
     };
     println!("{done}.");
@@ -169,28 +160,15 @@ fn change(
     Ok(folder)
 }
 
-/// A node calls a password wrong on the word of a read quorum of any one shard. Each of those must hear of a new one.
-fn await_write_quorums(fleet: &mut Fleet) -> anyhow::Result<()> {
-    let short = |it: &Survey| it.shards_without_write_quorum(|node| it.status(node).is_ok());
-    ensure!(
-        !is_initialised(fleet.folder())? || fleet.wait_until(QUIET, |it| short(it).is_empty()),
-        "no write quorum of {} is in sight, so some nodes could call the new password wrong. Nothing \
-         was changed.\n  Start, reconnect or retire {}, and run this again.",
-        words::list("shard", short(&fleet.survey)),
-        words::list("node", fleet.survey.absent())
-    );
-    Ok(())
-}
-
 /// Sends a list that only adds rights. Undoing that could only deny service, so it needs no proof.
-/// Gives the shards in which no write quorum has it, so that a read quorum may not have heard of it.
+/// Gives the shards in which no read quorum has it, so that a write quorum may never hear of it.
 fn grant(folder: &OperatorFolder) -> anyhow::Result<Vec<ShardId>> {
     let has_it = |survey: &Survey, node: NodeId| {
         survey.status(node).is_ok_and(|status| status.access_serial >= folder.access.serial)
     };
     let is_running = is_initialised(folder)?;
     let unaware = |survey: &Survey| {
-        let is_aware = |shard| survey.membership(shard).is_write_quorum(|it| has_it(survey, it));
+        let is_aware = |shard| survey.membership(shard).is_read_quorum(|it| has_it(survey, it));
         Vec::from_iter(survey.roster.manifest.shard_ids().filter(|&it| is_running && !is_aware(it)))
     };
     let mut fleet = Fleet::connect_to_confirm(&folder.dir)?;

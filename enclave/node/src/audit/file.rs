@@ -74,6 +74,10 @@ impl LogFile {
             if metadata.is_file() && is_torn(&self.path, metadata.len()) {
                 file.write_all(b"\n")?;
             }
+            // A power cut would take a new file's name, and with it every line that had been flushed.
+            if let Some(dir) = self.path.canonicalize().ok().as_deref().and_then(Path::parent) {
+                pawl_trust::files::flush(dir).ok();
+            }
             self.open = Some((file, metadata));
         }
         Ok(&self.open.as_ref().expect("it has just been opened").0)

@@ -41,10 +41,11 @@ fn a_stranger_learns_nothing_and_is_given_little_room() {
 
 #[test]
 fn a_password_is_called_wrong_only_once_a_quorum_has_answered() {
-    for (failure, reply) in [(Failure::NoQuorum, "-LOADING"), (Failure::Halted, "-WRONGPASS")] {
+    let failures = [Failure::NoQuorum, Failure::Halted].map(|it| (Outcome::Failed(it), "-LOADING"));
+    for (outcome, reply) in failures.into_iter().chain([(Outcome::Read(None), "-WRONGPASS")]) {
         let (mut client, ..) = secured(Role::Reader);
         client.send(encode("AUTH app wrong"));
-        client.end(0, Outcome::Failed(failure));
+        client.end(0, outcome);
         client.expect(&[("PING", reply)]);
     }
 }

@@ -1,8 +1,7 @@
-"""Two nodes that had just been cut off together said WRONGPASS to a password that was made since.
+"""Two nodes that have just been cut off together say WRONGPASS to a password that was made since.
 
 They are a read quorum of the first shard, and the others are a write quorum of the second. They are frozen meanwhile,
 so that they have had no time to notice the cut. In the control they are given that time.
-If the operator refuses to make the password during the cut, it is made afterwards.
 """
 
 import json
@@ -19,16 +18,11 @@ def is_called_wrong(rig, user):
     rig.cut(PAIR, OTHERS)
     # The operator does not reach them either.
     rig.rule(f"ip saddr != {ips(PAIR)} tcp dport {{7001, 7004}} reject with tcp reset")
-    add, password = ("user", "add", user, "--role", "reader"), rig.dir / f"clients/{user}.password"
-    if rig.tell(*add) != 0 and not password.exists():
-        rig.wake(*PAIR)
-        rig.mend()
-        assert until(lambda: rig.tell(*add) == 0, 30)
-        client = rig.client(0, timeout=30)
-    elif CONTROL:
+    rig.must("user", "add", user, "--role", "reader")
+    if CONTROL:
         rig.wake(*PAIR)
         assert until(lambda: client("AUTH", "nobody", "guess").startswith("LOADING"), 30)
-    client.send("AUTH", user, password.read_text().strip())
+    client.send("AUTH", user, (rig.dir / f"clients/{user}.password").read_text().strip())
     rig.wake(*PAIR)
     reply = client.reply()
     say(f"a stock client is told {reply!r}")

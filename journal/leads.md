@@ -63,10 +63,21 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 ## From the testing of unread files and called-off writes
 
 - Without leases, held peeks wait for a read of one fixed key. If a user can write that key, a caught write of it could hold up the peeks of a shard that only reads.
-- With 5% of reads failing, each pass of a load set more segments aside, until 44 of 47 were unread. The node was still recovering 40 s after the faults ended.
-- With 200 ms flushes, `/readyz` failed for over 40 s after one unread file.
 - A node dials its peers ahead only once, even if they are down then.
 
 ## From a build with other timing
 
 - At `7c32b3c1` with [this patch](patches/hear-slow-members.patch), which only delays some refusals, seed 5135 fails the check of buried versions. A salvage past the bound served nothing for a key, though an outdated source had version 1 of the first epoch. Two erasures, some abandoned resets and an abandoned salvage came before it. We have not traced whether the salvage or the check is wrong.
+
+## From the testing of stops, restores and contested keys
+
+- `resume` opens the ready shards after about 3 s. A late node with a newer disk therefore has only that long to stop a mistaken restore.
+- With `--yes`, a salvage may leave out a node that disappears while it waits to choose copies.
+- A connection whose window has been probed each second may lose its replies if it is then closed, as [all pipelines briefly did](bug-full-window-hides-silence.md#a-window-that-had-filled-earlier).
+- On narrow links, watches took over 2.5 times the link's time to load, and two of four runs had not ended after 45 s.
+- With one node paused, an empty watch reply at a proxy came 0.35 to 0.43 s late, where 0.3 s is promised.
+- In floods with cuts, 16 requests took over 2 s. One storm did not heal in time, with a node's clock at 0.02 times its rate.
+- A catch-up of 24 MB at 3 Mbit/s under steady deletes took about 210 s and 72 MB.
+- `user add` had 31% of a hot key's writes refused, in one run.
+- After an upgrade, a proxy of 0.4.1 says only that there are too few replicas, and does not name the format.
+- Shards that are stuck may use up the window of the sweep for abandoned writes.

@@ -89,5 +89,13 @@ Independent readings found the first five.
 - The audit's `duel` pauses the old copies if no clone has had its turn in 10 s.
 - The clearing's mutation removes the whole second look, so its comparison is untested.
 - The mutation with no inquiries is caught by a unit test and a scripted run, but by no seed.
-- The mutation with no inquiries is caught only by a unit test.
 - `unread_file_jams_full_disk` waits 40 s, where the script that found the bug waited 20 s.
+
+## Changed with the latest fixes
+
+Independent readings found these two less strict.
+
+- The simulator's oracle no longer checks the disks at a settle of a tag that was first complete under an earlier membership. It should skip only the settles that are passed on.
+- `so_does_one_that_has_no_room_for_a_shard_twice` runs without forgotten deletes. With them it is now expected to fail, since such a disk waits for room.
+
+These have had no independent reading: `members_that_a_resume_cannot_do_without_turn_to_another_disk`, `a_password_is_called_wrong_only_once_a_quorum_has_answered`, the restore in `erase.rs` that now passes `--accept-old-folder`, and the chains' use of `revive_deleted`.

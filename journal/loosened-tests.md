@@ -83,11 +83,9 @@ A bug script that ends otherwise than expected keeps its logs, histories and led
 
 ## Looser than they were, and still to be put back
 
-Independent readings found the first five.
+Independent readings found these.
 
-- `restore_elsewhere_with_clocks_set_back` empties the returning node, even in its control.
 - The audit's `duel` pauses the old copies if no clone has had its turn in 10 s.
-- The clearing's mutation removes the whole second look, so its comparison is untested.
 - The mutation with no inquiries is caught by a unit test and a scripted run, but by no seed.
 - `unread_file_jams_full_disk` waits 40 s, where the script that found the bug waited 20 s.
 

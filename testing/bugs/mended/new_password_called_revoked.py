@@ -17,7 +17,8 @@ def scenario(rig):
     _, proxy = rig.proxy("proxy", "--user=reader")
     rig.dir = operator
     assert until(lambda: proxy("GET", "key") is None, 10)
-    deliver = lambda: shutil.copy(operator / "clients/reader.password", app / "clients")
+    def deliver():
+        return shutil.copy(operator / "clients/reader.password", app / "clients")
     rig.must("user", "rotate", "reader")
     if CONTROL:
         deliver()

@@ -452,6 +452,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [A write that had waited behind successful commands replaced a later one](bug-write-behind-successes.md).
 - [A `SET` behind one long scan replaced a later write](bug-write-behind-a-scan.md).
+- [In a quiet shard, failed disks leave changes `UNCERTAIN`](bug-quiet-shard-trusts-failed-disks.md), which is open.
 - [A `SET` behind failed `DEL`s replaced a later write](bug-write-behind-failed-dels.md).
 - [A revoked login's long request was called too large](bug-revoked-request-too-large.md).
 - [A redone salvage took a lock that had been released](bug-redo-takes-released-lock.md).

@@ -96,4 +96,4 @@ Independent readings found these two less strict.
 - The simulator's oracle no longer checks the disks at a settle of a tag that was first complete under an earlier membership. It should skip only the settles that are passed on.
 - `so_does_one_that_has_no_room_for_a_shard_twice` runs without forgotten deletes. With them it is now expected to fail, since such a disk waits for room.
 
-These have had no independent reading: `members_that_a_resume_cannot_do_without_turn_to_another_disk`, `a_password_is_called_wrong_only_once_a_quorum_has_answered`, the restore in `erase.rs` that now passes `--accept-old-folder`, and the chains' use of `revive_deleted`.
+These have had no independent reading: `members_that_a_resume_cannot_do_without_turn_to_another_disk`, `a_password_is_called_wrong_only_once_a_quorum_has_answered`, the restore in `erase.rs` that now passes `--accept-old-folder`, the chains' use of `revive_deleted`, and `empty_disk_vouches_for_unread`, which now resumes from a machine that knows no later folder.

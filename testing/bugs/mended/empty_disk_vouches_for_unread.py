@@ -4,6 +4,7 @@ Those three cannot be read, and say so. Node 0 was off for the later write. Node
 at the stop. In the control node 1 keeps its disk.
 """
 
+import os
 import shutil
 
 from rig import CONTROL, main, say
@@ -21,6 +22,7 @@ def scenario(rig):
     rig.start(1, 2, 3, 4)
     rig.must("resume")
     rig.put(1, "key", 2, "current")
+    shutil.rmtree(os.environ["XDG_STATE_HOME"])  # A machine that knew of the later folder would refuse for that.
     for disk in (None, "stopped"):
         rig.kill(*rig.nodes)
         if not CONTROL:

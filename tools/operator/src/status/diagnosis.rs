@@ -29,11 +29,19 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     let is_frozen = membership.is_read_quorum(is_source)
         && membership.members().iter().any(|node| is_source(*node) && !serving.contains(node));
 
+    // Matching disks need no link to resume, but the shard could then take no write.
+    let is_split = || {
+        let cuts = survey.broken_links_of(shard);
+        let can_write = |&from: &_| membership.is_write_quorum(|to| !cuts.contains(&(from, to)));
+        !membership.members().iter().any(can_write)
+    };
     let run = |name, goal| {
         let command = words::command(name, &survey.roster.dir);
         if !(survey.has_write_quorum(shard) && survey.has_majority_in_sight()) {
             format!("Start the unreachable nodes, then run `{command}`.")
-        } else if ledger.is_some_and(|it| is_held_up_by_cuts(survey, shard, it, goal)) {
+        } else if (goal == Goal::Resume && is_split())
+            || ledger.is_some_and(|it| is_held_up_by_cuts(survey, shard, it, goal))
+        {
             format!("Mend the links that are cut, then run `{command}`.")
         } else {
             format!("Run `{command}`.")

@@ -110,6 +110,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A hostile reading of the protocol](hostile-reading-protocol.md): a version that could go back after a resume, and what was found sound.
 - [Stored fixtures](stored-fixtures.md): why the tests keep whole folders that earlier releases wrote.
 - [The audit's 11 failures](audit-failures.md): a relay that queued connections for seconds.
+- [The audit's moves never reached the handover](bug-audit-lacks-a-fourth-relay.md).
 - [Testing leases and checkpoints](testing-leases-and-checkpoints.md): no wrong answer, and four outages.
 - [Testing changes and one history](testing-changes-and-one-history.md): no second winner, and four faults of wrong clocks and dead commands.
 - [The crash test](crash-test.md): the real disk code, with each call failed in turn.
@@ -122,6 +123,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
 - Release 0.4.0: [the check of its promises](release-check.md), [its slow suites](release-suites.md) and [its timing](release-figures.md).
 - Release 0.4.1: [the check of its promises](check-of-0.4.1.md).
+- Release 0.5.0: [its checks, and the bugs that they left open](check-of-0.5.0.md).
 - [A quarter of the target](quarter-of-the-target.md): 125 million registers and 40,000 clients on 25 machines, and what that changed in recovery.
 - [The collapse on separate machines](collapse-on-machines.md): a queue that nodes could not see, and the runs before and after.
 - [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.
@@ -295,6 +297,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A salvage went ahead on disks that its ledger proved old](bug-salvage-of-provably-old-disks.md).
 - [One disk that was not restored undid a restore](bug-unrestored-disk-undoes-restore.md).
 - [A redone salvage, or the one after it, revived deleted keys](bug-redo-revives-deleted-keys.md).
+- [An old tombstone let a second redo revive a deleted key unlisted](bug-second-redo-revives-unlisted.md).
 - [Deleted keys stayed in memory and in scans for a day after a salvage](bug-salvage-keeps-tombstones.md).
 - [A node on an empty disk let a lost history into a restored cluster](bug-blank-node-bridges-histories.md).
 - [A node that was off through a restore brought back the lost list of users](bug-off-node-brings-lost-users.md).
@@ -308,11 +311,13 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A salvage repeated an erasure in shards that it had never reached](bug-erasure-spreads-to-other-shards.md).
 - [A cluster with leases refused a resume if only some shards were stopped](bug-half-stopped-cluster-refuses-resume.md).
 - [A late node let a resume skip its new history](bug-late-node-hides-a-restore.md).
+- [A resume from an old folder opened some shards before the later disks could object](bug-early-shards-hide-an-old-folder.md).
 - [A salvage of old disks undid an erasure](bug-old-disks-undo-an-erasure.md).
 - [The manifest grew at each resume, until no node would take it](bug-manifest-outgrows-a-frame.md).
 - [A colleague's `pawl status` spoilt a restore](bug-status-spoils-a-restore.md).
 - [A second folder's resume undid `--trust-single-copies`](bug-second-folder-changes-the-defence.md).
 - [A node that kept restarting failed every salvage, and could freeze an erasure](bug-restarting-node-holds-up-commands.md).
+- [`salvage --yes` left out a node that went away while it waited](bug-salvage-leaves-out-departed-node.md).
 - [A damaged disk of a mistaken salvage outranked the right disks](bug-damaged-disk-hides-a-salvage.md).
 - [A redone salvage erased the records of files that the mistake could not read](bug-redo-ignores-mended-files.md).
 - [Commands aborted after a restore from before an added node](bug-status-aborts-after-restore.md).
@@ -323,6 +328,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A restart or a fast clock let an old connection undo a reset](bug-era-dated-too-early.md).
 - [Replaced nodes whose clocks had stood still gave a stale read](bug-thawed-clones-read-stale.md).
 - [A full receive window hides that a client has gone](bug-full-window-hides-silence.md).
+- [A slow pipeline lost its replies when its connection was closed](bug-probed-socket-loses-replies.md).
+- [A watch's empty reply comes late just after a node is paused](bug-empty-watch-reply-is-late.md).
+- [A revocation waited for any user's scan](bug-scan-delays-revocation.md).
+- [A write began after its client had closed the connection](bug-unseen-close.md).
 - [An old copy of the operator's folder could still hand out dropped keys](bug-old-copy-issues-certificates.md).
 - [The recipe for etcd's put could take effect twice](bug-etcd-put-runs-twice.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
@@ -406,14 +415,18 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [With one node at its quota and another off, the library's writes were uncertain](bug-quota-leaves-writes-in-doubt.md).
 - [A scan failed if one bucket took over 1.8 s](bug-bucket-outlasts-the-deadline.md).
 - [Healing took over 10 s on disks that are slow to flush](bug-slow-disks-heal-late.md).
+- [Each new segment of the log took two flushes, one after the other](bug-new-segment-takes-two-flushes.md).
+- [Two salvage scripts depended on the machine that ran them](bug-scripts-depend-on-cores.md).
 - [A salvage gave way to the clients that were waiting for it](bug-salvage-throttles-itself.md).
 - [A node lost its reserve to another program, and stayed full](bug-reserve-is-taken.md).
 - [Writes were uncertain long after too many disks had failed](bug-known-failing-disks-uncertain.md).
 - [Peers copied a failed disk's outdated values again and again](bug-laggard-is-copied.md).
+- [A `SET NX` took the lock after its repeat had shown another owner](bug-repeat-does-not-settle.md).
 - [A halted shard answered `TRYAGAIN`](bug-halted-shard-says-tryagain.md): narrowed.
 - [A node passed its quota by 256 KiB for each shard](bug-quota-margin-grows.md).
 - [A full cluster grew by the deletes of keys that it lacked](bug-deletes-pass-the-quota.md).
 - [A node past its quota never learnt of deletes](bug-full-node-stays-full.md).
+- [A full node did not count the pages that it had asked for](bug-pages-pass-the-margin.md).
 - [A transfer that took longer than a collection's period never ended](bug-slow-transfer-never-ends.md).
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
@@ -452,7 +465,13 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [A write that had waited behind successful commands replaced a later one](bug-write-behind-successes.md).
 - [A `SET` behind one long scan replaced a later write](bug-write-behind-a-scan.md).
-- [In a quiet shard, failed disks leave changes `UNCERTAIN`](bug-quiet-shard-trusts-failed-disks.md), which is open.
+- [node-redis stayed with a dead machine under steady traffic](bug-node-redis-stays-with-dead-machine.md).
+- [An early commit let a salvage revive deleted keys](bug-early-commit-misses-unread-horizon.md).
+- [After a stall, a hot key's writes fail for over a minute](bug-hot-key-splits-after-a-stall.md), which is open.
+- [An early commit loses a horizon that is in an unread file](bug-early-commit-misses-unread-horizon.md).
+- [After a stall, a hot key's writes failed for over a minute](bug-hot-key-splits-after-a-stall.md), which is mended but for bad links and busy cores.
+- [A salvage of whole disks blames an earlier one](bug-old-mark-makes-salvage-ask.md), which is open.
+- [In a quiet shard, failed disks leave changes `UNCERTAIN`](bug-quiet-shard-trusts-failed-disks.md).
 - [A `SET` behind failed `DEL`s replaced a later write](bug-write-behind-failed-dels.md).
 - [A revoked login's long request was called too large](bug-revoked-request-too-large.md).
 - [A redone salvage took a lock that had been released](bug-redo-takes-released-lock.md).
@@ -489,6 +508,15 @@ The README lists [those that are still open](../README.md#known-issues), and the
 ### Keys and certificates
 
 - [An old copy of the folder handed out replaced keys](bug-stale-copy-hands-out-keys.md)
+- [The audit log had another time than `PAWL.INFO`, and accused a good password](bug-audit-time-and-reason.md).
+- [`--forget-disk-keys` blamed resealing for an unread file](bug-unread-file-keeps-disk-key.md).
+- [A node's certificate lacked a name that it had been given](bug-certificates-lose-names.md).
+- [A copy that had missed a change of authority cut off every client](bug-old-copy-has-wrong-authority.md).
+- [A copy that caught up on a rotation made clients trust a replaced key](bug-old-copy-trusts-replaced-key.md).
+- [The only folder was told that it was behind on a name that it had taken off](bug-only-folder-cannot-drop-a-name.md).
+- [`--finish` succeeded though clients would refuse the nodes' certificates](bug-finish-ignores-shown-authority.md).
+- [A copy that had followed its remedy renewed a certificate without a name](bug-remedy-leaves-old-request.md).
+- [A copy trusted the replaced key of a node that release 0.4.1 had added](bug-upgraded-copy-trusts-replaced-key.md).
 - [A node with files from the middle of a rotation obeyed the old key](bug-midway-node-obeys-old-key.md)
 - [A crash left an unmarked gap in the audit log](bug-audit-gap-unmarked.md)
 - [A node could not start while a rotation's last files were being copied](bug-half-copied-rotation.md)
@@ -512,6 +540,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A distant proxy could not change a key that a near client wrote often](bug-distant-proxy-starves.md).
 - [A refused DEL was named as a key's last write](bug-refused-del-takes-the-blame.md).
 - [With leases, lone writes between distant machines run out of time](bug-distant-leases-fail-lone-writes.md).
+- [On busy cores, the tests of distant writes failed now and then](bug-distant-writes-fail-on-busy-cores.md): the rig added delay, and a timer voided confirm rounds.
 - [A held SET NX took a lock after its client had released it](bug-held-write-undoes-release.md).
 - [A forwarded HSET replaced its client's next one](bug-forwarded-write-lands-late.md).
 - [DEL said 0 and removed an acknowledged write](bug-del-miscounts.md).

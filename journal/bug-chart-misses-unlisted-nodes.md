@@ -8,4 +8,4 @@
 
 **The fix.** It looks at every StatefulSet of the release, and keeps the budgets too.
 
-**The tests** are the last two of [test_chart.py](../testing/packages/test_chart.py), which pass on a real control plane. They were not run against the old chart.
+**The tests** are the last two of [test_chart.py](../testing/packages/test_chart.py), which pass on a real control plane. With 0.4.1's templates, the upgrade is not refused and the uninstall deletes the nodes, so both fail.

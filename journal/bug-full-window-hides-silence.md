@@ -24,4 +24,4 @@
 Independent testing found that a healthy client's writes are still refused if its window filled 3.5 s before it sent them, and they then wait for 1.8 s. We set the option only once the connection has been busy for a second, and it does not shorten a timer that is running.
 This is open, and [`window_filled_earlier_refuses_writes`](../testing/bugs/window_filled_earlier_refuses_writes.py) is expected to show it.
 
-We tried setting the option at a connection's first pipeline, and undid that. Linux then gives up on a closed socket with a full window after about 1.5 s, which [loses the replies of writes that were made](../testing/bugs/mended/closed_pipeline_loses_replies.py). A next attempt should put the option back before it closes the socket.
+We tried setting the option at a connection's first pipeline, and undid that. Linux then gives up on a closed socket with a full window after about 1.5 s, which [loses the replies of writes that were made](../testing/bugs/mended/closed_pipeline_loses_replies.py). The option is now [put back before a close](bug-probed-socket-loses-replies.md), so that could be tried again. It would also cap the retransmission timer of every connection that pipelines, which has not been tried on narrow or distant links.

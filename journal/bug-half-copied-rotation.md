@@ -18,3 +18,8 @@ Independent testing found that `--finish` took such a node for done. It now wait
 **Cost.** After a rotation, `enclave.json` grows with the number of shards, which could have taken a folder past a Kubernetes Secret's limit. So `manifest.json` then has each shard on one line, which saves more. `a_manifest_and_its_stand_in_take_less_room_than_an_indented_one` checks that.
 
 **Tests.** `a_node_starts_while_the_last_files_of_a_rotation_are_half_copied`, and the two after it. `old_keys_stay_shut_out_after_a_rollback` demanded that a node with these very files should not start. It now demands that its manifest is one that the new key has signed.
+
+## What is still open
+
+Independent testing found that under a company's authority a node cannot start if the last `enclave.json` has come, and `certificate.pem` has not. No earlier step copies the new key's certificate to it. The manual's `rsync` and a Secret are safe, and the node starts once the copy is complete.
+A fix needs the certificate in `enclave.json`, or one more exit with code 3. [`half_copied_company_rotation`](../testing/bugs/half_copied_company_rotation.py) is expected to fail.

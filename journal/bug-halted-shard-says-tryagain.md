@@ -17,4 +17,4 @@ It could wait for the slow members, but would then hold every write for 2 s whil
 
 A write that has waited for a second behind others in its pipeline is refused without asking the shard. With the fix, a debug build on three busy cores showed both kinds in one `no-bound:zones`. The audit excuses neither.
 
-[A patch](patches/hear-slow-members.patch) has a request wait only while a halt could still be proved, and passes that test. It is not applied, since it changes the simulator's schedules and [one seed then fails](leads.md#from-a-build-with-other-timing).
+[A patch](patches/hear-slow-members.patch) has a request wait only while a halt could still be proved, and passes that test. It is not applied, since it changes the simulator's schedules and [one seed then fails](harness-findings.md#the-simulator-took-an-erased-version-for-a-buried-one).

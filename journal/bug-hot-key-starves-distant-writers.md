@@ -29,7 +29,7 @@ The key's coordinators then take turns, and each turn is several round trips. A 
 4. A round that had been outbid bid again over its own node's next one. It now waits for that to store.
 
 The first replica must not become a single point of failure. A write that it fails, or that is there when it falls silent, goes to the next with an inquiry.
-Independent testing found that 47 of 50 writes still failed while its link lost only large packets. A peer that lets a write time out is now passed over for a minute, which [`hot_key_stays_with_sick_replica`](../testing/bugs/mended/hot_key_stays_with_sick_replica.py) checks. The writes that find that out still fail, and so do some if it stutters.
+Independent testing found that 47 of 50 writes still failed while its link lost only large packets. A peer that lets a write time out [and stays silent](bug-hot-key-splits-after-a-stall.md) is now passed over for a minute, which [`hot_key_stays_with_sick_replica`](../testing/bugs/mended/hot_key_stays_with_sick_replica.py) checks. The writes that find that out still fail, and so do some if it stutters.
 
 | Option | Why not |
 |---|---|

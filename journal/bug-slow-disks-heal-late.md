@@ -20,4 +20,4 @@ With flushes of one second, 40 MB in 64 shards and 120 MB in 512 had not healed 
 
 **What is still open.** A disk that has a horizon may leave nothing to a checkpoint, or a power cut would cost it its forgotten deletes. So its replica serves only once it has written all that it lacks. [`old_slow_disks_heal_late`](../testing/bugs/old_slow_disks_heal_late.py) is expected to show that, with 40 MB at 2 MB a second.
 
-We also flushed a new segment's name on a new thread, beside its contents. A fault that fails each thread's first flush of the folder then never ended, so we took that out again.
+We also flushed a new segment's name on a new thread, beside its contents. A fault that fails each thread's first flush of the folder then never ended, so we took that out again. [The contents now go to that thread](bug-new-segment-takes-two-flushes.md).

@@ -6,7 +6,7 @@
 
 **The cause.** A [provisional](provisional-runs.md) shard had no garbage and got no checkpoint, and its commit waited for a flush that needed room. The limit on the log's size could hold such a recovery back in the same way, on a disk of any size.
 
-**The fix.** The log has no limit while a shard is provisional. A full disk *prunes* its segments: it takes out each record that a later one outranks, and what checkpoints supersede. That leaves what a start would load as it was. If there is still no room for a shard both as it was and as it is being recovered, that shard is committed early, and gets checkpoints.
+**The fix.** The log has no limit while a shard is provisional. A full disk *prunes* its segments: it takes out each record that a later one outranks, and what checkpoints supersede. That leaves what a start would load as it was.
 
 [Retrying the read](bug-passing-read-faults-keep-node-out.md) came later. It does nothing for a bad sector.
 
@@ -14,17 +14,17 @@
 
 ## No room for both states
 
-From an early commit until that shard's recovery ends, a power cut leaves it matching no stamp. That cost it its horizon, so a salvage could revive deleted keys.
+A disk with no room for a shard both as it was and as it is being recovered waits for room. For a time it committed such a shard *early*, so that it could have checkpoints. A power cut then left the shard matching no stamp, which cost it its horizon.
 
 Both cannot be had with these stamps. The old state's digest is of each key's highest tag, over the files that were read and the one that was not. Nobody knows which keys that one has, so the check needs every old tag, and with small values those are most of the old state.
 
 | Option | Verdict |
 |---|---|
-| Never commit early | Built, and taken out. With 40 MB of data, disks of 72 to 85 MiB had not served after 15 s in three layouts, where they had taken 3 to 7 s |
+| Never commit early | Chosen at last. With 40 MB of data, disks of 72 to 85 MiB had not served after 15 s in three layouts, where they had taken 3 to 7 s. The script at 85 MiB stayed full in 1 of 18 runs |
 | Keep the old tags without their values | Not built. It frees nothing if the values are small |
-| Commit early only if the shard has no horizon | Chosen. It is the rule by which a recovery may leave records to a checkpoint |
+| Commit early only if the shard has no horizon | Built, and taken out, since a salvage [still revived keys](bug-early-commit-misses-unread-horizon.md) |
 
-So a shard without a horizon may still be shown as incomplete, though it has every record and tombstone. One with a horizon stays whole, and waits for room. A disk of [the stated size](../docs/deployment.md) has room for both states. The crash test is expected to show each.
+A disk of [the stated size](../docs/deployment.md) has room for both states. The crash test is expected to show that a smaller one stays full.
 
 Pruning can also spoil a stamp, if the unread file is the commit of an earlier run, which itself could not read the outranking record.
 

@@ -26,3 +26,16 @@ We timed 0.4.1 and `e2ab9237` in the same way, on default loopback plans with 20
 | Nine nodes with leases, library | 503-528, 1,729-1,869 | 966-1,420, 2,825-3,511 | 2,757-2,831, 5,391-5,871 | 4,899-5,179, 9,775-11,239 |
 
 The new cost is that the library's reads on five nodes take 20 to 40% longer. The machine was noisier, and we did not trace the worst p99 of either build.
+
+## Release 0.5.0
+
+We timed 0.4.1 and `d6652cd6` in the same way, with 20,000 merchants. No request failed, and no answer was wrong.
+
+| | Read p50 | Read p99 | Write p50 | Write p99 |
+|---|---|---|---|---|
+| Five nodes, stock | 352-374, 343-372 | 888-1,099, 983-1,093 | 2,235-2,413, 2,231-2,341 | 4,013-4,639, 4,279-9,927 |
+| Five nodes, library | 310-328, 435-488 | 566-617, 749-811 | 2,205-2,343, 2,487-2,631 | 3,477-3,809, 4,049-4,267 |
+| Nine nodes with leases, stock | 354-368, 1,614-1,684 | 1,106-3,507, 3,501-4,659 | 2,335-2,451, 5,043-5,251 | 4,443-5,995, 10,287-23,231 |
+| Nine nodes with leases, library | 457-491, 1,571-1,707 | 822-1,246, 2,567-2,825 | 2,507-2,623, 4,963-5,415 | 4,331-4,475, 9,311-10,015 |
+
+The medians are about those of `e2ab9237`. This load has no conditional `SET`, whose cost is on [its own page](bug-repeat-does-not-settle.md).

@@ -42,8 +42,25 @@ A command hands no fork to a node that serves, and takes none from a node that d
 [`lost_folder_outranks_a_restore`](../testing/bugs/mended/lost_folder_outranks_a_restore.py) has the folder's commands and a paused node in a power cut.
 
 **What is left** takes the wrong clocks, another machine, and a lost history that still serves every shard, on nodes to which it had moved them. The guide's first step turns those off.
-A restored node that meets it during an outage sees a higher manifest, all of whose shards serve, and its own history down. That is all that a node which was not restored sees in the guide's sixth step, where it must give way. So any fix would have that step wait for the operator's word. Independent testing counts that as a cost and no proof, and we have not built it.
+A restored node that meets it during an outage sees a higher manifest, all of whose shards serve, and its own history down. That is all that a node which was not restored sees in the guide's sixth step, where it must give way. So any fix would have that step wait for the operator's word. Independent testing counts that as a cost and no proof.
 [`serving_history_outranks_a_restore`](../testing/bugs/serving_history_outranks_a_restore.py) is expected to show it.
+
+### Waiting for the operator when two histories meet
+
+We built that in two forms, with [this patch](patches/halt-both-histories.patch), and ran each script once. In the first, no node hands a fork to another. In the second, a node that serves the higher manifest also restarts when it meets a fork, so that both sides halt.
+
+| Script | No fork spreads | Both sides halt |
+|---|---|---|
+| `serving_history_outranks_a_restore` | Holds | Holds |
+| `restore_with_clocks_set_back` | The node that was not restored stays out, even after a `resume` | That node also halts the restored cluster, which then needs a salvage |
+| `restore_revives_a_generation` | That node stays out | The restored shards halt |
+| `unrestored_node_keeps_lost_address` | Fails | Fails |
+| `restore_by_a_nearly_right_clock` | Holds | Every key gets `CLUSTERDOWN` |
+| Its control, with right clocks, and reads at the node that was paused | **Acknowledged keys read as nil,** 15 s after it woke. Without the patch they are right | Not run |
+
+Four other scripts of restores held in both forms.
+
+Neither was kept. Paused nodes of a lost history go on serving until they are handed the restored manifest, so the first form gives a wrong answer that needs no wrong clock. In the second, one node that returns halts a sound restore.
 
 ## A step that was never sent
 

@@ -151,3 +151,10 @@ They now allow a listing that long after its node was last heard, and hold every
 ## A period that did not know of the next fault
 
 `pawl chaos unreachable` excuses an uncertain versioned write only if it was under way in a fault, and was overtaken. One fell due 13 ms before a zone was frozen. The judgement of the whole run excused it, and that of the calm period did not, since it had only the earlier faults. Every period now has them all.
+
+## The simulator took an erased version for a buried one
+
+In a build with other timing, seed 5135 failed with "serves nothing, and a source had version 1". A salvage of blank disks had lost that write, and an erasure of every key had then been vouched for.
+The last salvage had one disk of the first salvage, and two from before it. It takes no old record from those two, and asks about none that has been erased since. So the key was rightly absent.
+The check knew an erasure only by its tombstone, and there is none for a key that the union lacks. It now lets a key be absent if the salvage repeats an erasure that matches it and is later than the record.
+With that change alone, the same build passes the seed. `a_write_that_a_mistake_lost_is_asked_about_unless_it_has_been_erased_since` plays the case with and without the erasure.

@@ -23,11 +23,9 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - A proxy's connections share one question about epochs, so one that is just newer than a reset may be closed as if it were older.
 - A proxy's waits for one write could add up to more than a client's 3 s, after several well-timed stalls.
 - To retire a newcomer that has died in mid-move, the command may first finish the move to it.
-- A client that closes a pipeline which is larger than the sockets' buffers has its end stuck behind the data, so a write may begin after the close.
 - A member that has skipped five memberships sponsors nobody even after a resume, which could only cost time.
 - An import remembers a shard's trouble until that shard answers, so one passing refusal much later may have it pass over 1.9 s of lines, which it names.
 - The simulator excuses any listing that is refused as overloaded after 1.4 s, so it would miss a node that had leaked its slots for listings.
-- With `--yes`, a salvage's second attempt after a cut does not ask again whether a member that is now out of sight may remember the shard.
 - A member that waits for a sponsor may report a halt while its only one is in the last flush of a recovery.
 - A running node-redis client's refresh of its map may wait for a silent node, as [its first connection did](bug-node-redis-never-connects.md).
 - A node that has been a deputy reads nothing for a second after SIGTERM, so a proxy's plain `SET` in that second is left in doubt.
@@ -38,7 +36,7 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - With bare tags from release 0.2, a write whose query has met only those may wait out its deadline though a notary has since shown a newer record.
 - After a stop with no fingerprint, a node of 0.2.0 whose digest is forged gathers from itself, and only the digest checks it.
 - The simulator's judge of watches restarts its 2 s at each command, so only a scripted run covers lateness across commands.
-- A long scan may outlast a stopping node's wait, or delay a revocation.
+- A long scan may outlast a stopping node's wait.
 
 ## Never tried
 
@@ -65,19 +63,27 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - Without leases, held peeks wait for a read of one fixed key. If a user can write that key, a caught write of it could hold up the peeks of a shard that only reads.
 - A node dials its peers ahead only once, even if they are down then.
 
-## From a build with other timing
-
-- At `7c32b3c1` with [this patch](patches/hear-slow-members.patch), which only delays some refusals, seed 5135 fails the check of buried versions. A salvage past the bound served nothing for a key, though an outdated source had version 1 of the first epoch. Two erasures, some abandoned resets and an abandoned salvage came before it. We have not traced whether the salvage or the check is wrong.
-
 ## From the testing of stops, restores and contested keys
 
-- `resume` opens the ready shards after about 3 s. A late node with a newer disk therefore has only that long to stop a mistaken restore.
-- With `--yes`, a salvage may leave out a node that disappears while it waits to choose copies.
-- A connection whose window has been probed each second may lose its replies if it is then closed, as [all pipelines briefly did](bug-full-window-hides-silence.md#a-window-that-had-filled-earlier).
 - On narrow links, watches took over 2.5 times the link's time to load, and two of four runs had not ended after 45 s.
-- With one node paused, an empty watch reply at a proxy came 0.35 to 0.43 s late, where 0.3 s is promised.
 - In floods with cuts, 16 requests took over 2 s. One storm did not heal in time, with a node's clock at 0.02 times its rate.
 - A catch-up of 24 MB at 3 Mbit/s under steady deletes took about 210 s and 72 MB.
 - `user add` had 31% of a hot key's writes refused, in one run.
 - After an upgrade, a proxy of 0.4.1 says only that there are too few replicas, and does not name the format.
 - Shards that are stuck may use up the window of the sweep for abandoned writes.
+
+## From the scripts that failed now and then
+
+- Every recovery loop dials its peers as the node starts, and nothing paces dials or backs them off. Behind one slow relay, nine nodes of 32 cores [never stopped redialling](bug-scripts-depend-on-cores.md). A large cluster of such nodes has not been tried on a real network.
+- While a salvage waits for a narrow link, the status and recovery loops of eight nodes keep one or two cores busy.
+
+## From the last testing of 0.5.0
+
+None of these is traced.
+
+- On nine nodes 70 ms apart, with no `--round-trip-ms`, about 4% of the writes and a few reads failed in rolling restarts and a rack's loss. On overloaded cores most requests failed in moves, and healing took up to 27 s.
+- One `HMSET` got `TRYAGAIN` in a rolling restart of five nodes. Some replies came after 2.4 s, and deletes were still listed after 114 s in storms with salvages.
+- A node that returns on an older disk during `salvage --yes` is accepted, though the command has seen its better one.
+- An old copy of the operator's folder that follows its remedy, and then renews, put back a name that another copy had taken off. With a later certificate it lost an added name. Each was seen once.
+- node-redis's offline queue may send a write after the caller's own deadline.
+- `PawlWrongPasswords` may count a good password at a node that is cut off, and the 64 KB that a node reads ahead are outside the budget of slow clients.

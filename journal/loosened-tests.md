@@ -59,7 +59,21 @@ The whole set was run, for the first time since offers and the checks of leases.
 Later runs, without the slowest tests, found three more. A test of the digest key changed it twice, which hid the first change. A store had come to leave a promise, which guarded the run of a member's own horizon. And one mutation named seeds that had met it only by chance, beside a unit test that catches it.
 One of those runs also met [a real bug](bug-damaged-disk-hides-a-salvage.md).
 
-"A partly loaded shard gets no checkpoint" is caught only because the checkpointer then never rests, which takes two minutes to tell.
+### Before 0.5.0
+
+All 629 were run at `d3928c8a`. Six survived, and one had no verdict after 11 minutes. None showed a bug.
+
+| Rule | Why | Now |
+|---|---|---|
+| A node that is out of touch calls no password wrong | Every verdict has come to wait for a read. We take it that the test's read failed, which gives the same `LOADING` | A session's test, in which the read is answered |
+| A helper passes on a settle only for a record that it found settled | The mutation took out a second check. A helper with no attempt is answered only from a settled record anyway | The mutation sends the settle early. The check stays, since a false settle could give a wrong answer. A new mutation sends none |
+| A straggler that is cut off ceases to be a resume's source | A member is now given every matching disk, so the run's cuts held nobody up | A run in which only one disk matched at first |
+| A replica with a failing disk is still a source | A resume now finds its sources in another function | One mutation for a resume, and one for a salvage |
+| A member takes a vouch from before the digest key changed | The two members that the vouch had reached were witnesses for the rest | The run also has it reach only one |
+| A catch-up remembers its departures until it is done | Three departures and two pages fitted between two failures | The test also has slower pages |
+| A partly loaded shard gets no checkpoint | It was caught only because the checkpointer then never rests. Each of the test's threads takes two minutes to tell | A test that looks for the checkpoint |
+
+The mutation with no inquiries had lost its seed, which had shown a wrong answer through the real library. `nor_does_the_library_make_it_again` now shows one without luck.
 
 ## `mistaken-salvage`
 
@@ -86,14 +100,16 @@ A bug script that ends otherwise than expected keeps its logs, histories and led
 Independent readings found these.
 
 - The audit's `duel` pauses the old copies if no clone has had its turn in 10 s.
-- The mutation with no inquiries is caught by a unit test and a scripted run, but by no seed.
 - `unread_file_jams_full_disk` waits 40 s, where the script that found the bug waited 20 s.
 
 ## Changed with the latest fixes
 
 Independent readings found these two less strict.
 
-- The simulator's oracle no longer checks the disks at a settle of a tag that was first complete under an earlier membership. It should skip only the settles that are passed on.
-- `so_does_one_that_has_no_room_for_a_shard_twice` runs without forgotten deletes. With them it is now expected to fail, since such a disk waits for room.
+- The simulator's oracle had stopped checking the disks at any settle of a tag that was first complete under an earlier membership. That is put back: of those, it skips only the settles that are passed on.
+- A disk with no room for a shard twice now waits for room, since freeing it [revived deleted keys](bug-early-commit-misses-unread-horizon.md). So the crash test of that is expected to fail, and `unread_file_jams_full_disk` has 100 MiB in place of 85, at which it would fail now and then. An independent check found that the disk still fills at 100, and not at 128.
+- Independent checks found these as strict as before: `blank_node_bridges_lost_history`, the audit's spare nodes, and the simulator's check of erased keys. The last takes the erasures from the product's own order, so it would excuse a prefix that was wrongly widened.
+- The fuzzer's stranger may have a password checked. A mutant showed that it could then log in unnoticed, which another assertion now refuses.
+- The rig's relays no longer add to their stated delay, and none of 21,600 samples was early. `distant_leases_fail_in_a_restart` now shows its bug on the old code in 4 of 6 runs, where it did in all 6. Eight of the other scripts were not confirmed on old code.
 
 These have had no independent reading: `members_that_a_resume_cannot_do_without_turn_to_another_disk`, `a_password_is_called_wrong_only_once_a_quorum_has_answered`, the restore in `erase.rs` that now passes `--accept-old-folder`, the chains' use of `revive_deleted`, and `empty_disk_vouches_for_unread`, which now resumes from a machine that knows no later folder.

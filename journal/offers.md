@@ -49,7 +49,7 @@ One use of the clock remains, and nothing is promised of it. A stock client's `S
 ## How it is checked
 
 The simulator's oracle checks each delete's count. It also lets a write that the library gave up take effect only before every write that began later and was acknowledged.
-Seeds 6,000 to 7,999 hold calls, offers, queries and stores for up to 5.4 s. The 300 of them in CI convict builds with no offers, no reservations, no record for a write that changes nothing, or blind deletes (`testing/mutations/run offers:`). They also convicted one with no inquiries, until the timing of writes changed. The library's own test and a scripted run now catch that.
+Seeds 6,000 to 7,999 hold calls, offers, queries and stores for up to 5.4 s. The 300 of them in CI convict builds with no offers, no reservations, no record for a write that changes nothing, or blind deletes (`testing/mutations/run offers:`). They also convicted one with no inquiries, until the timing of writes changed. The library's own test now catches that, and so do two scripted runs, in which the real library and the real forwarder write to real replicas.
 
 At first 1,000 seeds failed to convict the build with no reservations. We had held one message at a time, and the client's inquiry buried it. The host now often holds the clients' calls as well. A replica that drops its forgotten reservations is still caught only by a scripted run.
 

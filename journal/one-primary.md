@@ -36,6 +36,7 @@ Every `TRYAGAIN` and `CLUSTERDOWN` was followed by a tab. We ran the load and th
 redis-py decides whether to send a command again by that very split. So no text can give the word to the one and hide it from the other, and a client with no sign of a library may be either. To refuse whatever follows on that key would fail a program that has read the refusal and gone on, which sends the same bytes.
 
 At a proxy that has restarted, redis-py's cluster client likewise looks like its plain one. Release 0.4.1 promises typed errors to the plain one, and its examples exit without them.
+We ran its `watch_fences.py` at a proxy that gave the tab, since its address had fetched the map, and killed the nodes. It exited at the first refusal. With the space it went on.
 These are costs in format, and so no proofs.
 
 ## A new map

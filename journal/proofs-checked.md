@@ -68,8 +68,9 @@ A [second port](unknown-clients.md#what-a-node-counts-and-lists) would also mend
 | [A salvage of old disks of the last epoch](bug-mistaken-salvage-outranks.md#what-cannot-be-mended) | Holds. `salvage_of_old_disks` shows it | Marks that the operator records from time to time only shorten the window. Clients could remember versions, but may die in the same power cut. To demand every disk fails, since all can be old |
 | It revives another folder's resets from before the last 32 KiB | [Mended](bug-erasure-taken-for-a-salvage.md) | |
 | [An old folder with old disks](bug-old-ledger-with-old-disks.md), on a machine that saw no later one | Holds. `old_ledger_with_old_disks` shows it | A token that a resume spends is in the copy too. A limit on a stop's age refuses a long planned stop |
+| The same, with a node off | [Mended](bug-old-ledger-with-old-disks.md) on a new machine | The machine that made the stop cannot ask without refusing an ordinary resume |
 | The same, put in the later folder's place and run by a script | A choice | Demanding the flag there too has since been built, and broke the scripts that restore by the guide |
-| [A restore by clocks that were set back](dates-of-restores.md) | No proof | Neither history can know that it should win. But both could halt when they meet, until the operator adopts one |
+| [A restore by clocks that were set back](dates-of-restores.md#waiting-for-the-operator-when-two-histories-meet) | A failed attempt | Halting both histories when they meet lets one returning node halt a sound restore. Only keeping them apart lets paused nodes serve the lost one |
 | [Two rebuilds across a partition](bug-two-operators-lose-a-user.md) | No proof | Merge the addresses, or report no success without a write quorum |
 
 ## Keys and access
@@ -85,4 +86,4 @@ A [second port](unknown-clients.md#what-a-node-counts-and-lists) would also mend
 | [Stamps under the first digest key](bug-digest-key-stays.md#the-stamps-and-the-seals) | Mended | |
 | The audit log's last lines, and erased records on disks | No proof | Flush before the reply, and make a checkpoint before success |
 
-We found no test that is expected to fail for the last two rows.
+`crash_loses_audit_lines` and `erase_leaves_records_on_disk` are expected to show the last row.

@@ -1,5 +1,6 @@
 """Version 7 lands but its reply is lost. Another writer stores 8. The library sends 7 again."""
 
+import asyncio
 import select
 import socket
 import threading
@@ -7,8 +8,10 @@ from contextlib import contextmanager, suppress
 
 import pytest
 import redis
+import redis.asyncio
 
 from driver import LIBRARIES, Driver, Refused
+from drivers.pawl_asyncio import dropping_unsent
 
 
 @pytest.fixture
@@ -45,6 +48,30 @@ def test_a_set_that_the_network_holds_does_not_bring_back_the_retired_key(insecu
         node.sendall(network.recv(65536))
         assert node.recv(65536)
     expect_the_newer_key(rival.get(key))
+
+
+STILL_SENDS = pytest.mark.xfail(strict=True, raises=RetiredKeyIsBack, reason="nor a closed asyncio socket from one that is open")
+
+
+@pytest.mark.parametrize("wrap", [dropping_unsent, pytest.param(lambda it: it, marks=STILL_SENDS, id="default")])
+def test_redis_asyncio_sends_no_more_of_a_pipeline_that_it_has_given_up_on(tmp_path, wrap):
+    """The test plays a slow server's socket, and reads whatever comes once the client has closed."""
+
+    async def give_up(listener):
+        connection = wrap(redis.asyncio.UnixDomainSocketConnection)(path=str(tmp_path / "s"), protocol=2, driver_info=None)
+        await connection.connect()
+        commands = [("EXISTS", "x" * 200)] * 10_000 + [("SET", "key", "key-7")]
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(connection.send_packed_command(connection.pack_commands(commands)), 0.5)
+        assert not connection.is_connected
+        with listener.accept()[0] as server:
+            return await asyncio.to_thread(server.makefile("rb").read)
+
+    with socket.create_server(str(tmp_path / "s"), family=socket.AF_UNIX) as listener:
+        sent = asyncio.run(give_up(listener))
+    assert b"EXISTS" in sent
+    if b"key-7" in sent:
+        raise RetiredKeyIsBack
 
 
 def test_nor_does_a_resent_versioned_write(insecure, rival, key):

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -11,22 +12,38 @@ ROOT = Path(__file__).resolve().parents[2]
 # Ten or twelve nodes under load.
 TRIAL_CORES = 4
 # A cluster that mostly waits, or one program of tests that start no nodes.
-USUAL_CORES = 2
-# What a job takes on average is not enough for its peaks, so these leave room.
-CHAOS_CORES = 5
-SCRIPT_CORES = 3
-LOADED_SCRIPT_CORES = 6
+USUAL_CORES = 3
+# What a job takes on average is not enough for its peaks, or for what a hypervisor steals, so these leave room.
+CHAOS_CORES = 8
+SCRIPT_CORES = 4
+LOADED_SCRIPT_CORES = 10
+# These take over two cores on average.
 LOADED_SCRIPTS = {
-    "distant_leases_fail_in_a_restart",
-    "distant_leases_fail_lone_writes",
+    "failed_read_lifts_log_limit",
+    "full_cluster_cannot_replace",
+    "full_disk_slows_new_notary",
+    "full_node_grows_as_it_catches_up",
     "large_cluster_maps_keep_dead_node",
     "lost_node_leaves_lone_writes_in_doubt",
+    "narrow_link_slows_salvage_at_quota",
+    "old_round_spends_the_reserve",
+    "prompt_client_dropped",
     "restarted_peer_not_dialled",
+    "restarting_laggard_fails_salvage",
+    "restarting_node_fails_salvage",
     "salvage_doubles_memory",
     "scan_of_a_large_shard",
     "scan_over_a_narrow_link",
     "slow_clock_keeps_peeks",
+    "slow_disk_holds_up_every_turn",
+    "slow_disk_holds_up_resume",
+    "slow_rack_holds_up_resume",
+    "unread_file_jams_full_disk",
 }
+# The schedule gives no job more cores than there are.
+EVERY_CORE = sys.maxsize
+# These hold the nodes to a time that they meet only with cores to spare.
+LONE_SCRIPTS = {"distant_leases_fail_in_a_restart", "distant_leases_fail_lone_writes", "slow_disks_heal_late", "small_salvage_heals_late"}
 LONG_SCRIPTS = {"fast_restarts_fail_a_write"}
 AUDIT_SAMPLE = [
     "contract:w4",
@@ -57,12 +74,13 @@ def faults() -> list[Job]:
         Job("upgrade", ["testing/upgrade/run", reports], 3 * TRIAL_CORES, ROOT, is_confined=True),
         # A short form of the independent check, so that it keeps up with the commands that it drives.
         Job("audit", ["testing/audit/run", "--pawl", pawl, "--only", *AUDIT_SAMPLE], 2 * TRIAL_CORES, ROOT, is_confined=True),
+        *(Job(str(it), ["testing/bugs/run", f"testing/{it}"], cores_of(it), ROOT, {"PAWL": pawl}) for it in sorted(scripts, key=place_of)),
         # The other tests move shards under stock clients and the library. These are the remaining ways.
+        # Each takes over five cores, and may fail no request.
         *(
-            Job(f"grow-and-shrink {way}", [pawl, "chaos", "grow-and-shrink", way, reports], TRIAL_CORES, ROOT)
+            Job(f"grow-and-shrink {way}", [pawl, "chaos", "grow-and-shrink", way, reports], EVERY_CORE, ROOT)
             for way in ["--instances=8", "--proxies=2"]
         ),
-        *(Job(str(it), ["testing/bugs/run", f"testing/{it}"], cores_of(it), ROOT, {"PAWL": pawl}) for it in sorted(scripts, key=place_of)),
     ]
 
 
@@ -71,6 +89,8 @@ def place_of(script: Path) -> tuple[bool, int]:
 
 
 def cores_of(script: Path) -> int:
+    if script.stem in LONE_SCRIPTS:
+        return EVERY_CORE
     return LOADED_SCRIPT_CORES if script.stem in LOADED_SCRIPTS else SCRIPT_CORES
 
 

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::known_epochs::KnownEpochs;
 use crate::offer::Accepted;
-use crate::timing::{INTERVAL, MINUTE};
+use crate::timing::{HEALING, INTERVAL, MINUTE};
 use crate::{
     Failure, Micros, NodeId, Offer, OfferId, Outcome, Period, Relayed, ShardId, Ticket, Write,
 };
@@ -32,8 +32,10 @@ pub struct Forwarder {
     by_age: BTreeSet<(Micros, u64)>,
     /// Those that wait for [`Forwarder::reroute`], each with its outcome if that finds no node.
     stranded: Vec<(Pending, Outcome)>,
-    /// The last peer to leave a write unanswered until its deadline, and when.
-    timed_out: Option<(NodeId, Micros)>,
+    /// Of the last peer to leave a write unanswered until its deadline.
+    overdue: Option<Overdue>,
+    /// The last peer whose shunning was ended by its answer, and when.
+    excused: Option<(NodeId, Micros)>,
     count: u64,
     deadline: Micros,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -61,6 +63,14 @@ struct Pending {
     sent: Forward,
 }
 
+/// A write that has timed out here, and whose answer is still awaited to judge the peer by.
+#[derive(Clone, Copy)]
+struct Overdue {
+    peer: NodeId,
+    number: u64,
+    since: Micros,
+}
+
 /// Where a write entered, which is the only place that knows whether its client still waits.
 #[derive(Clone)]
 enum Origin {
@@ -71,13 +81,18 @@ enum Origin {
 
 impl Forwarder {
     pub fn new(deadline: Micros) -> Forwarder {
-        let (epochs, pending, by_age, stranded, count, outcomes) = Default::default();
-        Forwarder { timed_out: None, epochs, pending, by_age, stranded, count, deadline, outcomes }
+        let (epochs, pending, by_age, stranded, overdue, excused, count, outcomes) =
+            Default::default();
+        Forwarder { overdue, excused, epochs, pending, by_age, stranded, count, deadline, outcomes }
     }
 
     /// A peer that contested writes should not go to, though its heartbeats may pass.
+    ///
+    /// A time-out alone is not enough. If the whole shard has stalled, the peer gives up just after this node and says
+    /// so. It goes on coordinating its own clients' writes, and a second coordinator would duel with it.
     pub fn shunned(&self, now: Micros) -> Option<NodeId> {
-        self.timed_out.filter(|it| now.abs_diff(it.1) < MINUTE).map(|it| it.0)
+        let span = self.deadline / 8..MINUTE;
+        self.overdue.filter(|it| span.contains(&now.abs_diff(it.since))).map(|it| it.peer)
     }
 
     pub fn has_room(&self) -> bool {
@@ -128,6 +143,9 @@ impl Forwarder {
         round_trip: Micros,
         now: Micros,
     ) -> Option<Forward> {
+        if self.overdue.is_some_and(|it| (it.peer, it.number) == (from, number)) {
+            self.on_overdue_answer(from, now);
+        }
         let Pending { began, is_called_off, origin, sent, .. } =
             self.pending.get_mut(&number).filter(|it| it.peer == from)?;
         let has_failed_it = outcome == Outcome::Failed(Failure::NoQuorum);
@@ -230,7 +248,10 @@ impl Forwarder {
             self.by_age.first().filter(|it| now.abs_diff(it.0) >= self.deadline)
         {
             let due = self.remove(number);
-            self.timed_out = Some((due.peer, now));
+            if self.overdue.is_none_or(|it| it.peer != due.peer || now.abs_diff(it.since) >= MINUTE)
+            {
+                self.overdue = Some(Overdue { peer: due.peer, number, since: now });
+            }
             self.outcomes.push((due.ticket, due.unanswered()));
         }
     }
@@ -239,6 +260,17 @@ impl Forwarder {
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
         into.append(&mut self.outcomes);
         into.extend(self.stranded.drain(..).map(|(it, outcome)| (it.ticket, outcome)));
+    }
+
+    /// One answer that is very late may follow a stall too. A second so soon shows a slow link or a slow peer.
+    fn on_overdue_answer(&mut self, peer: NodeId, now: Micros) {
+        if self.shunned(now).is_some() {
+            if self.excused.is_some_and(|it| it.0 == peer && now.abs_diff(it.1) < HEALING) {
+                return;
+            }
+            self.excused = Some((peer, now));
+        }
+        self.overdue = None;
     }
 
     /// Gives it a new number, so that no answer to an earlier copy counts.

@@ -129,8 +129,8 @@ pub enum Answer {
     Newest(Newest),
     Stored {
         incarnation: Incarnation,
-        /// The node is at its memory quota, so the next write should ask before it stores.
-        at_quota: bool,
+        /// The node is at its memory quota or its disk takes no writes, so the next write should ask before it stores.
+        lacks_room: bool,
     },
     Confirmed,
     /// As this member has them. If `more`, the rest follow the last.

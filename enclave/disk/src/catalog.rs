@@ -172,10 +172,6 @@ impl Catalog {
         self.partial_run.as_ref().is_some_and(|it| it.is_provisional(shard))
     }
 
-    pub fn awaits_commit(&self, shard: ShardId) -> bool {
-        self.partial_run.as_ref().is_some_and(|it| it.awaits_commit(shard))
-    }
-
     /// For the header of a new segment.
     pub fn provisional_mark(&self, number: Number) -> Option<Provisional> {
         let kept_below = if self.has_salvaged { count_of(number) } else { self.kept_below };

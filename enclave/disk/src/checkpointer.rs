@@ -343,7 +343,7 @@ impl Task {
         let is_jammed = !self.makes_good && (was_full || shared.health.is_full());
         if has_gained
             || (is_waiting && shared.remove_foreign(true))
-            || (is_jammed && shared.unjam(&self.census(), sizes, &*self.live, &self.must_stop)?)
+            || (is_jammed && shared.unjam(&self.census(), sizes, &self.must_stop))
         {
             return Ok(());
         }

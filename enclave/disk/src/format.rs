@@ -140,11 +140,8 @@ impl Checkpoint {
         checkpoint
     }
 
-    pub fn commit(
-        commits: Vec<ShardId>,
-        recovered: Vec<ShardId>,
-        builds_on: Vec<Name>,
-    ) -> Checkpoint {
+    pub fn commit(commits: Vec<ShardId>, builds_on: Vec<Name>) -> Checkpoint {
+        let recovered = commits.clone();
         let mut commit = Checkpoint { commits, recovered, builds_on, ..Checkpoint::default() };
         commit.sort();
         commit

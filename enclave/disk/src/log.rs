@@ -305,7 +305,8 @@ impl DiskLog {
     /// A commit gives up the segments that were not loaded, so by then the log must have all that they did.
     fn defer_if(&self, shard: ShardId, is_wanted: bool) -> bool {
         let Shared { behind, catalog, .. } = &*self.shared;
-        behind.defer(shard, is_wanted && !behind.has(shard) && !catalog.lock().awaits_commit(shard))
+        behind
+            .defer(shard, is_wanted && !behind.has(shard) && !catalog.lock().is_provisional(shard))
     }
 }
 

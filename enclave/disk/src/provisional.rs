@@ -13,7 +13,6 @@ use pawl_core::{DiskStamp, Entry, ShardId};
 use crate::format::{Checkpoint, Name, Number, Provisional, count_of};
 use crate::log::Shared;
 use crate::pace::Pace;
-use crate::section::Item;
 
 /// A run whose start could not read every segment.
 pub(crate) struct PartialRun {
@@ -24,28 +23,21 @@ pub(crate) struct PartialRun {
     /// The shards that wait for a commit.
     complete: BTreeMap<ShardId, DiskStamp>,
     committed: BTreeSet<ShardId>,
-    /// See [`Shared::commit_early`].
-    committed_early: BTreeSet<ShardId>,
 }
 
 impl PartialRun {
     pub fn new(number: Number, only_shards: Option<Vec<ShardId>>) -> PartialRun {
         let mark = Provisional { run: count_of(number), only_shards, kept_below: 0 };
-        let (loaded, complete, committed, committed_early) = Default::default();
-        PartialRun { number, mark, loaded, complete, committed, committed_early }
+        let (loaded, complete, committed) = Default::default();
+        PartialRun { number, mark, loaded, complete, committed }
     }
 
     /// A shard's commit is deleted once it has left the node.
     pub fn on_return(&mut self, shard: ShardId) {
         self.committed.remove(&shard);
-        self.committed_early.remove(&shard);
     }
 
     pub fn is_provisional(&self, shard: ShardId) -> bool {
-        self.awaits_commit(shard) && !self.committed_early.contains(&shard)
-    }
-
-    pub fn awaits_commit(&self, shard: ShardId) -> bool {
         self.mark.covers(shard) && !self.committed.contains(&shard)
     }
 }
@@ -56,7 +48,7 @@ impl Shared {
         let mut catalog = self.catalog.lock();
         catalog.recovered.insert(shard);
         catalog.has_salvaged |= is_salvage;
-        let Some(run) = catalog.partial_run.as_mut().filter(|it| it.awaits_commit(shard)) else {
+        let Some(run) = catalog.partial_run.as_mut().filter(|it| it.is_provisional(shard)) else {
             return true;
         };
         if run.complete.insert(shard, stamp).is_none() {
@@ -72,7 +64,7 @@ impl Shared {
             return Ok(false);
         };
         let shards = Vec::from_iter(run.complete.keys().copied());
-        let commit = Checkpoint::commit(shards.clone(), shards.clone(), run.loaded.clone());
+        let commit = Checkpoint::commit(shards.clone(), run.loaded.clone());
         // With an entry of each shard, the segment stays until all have checkpoints.
         let stamps = Vec::from_iter(run.complete.iter().map(|(&of, &it)| (of, Entry::Stamp(it))));
         let (number, has_losses) = (run.number, catalog.closed.iter().any(|it| it.is_lost));
@@ -81,7 +73,11 @@ impl Shared {
         if !flush_log() {
             return Ok(false);
         }
-        self.write_stamps(number, commit, &stamps)?;
+        self.with_reserve(|| {
+            self.write_whole(None, number, Some(commit.into()), Pace::hurried(), |it| {
+                it.add(&stamps)
+            })
+        })?;
         // The last rebuild has passed these shards over.
         if has_losses {
             self.demand_rebuild();
@@ -93,28 +89,5 @@ impl Shared {
         // Those who wait for the disk hear of it only through a flush.
         self.queue.push_nothing();
         Ok(true)
-    }
-
-    /// The last resort of a disk that has no room for the shard both as it was and as it is being rebuilt. Its entries
-    /// count from now on, so that it can have checkpoints. It leaves out no segment, and may match no stamp, until
-    /// its real commit.
-    pub fn commit_early(&self, shard: ShardId) -> io::Result<()> {
-        let Some(number) = self.catalog.lock().partial_run.as_ref().map(|it| it.number) else {
-            return Ok(());
-        };
-        let commit = Checkpoint::commit(vec![shard], Vec::new(), Vec::new());
-        self.write_stamps(number, commit, &[(shard, Entry::Stamp(DiskStamp::default()))])?;
-        if let Some(run) = &mut self.catalog.lock().partial_run {
-            run.committed_early.insert(shard);
-        }
-        Ok(())
-    }
-
-    fn write_stamps(&self, number: Number, commit: Checkpoint, stamps: &[Item]) -> io::Result<()> {
-        self.with_reserve(|| {
-            self.write_whole(None, number, Some(commit.into()), Pace::hurried(), |it| {
-                it.add(stamps)
-            })
-        })
     }
 }

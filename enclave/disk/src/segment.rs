@@ -5,9 +5,9 @@
 //! page cache where the file system allows it. `journal/storage.md` has the measurements.
 
 use std::fs::File;
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::{io, thread};
 
 use crate::calls::Call;
 use crate::catalog::{Closed, Contents};
@@ -91,10 +91,22 @@ impl OpenSegment {
         Ok(())
     }
 
-    /// A new file's name is flushed too.
+    /// A new file's name is flushed too, and at the same time. One after the other, the two flushes of a slow disk
+    /// would outlast every write that waits for them. Their order does not matter, since nothing counts before both.
     fn flush(&self, folder: &Folder) -> io::Result<()> {
-        Call::Flush.on(&self.path, || self.file.sync_data())?;
-        if self.flushed_bytes > 0 { Ok(()) } else { folder.sync() }
+        let flush_contents = || Call::Flush.on(&self.path, || self.file.sync_data());
+        if self.flushed_bytes > 0 {
+            return flush_contents();
+        }
+        thread::scope(|scope| {
+            let helper = thread::Builder::new().spawn_scoped(scope, flush_contents);
+            let name = folder.sync();
+            let contents = match helper {
+                Ok(helper) => helper.join().expect("a flush does not panic"),
+                Err(_) => flush_contents(),
+            };
+            contents.and(name)
+        })
     }
 
     /// Says how many frames it has made.

@@ -5,33 +5,23 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
-use std::io;
-use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use pawl_core::{DiskStamp, Entry, Key, ShardId, Tag};
+use pawl_core::{Entry, Key, ShardId};
 
-use crate::Live;
 use crate::census::Census;
 use crate::log::Shared;
-use crate::replay::Replayed;
 use crate::sizes::Sizes;
 
 impl Shared {
     /// Tries the most harmless way first. Says whether it has got any further.
-    pub fn unjam(
-        &self,
-        census: &Census,
-        sizes: &Sizes,
-        live: &dyn Live,
-        must_stop: &AtomicBool,
-    ) -> io::Result<bool> {
+    pub fn unjam(&self, census: &Census, sizes: &Sizes, must_stop: &AtomicBool) -> bool {
         let wasteful = census.wasteful();
         if wasteful.is_empty() || census.segments.iter().any(|it| it.needs_renewal()) {
-            return Ok(false);
+            return false;
         }
         // The writer may have been resting while room was freed.
         let (attempts, written) = (self.health.attempts.load(SeqCst), self.queue.written());
@@ -46,31 +36,12 @@ impl Shared {
             let shards;
             (shards, rest) = rest.split_at(sizes.round_length(census, rest));
             if self.with_reserve(|| self.prune(census, shards)) {
-                return Ok(true);
+                return true;
             }
         }
-        let (provisional, others): (Vec<_>, Vec<_>) =
-            wasteful.into_iter().partition(|it| census.provisional.contains(it));
-        if has_moved() || (!others.is_empty() && self.empty_queue(must_stop)) {
-            return Ok(true);
-        }
-        let changed =
-            provisional.into_iter().filter(|it| self.catalog.lock().logged_shards.contains(it));
-        let shard = self.one_without_horizon(changed, live)?;
-        shard.map_or(Ok(false), |shard| self.commit_early(shard).map(|()| true))
-    }
-
-    /// A power cut after an early commit would cost any other shard the only trace of its forgotten deletes.
-    fn one_without_horizon(
-        &self,
-        shards: impl Iterator<Item = ShardId>,
-        live: &dyn Live,
-    ) -> io::Result<Option<ShardId>> {
-        let mut found = shards.map(|it| (it, Replayed::new(Range::default()))).collect();
-        self.replay(&self.segments_at_rest().unwrap_or_default(), live, &mut found)?;
-        // A shard with no stamp may have its last in the segment that was not read.
-        found.retain(|_, it| it.stamp != DiskStamp::default() && it.stamp.horizon == Tag::NONE);
-        Ok(found.into_keys().next())
+        // A provisional shard must wait for room. Only all its old records can prove its old stamp, and so its horizon.
+        let may_have_checkpoint = wasteful.iter().any(|it| !census.provisional.contains(it));
+        has_moved() || (may_have_checkpoint && self.empty_queue(must_stop))
     }
 
     /// Gives the log what the reserve can spare. Once memory is not ahead of the log, a checkpoint reads no segment.

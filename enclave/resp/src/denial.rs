@@ -20,6 +20,8 @@ pub struct Denial<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DenialReason {
     WrongPassword,
+    /// The node is out of touch, so the password may be newer than its list.
+    UnknownPassword,
     /// It never was, or its password has been revoked.
     NotLoggedIn,
     ReadOnly,
@@ -29,7 +31,8 @@ pub enum DenialReason {
 /// Tells the server of a refusal, if it is one of access. `words` is the request, if that is still known.
 pub(crate) fn report(refusal: &Refusal, words: &[&[u8]], login: &Login, server: &mut impl Server) {
     let reason = match refusal {
-        Refusal::WrongPassword | Refusal::UnknownPassword => DenialReason::WrongPassword,
+        Refusal::WrongPassword => DenialReason::WrongPassword,
+        Refusal::UnknownPassword => DenialReason::UnknownPassword,
         Refusal::NotAuthenticated | Refusal::TooLargeBeforeLogin(_) => DenialReason::NotLoggedIn,
         Refusal::MayNotWrite => DenialReason::ReadOnly,
         Refusal::OutsidePrefixes => DenialReason::OutsidePrefixes,
@@ -38,7 +41,7 @@ pub(crate) fn report(refusal: &Refusal, words: &[&[u8]], login: &Login, server: 
     let command = words.first().and_then(|name| Command::named(name));
     let (user, key) = match (reason, command.map(|command| command.verb)) {
         // Any other name may be a password that was typed in the wrong place.
-        (DenialReason::WrongPassword, _) => {
+        (DenialReason::WrongPassword | DenialReason::UnknownPassword, _) => {
             let is_user = |name: &&str| server.access().is_some_and(|it| it.has_had_user(name));
             (claimed_name(words).filter(is_user), None)
         }

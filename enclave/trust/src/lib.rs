@@ -43,5 +43,8 @@ pub use sealed::Sealed;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use signed_access::{SignedAccess, UserList, VerifiedAccess};
 pub use stand_ins::StandIns;
-pub use tcp::{Delivery, connection_age, has_gone_silent, is_delivering, prepare_connection};
+pub use tcp::{
+    Delivery, connection_age, has_gone_silent, is_delivering, prepare_connection,
+    stop_frequent_probes,
+};
 pub use tls::{Identity, PeerTls};

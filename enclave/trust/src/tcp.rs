@@ -46,25 +46,33 @@ pub fn is_delivering(socket: &impl AsFd) -> bool {
 }
 
 /// Whether the other end has stopped acknowledging what is sent to it. One that does not read is heard only
-/// when it sends, or answers a probe of its full window.
+/// when it sends, or answers a probe of its full window. Call [`stop_frequent_probes`] before closing the socket.
 pub fn has_gone_silent(socket: &impl AsFd) -> bool {
     let info = tcp_info(socket);
     let unheard_for = 1_000 * Micros::from(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
     let is_window_full = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0;
     if is_window_full {
-        probe_each_second(socket);
+        // TCP would probe ever more seldom.
+        limit_probe_interval(socket, 1_000);
     }
     (info.tcpi_retransmits > 0 && unheard_for >= BRIEF_WAIT)
         || (is_window_full && unheard_for >= DEADLINE)
 }
 
-/// TCP would probe ever more seldom. Older kernels lack the option, and none takes less than a second.
+/// Undoes what [`has_gone_silent`] has set. Linux resets a closed socket once its probes have slowed to their limit,
+/// which at a second would lose the replies of a client that is only busy.
+pub fn stop_frequent_probes(socket: &impl AsFd) {
+    const KERNELS_DEFAULT_MS: libc::c_int = 120_000;
+    limit_probe_interval(socket, KERNELS_DEFAULT_MS);
+}
+
+/// Older kernels lack the option, and none takes less than a second.
 #[allow(unsafe_code)]
-fn probe_each_second(socket: &impl AsFd) {
+fn limit_probe_interval(socket: &impl AsFd, most_ms: libc::c_int) {
     const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let (socket, most): (_, libc::c_int) = (socket.as_fd().as_raw_fd(), 1_000);
-    let (place, length) = ((&raw const most).cast(), size_of_val(&most) as libc::socklen_t);
-    // SAFETY: the kernel only reads `length` bytes of `most`.
+    let socket = socket.as_fd().as_raw_fd();
+    let (place, length) = ((&raw const most_ms).cast(), size_of_val(&most_ms) as libc::socklen_t);
+    // SAFETY: the kernel only reads `length` bytes of `most_ms`.
     unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, place, length) };
 }
 

@@ -285,7 +285,7 @@ fn answers() -> [Answer; 8] {
             promise: Promise::Given(Descent::From(PROPOSAL)),
             ..Newest::default()
         }),
-        Answer::Stored { incarnation: 5, at_quota: true },
+        Answer::Stored { incarnation: 5, lacks_room: true },
         Answer::Confirmed,
         Answer::Excerpt(Box::new(pawl_core::Excerpt { end: POSITION, keys: Some(vec![key()]) })),
         Answer::Keys { page: [key()].into_iter().collect(), more: true },

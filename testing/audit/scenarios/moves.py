@@ -41,7 +41,7 @@ def grow_and_shrink(trial, host):
     trial.heal()
 
 
-@scenario("Restarts, a reset, a stop and a salvage are safe at each stage of a move", "w4 w3 notaries racks", spare=3, leased=True)
+@scenario("Restarts, a reset, a stop and a salvage are safe at each stage of a move", "w4 w3 notaries racks", spare=len(STAGES), leased=True)
 def halt_in_move(trial, host):
     """At each stage of a move come restarts up to the bound, a reset, a planned stop, and a salvage."""
     register = Register(trial)
@@ -69,7 +69,7 @@ def halt_in_move(trial, host):
         trial.heal()
 
 
-@scenario("A manifest that is delivered late restarts no move", "w4 notaries zones", spare=3)
+@scenario("A manifest that is delivered late restarts no move", "w4 notaries zones", spare=len(STAGES))
 def held_move(trial, host):
     """The manifest that ends each stage is held back while the move is abandoned, and is delivered afterwards."""
     for stage in STAGES:

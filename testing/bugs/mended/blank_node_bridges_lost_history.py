@@ -41,7 +41,7 @@ def scenario(rig):
     shutil.rmtree(os.environ["XDG_STATE_HOME"], ignore_errors=True)  # Another machine.
     rig.restore("backup", *restored)
     rig.start(*restored, under=slow)
-    rig.must("resume")
+    rig.must("resume", "--accept-old-folder")
     rig.must("user", "add", "wanted", "--role", "writer")
     rig.put(asked, "key", 2, "after the restore")
     rig.start(left, under=slow)

@@ -17,9 +17,9 @@ PROXY, PORTS = 20, range(6000, 6003)
 WRITES = [("SET", "v"), ("HSET", "f", "v"), ("SETNX", "v"), ("PAWL.SET", "1", "v")]
 
 
-def scenario(rig, round_trip=0.075, writer_count=9, restarts=5):
+def scenario(rig, round_trip=0.075, writer_count=9, restarts=5, shards=16):
     rig.relay([*range(9), PROXY], range(9)).round_trip = round_trip
-    rig.form("abcabcabc", shards=16)
+    rig.form("abcabcabc", shards=shards)
     for port in PORTS:
         rig.remote_proxy(PROXY, port)
     time.sleep(4)

@@ -8,18 +8,35 @@ both, and accepts whatever it is offered. In the control its counter is the time
 import asyncio
 import os
 import struct
+import threading
 import time
 
-from rig import CONTROL, Error, Relays, main, say, short, until
+from rig import CONTROL, Error, main, say, short, until
 
 OLD = "old".ljust(4000, ".")
 RAN = 2
 
 
-class Gates(Relays):
-    """While shut, they hold every connection that carries a call as long as the old value."""
+class Gates:
+    """Relays that, while shut, hold every connection that carries a call as long as the old value."""
 
     is_shut = False
+
+    def __init__(self, hosts):
+        self.hosts = hosts
+        threading.Thread(target=lambda: asyncio.run(self.listen()), daemon=True).start()
+
+    async def listen(self):
+        servers = [await asyncio.start_server(self.serve, "0.0.0.0", port) for port in self.hosts]
+        await asyncio.gather(*(server.serve_forever() for server in servers))
+
+    async def serve(self, reader, writer):
+        port = writer.get_extra_info("sockname")[1]
+        try:
+            far_reader, far_writer = await asyncio.open_connection(self.hosts[port], port)
+        except OSError:
+            return writer.close()
+        await asyncio.gather(self.carry(reader, far_writer), self.carry(far_reader, writer))
 
     async def carry(self, reader, writer):
         is_call = writer.get_extra_info("peername")[1] in self.hosts

@@ -150,6 +150,7 @@ impl Replicas for Node {
     }
 
     fn count_login(&mut self) -> u64 {
+        assert!(self.kind != Kind::Locked, "a stranger logged in");
         1
     }
 
@@ -174,10 +175,10 @@ impl Server for Node {
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         self.assert_exists(shard);
-        assert!(self.kind != Kind::Locked, "a stranger started an operation");
         match &operation {
-            // A welcome begins with this read, whose value is not shown.
+            // A welcome or a password's refusal begins with this read, whose value is not shown.
             read if *read == self.check_of_logins() => {}
+            _ if self.kind == Kind::Locked => panic!("a stranger started an operation"),
             Operation::Read { key } => self.assert_may_read(key),
             write if write.is_write() => assert!(self.kind != Kind::Restricted, "a reader wrote"),
             _ => {}

@@ -36,6 +36,15 @@ fn no_racing_write_fails_between_nodes_that_are_20_ms_apart() {
     assert_eq!((tally.failed(), tally.unchecked), (0, 0), "{tally}");
 }
 
+/// With one coordinator a write waits for the round ahead and then its own, which is about 0.35 s. Two would duel.
+#[test]
+fn a_hot_key_has_one_coordinator_again_after_a_stall() {
+    let (upset, quorums) = (Upset::Stall, Quorums::Racks);
+    let tally = Race { upset, quorums, round_trip_ms: 40, stall_ms: 50, deletes: None }.play(0..10);
+    assert_eq!((tally.failed(), tally.unchecked), (0, 0), "{tally}");
+    assert!(tally.writes() > 1_000 && tally.percentile(99) < 500_000, "{tally}");
+}
+
 /// Twelve writers can be too many for one register to serve within a deadline.
 #[test]
 fn few_racing_writes_fail_between_distant_sites() {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use pawl_core::{NodeId, Subject};
-use pawl_plan::{NewNode, node_dir};
+use pawl_plan::{NEXT_REQUEST, NewNode, REQUEST, node_dir};
 
 use crate::certificate::how_to_install;
 use crate::fleet::Fleet;
@@ -37,8 +37,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         dir.display()
     );
     println!("{}", words::racks(&folder.manifest));
-    if folder.has_company_authority() {
-        println!("Its folder has a request for a certificate. {}", how_to_install(&args.dir));
+    for request in [REQUEST, NEXT_REQUEST].into_iter().filter(|it| dir.join(it).exists()) {
+        println!(
+            "Its folder has a request for a certificate, {request}. {}",
+            how_to_install(&args.dir)
+        );
     }
     println!("\nNext:\n  {}", words::command("node", &dir));
     println!("  {}", words::command("rebalance", &args.dir));

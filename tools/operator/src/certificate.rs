@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use pawl_core::{NodeId, Subject};
-use pawl_plan::{Missed, OperatorFolder};
+use pawl_plan::{Missed, NEXT_REQUEST, OperatorFolder, REQUEST};
 use time::OffsetDateTime;
 
 use crate::fleet::Fleet;
@@ -47,7 +47,22 @@ fn install(folder: &OperatorFolder, files: &[PathBuf]) -> anyhow::Result<()> {
     let (checked, mut changes) = (checked?, vec![Missed::BeginningOfRotation]);
     // A copy that has missed the end of a rotation needs the new keys' certificates to finish it too.
     changes.extend(checked.iter().any(|it| it.is_outgoing).then_some(Missed::EndOfRotation));
-    key_reports::refuse_if_behind(folder, &key_reports::of_running_nodes(&folder.dir)?, &changes)?;
+    let reports = key_reports::of_running_nodes(&folder.dir)?;
+    key_reports::refuse_if_behind(folder, &reports, &changes)?;
+    for (certificate, report) in checked.iter().filter_map(|it| Some((it, reports.get(&it.node)?)))
+    {
+        let node = certificate.node;
+        let dropped = &folder.missed_hosts(node, report) - &certificate.hosts;
+        ensure!(
+            dropped.is_empty(),
+            "this copy of the operator's folder is behind: node {node} shows a certificate for {}, which \
+             the new one lacks. Nothing was installed.\n  Use the newest copy, or make a new request with \
+             `{} --node {node}` and a --host for each name.\n  If this copy took the name off, first \
+             give the node its certificate.pem.",
+            Vec::from_iter(dropped).join(", "),
+            words::command("certificate", &folder.dir)
+        );
+    }
     for certificate in checked {
         certificate.install()?;
         let expiry = OffsetDateTime::from_unix_timestamp(certificate.expiry.try_into()?)?.date();
@@ -65,15 +80,15 @@ fn reissue(dir: &Path, node: NodeId, hosts: &[String]) -> anyhow::Result<()> {
     // The node's whole folder may be about to go to a new machine.
     let changes = [key_reports::ROTATIONS, &[Missed::ForgottenDiskKeys]].concat();
     key_reports::refuse_if_behind(&folder, &key_reports::of_running_nodes(dir)?, &changes)?;
-    let path = folder.reissue_certificate(node, &hosts)?;
+    let written = folder.reissue_certificate(node, &hosts)?;
     folder.restore_node_folder(node)?;
-    if folder.has_company_authority() {
-        println!("Wrote {}. {}", path.display(), how_to_install(dir));
-    } else {
-        println!(
-            "Wrote {}. Copy it into the node's folder before the node starts.",
-            path.display()
-        );
+    for path in written {
+        let advice = if path.ends_with(REQUEST) || path.ends_with(NEXT_REQUEST) {
+            how_to_install(dir)
+        } else {
+            "Copy it into the node's folder before the node starts.".into()
+        };
+        println!("Wrote {}. {advice}", path.display());
     }
 
     let listed = folder.addresses[usize::from(node)].client.host.as_str();

@@ -3,6 +3,7 @@
 //! A copy that is behind learns from a cluster that serves. A copy that puts a whole cluster back into
 //! service from its disks may have been restored, so it begins a history that outranks every other.
 
+use std::cmp::Ordering;
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
@@ -96,9 +97,34 @@ pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet) -> anyhow::Resul
     Ok(())
 }
 
-/// Whether this machine has opened an epoch that this folder lacks.
-pub(crate) fn is_known_to_be_old(fleet: &Fleet, ledgers: &Ledgers) -> bool {
-    LastSignature::read(fleet.folder()).last_epoch() > ledgers.saved().past.epochs.last_epoch()
+/// This folder's last epoch and stop, compared with those that this machine has recorded. If it is less, the folder is
+/// old. If it is greater, the folder was last used on another machine, which may have gone on with another copy.
+pub(crate) fn compare_with_machine(fleet: &Fleet, ledgers: &Ledgers) -> Ordering {
+    let (own, known) = (ledgers.saved(), LastSignature::read(fleet.folder()));
+    let by_stop = own.last_stop().cmp(&known.stop).max(Ordering::Equal);
+    Some(own.past.epochs.last_epoch()).cmp(&known.last_epoch()).then(by_stop)
+}
+
+/// If a stop from another machine has been resumed before, a node that is off may have the only disk that shows it.
+pub(crate) fn confirm_absences(fleet: &Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    let survey = &fleet.survey;
+    let is_from_elsewhere =
+        compare_with_machine(fleet, ledgers).is_gt() && !ledgers.saved().is_of_earlier_release;
+    if survey.is_complete() || !survey.is_down() || !is_from_elsewhere {
+        return Ok(());
+    }
+    let absent = words::list("node", survey.absent());
+    eprintln!(
+        "This machine has no record of this stop, and has not seen the disk of {absent}. If the stop has \
+         been resumed before, to go on is a RESTORE, which loses every write since."
+    );
+    ensure!(
+        consent::is_typed(&format!("resume without {absent}"))?,
+        "no shard was opened. Start {absent}, or use the machine that made the stop, and run this again.\n  \
+         If this is the newest copy of the operator's folder, or you mean to restore a backup, run `{}`.",
+        words::command("resume --accept-old-folder", &fleet.folder().dir)
+    );
+    Ok(())
 }
 
 /// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
@@ -109,7 +135,7 @@ pub(crate) fn confirm_if_restoring(
     may_restore: bool,
 ) -> anyhow::Result<()> {
     ledgers.saved().refuse_if_old(&fleet.survey)?;
-    if !(fleet.survey.is_down() && is_known_to_be_old(fleet, ledgers)) {
+    if !(fleet.survey.is_down() && compare_with_machine(fleet, ledgers).is_lt()) {
         return Ok(());
     }
     let (known, own) =

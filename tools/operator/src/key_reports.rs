@@ -11,14 +11,20 @@ use pawl_trust::KeyReport;
 
 use crate::caller::Caller;
 use crate::fleet::Fleet;
+use crate::output::println;
 use crate::words;
 
 /// What spoils the keys that a folder makes, and the `clients` folder that it writes.
-pub(crate) const ROTATIONS: &[Missed] = &[Missed::BeginningOfRotation, Missed::EndOfRotation];
+pub(crate) const ROTATIONS: &[Missed] =
+    &[Missed::BeginningOfRotation, Missed::ChangeOfAuthority, Missed::EndOfRotation];
 
 /// What spoils the files in a folder's `node-I`, in the order in which a copy can catch up.
-const OLD_FILES: &[Missed] =
-    &[Missed::EndOfRotation, Missed::ForgottenDiskKeys, Missed::NewCertificate];
+const OLD_FILES: &[Missed] = &[
+    Missed::ChangeOfAuthority,
+    Missed::EndOfRotation,
+    Missed::ForgottenDiskKeys,
+    Missed::NewCertificate,
+];
 
 /// A node is left out until it has answered.
 pub(crate) type Reports = BTreeMap<NodeId, KeyReport>;
@@ -84,11 +90,26 @@ pub(crate) fn refuse_if_behind(
             // Its remedy hands out this folder's files, so nothing else in them may be old.
             refuse_if_behind(folder, reports, OLD_FILES)?;
         }
+        if missed == Missed::NewCertificate {
+            for request in folder.learn_hosts(reports)? {
+                println!("Added the hosts of the node's certificate to {}.", request.display());
+            }
+        }
         let run = |step| format!("first run `{}`", words::command(step, &folder.dir));
+        // The next one was issued with the present one, and the end of the rotation hands it out.
+        let certificates = if folder.rotation().is_some() && !folder.is_finishing_rotation() {
+            "certificate.pem and any next-certificate.pem"
+        } else {
+            "certificate.pem"
+        };
         let (sign, remedy) = match missed {
             Missed::BeginningOfRotation => (
                 "another copy has begun a rotation, whose keys have reached",
                 "if that is lost, first give those nodes the files in this one's node-I".into(),
+            ),
+            Missed::ChangeOfAuthority => (
+                "its rotation has ended under another authority at",
+                run("rotate-keys") + " with that one's --authority FILE, or --cluster-authority",
             ),
             Missed::EndOfRotation => {
                 ("it still has keys that a rotation has shut out at", run("rotate-keys --finish"))
@@ -99,7 +120,9 @@ pub(crate) fn refuse_if_behind(
             ),
             Missed::NewCertificate => (
                 "its certificate is older, or names fewer hosts, than the one shown by",
-                "first copy certificate.pem from each of those nodes into this one's node-I".into(),
+                format!(
+                    "first copy {certificates} from each of those nodes into this one's node-I"
+                ),
             ),
         };
         bail!(

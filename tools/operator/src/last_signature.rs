@@ -1,6 +1,7 @@
 //! What this machine has last done to a cluster. It is kept outside the operator's folder, which a restore puts back.
 //!
-//! It is missing on another machine, or without a home folder that can be written. No command fails for that.
+//! It is missing on another machine, or without a home folder that can be written. A resume then asks before it
+//! does without a node.
 
 use std::collections::BTreeMap;
 use std::env;
@@ -13,10 +14,12 @@ use pawl_trust::files::{self, Visibility};
 use serde::{Deserialize, Serialize};
 
 /// No number in it goes down.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct LastSignature {
     pub date: Micros,
+    /// The ballot of the last planned stop, which opens no epoch.
+    pub stop: Epoch,
     /// The last epoch that a ledger has had, by the place of its folder.
     epochs: BTreeMap<String, Epoch>,
 }
@@ -34,8 +37,13 @@ impl LastSignature {
         LastSignature::raise(folder, epoch, |it| it.epochs.entry(place(folder)).or_default());
     }
 
-    pub fn last_epoch(&self) -> Epoch {
-        self.epochs.values().copied().max().unwrap_or(0)
+    pub fn note_stop(folder: &OperatorFolder, ballot: Epoch) {
+        LastSignature::raise(folder, ballot, |it| &mut it.stop);
+    }
+
+    /// `None` if this machine has changed no ledger of the cluster.
+    pub fn last_epoch(&self) -> Option<Epoch> {
+        self.epochs.values().copied().max()
     }
 
     /// Whether a folder that has passed this one's last `epoch` is still there, and this one has replaced none.
@@ -50,7 +58,12 @@ impl LastSignature {
         field: impl FnOnce(&mut LastSignature) -> &mut u64,
     ) -> Option<()> {
         let (path, mut record) = (path(folder)?, LastSignature::read(folder));
-        *Some(field(&mut record)).filter(|it| **it < number)? = number;
+        let before = record.clone();
+        let field = field(&mut record);
+        *field = number.max(*field);
+        if record == before {
+            return None;
+        }
         fs::create_dir_all(path.parent()?).ok()?;
         files::write(&path, &files::to_json(&record), Visibility::Public).ok()
     }

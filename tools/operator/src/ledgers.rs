@@ -5,7 +5,7 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Ledger, Past, Removals, Report, ShardId, legacy};
+use pawl_core::{Epoch, Ledger, Past, Removals, Report, ShardId, legacy};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_trust::files::{self, Header, Visibility};
@@ -51,6 +51,9 @@ pub(crate) struct Stored {
     #[serde(default)]
     pub past: Arc<Past>,
     shards: Vec<Ledger>,
+    /// As read, the file was last saved by a release that kept no [`LastSignature`].
+    #[serde(skip)]
+    pub is_of_earlier_release: bool,
 }
 
 /// What formats 1 and 2 have in place of the past.
@@ -82,11 +85,17 @@ impl Stored {
             stored.shards.len() == count,
             "{FILE} is from another plan: restore the operator's folder"
         );
-        Ok(Stored::new(stored.history, stored.past, stored.shards))
+        let stored = Stored::new(stored.history, stored.past, stored.shards);
+        Ok(Stored { is_of_earlier_release: format <= 2, ..stored })
     }
 
     fn new(history: u64, past: Arc<Past>, mut shards: Vec<Ledger>) -> Stored {
-        Stored { history, past: past.share(&mut shards), shards }
+        Stored { history, past: past.share(&mut shards), shards, is_of_earlier_release: false }
+    }
+
+    /// The ballot of the last planned stop that has not been resumed, or 0.
+    pub fn last_stop(&self) -> Epoch {
+        self.shards.iter().map(Ledger::stop_ballot).max().unwrap_or(0)
     }
 
     /// Whether another copy has opened an epoch or begun a history since this one did.
@@ -186,11 +195,15 @@ impl Ledgers {
     }
 
     fn write(&mut self, history: u64, past: Arc<Past>, shards: Vec<Ledger>) -> anyhow::Result<()> {
-        let stored = Stored::new(history.max(self.saved.history), past, shards);
+        let mut stored = Stored::new(history.max(self.saved.history), past, shards);
+        stored.is_of_earlier_release = self.saved.is_of_earlier_release;
         if stored != self.saved {
             let text = files::to_json_in(FORMAT, &stored);
             files::write(&self.folder.private_dir().join(FILE), &text, Visibility::Secret)?;
             LastSignature::note_epoch(&self.folder, stored.past.epochs.last_epoch());
+            if stored.is_of_earlier_release || stored.last_stop() > self.saved.last_stop() {
+                LastSignature::note_stop(&self.folder, stored.last_stop());
+            }
             self.saved = stored;
         }
         Ok(())

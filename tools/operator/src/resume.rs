@@ -41,7 +41,7 @@ pub struct Args {
     pub trust_single_copies: bool,
     /// If this is refused as an old copy of the operator's folder and the newest is lost, bring it up to what
     /// the nodes show. It forgets its planned stop, so a shard that is halted then needs a salvage. If no node
-    /// shows it to be old, this restores its stop
+    /// shows it to be old, this resumes its stop, even if that is a restore or some node is off
     #[arg(long)]
     pub accept_old_folder: bool,
     /// Go on though the disks name a later list of users than the nodes or this folder have
@@ -72,7 +72,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let is_plain = !has_chosen
         && !accept_old_folder
         && fleet.folder().clone_guard()? != CloneGuard::Undecided
-        && !history::is_known_to_be_old(&fleet, &ledgers);
+        && history::compare_with_machine(&fleet, &ledgers).is_eq();
     while is_plain && let Some(shards) = await_some_shards(&mut fleet, &ledgers, deadline) {
         history::catch_up(&mut fleet, &mut ledgers)?;
         refuse_mistakes(&mut fleet, &ledgers, args)?;
@@ -151,7 +151,8 @@ fn refuse_mistakes(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow:
         return Ok(());
     }
     refuse_lost_revocations(fleet, args)?;
-    history::confirm_if_restoring(fleet, ledgers, args.accept_old_folder)
+    history::confirm_if_restoring(fleet, ledgers, args.accept_old_folder)?;
+    if args.accept_old_folder { Ok(()) } else { history::confirm_absences(fleet, ledgers) }
 }
 
 fn refuse_lost_revocations(fleet: &mut Fleet, args: &Args) -> anyhow::Result<()> {

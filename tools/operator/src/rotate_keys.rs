@@ -84,6 +84,18 @@ fn begin(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
     if !args.consent.ask("replace the keys")? {
         return Ok(());
     }
+    if folder.rotation().is_some() && !matches!(certifier, Certifier::AsBefore) {
+        // This needs only the nodes that run, so that a copy which was behind can then replace a dead one.
+        let reports = key_reports::of_running_nodes(&args.dir)?;
+        if !folder.witnesses_of(Missed::ChangeOfAuthority, &reports).is_empty() {
+            folder.learn_authority(certifier, &reports)?;
+            println!(
+                "Another copy had changed the authority, and this one now has too.\n\nNext:\n  {}",
+                words::command("rotate-keys --finish", &args.dir)
+            );
+            return Ok(());
+        }
+    }
     let mut command = Command::connect(args)?;
     command.fleet.folder().begin_rotation(certifier)?;
     let folder = command.drive(false)?;
@@ -176,7 +188,8 @@ fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> 
     if !busy.is_empty() {
         bail!(Unconcluded(format!(
             "Nothing was changed, since the disk of {} is still being sealed with its new key. Run this \
-             again later. If `{}` shows an alarm, mend that first.",
+             again later. If `{}` shows an alarm, mend that first.\n  A file that a node could not read \
+             may need the old key too. If its log speaks of unread files, mend or remove them, and restart it.",
             words::list("node", busy.into_keys()),
             words::command("status", &args.dir)
         )));
@@ -195,6 +208,8 @@ impl Command {
         let mut fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
         fleet.wait_until(PATIENCE, |survey| survey.absent().next().is_none());
         let (folder, reports) = (fleet.folder().clone(), key_reports::of_present_nodes(&fleet));
+        // Once this copy has ended the rotation, nothing can correct its authority.
+        refuse_if_behind(&folder, &reports, &[Missed::ChangeOfAuthority])?;
         let finished = folder.witnesses_of(Missed::EndOfRotation, &reports);
         let mut command = Command { fleet, callers: KeyCallers::default() };
         if args.finish && !finished.is_empty() {
@@ -272,7 +287,10 @@ impl Command {
                 }
                 RotationStep::Done => {
                     // A node that has started from half of the last files has the new keys already.
-                    self.await_delivery(|_, it| !finish || it.refusal.is_none())?;
+                    // Clients are about to be given a ca.pem with only the newest authority.
+                    self.await_delivery(|_, it| {
+                        !finish || (it.refusal.is_none() && folder.shows_newest_authority(it))
+                    })?;
                     folder.renew_observer()?;
                     return Ok(OperatorFolder::open(&folder.dir)?);
                 }
@@ -296,10 +314,13 @@ impl Command {
         Ok(ledgers)
     }
 
-    /// Fails unless every node trusts this folder's keys and no others.
+    /// Fails unless every node trusts this folder's keys and no others, and has a certificate from its authority.
     fn confirm_end(&mut self) -> anyhow::Result<()> {
-        let own = self.fleet.folder().authority.operator;
-        self.await_delivery(|_, it| (it.operator, it.next_operator) == (own, None))
+        let folder = self.fleet.folder().clone();
+        self.await_delivery(|_, it| {
+            (it.operator, it.next_operator) == (folder.authority.operator, None)
+                && folder.shows_newest_authority(it)
+        })
     }
 
     /// Fails, with what the operator must do, unless the nodes come to have the files that were written here.

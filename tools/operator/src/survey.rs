@@ -1,6 +1,6 @@
 //! What the operator has heard from each node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pawl_core::{
@@ -17,6 +17,8 @@ pub(crate) struct Survey {
     pub accepts_unread_disks: bool,
     /// Indexed by node.
     contacts: Vec<Contact>,
+    /// The last report of each member that restarted or went away, from after it had read its disk if it ever had.
+    departed: BTreeMap<(ShardId, NodeId), Report>,
 }
 
 #[derive(Clone)]
@@ -33,7 +35,8 @@ pub(crate) enum Contact {
 impl Survey {
     pub fn new(roster: &Arc<Roster>) -> Survey {
         let contacts = vec![Contact::Awaited; roster.addresses.len()];
-        Survey { roster: Arc::clone(roster), accepts_unread_disks: false, contacts }
+        let departed = BTreeMap::new();
+        Survey { roster: Arc::clone(roster), accepts_unread_disks: false, contacts, departed }
     }
 
     /// Goes by a newer manifest from now on.
@@ -43,7 +46,28 @@ impl Survey {
     }
 
     pub fn record(&mut self, node: NodeId, contact: Contact) {
-        self.contacts[usize::from(node)] = contact;
+        let before = std::mem::replace(&mut self.contacts[usize::from(node)], contact);
+        if let Contact::Answered(before) = before
+            && !self.status(node).is_ok_and(|it| it.incarnation == before.incarnation)
+        {
+            for report in &before.reports {
+                let last = self.departed.entry((report.shard, node)).or_insert(*report);
+                if report.standing != Standing::Loading {
+                    *last = *report;
+                }
+            }
+        }
+    }
+
+    /// Counts a node that answers as one that never has.
+    pub fn disregard(&mut self, node: NodeId, cause: &str) {
+        self.contacts[usize::from(node)] = Contact::Failed(cause.to_owned());
+        self.departed.retain(|&(_, it), _| it != node);
+    }
+
+    /// What this member held when it last restarted or went away, if it has done so during this command.
+    pub fn report_at_departure(&self, node: NodeId, shard: ShardId) -> Option<&Report> {
+        self.departed.get(&(shard, node))
     }
 
     pub fn retain_reports(&mut self, is_kept: impl Fn(NodeId, &Report) -> bool) {
@@ -60,7 +84,7 @@ impl Survey {
             if counts(node) { it.clone() } else { Contact::Awaited }
         };
         let contacts = (0..).zip(&self.contacts).map(contact).collect();
-        Survey { roster: Arc::clone(&self.roster), contacts, ..*self }
+        Survey { roster: Arc::clone(&self.roster), contacts, departed: BTreeMap::new(), ..*self }
     }
 
     pub fn has_failed(&self, node: NodeId) -> bool {

@@ -151,6 +151,12 @@ impl SubjectKey {
     }
 }
 
+impl From<ClientKey> for SubjectKey {
+    fn from(listed: ClientKey) -> SubjectKey {
+        SubjectKey(listed.key)
+    }
+}
+
 impl PublicKeyData for SubjectKey {
     fn der_bytes(&self) -> &[u8] {
         &self.0

@@ -1,6 +1,7 @@
 //! Gets each node's key certified to clients: by the cluster's own authority, or by a company's,
 //! which is sent a request and never sees the key.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -39,6 +40,7 @@ pub struct Checked {
     pub expiry: u64,
     /// Whether its key is one that this folder's rotation replaces.
     pub is_outgoing: bool,
+    pub hosts: BTreeSet<String>,
     text: String,
 }
 
@@ -97,6 +99,25 @@ impl OperatorFolder {
         self.fill(enclave.node, next, &Vec::from_iter(names.iter().map(String::as_str))).map(drop)
     }
 
+    /// Adds the hosts to those of the node's requests that lack any. Returns these files.
+    pub(crate) fn request_too(
+        &self,
+        enclave: &EnclaveFile,
+        hosts: &BTreeSet<String>,
+    ) -> Result<Vec<PathBuf>, Error> {
+        let mut written = Vec::new();
+        for slot in self.slots(enclave).iter().filter(|it| it.set.company.is_some()) {
+            let request = fs::read_to_string(&slot.request).unwrap_or_default();
+            if let Some(asked) = chains::hosts_requested_by(&request)
+                && !asked.is_superset(hosts)
+            {
+                let all = Vec::from_iter(asked.union(hosts).map(String::as_str));
+                written.push(self.fill(enclave.node, slot, &all)?);
+            }
+        }
+        Ok(written)
+    }
+
     /// The nodes whose next keys have no certificate that their clients would accept.
     pub fn uncertified_nodes(&self) -> Result<Vec<NodeId>, Error> {
         let mut nodes = Vec::new();
@@ -118,14 +139,15 @@ impl OperatorFolder {
                 chain[..=own].rotate_right(1);
                 self.verify(enclave.node, slot.set, &chain).map_err(refuse)?;
                 // The node's metric then tells of the authority's expiry too.
-                let roots = parse_certificates(path, &self.root_of(slot.set, &[])?)?;
+                let roots = self.authorities_of(slot.set)?;
                 let last_root = roots.into_iter().max_by_key(expiry_of);
                 let expiry = |chain: &[_]| chain.iter().filter_map(expiry_of).min();
                 chain.extend(last_root.filter(|root| expiry_of(root) < expiry(&chain)));
                 let (expiry, text) = (expiry(&chain).unwrap_or(0), to_pem(&chain));
                 let is_outgoing = enclave.next.is_some() && is_for(&chain[0], &enclave.client_key);
                 let (node, path) = (enclave.node, slot.certificate);
-                return Ok(Checked { node, path, expiry, is_outgoing, text });
+                let hosts = chains::hosts_of(&chain);
+                return Ok(Checked { node, path, expiry, is_outgoing, hosts, text });
             }
         }
         Err(refuse(format!(
@@ -166,8 +188,7 @@ impl OperatorFolder {
 
     fn verify(&self, node: NodeId, set: &KeySet, chain: &[CertificateDer]) -> Result<(), String> {
         let (mut roots, host) = (RootCertStore::empty(), self.host_of(node));
-        let pem = self.root_of(set, &[]).and_then(|it| parse_certificates(&self.dir, &it));
-        let trusted = pem.map_err(|it| it.to_string())?;
+        let trusted = self.authorities_of(set).map_err(|it| it.to_string())?;
         if !trusted.iter().any(chains::is_root) {
             return Err("its authority is not self-signed: name the root with `pawl rotate-keys --authority`".into());
         }
@@ -194,6 +215,13 @@ impl OperatorFolder {
             }),
             Err(other) => Err(other.to_string()),
         }
+    }
+
+    pub(crate) fn authorities_of(
+        &self,
+        set: &KeySet,
+    ) -> Result<Vec<CertificateDer<'static>>, Error> {
+        parse_certificates(&self.dir, &self.root_of(set, &[])?)
     }
 
     fn root_of(&self, set: &KeySet, retired: &[NodeId]) -> Result<String, Error> {

@@ -5,17 +5,21 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use pawl_trust::tls::expiry_of;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
+use x509_cert::der::oid::AssociatedOid;
 use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
+use x509_cert::ext::Extension;
 use x509_cert::ext::pkix::name::GeneralName;
 use x509_cert::ext::pkix::{
     AuthorityKeyIdentifier, BasicConstraints, ExtendedKeyUsage, KeyUsage, SubjectAltName,
     SubjectKeyIdentifier,
 };
+use x509_cert::request::{CertReq, ExtensionReq};
 
 use crate::certificates::check_name;
 
@@ -59,24 +63,45 @@ pub fn check_chain(own: &CertificateDer, issuers: &[CertificateDer]) -> Result<(
     Ok(())
 }
 
+/// Whether one of the authorities has issued some link of the chain. No date or signature is checked.
+pub fn leads_to(chain: &[CertificateDer], authorities: &[CertificateDer]) -> bool {
+    let [chain, authorities] = [chain, authorities].map(|it| parse(it).unwrap_or_default());
+    chain.iter().any(|link| authorities.iter().any(|it| has_issued(it, link)))
+}
+
 /// Whether `later` is no older than `earlier`, lasts as long, and is good for all the same hosts.
 pub fn supersedes(later: &[CertificateDer], earlier: &[CertificateDer]) -> bool {
-    let start = |chain: &[CertificateDer]| {
-        let parsed = Certificate::from_der(chain.first()?).ok()?;
-        Some(parsed.tbs_certificate().validity().not_before.to_unix_duration())
-    };
     let end = |chain: &[CertificateDer]| chain.iter().filter_map(expiry_of).min();
-    start(later) >= start(earlier)
+    start_of(later) >= start_of(earlier)
         && end(later) >= end(earlier)
         && hosts_of(later).is_superset(&hosts_of(earlier))
+}
+
+/// When the node's own certificate became valid. All those from one of the cluster's authorities have the same.
+pub fn start_of(chain: &[CertificateDer]) -> Option<Duration> {
+    let parsed = Certificate::from_der(chain.first()?).ok()?;
+    Some(parsed.tbs_certificate().validity().not_before.to_unix_duration())
 }
 
 /// The hosts that a chain is good for.
 pub fn hosts_of(chain: &[CertificateDer]) -> BTreeSet<String> {
     let names = || {
         let parsed = Certificate::from_der(chain.first()?).ok()?;
-        Some(parsed.tbs_certificate().get_extension::<SubjectAltName>().ok()??.1.0)
+        Some(parsed.tbs_certificate().get_extension::<SubjectAltName>().ok()??.1)
     };
+    names().map(hosts_among).unwrap_or_default()
+}
+
+/// The hosts that a PEM request asks for.
+pub fn hosts_requested_by(request: &str) -> Option<BTreeSet<String>> {
+    let info = CertReq::from_der(pem::parse(request).ok()?.contents()).ok()?.info;
+    let asked = info.attributes.iter().find(|it| it.oid == ExtensionReq::OID)?;
+    let extensions: Vec<Extension> = asked.values.get(0)?.decode_as().ok()?;
+    let names = extensions.iter().find(|it| it.extn_id == SubjectAltName::OID)?;
+    SubjectAltName::from_der(names.extn_value.as_bytes()).ok().map(hosts_among)
+}
+
+fn hosts_among(names: SubjectAltName) -> BTreeSet<String> {
     let text = |name| match name {
         GeneralName::DnsName(name) => Some(name.to_string()),
         GeneralName::IpAddress(bytes) => {
@@ -86,7 +111,7 @@ pub fn hosts_of(chain: &[CertificateDer]) -> BTreeSet<String> {
         }
         _ => None,
     };
-    names().into_iter().flatten().filter_map(text).filter(|it| check_name(it).is_ok()).collect()
+    names.0.into_iter().filter_map(text).filter(|it| check_name(it).is_ok()).collect()
 }
 
 /// `below` counts the authorities between this one and a node's certificate.

@@ -421,15 +421,14 @@ impl OperatorFolder {
         Ok(())
     }
 
-    /// Writes `node-I/certificate.pem` for a node that has moved, or the request for it, and returns the
-    /// path. During a rotation it does so for both keys, and returns the path for the later.
-    pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<PathBuf, Error> {
+    /// Writes `node-I/certificate.pem` for a node that has moved, or the request for it. During a rotation
+    /// it does so for both keys. Returns the files.
+    pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<Vec<PathBuf>, Error> {
         check_hosts(hosts)?;
         if (self.rotation().is_some() || self.has_company_authority())
             && !self.manifest.is_retired(node)
         {
-            let mut written = self.certify(&self.enclave_of(node)?, hosts)?;
-            return Ok(written.pop().expect("a node has a key"));
+            return self.certify(&self.enclave_of(node)?, hosts);
         }
         let subject = self.certified_key(node)?;
         let subject = subject.ok_or_else(|| {
@@ -444,7 +443,7 @@ impl OperatorFolder {
         let path = dir.join(CERTIFICATE);
         let issuer = self.keys.current.issuer(self.keys.cluster)?;
         files::write(&path, &issuer.issue(node, &subject, hosts)?, Visibility::Public)?;
-        Ok(path)
+        Ok(vec![path])
     }
 
     /// Brings the `clients` folder up to the manifest, and lists the added nodes in each

@@ -33,6 +33,16 @@ pub enum Certifier {
     Company(String),
 }
 
+impl Certifier {
+    pub(crate) fn company(self, before: Option<String>) -> Option<String> {
+        match self {
+            Certifier::AsBefore => before,
+            Certifier::Cluster => None,
+            Certifier::Company(roots) => Some(roots),
+        }
+    }
+}
+
 impl OperatorFolder {
     /// The one that is under way.
     pub fn rotation(&self) -> Option<Rotation<PublicKey>> {
@@ -66,11 +76,7 @@ impl OperatorFolder {
         let turn = self.take_turn()?;
         let mut keys = OperatorKeys::load(&self.dir)?;
         let before = keys.sets().last().and_then(|it| it.company.clone());
-        let company = match certifier {
-            Certifier::AsBefore => before.clone(),
-            Certifier::Cluster => None,
-            Certifier::Company(roots) => Some(roots),
-        };
+        let company = certifier.company(before.clone());
         match &mut keys.next {
             Some(_) if company == before => {}
             Some(_) if self.is_finishing_rotation() => {
@@ -140,10 +146,24 @@ impl OperatorFolder {
             if is_new && let Some(Secret(key)) = &next.keys.later_digest_key {
                 self.reseal_removals(manifest, key);
             }
+            if self.keys.current.company.is_some() {
+                self.list_added_client_keys(manifest)?;
+            }
             manifest.spare_keys = listed.spare.map(|operator| SpareKeys { operator, nodes });
             Ok(())
         };
         self.change_manifest_as(&signer, change)?.renew_observer()
+    }
+
+    /// Release 0.4.1 listed no key of a node that it added. The last files of this rotation no longer have the
+    /// old one, so a copy from before the addition could not tell clients to refuse it.
+    fn list_added_client_keys(&self, manifest: &mut Manifest) -> Result<(), Error> {
+        let is_added = |&node: &NodeId| usize::from(node) >= self.keys.certified_keys.len();
+        for node in self.manifest.active_node_ids().filter(is_added) {
+            let key = SubjectKey::of(&self.enclave_of(node)?.client_key);
+            manifest.client_keys.extend(key.map(|it| it.of_node(node)));
+        }
+        Ok(())
     }
 
     /// Brings the observer's folder up to the rotation, which replaces its key with the nodes'.
@@ -232,13 +252,17 @@ impl OperatorFolder {
         let mut keys = OperatorKeys::load(&self.dir)?;
         let Some(next) = keys.next.take() else { return Ok(()) };
         for node in self.manifest.node_ids() {
-            let old = self.certified_key(node)?;
             let new = match self.manifest.is_retired(node) {
-                true => old.clone(),
+                true => self.certified_key(node)?,
                 false => SubjectKey::of(&self.enclave_of(node)?.client_key),
             };
-            if keys.current.company.is_some() && old != new {
-                keys.replaced_client_keys.extend(old);
+            if keys.current.company.is_some() && !self.manifest.is_retired(node) {
+                // If another copy added the node, only the manifest may have its old key.
+                for key in self.client_keys_of(node..=node)?.into_iter().map(SubjectKey::from) {
+                    if Some(&key) != new.as_ref() && !keys.replaced_client_keys.contains(&key) {
+                        keys.replaced_client_keys.push(key);
+                    }
+                }
             }
             keys.certified_keys
                 .resize(keys.certified_keys.len().max(node as usize + 1), <_>::default());

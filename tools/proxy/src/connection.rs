@@ -15,7 +15,7 @@ use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGE
 use pawl_resp::{
     Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
 };
-use pawl_trust::{Address, has_gone_silent, is_delivering};
+use pawl_trust::{Address, has_gone_silent, is_delivering, stop_frequent_probes};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
@@ -183,10 +183,19 @@ impl Connection {
         let unread = || Unread { in_socket: in_socket(stream), undecrypted: 0 };
         self.withheld_until = self.session.withholds_until(unread, now());
         self.send_and_review(stream, context)?;
+        // A close waits behind what the client has yet to send. It shows only in the reset that answers a reply, and
+        // the next write has just begun.
+        if self.may_outlive_its_client() {
+            self.look_for_hang_up(stream);
+        }
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
         let is_stopping = self.operations.worker.is_stopping();
+        let is_over = is_stopping || self.is_finished || self.session.should_close();
+        if is_over && self.session.is_idle() {
+            stop_frequent_probes(&stream.as_fd());
+        }
         let holds_up_exit = is_stopping && is_delivering(&stream.as_fd());
         self.set_busy(holds_up_exit || !(self.session.is_idle() && self.output.is_empty()));
         if self.activity.is_busy() {
@@ -194,7 +203,6 @@ impl Connection {
         }
         self.output.shrink_to(IDLE_OUTPUT_BYTES);
         self.operations.running.shrink_to(IDLE_OPERATIONS);
-        let is_over = is_stopping || self.is_finished || self.session.should_close();
         if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
@@ -248,10 +256,14 @@ impl Connection {
         }
     }
 
+    /// Whether an operation is running for a client that has waited long enough to give up.
+    fn may_outlive_its_client(&self) -> bool {
+        !self.operations.running.is_empty() && self.activity.has_long_been_busy(self.looked_at)
+    }
+
     /// No event tells of a hang-up while the next command waits.
     fn next_look_for_hang_up(&self) -> Option<Micros> {
-        let is_urgent =
-            !self.operations.running.is_empty() && self.activity.has_long_been_busy(self.looked_at);
+        let is_urgent = self.may_outlive_its_client();
         (!self.session.wants_input() && !self.has_hung_up)
             .then_some(self.looked_at + if is_urgent { TARGET } else { LONGEST_UNREAD })
     }

@@ -16,7 +16,7 @@ use std::hint::black_box;
 use smallvec::SmallVec;
 
 use super::round::{Context, Reply};
-use crate::timing::{BRIEF_WAIT, SLOW_ROUND};
+use crate::timing::{BRIEF_WAIT, INTERVAL, SLOW_ROUND};
 use crate::voters::Voters;
 use crate::{
     Answer, Confirmation, Epoch, Incarnation, Key, Limits, Membership, Message, Micros, NodeId,
@@ -55,7 +55,7 @@ pub(super) struct Finish {
     has_retried: bool,
 }
 
-/// All but `confirmed` is fixed when the round begins.
+/// All but the last two are fixed when the round begins.
 #[derive(Clone, Hash)]
 struct Confirm {
     round: RoundId,
@@ -64,6 +64,8 @@ struct Confirm {
     /// It need not be a member, so that no write waits for one particular disk.
     decider: Option<NodeId>,
     confirmed: Voters,
+    /// How long the latest of those took to reply.
+    confirmed_after: Micros,
 }
 
 pub(super) enum Finished {
@@ -122,10 +124,7 @@ impl Finish {
 
     /// At a timeout: whether the members that still seem to answer are too few without those that have outbid it.
     pub fn needs_an_outbidder(&self, context: &Context) -> bool {
-        // Between distant nodes, timers end before replies can come.
-        if context.retry.age_of_round(context.now)
-            < self.outbid_after.saturating_mul(2).min(BRIEF_WAIT)
-        {
+        if may_yet_reply(self.outbid_after, context) {
             return false;
         }
         let has_answered = |node| match &self.confirm {
@@ -155,6 +154,7 @@ impl Finish {
             Some((_, Answer::Confirmed)) => {
                 let confirm = self.confirm.as_mut()?;
                 confirm.confirmed.insert(from);
+                confirm.confirmed_after = context.retry.age_of_round(context.now);
                 if confirm.has_succeeded(membership) {
                     self.send_settles(context);
                     return Some(Finished::Complete(
@@ -227,14 +227,17 @@ impl Finish {
     }
 
     /// A replica that stored late can stand in for one that has gone quiet. If the stand-ins are
-    /// too few, a new round would only expose the record on them too.
+    /// too few, a new round would only expose the record on them too. And it voids the replies that
+    /// are on their way, so a round that may be about to succeed is left alone.
     fn is_new_round_promising(&self, context: &Context) -> bool {
         let Some(confirm) = &self.confirm else { return false };
         let is_likely = |store: &&(NodeId, Incarnation)| {
             confirm.counts_on(store.0) || !confirm.members.contains(store)
         };
         let has = |node| self.stored.iter().filter(is_likely).any(|store| store.0 == node);
-        confirm.members != self.stored && context.membership.is_write_quorum(has)
+        confirm.members != self.stored
+            && context.membership.is_write_quorum(has)
+            && !confirm.may_soon_succeed(context)
     }
 
     fn is_outbid(&self, membership: &Membership, is_likely: impl Fn(NodeId) -> bool) -> bool {
@@ -262,6 +265,7 @@ impl Finish {
             members: self.stored.clone(),
             decider: self.decider,
             confirmed: Voters::default(),
+            confirmed_after: 0,
         });
         self.ask_members(false, context);
     }
@@ -346,6 +350,12 @@ impl Finish {
     }
 }
 
+/// Between distant nodes, timers end before replies can come. So once a member has replied in this time,
+/// the others are given twice as long.
+fn may_yet_reply(replied_after: Micros, context: &Context) -> bool {
+    context.retry.age_of_round(context.now) < replied_after.saturating_mul(2).min(BRIEF_WAIT)
+}
+
 /// In a shard whose members are all ready, the slowest notary is not needed in time. Its store can wait
 /// for a packet that goes there anyway, and its reply then shares one too.
 fn choose_spare(context: &Context) -> Option<NodeId> {
@@ -364,6 +374,17 @@ impl Confirm {
     fn has_succeeded(&self, membership: &Membership) -> bool {
         membership.is_write_quorum(|node| self.has(node) && self.confirmed.contains(node))
             && self.decider.is_none_or(|it| self.confirmed.contains(it))
+    }
+
+    /// Whether its replies take longer than any timer, and the rest of them may be about to come. Under a
+    /// crowd they are late because of queues, and a stand-in's may be shorter.
+    fn may_soon_succeed(&self, context: &Context) -> bool {
+        let is_prompt = |node| context.may_answer(node) && !context.is_on_its_way(node);
+        let is_expected = |node| self.has(node) && (self.counts_on(node) || is_prompt(node));
+        self.confirmed_after >= INTERVAL
+            && !context.shared.choice.peers.advice.has_a_crowd()
+            && may_yet_reply(self.confirmed_after, context)
+            && context.membership.is_write_quorum(is_expected)
     }
 
     fn has(&self, node: NodeId) -> bool {

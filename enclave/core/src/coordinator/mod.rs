@@ -247,8 +247,8 @@ impl Coordinator {
         };
         self.shared.choice.on_reply(from, round, now);
         match reply {
-            Ok((_, Answer::Stored { at_quota, .. })) => {
-                self.shared.choice.on_room(from, !at_quota, now)
+            Ok((_, Answer::Stored { lacks_room, .. })) => {
+                self.shared.choice.on_room(from, !lacks_room, now)
             }
             Err(Refusal::Backlogged) => self.shared.choice.on_room(from, false, now),
             _ => {}
@@ -399,8 +399,11 @@ impl Coordinator {
     }
 
     /// Marks all that is under way, since a read too may go on to store a record that it has heard of.
+    /// A listing is left out. It stores nothing, and lasts for as long as its pages come.
     pub fn mark_tasks(&mut self) {
-        self.tasks.iter_mut().for_each(|(_, task)| task.is_marked = true);
+        for (_, task) in self.tasks.iter_mut() {
+            task.is_marked = !matches!(task.work, Work::List(_));
+        }
     }
 
     /// How many are under way, or wait to begin.

@@ -376,7 +376,7 @@ impl Writing {
 
     fn reserves(&self) -> bool {
         self.version == 0
-            && self.batch.writes().any(|it| it.needs_an_offer() && it.attempts().is_empty())
+            && self.batch.writes().any(|it| it.needs_a_reservation() && it.attempts().is_empty())
     }
 
     fn attempts_of(&self, place: usize) -> impl Iterator<Item = Proposal> {

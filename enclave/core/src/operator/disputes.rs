@@ -227,9 +227,11 @@ impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
                                 held_in.entry(key.clone()).or_insert(epoch);
                                 return true;
                             }
-                            Some(other) => return record.replaces(other),
-                            // A redo that was cut short may have dropped its horizon.
-                            None => (true, forgotten.is_some_and(|it| it.may_include(key, *tag))),
+                            Some(other) if !record.replaces(other) => return false,
+                            Some(other) if !is_plain_tombstone(other) => return true,
+                            // A redo, even one that was cut short, may have dropped its horizon, and
+                            // put an older tombstone in place of a delete that was forgotten.
+                            _ => (true, forgotten.is_some_and(|it| it.may_include(key, *tag))),
                         };
                         if (may_be_deleted || tag.epoch < last_redo)
                             && held_in.get(key).is_none_or(|&it| it <= epoch)

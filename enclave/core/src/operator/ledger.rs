@@ -435,6 +435,11 @@ impl Ledger {
         self.stopped.and((self.stop_time > 0).then_some(self.stop_time))
     }
 
+    /// The ballot of that stop, or 0.
+    pub fn stop_ballot(&self) -> Epoch {
+        self.stopped.map_or(0, |_| self.stop_ballot)
+    }
+
     /// Whether a replica holds all that a planned stop recorded.
     pub fn matches_stop(&self, report: &Report) -> bool {
         self.stopped == Some(report.digest)

@@ -119,7 +119,7 @@ impl Procedure {
 
     /// Whether this member holds nothing, or just what a replica among the others holds. A digest does
     /// not show values, so that replica must lack none. An empty disk may still be the only one to show a delete.
-    pub(super) fn adds_nothing(&self, node: NodeId, reports: Reports) -> bool {
+    pub fn adds_nothing(&self, node: NodeId, reports: Reports) -> bool {
         let is_matched = |own: &Report| {
             let mut others = reports.iter().filter(|it| it.0 != node);
             others.any(|&(other, it)| {

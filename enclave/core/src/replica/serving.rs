@@ -182,7 +182,7 @@ impl Serving {
             {
                 Answer::Outbid(self.promises.promised(record.key(), record.tag().version))
             }
-            Request::RaiseLimits { limits, .. } => self.store_limits(limits, me),
+            Request::RaiseLimits { limits, .. } => self.store_limits(limits, me, log),
             Request::Store { record, limits, .. } => {
                 // The reply says that this record or a higher one is on the disk.
                 if (log.may_lack_records() || log.is_behind(me.shard))
@@ -194,7 +194,7 @@ impl Serving {
                 self.promises.on_stored(record.tag());
                 self.learn(&record, false, me.shard, log);
                 after = self.logged.position;
-                self.store_limits(limits, me)
+                self.store_limits(limits, me, log)
             }
             Request::Confirm { key, confirmation, .. } => {
                 if !self.table.confirm(&key, confirmation) {
@@ -346,9 +346,11 @@ impl Serving {
         read_in_place(register.as_ref(), have, self.table.horizon()).map(|it| it.to_record())
     }
 
-    fn store_limits(&mut self, limits: Limits, me: Me) -> Answer {
+    fn store_limits(&mut self, limits: Limits, me: Me, log: &dyn Log) -> Answer {
         self.promises.limits.raise_to(limits);
-        Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }
+        // A limit needs no disk, so its reply must not pass for a sign that the disk works.
+        let lacks_room = self.quota.is_reached() || log.is_backlogged();
+        Answer::Stored { incarnation: me.incarnation, lacks_room }
     }
 
     fn query(

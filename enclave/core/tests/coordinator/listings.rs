@@ -63,6 +63,14 @@ fn a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages
 }
 
 #[test]
+fn a_clearing_waits_for_no_listing() {
+    let mut rig = scanning(1);
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
+    rig.coordinator.mark_tasks();
+    assert!(!rig.coordinator.has_marked_tasks());
+}
+
+#[test]
 fn a_shard_that_has_stopped_answering_is_not_called_busy() {
     let mut rig = scanning(1);
     let first = rig.asked[0].1;

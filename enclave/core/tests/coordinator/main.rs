@@ -3,6 +3,7 @@
 
 mod admission;
 mod announced;
+mod confirms;
 mod contests;
 mod follows;
 mod limits;
@@ -27,7 +28,7 @@ const MILLISECOND: Micros = 1_000;
 const START: Micros = 1_000_000_000;
 /// Holds no replica.
 const OUTSIDER: NodeId = 5;
-const STORED: Answer = Answer::Stored { incarnation: 1, at_quota: false };
+const STORED: Answer = Answer::Stored { incarnation: 1, lacks_room: false };
 
 struct Rig {
     coordinator: Coordinator,

@@ -75,7 +75,7 @@ fn a_write_queries_notaries_that_have_not_been_heard_for_a_second() {
 
 #[test]
 fn a_write_queries_notaries_that_were_at_their_quota() {
-    let mut rig = after_a_write(0, &Answer::Stored { incarnation: 1, at_quota: true });
+    let mut rig = after_a_write(0, &Answer::Stored { incarnation: 1, lacks_room: true });
     rig.submit(write());
     assert_eq!(rig.waiting(), [QUERIED, NOTARIES].concat());
 }

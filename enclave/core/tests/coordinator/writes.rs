@@ -232,7 +232,7 @@ fn a_write_queries_a_replica_whose_disk_has_refused_any_other_write() {
 #[test]
 fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
     let mut rig = second_write();
-    let full = Answer::Stored { incarnation: 1, at_quota: true };
+    let full = Answer::Stored { incarnation: 1, lacks_room: true };
     let mut written = 0;
     for _ in 0..1000 {
         for node in rig.waiting() {

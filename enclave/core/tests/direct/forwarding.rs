@@ -1,8 +1,8 @@
 //! A node that forwards a Redis client's write, and so stands in for the library.
 
-use pawl_core::{DEADLINE, Failure, Forward, Forwarder, Write};
+use pawl_core::{DEADLINE, Failure, Forward, Forwarder, HEALING, Write};
 
-use super::writes::offer;
+use super::writes::{NO_QUORUM, offer};
 use super::*;
 
 const PEER: NodeId = 1;
@@ -79,4 +79,58 @@ fn a_write_whose_peer_fails_goes_to_one_other_and_names_what_it_has_accepted() {
         forwarder.tick(DEADLINE);
         assert_eq!(failure(&mut forwarder), Failure::Uncertain);
     }
+}
+
+/// Forwards a write that times out at `now`, and gives its number.
+fn time_out(forwarder: &mut Forwarder, now: Micros) -> u64 {
+    let sent = forwarder.submit(7, PEER, 0, Write::new(b"key", 0, None), 0, now - DEADLINE);
+    forwarder.tick(now);
+    assert_eq!(failure(forwarder), Failure::NoQuorum);
+    sent.unwrap().number
+}
+
+#[test]
+fn a_peer_that_gives_up_just_after_each_time_out_is_never_shunned() {
+    let mut forwarder = Forwarder::new(DEADLINE);
+    for now in [2 * SECOND, 4 * SECOND, 6 * SECOND] {
+        let (number, answered_at) = (time_out(&mut forwarder, now), now + 100 * MILLISECOND);
+        assert_eq!(forwarder.shunned(answered_at), None);
+        assert_eq!(forwarder.on_answer(PEER, number, offer(1, 40, &[]), 0, answered_at), None);
+        assert_eq!(forwarder.shunned(now + SECOND), None);
+    }
+}
+
+#[test]
+fn one_that_does_not_answer_that_write_is_shunned_for_a_minute() {
+    let mut forwarder = Forwarder::new(DEADLINE);
+    for now in [2 * SECOND, 70 * SECOND] {
+        time_out(&mut forwarder, now);
+        let other = time_out(&mut forwarder, now + SECOND);
+        forwarder.on_answer(PEER, other, NO_QUORUM, 0, now + SECOND);
+        let shunned = [1, 59, 60].map(|seconds| forwarder.shunned(now + seconds * SECOND));
+        assert_eq!(shunned, [Some(PEER), Some(PEER), None]);
+    }
+}
+
+#[test]
+fn a_very_late_answer_ends_the_shunning_unless_another_has_just_done_so() {
+    for (gap, expected) in [(2 * SECOND, Some(PEER)), (HEALING, None)] {
+        let mut forwarder = Forwarder::new(DEADLINE);
+        let shunned = [2 * SECOND, 2 * SECOND + gap].map(|now| {
+            let number = time_out(&mut forwarder, now);
+            forwarder.on_answer(PEER, number, NO_QUORUM, 0, now + SECOND);
+            forwarder.shunned(now + SECOND)
+        });
+        assert_eq!(shunned, [None, expected]);
+    }
+}
+
+/// An open bug: see `journal/bug-hot-key-splits-after-a-stall.md`.
+#[test]
+#[should_panic = "it is still shunned"]
+fn a_peer_whose_link_lost_a_write_is_tried_again_within_the_time_to_heal() {
+    let mut forwarder = Forwarder::new(DEADLINE);
+    time_out(&mut forwarder, DEADLINE);
+    forwarder.on_link_failed(PEER);
+    assert_eq!(forwarder.shunned(DEADLINE + HEALING), None, "it is still shunned");
 }

@@ -6,7 +6,7 @@ use super::*;
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
 const UNCERTAIN: Outcome = Outcome::Failed(Failure::Uncertain);
-const NO_QUORUM: Outcome = Outcome::Failed(Failure::NoQuorum);
+pub const NO_QUORUM: Outcome = Outcome::Failed(Failure::NoQuorum);
 
 /// What becomes of the copy at this node.
 type Ending = fn(&mut Rig, NodeId);
@@ -119,6 +119,21 @@ fn a_plain_write_stays_with_a_slow_node_that_is_alive() {
     rig.end(0, NO_QUORUM);
     rig.pass(MILLISECOND);
     assert_eq!((rig.outcomes(), rig.coordinators()), (vec![NO_QUORUM], vec![]));
+}
+
+/// An open bug: see `journal/bug-hot-key-splits-after-a-stall.md`.
+#[test]
+#[should_panic = "it goes to a rival"]
+fn so_does_the_next_of_its_key_if_it_has_only_waited_for_its_round() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    answer_peeks(&mut rig, 500);
+    rig.end(0, WRITTEN);
+    rig.asked.clear();
+
+    rig.submit(write(0));
+    answer_peeks(&mut rig, 50);
+    assert_eq!(rig.coordinators(), [0], "it goes to a rival");
 }
 
 #[test]

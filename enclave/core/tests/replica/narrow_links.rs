@@ -143,13 +143,17 @@ fn a_catch_up_ends_though_every_peer_is_slow_and_wastes_no_page_if_they_all_owe_
 
 #[test]
 fn a_catch_up_whose_links_keep_failing_does_not_leave_its_peers_afresh_each_time() {
-    let (mut rig, mut links) = (Rig::serving(ME, &[]), Links::new(|_| 3 * SECOND / 2, &[]));
-    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[record(1)])));
-    let is_done = (1..10).any(|failures| {
-        links.coming.clear();
-        links.run(&mut rig, &mut peers, failures * 5 * SECOND, has_the_value)
-    });
-    assert!(is_done, "it asked {:?}", links.asked);
+    // Two of the slower pages fit between failures, but not after the 1.75 s that three departures waste.
+    let delays: [fn(NodeId) -> Micros; 2] = [|_| 3 * SECOND / 2, |_| 19 * SECOND / 10];
+    for delay in delays {
+        let (mut rig, mut links) = (Rig::serving(ME, &[]), Links::new(delay, &[]));
+        let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[record(1)])));
+        let is_done = (1..10).any(|failures| {
+            links.coming.clear();
+            links.run(&mut rig, &mut peers, failures * 5 * SECOND, has_the_value)
+        });
+        assert!(is_done, "it asked {:?}", links.asked);
+    }
 }
 
 /// An empty replica that has been told to gather, and its sources, which hold these records.

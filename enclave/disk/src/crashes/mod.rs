@@ -92,6 +92,14 @@ fn restart_with_unreadable_files(is_salvaged: fn(usize) -> bool) {
 }
 
 #[test]
+fn a_partly_loaded_shard_gets_no_checkpoint() {
+    let mut node = Node::new(0, None);
+    node.fill();
+    node.overwrite_and_spoil(false);
+    assert!(!node.recover_for_long(), "it has a checkpoint");
+}
+
+#[test]
 fn a_full_disk_frees_itself_though_a_segment_cannot_be_read() {
     free_a_spoilt_disk(true, |mut node| {
         node.write_once_records_are_freed(20);
@@ -105,37 +113,35 @@ fn so_does_one_whose_start_could_not_read_it() {
 }
 
 #[test]
-fn so_does_one_that_has_no_room_for_a_shard_twice() {
-    assert!(frees_room_for_a_recovery(false, true));
+fn a_power_cut_leaves_a_shard_whole_though_the_disk_has_no_room_for_it_twice() {
+    frees_room_for_a_recovery(false, false);
 }
 
 #[test]
-fn a_power_cut_leaves_even_that_shard_whole_if_it_has_a_horizon() {
+fn so_it_does_if_the_shard_has_a_horizon() {
     frees_room_for_a_recovery(true, false);
 }
 
-/// A known issue.
 #[test]
-#[should_panic = "does not match its stamp"]
-fn a_power_cut_leaves_it_whole_without_one() {
-    frees_room_for_a_recovery(false, false);
+fn so_it_does_if_only_the_unread_segments_have_that_horizon() {
+    frees_room_for_a_recovery(true, true);
 }
 
 /// A known issue.
 #[test]
 #[should_panic = "it stays full"]
-fn a_disk_with_no_room_for_a_shard_twice_frees_itself_though_that_has_a_horizon() {
-    assert!(frees_room_for_a_recovery(true, true), "it stays full");
+fn a_disk_with_no_room_for_a_shard_twice_frees_itself() {
+    assert!(frees_room_for_a_recovery(false, false), "it stays full");
 }
 
 /// Panics if a power cut would spoil a shard.
-fn frees_room_for_a_recovery(has_horizon: bool, may_mismatch: bool) -> bool {
+fn frees_room_for_a_recovery(has_horizon: bool, spoils_both: bool) -> bool {
     let has_freed = seeds(4).map(|seed| {
         let mut node = Node::new(seed, None);
         node.forgets_keys = has_horizon;
         node.fill();
-        node.overwrite_and_spoil(false);
-        let (mut node, has_freed) = node.recover_with_no_room_for_both_states(may_mismatch);
+        node.overwrite_and_spoil(spoils_both);
+        let (mut node, has_freed) = node.recover_with_no_room_for_both_states();
         node.write_to_a_full_disk();
         node.finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
         has_freed

@@ -150,25 +150,30 @@ impl Node {
     }
 
     /// The disk is full for a while, and says whether the first shard has had a checkpoint meanwhile.
-    pub fn recover_with_no_room_for_both_states(self, may_mismatch: bool) -> (Node, bool) {
+    pub fn recover_with_no_room_for_both_states(self) -> (Node, bool) {
         let peers = self.shards();
         let mut node = self.cut_power();
-        node.drive.lock().histories[0].is_catching_up = may_mismatch;
         (0..REGISTERS[0] / 2).for_each(|key| node.set(0, key));
         node.until(|node| node.log.flush(Duration::ZERO));
         node.drive.lock().is_full = true;
         node.set(0, 0);
         node.until(|node| node.log.shared.health.is_full());
-        let has_freed = (0..100).any(|_| {
-            let segments = node.log.shared.catalog.lock().closed.clone();
-            let mut checkpoints = segments.iter().filter_map(|it| it.header.checkpoint.as_ref());
-            node.step_unless(checkpoints.any(|it| it.completes.contains(&0)))
-        });
+        let has_freed = (0..100).any(|_| node.step_unless(node.has_checkpoint_of(0)));
         node.drive.lock().is_full = false;
         node.recover(&peers, SHARDS);
-        node.drive.lock().histories[0].is_catching_up = false;
         node.settle();
         (node, has_freed)
+    }
+
+    /// A recovery logs the first shard several times over, and never ends. Says whether that shard gets a checkpoint.
+    pub fn recover_for_long(self) -> bool {
+        let mut node = self.cut_power();
+        for _ in 0..5 {
+            (0..REGISTERS[0]).for_each(|key| node.set(0, key));
+            node.log.shared.cut();
+            node.until(|node| node.log.flush(Duration::ZERO));
+        }
+        (0..20).any(|_| node.step_unless(node.has_checkpoint_of(0)))
     }
 
     /// The start cannot flush the folder, so every segment is written again, while the disk is full.
@@ -362,6 +367,12 @@ impl Node {
         self.log.shared.cut();
         self.until(|node| node.log.flush(Duration::ZERO));
         self.log.shared.catalog.lock().closed.clone()
+    }
+
+    fn has_checkpoint_of(&self, shard: ShardId) -> bool {
+        let catalog = self.log.shared.catalog.lock();
+        let mut checkpoints = catalog.closed.iter().filter_map(|it| it.header.checkpoint.as_ref());
+        checkpoints.any(|it| it.completes.contains(&shard))
     }
 
     fn record_bytes(&self) -> u64 {

@@ -99,6 +99,30 @@ fn it_comes_with_the_rest_of_the_disk_as_that_was_before_the_salvage() {
     }
 }
 
+/// An open bug: see `journal/bug-old-mark-makes-salvage-ask.md`.
+#[test]
+#[should_panic = "it is held apart"]
+fn a_segment_that_only_a_later_recovery_did_without_is_not_held_apart() {
+    let state = tempdir().unwrap();
+    Store::open(state.path()).write([0], 1);
+    let missed = &files(state.path())[0];
+    let store = open_without(state.path(), missed);
+    store.write([4], 2);
+    let written = files(state.path()).into_iter().find(|it| it != missed).unwrap();
+    commit(&store);
+    store.log.write_under(1);
+    store.write([8], 3);
+    drop(store);
+    fs::remove_file(missed).unwrap();
+    assert!(Store::open(state.path()).unsalvaged.lock().is_empty());
+
+    let store = open_without(state.path(), &written);
+    let checkpointer = store.checkpoint();
+    (0..4).for_each(|shard| wait_until(|| store.log.commit(shard, DiskStamp::default(), false)));
+    drop((checkpointer, store));
+    assert!(Store::open(state.path()).unsalvaged.lock().is_empty(), "it is held apart");
+}
+
 #[test]
 fn a_recovery_that_can_have_no_checkpoint_is_not_held_back_for_one() {
     let state = tempdir().unwrap();

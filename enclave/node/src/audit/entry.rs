@@ -42,7 +42,7 @@ pub(super) enum Event {
 
 /// A write that has no outcome yet.
 pub(crate) struct Attempt {
-    time: Micros,
+    pub(super) time: Micros,
     password: PasswordId,
     key: Key,
     version: u64,
@@ -139,8 +139,11 @@ impl Entry {
 
     /// Whether it took no password to cause it.
     pub(super) fn is_of_a_stranger(&self) -> bool {
-        use DenialReason::{NotLoggedIn, WrongPassword};
-        matches!(self.event, Event::Denied { reason: NotLoggedIn | WrongPassword, .. })
+        use DenialReason::{NotLoggedIn, UnknownPassword, WrongPassword};
+        matches!(
+            self.event,
+            Event::Denied { reason: NotLoggedIn | UnknownPassword | WrongPassword, .. }
+        )
     }
 
     pub(super) fn password(&self) -> Option<PasswordId> {
@@ -171,6 +174,7 @@ impl Entry {
                 (line.event, line.user, line.command) = ("denied", user.as_deref(), *command);
                 line.reason = Some(match reason {
                     DenialReason::WrongPassword => "wrong-password",
+                    DenialReason::UnknownPassword => "unknown-password",
                     DenialReason::NotLoggedIn => "not-logged-in",
                     DenialReason::ReadOnly => "read-only",
                     DenialReason::OutsidePrefixes => "outside-prefixes",

@@ -4,25 +4,33 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pawl_core::{Outcome, Write};
+use pawl_core::{HEALING, Micros, OfferId, Outcome, Write};
 use pawl_resp::Denial;
 
 use super::{Attempt, AuditLog, Entry, Source};
+
+/// Offers that nobody accepts pile up, so all are forgotten at this many.
+const MAX_OFFERS: usize = 1 << 14;
 
 pub(crate) struct Trail {
     log: Arc<AuditLog>,
     /// By ticket.
     attempts: HashMap<u32, Attempt>,
+    /// When the write of each offer arrived. Its record has that time, so the copy that accepts it must too.
+    offers: HashMap<OfferId, Micros>,
     /// Those of the client that has the worker's attention.
     entries: Vec<Entry>,
 }
 
 impl Trail {
     pub fn new(log: Arc<AuditLog>) -> Trail {
-        Trail { log, attempts: HashMap::new(), entries: Vec::new() }
+        Trail { log, attempts: HashMap::new(), offers: HashMap::new(), entries: Vec::new() }
     }
 
-    pub fn on_write(&mut self, ticket: u32, write: &Write) {
+    pub fn on_write(&mut self, ticket: u32, write: &mut Write) {
+        let (accepted, time) = (write.accepts(), &mut write.authorship.time);
+        let arrived = accepted.and_then(|id| self.offers.remove(&id));
+        *time = arrived.filter(|it| it.abs_diff(*time) < HEALING).unwrap_or(*time);
         self.attempts.insert(ticket, Attempt::of(write));
     }
 
@@ -30,6 +38,12 @@ impl Trail {
         if !matches!(outcome, Outcome::Read(_))
             && let Some(attempt) = self.attempts.remove(&ticket)
         {
+            if let Outcome::Offer(offer) = outcome {
+                if self.offers.len() >= MAX_OFFERS {
+                    self.offers.clear();
+                }
+                self.offers.insert(offer.id, attempt.time);
+            }
             self.entries.extend(attempt.end(outcome, None));
         }
     }

@@ -146,6 +146,10 @@ impl Clients {
     pub fn close_answered(&mut self) -> bool {
         let mut are_all_closed = true;
         for (slot, client) in &mut self.all {
+            // The exit may be what closes it.
+            if let Some(stream) = client.stream.as_ref().filter(|_| client.session.is_idle()) {
+                stream.stop_frequent_probes();
+            }
             if client.session.is_idle()
                 && client.output.is_empty()
                 && !self.requests.any_peeks(|it| it.has_any_for(slot))

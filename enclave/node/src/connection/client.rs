@@ -1,5 +1,7 @@
 //! One client's connection.
 
+use std::io::ErrorKind;
+
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{LONGEST_UNREAD, Micros};
@@ -88,6 +90,22 @@ impl Client {
         }
         if event.is_error() || event.is_read_closed() {
             self.on_hang_up(now);
+        } else if self.activity.has_long_been_busy(now) && !self.session.wants_input() {
+            self.look_for_end_of_tls();
+        }
+    }
+
+    /// A client that gives up may end TLS and keep its socket open. Nothing reads that while a command waits.
+    fn look_for_end_of_tls(&mut self) {
+        if self.has_hung_up || self.is_finished || self.session.is_direct() {
+            return;
+        }
+        if let Some(Err(end)) = self.stream.as_mut().map(Stream::read_ahead) {
+            self.has_hung_up = true;
+            self.on_given_up();
+            if end.kind() != ErrorKind::UnexpectedEof {
+                self.on_failed();
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! A socket that never blocks, with or without TLS, under edge-triggered polling.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::mem::take;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ const TLS_CHUNK_BYTES: usize = 64 << 10;
 pub(crate) const TLS_BYTES: usize = 8 << 10;
 /// That buffer, until a long record or handshake message makes it grow.
 const TLS_INPUT_BYTES: usize = 4 << 10;
+/// The most input through which [`Stream::read_ahead`] looks.
+const READ_AHEAD_BYTES: usize = 64 << 10;
 
 pub(crate) struct Stream {
     socket: TcpStream,
@@ -26,6 +29,8 @@ pub(crate) struct Stream {
     /// What TLS has taken since it last gave any plaintext.
     undecrypted_bytes: usize,
     records: Records,
+    /// Plaintext that [`Stream::read`] has yet to pass on.
+    ahead: Vec<u8>,
     readable: bool,
     /// The other end has closed, so reading must go on until it meets that.
     closing: bool,
@@ -42,6 +47,7 @@ impl Stream {
             tls,
             undecrypted_bytes: 0,
             records: Records::default(),
+            ahead: Vec::new(),
             readable: true,
             closing: false,
         })
@@ -95,7 +101,10 @@ impl Stream {
 
     pub fn unread(&self) -> Unread {
         let in_socket = rustix::io::ioctl_fionread(&self.socket).unwrap_or(0) as usize;
-        Unread { in_socket, undecrypted: self.records.partial_bytes() }
+        Unread {
+            in_socket: in_socket + self.ahead.len(),
+            undecrypted: self.records.partial_bytes(),
+        }
     }
 
     /// The most that TLS holds of what [`Stream::write`] has taken.
@@ -110,6 +119,10 @@ impl Stream {
 
     pub fn has_gone_silent(&self) -> bool {
         pawl_trust::has_gone_silent(&self.socket)
+    }
+
+    pub fn stop_frequent_probes(&self) {
+        pawl_trust::stop_frequent_probes(&self.socket);
     }
 
     pub fn delivery(&self) -> pawl_trust::Delivery {
@@ -127,19 +140,38 @@ impl Stream {
 
     /// Closes it in a way that tells the other end that nothing is missing. So all must have been sent.
     pub fn close(mut self) {
+        self.stop_frequent_probes();
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
             self.write(&mut Vec::new()).ok();
         }
     }
 
-    /// Reads once, at most `scratch.len()` bytes, and passes on the plaintext in pieces, each with
+    /// Fails as [`Stream::read`] will, if the input that waits is short and ends with the end of TLS. No event tells
+    /// of that. The input is kept for the next read.
+    pub fn read_ahead(&mut self) -> io::Result<()> {
+        if self.tls.is_none() || !self.readable || self.unread().in_socket > READ_AHEAD_BYTES {
+            return Ok(());
+        }
+        let (mut ahead, mut result) = (take(&mut self.ahead), Ok(()));
+        while result.is_ok() && self.readable && ahead.len() <= READ_AHEAD_BYTES {
+            result = self.read(&mut [0; TLS_INPUT_BYTES], |plain, _| ahead.extend(plain));
+        }
+        (self.ahead, self.readable) = (ahead, true);
+        result
+    }
+
+    /// Reads once, at most `scratch.len()` new bytes, and passes on the plaintext in pieces, each with
     /// whether the other end is known to have closed. The end of the stream, or of TLS, is an error.
     pub fn read(
         &mut self,
         scratch: &mut [u8],
         mut consume: impl FnMut(&[u8], bool),
     ) -> io::Result<()> {
+        if !self.ahead.is_empty() {
+            consume(&take(&mut self.ahead), self.closing);
+            return Ok(());
+        }
         let length = match self.socket.read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(length) => length,

@@ -235,11 +235,16 @@ impl Pacer {
 }
 
 impl CountingOutbox<'_> {
-    /// A recovery must copy everything, whatever the quota.
+    /// A recovery must copy everything, whatever the quota. For other copies the pages on their way count too,
+    /// or each loop would have asked for several by the time that the margin was used up.
     fn has_memory_for_page(&self) -> bool {
-        let Node { shards, copy_turns, .. } = self.node;
-        shards.memory.quota() != Quota::Spent
-            || !shards.is_serving(self.shard)
+        let Node { shards, copy_turns, page_windows, .. } = self.node;
+        if !shards.is_serving(self.shard) {
+            return true;
+        }
+        let pages: f32 = page_windows.lock().values().map(PageWindow::pages_awaited).sum();
+        let coming_bytes = pages * self.node.layout().settings.page_bytes as f32;
+        shards.memory.quota_after(coming_bytes as u64) != Quota::Spent
             || copy_turns.lock().take(self.shard)
     }
 }

@@ -32,8 +32,13 @@ impl Memory {
     }
 
     pub fn quota(&self) -> Quota {
+        self.quota_after(0)
+    }
+
+    /// As it will be once the members hold so much more.
+    pub fn quota_after(&self, coming_bytes: u64) -> Quota {
         let quota = self.quota_bytes.load(Relaxed);
-        match self.used_bytes.load(Relaxed).checked_sub(quota) {
+        match (self.used_bytes.load(Relaxed) + coming_bytes).checked_sub(quota) {
             None => Quota::Free,
             Some(over) if over < quota / MARGIN_PART + MARGIN_BYTES => Quota::Reached,
             Some(_) => Quota::Spent,
@@ -44,6 +49,15 @@ impl Memory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pages_that_are_on_their_way_use_up_the_margin() {
+        let memory = Memory::new();
+        memory.set_quota(16 << 20);
+        memory.count(&AtomicU64::new(0), 15 << 20);
+        let quotas = [0, 5, 6].map(|mib| memory.quota_after(mib << 20));
+        assert_eq!(quotas, [Quota::Free, Quota::Reached, Quota::Spent]);
+    }
 
     #[test]
     fn the_margin_has_room_for_the_writes_under_way_however_many_shards_share_it() {

@@ -95,6 +95,11 @@ impl PageWindow {
         self.awaited.retain(|it| it.0 != round);
     }
 
+    /// In full pages, however late they are.
+    pub fn pages_awaited(&self) -> f32 {
+        self.awaited.iter().map(|it| it.2).sum()
+    }
+
     pub fn has_room_for(&self, recovery_loop: usize, path: Path, now: Micros) -> bool {
         let ahead = self.waiting.iter().take_while(|&&it| it != recovery_loop).count();
         ahead < self.room(path, now)

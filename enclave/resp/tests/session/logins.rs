@@ -50,6 +50,18 @@ fn a_password_is_called_wrong_only_once_a_quorum_has_answered() {
     }
 }
 
+/// The read may itself bring a list that this worker has yet to take.
+#[test]
+fn nor_by_a_node_that_knows_that_it_may_lack_users() {
+    for outcome in [Outcome::Read(None), Outcome::Failed(Failure::Halted)] {
+        let (mut client, ..) = secured(Role::Reader);
+        client.send(encode("AUTH app wrong"));
+        client.node.may_lack_users = true;
+        client.end(0, outcome);
+        client.expect(&[("PING", "-LOADING"), ("AUTH app wrong", "-LOADING")]);
+    }
+}
+
 #[test]
 fn one_key_outside_the_prefixes_stops_the_whole_command() {
     let (mut client, password, ..) = secured(Role::Writer);

@@ -18,6 +18,7 @@ pub struct Node {
     pub running: Vec<(u32, ShardId, Operation)>,
     pub registers: HashMap<Key, Record>,
     pub access: Option<Access>,
+    pub may_lack_users: bool,
     pub memberships: Vec<Membership>,
     pub node_count: usize,
     pub dead: Vec<NodeId>,
@@ -52,6 +53,7 @@ impl Client {
             running: Vec::new(),
             registers: HashMap::new(),
             access: None,
+            may_lack_users: false,
             memberships: vec![Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap(); 4],
             node_count: 7,
             dead: Vec::new(),
@@ -229,6 +231,10 @@ impl Server for Node {
 
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
         self.epochs.binding(shard, connected_at)
+    }
+
+    fn may_lack_users(&self) -> bool {
+        self.may_lack_users
     }
 
     fn replicas(&mut self) -> Option<&mut dyn Replicas> {

@@ -6,14 +6,17 @@ use pawl_check::NIL;
 use pawl_check::changes::{Call, Command, FIELDS, Held, Reply, Test, is_linearizable};
 use pawl_core::{Failure, Key, Micros, Operation, Outcome, Ticket, Write};
 
-use super::{Deletes, MILLISECOND, Race, Tally};
+use super::{Deletes, MILLISECOND, Race, Tally, Upset};
 use crate::Dice;
 use crate::calls::{command_of, reply_of};
 
 pub struct Clients {
     /// Requests begin together, this often.
     beat: Micros,
+    families: &'static [Family],
     deletes: Option<Deletes>,
+    /// Requests that began earlier are left out of the tally, though their answers are checked.
+    pub excused_until: Micros,
     /// By ticket.
     requests: Vec<Request>,
 }
@@ -40,15 +43,20 @@ struct Request {
 
 impl Clients {
     pub fn new(race: Race) -> Clients {
+        use Family::*;
         let beat = (25 + 3 * Micros::from(race.round_trip_ms)) * MILLISECOND;
-        Clients { beat, deletes: race.deletes, requests: Vec::new() }
+        let families: &[Family] = match race.upset {
+            // Only a very hot register suffers from having two coordinators.
+            Upset::Stall => &[Conditional],
+            _ => &[Versioned, Conditional, Hash, Plain, Fresh],
+        };
+        Clients { beat, families, deletes: race.deletes, excused_until: 0, requests: Vec::new() }
     }
 
     pub fn begin(&mut self, now: Micros, dice: &mut Dice) -> (Ticket, Operation) {
         use Family::*;
         let (ticket, beat) = (self.requests.len() as Ticket, now / self.beat + 1);
-        let (family, number) =
-            (dice.pick(&[Versioned, Conditional, Hash, Plain, Fresh]), ticket + 1);
+        let (family, number) = (dice.pick(self.families), ticket + 1);
         let value = Held::String(number);
         let command = match family {
             _ if dice.chance(0.25) => Command::Read,
@@ -111,11 +119,12 @@ impl Clients {
                 Command::Put { version: 1.., .. } => "versioned write",
                 _ => "write",
             };
-            if let Outcome::Failed(failure) = outcome {
+            let counts = began >= self.excused_until;
+            if counts && let Outcome::Failed(failure) = outcome {
                 let name = format!("{failure:?}: {kind} of a {family:?} register");
                 tally.failures.entry(name).or_default().push(seed);
             }
-            tally.times.extend((command != Command::Read).then_some(ended - began));
+            tally.times.extend((counts && command != Command::Read).then_some(ended - began));
             let reply = match outcome {
                 Outcome::Failed(Failure::Uncertain) => Reply::Uncertain,
                 Outcome::Failed(_) => Reply::Refused,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Goal, Issuer, Ledger, Membership, Message, Micros, MoveStep, Mover, NodeId, Order, Procedure,
-    Report, Settings, Side, Step, TICK,
+    Goal, HEALING, Issuer, Ledger, Membership, Message, Micros, MoveStep, Mover, NodeId, Order,
+    Procedure, Report, Settings, Side, Step, TICK,
 };
 
 use super::clients::Clients;
@@ -43,6 +43,7 @@ struct Machine {
     backlog: Option<Vec<Event>>,
     tick_at: Option<Micros>,
     is_flushing: bool,
+    disk_stalls_until: Micros,
 }
 
 enum Event {
@@ -117,6 +118,14 @@ impl Cluster {
             let serves = |&id: &NodeId| cluster.machines[usize::from(id)].node.is_serving(0);
             (!victims.iter().all(serves)).then(Vec::new)
         });
+    }
+
+    pub fn stall_disks(&mut self, victims: &[NodeId], span: Micros) {
+        for &id in victims {
+            self.machines[usize::from(id)].disk_stalls_until = self.agenda.now() + span;
+        }
+        self.run_for(span + HEALING);
+        self.clients.excused_until = self.agenda.now();
     }
 
     pub fn move_to(&mut self, side: &Side) {
@@ -219,6 +228,9 @@ impl Cluster {
                 machine.tick_at.take_if(|at| *at <= now);
                 machine.node.coordinator.tick(now, &mut out);
             }
+            Event::Flush if agenda.now() < machine.disk_stalls_until => {
+                agenda.add(machine.disk_stalls_until - agenda.now(), (id, Event::Flush))
+            }
             Event::Flush => {
                 machine.is_flushing = false;
                 machine.node.flush(machine.node.disk.unflushed(), &mut out);
@@ -285,6 +297,7 @@ impl Machine {
         node.load(settings);
         let settings = Arc::clone(settings);
         let forwarding = Forwarding::new(id, settings.deadline);
-        Machine { node, forwarding, settings, backlog: None, tick_at: None, is_flushing: false }
+        let (backlog, tick_at, is_flushing, disk_stalls_until) = Default::default();
+        Machine { node, forwarding, settings, backlog, tick_at, is_flushing, disk_stalls_until }
     }
 }

@@ -40,7 +40,7 @@ impl Forwarding {
         now: Micros,
         out: &mut Sent,
     ) {
-        match (operation, self.peer()) {
+        match (operation, self.peer(now)) {
             (Operation::Write(write), Some(peer)) if coordinator.is_contested(&write, now) => {
                 self.forward(HandedOver { ticket, peer, shard: 0, write, began: now })
             }
@@ -80,7 +80,7 @@ impl Forwarding {
         out: &mut Sent,
     ) -> Vec<(Ticket, Outcome)> {
         self.forwarder.tick(now);
-        for write in coordinator.hand_over(|_| self.peer(), now, out) {
+        for write in coordinator.hand_over(|_| self.peer(now), now, out) {
             self.forward(write);
         }
         let other_than = |failed, _| self.writers.iter().copied().find(|&it| it != failed);
@@ -97,8 +97,9 @@ impl Forwarding {
         outcomes
     }
 
-    fn peer(&self) -> Option<NodeId> {
-        self.writers.first().copied().filter(|&it| it != self.me)
+    fn peer(&self, now: Micros) -> Option<NodeId> {
+        let shunned = self.forwarder.shunned(now);
+        self.writers.iter().copied().find(|&it| Some(it) != shunned).filter(|&it| it != self.me)
     }
 
     fn forward(&mut self, HandedOver { ticket, peer, shard, write, began }: HandedOver) {

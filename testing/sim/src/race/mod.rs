@@ -1,4 +1,4 @@
-//! Writers race on a few registers of one shard, while it moves or its members restart.
+//! Writers race on a few registers of one shard, while it moves or its members restart or stall.
 //!
 //! The seeded runs judge answers under any fault, so they must let a request fail. Here no message is lost and
 //! the clients' nodes stay up, so every failure is counted. The answers are checked too.
@@ -50,6 +50,8 @@ pub enum Upset {
     None,
     /// As many members as writes can spare restart together.
     Restart,
+    /// Two replicas' disks stall for longer than a deadline. Failures count only once the shard has had time to heal.
+    Stall,
     /// One replica of the five is replaced.
     MoveOne,
     MoveThree,
@@ -82,6 +84,7 @@ impl Race {
             match self.upset {
                 Upset::None => {}
                 Upset::Restart => cluster.restart(self.victims()),
+                Upset::Stall => cluster.stall_disks(&[1, 2], span * 5 / 4),
                 Upset::MoveOne => cluster.move_to(&self.side(&[6, 1, 2, 3, 4])),
                 Upset::MoveThree => cluster.move_to(&self.side(&[6, 7, 8, 3, 4])),
                 Upset::MoveAll => cluster.move_to(&self.side(&[6, 7, 8, 9, 10])),
@@ -121,6 +124,11 @@ impl Tally {
         self.times.len()
     }
 
+    /// The time within which this percentage of the writes ended.
+    pub fn percentile(&self, percent: usize) -> Micros {
+        self.times.get(self.writes() * percent / 100).copied().unwrap_or(0)
+    }
+
     pub fn failed(&self) -> usize {
         self.failures.values().map(Vec::len).sum()
     }
@@ -129,7 +137,7 @@ impl Tally {
 impl fmt::Display for Tally {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let (writes, failed, unchecked) = (self.writes(), self.failed(), self.unchecked);
-        let [median, p99] = [50, 99].map(|it| self.times.get(writes * it / 100).unwrap_or(&0));
+        let [median, p99] = [50, 99].map(|it| self.percentile(it));
         writeln!(out, "{writes} writes, median {median} µs, p99 {p99} µs")?;
         writeln!(out, "{failed} requests failed, and {unchecked} registers were not checked")?;
         self.failures.iter().try_for_each(|(kind, seeds)| {

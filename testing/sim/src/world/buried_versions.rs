@@ -4,7 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Epoch, Key, NodeId, Objection, Order, Record, SalvageChoices, ShardId, Tag};
+use pawl_core::{
+    Action, Epoch, Key, NodeId, Objection, Order, Prefixes, Record, SalvageChoices, ShardId, Tag,
+};
 
 use super::World;
 
@@ -14,6 +16,8 @@ pub struct Lifts {
     stored_in: BTreeMap<(Key, Tag), Epoch>,
     /// What the sources of each salvage had on their disks.
     offered: BTreeMap<(ShardId, Epoch), Vec<Record>>,
+    /// The erasures that each salvage repeats, with their own epochs.
+    erased: BTreeMap<(ShardId, Epoch), Vec<(Epoch, Prefixes)>>,
 }
 
 impl Lifts {
@@ -27,6 +31,9 @@ impl Lifts {
 impl World {
     /// Takes a salvage's first orders to gather. A disk counts only if it shows what its member offers.
     pub fn note_salvaged_disks(&mut self, orders: &[(NodeId, Order)]) {
+        if let Order { shard, ballot, action: Action::Gather { erased, .. }, .. } = &orders[0].1 {
+            self.lifts.erased.insert((*shard, *ballot), erased.clone());
+        }
         let dropped = self.disks_asked_about(orders);
         for (id, order) in orders.iter().filter(|it| !dropped.contains(&it.0)) {
             let (machine, shard) = (&self.machines[usize::from(*id)], order.shard);
@@ -63,9 +70,16 @@ impl World {
 
     /// The member serves in this epoch.
     pub fn assert_no_version_is_buried(&mut self, id: NodeId, shard: ShardId, epoch: Epoch) {
+        let erased = self.lifts.erased.remove(&(shard, epoch)).unwrap_or_default();
         for offered in self.lifts.offered.remove(&(shard, epoch)).unwrap_or_default() {
             let (key, offered) = (Key::new(offered.key()), offered.tag());
             let served = self.machine(id).node.view(shard, &key).expect("it serves").exposed;
+            // An erasure leaves no tombstone for a key that only outdated disks have.
+            if served == Tag::NONE
+                && erased.iter().any(|it| offered.epoch < it.0 && it.1.matches(&key))
+            {
+                continue;
+            }
             // A reset is not stored, and names its epoch as its writer.
             let stored_in = self.lifts.stored_in.get(&(key, Tag { epoch: 0, ..served }));
             let written_in = stored_in.map_or(served.writer, |&epoch| epoch.into());

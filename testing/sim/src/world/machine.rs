@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Check, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Quota, Report, Settings,
-    Unchecked,
+    Action, Answer, Check, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Quota, Report,
+    Settings, Unchecked,
 };
 
 use super::checks::Held;
@@ -176,6 +176,11 @@ impl World {
         machine.node.disk.is_backlogged = now < machine.stalled_until;
         machine.node.leasing.set_time(now);
         let (manifest, mut out) = (machine.manifest, Sent::new());
+        self.is_hearing_a_query = matches!(
+            &stimulus,
+            Stimulus::Message(_, _, Message::Reply { reply: Ok((_, answer)), .. })
+                if matches!(answer.without_roll(), Answer::Newest(_))
+        );
         match stimulus {
             Stimulus::Probe(from, life, probe) => self.on_probe(id, from, life, probe),
             Stimulus::Echo(_, from, echo) => self.on_echo(id, from, echo),
@@ -221,6 +226,7 @@ impl World {
             Stimulus::Timer(_, timer) => self.on_timer(id, timer, &mut out),
         }
         self.follow_up(id, out);
+        self.is_hearing_a_query = false;
         self.check_lease(id);
     }
 

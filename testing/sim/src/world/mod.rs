@@ -94,6 +94,8 @@ struct World {
     watching: Watching,
     coverage: Coverage,
     calls_held_until: Micros,
+    /// A coordinator is taking a reply to a query. That completes no record, so it can only pass a settle on.
+    is_hearing_a_query: bool,
     is_calm: bool,
     is_traced: bool,
 }
@@ -137,6 +139,7 @@ impl World {
             agenda: Agenda::default(),
             coverage: Coverage::default(),
             calls_held_until: 0,
+            is_hearing_a_query: false,
             is_calm: false,
             is_traced,
             plan,

@@ -103,6 +103,7 @@ impl World {
                     *epoch,
                     key,
                     *tag,
+                    self.is_hearing_a_query,
                     settings.membership(*shard),
                     &self.machines,
                 );

@@ -59,6 +59,38 @@ fn a_condition_fails_only_on_a_complete_record() {
 }
 
 #[test]
+fn an_uncertain_conditional_set_takes_no_effect_after_its_repeat_has_failed() {
+    for is_forgotten in [false, true] {
+        let mut shard = with_a_limit();
+        for (time, write) in [(1000, swap("old", "free")), (2000, swap("free", "mine"))] {
+            shard.home = Some(A);
+            let job = shard.at_time(time).begin_change(write, &ALL);
+            shard.deliver(Store, &[A]);
+            shard.lose_messages();
+            shard.give_up(job);
+            assert_eq!(shard.outcome(job), Some(&UNCERTAIN));
+        }
+        if is_forgotten {
+            forget(&mut shard);
+        }
+        assert_eq!(run(shard.at_time(3000), swap("free", "mine"), &[B, C, D, E]), NO);
+        shard.home = Some(A);
+        assert_eq!(run(shard.at_time(4000), swap("mine", "late"), &ALL), NO);
+        assert_eq!(shard.read(&ALL), value("old"));
+    }
+}
+
+#[test]
+fn a_change_that_must_raise_the_limit_is_refused_if_too_many_disks_have_failed() {
+    for failed in ALL.windows(2) {
+        let mut shard = Script::serving(5, 4);
+        failed.iter().for_each(|&node| shard.refuse_writes(node));
+        let job = shard.submit(set(1, "new").into());
+        assert_eq!(shard.finish(job, &ALL), Outcome::Failed(Failure::NoQuorum));
+    }
+}
+
+#[test]
 fn a_forgotten_promise_is_kept() {
     let mut shard = Script::serving(5, 4);
     let jobs = race(&mut shard, &ALL);

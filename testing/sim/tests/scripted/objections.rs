@@ -62,6 +62,26 @@ fn a_salvage_of_old_disks_repeats_an_erasure() {
 }
 
 #[test]
+fn a_write_that_a_mistake_lost_is_asked_about_unless_it_has_been_erased_since() {
+    for is_erased in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        assert_eq!(shard.write(1, "lost", &ALL), WRITTEN);
+        let right = shard.disks();
+        ALL.into_iter().for_each(|node| shard.restart(node, EMPTY));
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        let mistaken = shard.disk(E);
+        is_erased.then(|| erase(&mut shard));
+        shard.roll_back(&ALL, &right);
+        shard.restart(E, mistaken);
+        let choices = SalvageChoices { accept_loss: true, ..SalvageChoices::default() };
+        let expected = (!is_erased).then(|| Objection::OlderDisksHaveMore(ALL_BUT_E.into()));
+        assert_eq!(shard.objections(choices, &ALL), Vec::from_iter(expected));
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        assert_eq!(shard.read(&ALL), value("nil"));
+    }
+}
+
+#[test]
 fn a_redone_salvage_keeps_the_write_that_followed_an_erasure() {
     for is_by_another_folder in [false, true] {
         let mut shard = Script::serving(5, 4);
@@ -219,9 +239,14 @@ fn a_key_that_a_mistake_lost_is_not_in_doubt_though_other_deletes_are_forgotten(
 
 #[test]
 fn a_deleted_key_is_still_in_doubt_once_an_earlier_redo_has_dropped_the_horizon() {
-    for is_cut_short in [false, true] {
+    for (is_cut_short, has_old_tombstone) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
         let mut shard = Script::new(Script::serving(5, 4).membership().clone());
         assert_eq!(shard.operate(Init, &ALL), Step::Done);
+        if has_old_tombstone {
+            [Some("first"), None].into_iter().for_each(|it| put(&mut shard, KEY, it, &ALL));
+        }
         let wrong = shard.disks();
         let [better, right] = [OTHER, KEY].map(|key| {
             put(&mut shard, key, Some("lost"), &ALL);

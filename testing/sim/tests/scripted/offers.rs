@@ -1,8 +1,8 @@
 //! Writes that their senders have given up on, or have sent to a second node.
 
 use pawl_core::{
-    Command, Contents, Failure, Forwarder, Goal, NodeId, Offer, OfferId, Outcome, Proposal,
-    Relayed, Step, Test, Value, Write,
+    Ask, CallReply, Command, Contents, DirectClient, Failure, Forwarder, Goal, NodeId, Offer,
+    OfferId, Operation, Outcome, Proposal, Relayed, Step, Test, Value, Write,
 };
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
@@ -94,7 +94,7 @@ fn a_write_that_changes_nothing_shuts_out_one_on_a_disk_that_a_salvage_did_witho
 fn a_write_that_fails_after_its_offer_keeps_its_reservation() {
     let (mut shard, write) = (Script::serving(5, 4), swap("old", "larger"));
     let (job, offer) = offered(&mut shard, &write, &ALL);
-    shard.begin_change(swap("old", "rival"), &ALL_BUT_E);
+    shard.begin_change(put_if(Test::Always, "rival"), &ALL_BUT_E);
     shard.lose_messages();
     shard.submit_to(job, acceptance(&write, &offer).into());
     shard.deliver_for(job, Store, &[E]);
@@ -219,6 +219,50 @@ fn a_write_whose_answer_was_lost_is_not_made_again() {
     }
     sender.take_outcomes(&mut outcomes);
     assert_eq!((outcomes, shard.read(&ALL)), (vec![(0, WRITTEN)], value("later")));
+}
+
+/// The real library, whose first node fails once the write is complete, or has reached one replica.
+/// Another write then builds on it.
+#[test]
+fn nor_does_the_library_make_it_again() {
+    for (write, answer) in [(set(0, "once"), WRITTEN), (swap("old", "once"), YES)] {
+        for holders in [&ALL[..], &[A]] {
+            let (mut shard, mut calls) = (Script::serving(5, 4), Vec::new());
+            let coordinators = ALL.map(|_| shard.begin_read());
+            coordinators.into_iter().for_each(|job| _ = shard.finish(job, &ALL));
+            let mut library = DirectClient::new(vec![shard.membership().clone()], 1);
+            ALL.into_iter().for_each(|node| library.on_connected(node));
+            library.submit(0, 0, write.clone().into(), 0, &mut calls);
+
+            let (mut has_failed, mut outcomes) = (false, Vec::new());
+            while let Some((node, call)) = calls.pop() {
+                let Ask::Run(Operation::Write(copy)) = call.ask else {
+                    library.on_reply(
+                        node,
+                        call.id,
+                        CallReply::Peeked(shard.peek(node)),
+                        0,
+                        &mut calls,
+                    );
+                    continue;
+                };
+                let is_acceptance = copy.relayed.as_ref().is_some_and(|it| it.accepts.is_some());
+                let job = coordinators[usize::from(node)];
+                shard.submit_to(job, Operation::Write(copy));
+                if is_acceptance && !std::mem::replace(&mut has_failed, true) {
+                    shard.finish(job, holders);
+                    assert_eq!(run(&mut shard, swap("once", "later"), &ALL), YES);
+                    library.on_disconnected(node, 0, &mut calls);
+                } else {
+                    let reply = CallReply::Ran(shard.finish(job, &ALL));
+                    library.on_reply(node, call.id, reply, 0, &mut calls);
+                }
+                library.tick(0, &mut calls);
+            }
+            library.take_outcomes(&mut outcomes);
+            assert_eq!((outcomes, shard.read(&ALL)), (vec![(0, answer.clone())], value("later")));
+        }
+    }
 }
 
 /// The new epoch knows nothing of what its records were built on.

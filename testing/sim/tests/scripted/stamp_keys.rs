@@ -57,11 +57,14 @@ fn and_one_that_changes_keys_halfway_through_a_recovery() {
 
 #[test]
 fn a_vouch_from_before_the_change_still_opens_its_epoch() {
-    let mut shard = Script::serving(5, 4);
-    shard.roll_back(&ALL, &shard.disks());
-    let vouch = shard.withhold_vouch(&mut shard.procedure(Goal::Salvage), &ALL);
-    shard.obey(&vouch, &[A, B]);
-    ALL.into_iter().for_each(|node| shard.replace_digest_key(node));
-    assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
-    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+    // Two that serve are witnesses enough for the rest, but one is not.
+    for reached in [&[A, B][..], &[A]] {
+        let mut shard = Script::serving(5, 4);
+        shard.roll_back(&ALL, &shard.disks());
+        let vouch = shard.withhold_vouch(&mut shard.procedure(Goal::Salvage), &ALL);
+        shard.obey(&vouch, reached);
+        ALL.into_iter().for_each(|node| shard.replace_digest_key(node));
+        assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
+        assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+    }
 }

@@ -102,6 +102,21 @@ fn a_resume_begins_again_when_its_copiers_are_cut_off_from_their_sources() {
     assert_eq!(shard.read(&[D, E]), value("old"));
 }
 
+/// Nobody need be left out, since B and C have come to match. But only a new attempt names them as sources.
+#[test]
+fn so_it_does_when_they_are_cut_off_from_the_only_disk_that_matched() {
+    let mut shard = stopped();
+    [B, C, D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
+    let mut resume = shard.procedure(Resume);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut resume, &ALL);
+        shard.hand_over(&orders);
+    }
+    shard.cuts = vec![(D, A), (E, A)];
+    assert_eq!(finish(&mut shard, &mut resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&[C, D, E]), value("old"));
+}
+
 #[test]
 fn a_resume_goes_on_when_a_link_between_matching_disks_is_cut() {
     let mut shard = stopped();

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use pawl_chaos::cluster::Disk;
+use pawl_chaos::cluster::{Cluster, Disk};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{NodeFolder, PrivateKey, Roster};
 use tempfile::TempDir;
@@ -206,13 +206,54 @@ fn even_if_no_manifest_has_them() {
     company.rotate(&cluster, &cluster.dir()).unwrap();
     let second = copy_of(&cluster.dir());
     let added = cluster.add(&[]).unwrap();
+    unlist_client_keys(&cluster);
+    exits(0, second.path(), &format!("retire --node {added} --yes"));
+}
+
+#[test]
+fn a_copy_bans_the_replaced_key_of_a_node_that_an_earlier_release_added_in_the_rotation() {
+    catch_up_on_an_unlisted_node(false);
+}
+
+/// An open bug. No manifest and no node then has the key.
+#[test]
+#[should_panic(expected = "the replaced key is trusted")]
+fn even_if_that_release_has_finished_the_rotation() {
+    catch_up_on_an_unlisted_node(true);
+}
+
+fn catch_up_on_an_unlisted_node(has_earlier_release_finished: bool) {
+    let (cluster, company) = (launch_secure(), Company::new());
+    company.rotate(&cluster, &cluster.dir()).unwrap();
+    company.begin_rotation(&cluster, &cluster.dir()).unwrap();
+    let second = copy_of(&cluster.dir());
+    let added = cluster.add(&[]).unwrap();
+    for request in ["certificate.csr", "next-certificate.csr"] {
+        company.install(&cluster.dir(), added, request, 90);
+    }
+    cluster.start(added).unwrap();
+    let replaced = client_key(&cluster, added);
+    unlist_client_keys(&cluster);
+    eventually("the rotation to end", || operate_in(&cluster.dir(), FINISH).status.success());
+    if has_earlier_release_finished {
+        unlist_client_keys(&cluster);
+    }
+    fs::create_dir_all(second.path().join(format!("node-{added}"))).unwrap();
+    copy_node_files(&cluster.dir(), second.path(), added, None);
+    exits(0, second.path(), FINISH);
+    let banned = banned_keys(second.path());
+    assert!(!banned.contains(&client_key(&cluster, added)));
+    assert!(banned.contains(&replaced), "the replaced key is trusted");
+}
+
+/// Leaves the manifest as release 0.4.1 would have.
+fn unlist_client_keys(cluster: &Cluster) {
     let forget = |manifest: &mut pawl_trust::Manifest| {
         manifest.client_keys.clear();
         Ok(())
     };
     OperatorFolder::open(&cluster.dir()).unwrap().change_manifest(forget).unwrap();
-    succeeds(&cluster, "observer");
-    exits(0, second.path(), &format!("retire --node {added} --yes"));
+    succeeds(cluster, "observer");
 }
 
 #[test]

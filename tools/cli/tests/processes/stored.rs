@@ -51,6 +51,7 @@ releases! {
     by_0_4_0_with_hashes: "0.4.0-hashes",
     by_0_4_1: "0.4.1",
     by_0_4_1_after_3fe51b93: "0.4.1-after-3fe51b93",
+    by_0_5_0: "0.5.0",
 }
 
 /// Side by side, since each mostly waits for the next collection.
@@ -67,6 +68,7 @@ fn the_tombstones_of_every_release_are_forgotten() {
 fn a_reset_that_was_cut_short_takes_effect() {
     opens_whole("3fe51b93-resetting", salvage);
     opens_whole("0.4.1-resetting", salvage);
+    opens_whole("0.5.0-resetting", salvage);
 }
 
 #[test]

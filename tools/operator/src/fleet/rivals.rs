@@ -13,7 +13,6 @@ use super::Fleet;
 use crate::caller::LEFT_BEHIND;
 use crate::ledgers::old_folder_advice;
 use crate::output::eprintln;
-use crate::survey::Contact;
 use crate::words;
 
 /// What the operator has said of nodes whose history is not this folder's.
@@ -121,7 +120,7 @@ impl Fleet {
         let forks = BTreeSet::from_iter(forks.map(|it| *it.0).chain(with_lost_lists));
         for node in &forks {
             self.access_lists.remove(node);
-            self.survey.record(*node, Contact::Failed(LEFT_BEHIND.to_owned()));
+            self.survey.disregard(*node, LEFT_BEHIND);
         }
         forks
     }

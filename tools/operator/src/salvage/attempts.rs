@@ -1,13 +1,14 @@
 //! A salvage's attempts. Each has a report and a yes of its own.
 //!
 //! Another follows if a node has restarted or a link has broken. A node that has once been shown must be
-//! shown again, and is done without only where its disk adds nothing.
+//! shown again, and is done without only where its disk adds nothing. With `--yes`, so is any node that the
+//! command has seen, since nobody reads the report that would leave it out.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{anyhow, bail};
-use pawl_core::{Goal, NodeId, Procedure, Report, SalvageChoices, ShardId};
+use anyhow::{anyhow, bail, ensure};
+use pawl_core::{Goal, NodeId, Procedure, Report, SalvageChoices, ShardId, Standing};
 
 use super::{Args, OtherHistory, PATIENCE, report};
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};
@@ -129,15 +130,26 @@ impl Attempts<'_> {
 
     /// Takes the survey that is to be shown. Also describes the cuts, if they keep those copies from gathering.
     fn choose_copies(&mut self) -> anyhow::Result<(Copies, Option<String>)> {
-        let Attempts { fleet, ledgers, choices, left, unsteady, .. } = self;
+        let Attempts { fleet, ledgers, args, choices, left, unsteady, .. } = self;
         let all =
             |survey: &Survey| Copies::from_iter(left.iter().map(|&it| (it, survey.copies(it))));
         let is_steady = unsteady.is_empty();
-        let will_do =
-            is_steady && fleet.wait_until(LINK_PATIENCE, |it| can_gather(it, ledgers, &all(it)));
+        let has_all =
+            |it: &Survey| !args.consent.is_given_already() || missing_disks(it, left).is_empty();
+        let is_ready = fleet.wait_until(LINK_PATIENCE, |it| {
+            has_all(it) && (!is_steady || can_gather(it, ledgers, &all(it)))
+        });
+        ensure!(
+            has_all(&fleet.survey),
+            "{} restarted or went away since this command began, and may have the last copy of a write.\n  \
+             Run this again once every node is back. One that is still away will then be LEFT OUT.\n\
+             Nothing was salvaged in {}.",
+            words::list("node", missing_disks(&fleet.survey, left)),
+            words::list("shard", left.clone())
+        );
         self.shown = fleet.survey.clone();
         let shown = &self.shown;
-        if will_do {
+        if is_steady && is_ready {
             return Ok((all(shown), None));
         }
         let unwanted = [unsteady.clone(), worst_connected(shown, left)].concat();
@@ -177,6 +189,26 @@ impl Attempts<'_> {
         let has_new_cut = fleet.survey.broken_links(left) != shown.broken_links(left);
         are_back && !left.is_empty() && (has_new_cut || !gone.is_empty())
     }
+}
+
+/// The nodes that have left during this command and show no disk now, unless another is known to have the same records.
+fn missing_disks(survey: &Survey, shards: &[ShardId]) -> BTreeSet<NodeId> {
+    let mut missing = BTreeSet::new();
+    for &shard in shards {
+        let membership = survey.membership(shard);
+        for &node in membership.members() {
+            let Some(&last) = survey.report_at_departure(node, shard) else { continue };
+            let mut copies = survey.copies(shard);
+            if copies.iter().all(|it| it.0 != node) {
+                copies.push((node, last));
+                let salvage = Procedure::new(membership, shard, Goal::Salvage);
+                if last.standing == Standing::Loading || !salvage.adds_nothing(node, &copies) {
+                    missing.insert(node);
+                }
+            }
+        }
+    }
+    missing
 }
 
 /// Whether a write quorum of each shard can copy all that these members hold.

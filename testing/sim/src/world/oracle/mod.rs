@@ -291,6 +291,7 @@ impl Oracle {
         epoch: Epoch,
         key: &Key,
         tag: Tag,
+        is_passed_on: bool,
         membership: &Membership,
         machines: &[Machine],
     ) {
@@ -303,7 +304,7 @@ impl Oracle {
         register.complete = register.complete.max(tag);
         // A settle that is passed on in a move says nothing of the new members. `assert_on_disks` judges those.
         let first = *register.completed_under.entry(tag).or_insert(membership.number());
-        if first < membership.number() {
+        if is_passed_on && first < membership.number() {
             return;
         }
         let is_holder = |id| membership.is_notary(id) || register.is_on_disk(tag, machines, id);

@@ -1,4 +1,4 @@
-"""Known bug 42 still shows in a quiet shard: writes are UNCERTAIN, though two disks have long been known to fail.
+"""In a quiet shard, writes were UNCERTAIN, though two disks had long been known to fail.
 
 Each write comes 3 s after the last has ended. The control sends plain SETs, which raise no limit. --dead has one disk
 fail and one node dead.

@@ -1,0 +1,1 @@
+../../../examples/pawl_asyncio.py

@@ -14,4 +14,4 @@ A member whose page is late is [sent a short request](../enclave/core/src/coordi
 The first bucket's pages share the link with those of seven others, so below about 5 Mbit/s a call needs `COUNT 1`.
 
 **The tests.** `a_scans_first_bucket_goes_on_while_pages_come_and_no_longer` and `the_answers_to_soundings_end_no_listing` in [listings.rs](../enclave/core/tests/coordinator/listings.rs),
-`a_long_listing_is_awaited_while_its_node_lives` and the test after it in [deaths.rs](../enclave/core/tests/direct/deaths.rs), and the script [`scan_over_a_narrow_link`](../testing/bugs/mended/scan_over_a_narrow_link.py).
+`a_long_listing_is_awaited_while_its_node_lives` and the test after it in [deaths.rs](../tools/client-core/tests/direct/deaths.rs), and the script [`scan_over_a_narrow_link`](../testing/bugs/mended/scan_over_a_narrow_link.py).

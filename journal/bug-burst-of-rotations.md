@@ -10,4 +10,4 @@
 
 **The cost.** A client that is out of hedges sends each node at most ten more peeks a second. No format changed.
 
-**The test.** `a_coordinator_that_dies_with_more_writes_than_the_budget_has_hedges_fails_none` and `nor_does_one_that_dies_with_a_scan`, in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+**The test.** `a_coordinator_that_dies_with_more_writes_than_the_budget_has_hedges_fails_none` and `nor_does_one_that_dies_with_a_scan`, in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).

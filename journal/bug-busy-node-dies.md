@@ -10,4 +10,4 @@
 
 **The cost.** Nothing more.
 
-**The test.** `a_node_that_dies_while_it_is_called_busy_fails_no_request`, in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+**The test.** `a_node_that_dies_while_it_is_called_busy_fails_no_request`, in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).

@@ -13,4 +13,4 @@ A connection's first second is free, since its client cannot have given up on an
 **The cost.** After a `reset`, `resume` or `salvage`, each older connection that writes to such a shard gets `TRYAGAIN` and is closed. The commands behind that write are refused, or lose their replies. A server that took a newer connection up just after a stall may do that once to it too.
 Since [a later fix](bug-resume-refuses-waiting-connections.md), only a reset does this.
 
-**The test.** `a_connection_that_is_older_than_a_reset_writes_nothing_after_it` in [late_writes.rs](../tools/cli/tests/processes/late_writes.rs), `a_connection_writes_only_in_the_epoch_that_it_began_in` in [ordering.rs](../enclave/resp/tests/session/ordering.rs), and `a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs).
+**The test.** `a_connection_that_is_older_than_a_reset_writes_nothing_after_it` in [late_writes.rs](../tools/cli/tests/processes/late_writes.rs), `a_connection_writes_only_in_the_epoch_that_it_began_in` in [ordering.rs](../enclave/resp/tests/session/ordering.rs), and `a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows` in [direct/writes.rs](../tools/client-core/tests/direct/writes.rs).

@@ -10,4 +10,4 @@
 
 **The cost.** One peek for each node that lets a request run out of time.
 
-**The test.** `a_connection_that_carries_only_relayed_calls_is_found_silent`, in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+**The test.** `a_connection_that_carries_only_relayed_calls_is_found_silent`, in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).

@@ -12,4 +12,4 @@ The library had the same mistake, with no limit for one shard at all, and has th
 
 **The cost.** In an overload of many shards, a coordinator begins to refuse a little before it is full. One thread of a client can have 32,768 requests of one shard under way, and not 65,536.
 
-**The tests** are `several_shards_that_are_down_leave_room_for_another`, in `enclave/core/tests/coordinator/limits.rs`, and `a_shard_that_is_down_leaves_room_for_another`, in `enclave/core/tests/direct/room.rs`.
+**The tests** are `several_shards_that_are_down_leave_room_for_another`, in `enclave/core/tests/coordinator/limits.rs`, and `a_shard_that_is_down_leaves_room_for_another`, in `tools/client-core/tests/direct/room.rs`.

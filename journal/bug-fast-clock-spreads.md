@@ -10,4 +10,4 @@
 
 **The cost.** A client whose clock is slow takes two more round trips for a plain write of any register that a faster one has just written. Before, its counter caught up for all of them at once.
 
-**The test.** `a_register_that_is_ahead_of_the_clock_raises_the_rank_of_no_other` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs).
+**The test.** `a_register_that_is_ahead_of_the_clock_raises_the_rank_of_no_other` in [direct/writes.rs](../tools/client-core/tests/direct/writes.rs).

@@ -10,4 +10,4 @@
 
 **The cost.** None that we know of.
 
-**The test.** `no_node_is_sent_more_listings_than_it_takes`, in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+**The test.** `no_node_is_sent_more_listings_than_it_takes`, in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).

@@ -27,7 +27,7 @@ These are `pawl-sim crowd steady --load 8 --seconds 2`, with 1,000 clients. With
 A stall of half a second refused 18 to 360 reads in four seeds, where it had refused 26 to 301. None of this has been run in a real crowd.
 
 **The tests.** `nor_does_one_of_eight_times_the_load` in [crowd.rs](../testing/sim/tests/crowd.rs), `a_flooded_node_sheds_before_its_echoes_come_and_speaks_for_its_peers_until_theirs_do` beside the heartbeat,
-and `a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced` in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+and `a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced` in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).
 
 ## What is still open
 

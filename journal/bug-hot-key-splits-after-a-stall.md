@@ -20,7 +20,7 @@ In five runs with the fix, two of them with a stall of 7 s, no write failed afte
 
 **The cost.** If the first replica's link goes bad while heartbeats pass, each client loses a write or two more before its node turns away. If that link carries 0.3 Mbit/s, some nodes stay with it: in three of five runs of `hot_key_stays_with_sick_replica --narrow`, 1 to 3% of the writes got `TRYAGAIN` 10 to 20 s into the fault. In two runs before the fix, none did.
 
-**The tests** are `a_hot_key_has_one_coordinator_again_after_a_stall` in [races.rs](../testing/sim/tests/races.rs), and those of shunning in [forwarding.rs](../enclave/core/tests/direct/forwarding.rs).
+**The tests** are `a_hot_key_has_one_coordinator_again_after_a_stall` in [races.rs](../testing/sim/tests/races.rs), and those of shunning in [forwarding.rs](../tools/client-core/tests/direct/forwarding.rs).
 
 ## What is still open
 

@@ -12,4 +12,4 @@ One thing still rests on clocks. A write that ended `UNCERTAIN` ranks below anot
 
 **The cost.** A plain write takes two more round trips if its guess is wrong: the first of a shard after a reset or a resume, or one of a register that a client with a faster clock has just written. A client without a read quorum of connections takes two more for any write. The library's format 3 has two new operations and one new outcome. A node of 0.2.0 still ranks a plain write itself.
 
-**The test.** `a_plain_write_is_ranked_above_its_floor_the_clock_and_the_clients_earlier_writes`, `a_guess_that_is_turned_down_is_sent_once_more_with_its_floor` and `a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_floor` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs), and the scripted `a_late_plain_write_of_a_direct_client_is_outranked_by_one_that_followed_it`.
+**The test.** `a_plain_write_is_ranked_above_its_floor_the_clock_and_the_clients_earlier_writes`, `a_guess_that_is_turned_down_is_sent_once_more_with_its_floor` and `a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_floor` in [direct/writes.rs](../tools/client-core/tests/direct/writes.rs), and the scripted `a_late_plain_write_of_a_direct_client_is_outranked_by_one_that_followed_it`.

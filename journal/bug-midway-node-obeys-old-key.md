@@ -10,4 +10,4 @@ We considered refusing such a node until its enclave had changed. But nodes get 
 
 **What it does not cover.** A host that has the old key, and puts back `enclave.json`, can command the node before it hears from a peer. No peer can tell: given its new files, that process looks like one that ran through the rotation. An enclave must not let its keys be rolled back.
 
-**Tests:** `a_node_with_files_from_the_middle_of_a_rotation_serves_only_once_it_shuts_out_the_old_operator`, and the last run in `enclave/core/tests/rotation.rs`.
+**Tests:** `a_node_with_files_from_the_middle_of_a_rotation_serves_only_once_it_shuts_out_the_old_operator`, and the last run in `tools/operator-core/tests/rotation.rs`.

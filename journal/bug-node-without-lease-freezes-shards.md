@@ -6,7 +6,7 @@
 
 **The cause.** An attempt needs all its members fenced at one instant. A member was left out only if the others could not gather beside it, and a notary is seldom a source. Without a lease it took no fence, and each new attempt included it again.
 
-**The fix.** A member that takes no fence for 1.5 s, falls silent or restarts is [unsteady](../enclave/core/src/operator/unsteady.rs), and later attempts do without it if they can. One that has no lease is unsteady from the start. It recovers afterwards, as a node that was off does. The cost is that its disk does not match a stop.
+**The fix.** A member that takes no fence for 1.5 s, falls silent or restarts is [unsteady](../tools/operator-core/src/unsteady.rs), and later attempts do without it if they can. One that has no lease is unsteady from the start. It recovers afterwards, as a node that was off does. The cost is that its disk does not match a stop.
 
 A salvage must read each disk that it has shown, so a node that restarts during one can still make it fail.
 

@@ -10,4 +10,4 @@
 
 **The cost.** One more round trip for a proxy's plain writes, while their coordinator runs 0.2.0.
 
-**The test.** `a_write_that_is_bound_to_an_epoch_peeks_if_its_node_could_not_check_a_guess` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs), with a mutation.
+**The test.** `a_write_that_is_bound_to_an_epoch_peeks_if_its_node_could_not_check_a_guess` in [direct/writes.rs](../tools/client-core/tests/direct/writes.rs), with a mutation.

@@ -16,4 +16,4 @@ Six proxies each sent about 20 `PAWL.SET`s a second. In 15 cuts, 32 writes faile
 
 A plain `SET` has only one copy, so it still fails if it goes to such a node before that has given up on its peers, or if that node can neither read the shard nor [hand the write on](bug-ioredis-keeps-a-cut-off-node.md). In those 24 cuts, 132 of 4,936 failed before, and 96 of 5,073 after.
 
-**The tests** are `a_write_that_is_refused_tries_the_nodes_that_the_refusers_call_away` and the three after it, in [writes.rs](../enclave/core/tests/direct/writes.rs).
+**The tests** are `a_write_that_is_refused_tries_the_nodes_that_the_refusers_call_away` and the three after it, in [writes.rs](../tools/client-core/tests/direct/writes.rs).

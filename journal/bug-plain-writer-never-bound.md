@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The test.** `a_guess_that_is_written_shows_its_epoch_unless_the_node_could_not_check_it` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs), with a mutation.
+**The test.** `a_guess_that_is_written_shows_its_epoch_unless_the_node_could_not_check_it` in [direct/writes.rs](../tools/client-core/tests/direct/writes.rs), with a mutation.

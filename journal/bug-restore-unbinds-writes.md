@@ -13,7 +13,7 @@ A node does so when a member reports a lower epoch than that same member did bef
 A node that had heard of the lost epoch only from members which never serve again refuses its older connections' writes to that shard until it is restarted, and proxies that ask it may refuse some too.
 
 **The test.** The script [`held_write_after_restore`](../testing/bugs/mended/held_write_after_restore.py), and three tests with mutations: `a_write_that_was_not_announced_is_refused_in_an_earlier_epoch_too` in [announced.rs](../enclave/core/tests/coordinator/announced.rs),
-`nor_is_it_ranked_in_an_earlier_one` in [writes.rs](../enclave/core/tests/direct/writes.rs), and `a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it` in [ordering.rs](../enclave/resp/tests/session/ordering.rs).
+`nor_is_it_ranked_in_an_earlier_one` in [writes.rs](../tools/client-core/tests/direct/writes.rs), and `a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it` in [ordering.rs](../enclave/resp/tests/session/ordering.rs).
 The first replaces a test that demanded the opposite.
 
 ## A reset that repeated an epoch's number

@@ -10,4 +10,4 @@
 
 **The cost.** None that the simulated crowds show.
 
-**The test.** `a_client_that_has_met_many_stalls_finds_the_last_replicas_in_time`, in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+**The test.** `a_client_that_has_met_many_stalls_finds_the_last_replicas_in_time`, in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).

@@ -13,7 +13,7 @@ In 20 freezes, 225 writes that began over half a second after the freeze were un
 
 **The cost.** A hedge to a live node that is called away waits until that has answered a peek, which the client looks for every 100 ms.
 
-**The test** is `a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse`, in [writes.rs](../enclave/core/tests/direct/writes.rs).
+**The test** is `a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse`, in [writes.rs](../tools/client-core/tests/direct/writes.rs).
 
 ## What cannot be known
 

@@ -10,4 +10,4 @@
 
 **The cost.** Such a read takes about a second. A client that nobody is answering sends one more peek to each replica.
 
-**The test.** `a_client_that_has_spent_its_hedges_finds_that_all_whom_it_asked_are_dead`, in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+**The test.** `a_client_that_has_spent_its_hedges_finds_that_all_whom_it_asked_are_dead`, in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).

@@ -10,4 +10,4 @@
 
 **The cost.** A node that takes over 0.4 s while others are fast is hedged, within the budget.
 
-**The test.** `a_stall_long_ago_does_not_make_a_request_wait_for_a_dead_node` and `nor_for_two_that_are_all_that_it_has_asked`, in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+**The test.** `a_stall_long_ago_does_not_make_a_request_wait_for_a_dead_node` and `nor_for_two_that_are_all_that_it_has_asked`, in [deaths.rs](../tools/client-core/tests/direct/deaths.rs).

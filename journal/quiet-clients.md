@@ -5,7 +5,7 @@
 On separate machines, 1,008 instances of the library failed 4% of their reads at the customer's ordinary load, and
 [4,008 failed 78%](separate-machines.md#many-quiet-instances-collapsed). That network slows as it carries more packets. We reproduced the collapse in two ways.
 
-- **A model,** [`crowd.rs`](../enclave/core/tests/direct/crowd.rs). 400 clients make three requests a second each, half of them fetches of three registers. All packets pass through one
+- **A model,** [`crowd.rs`](../tools/client-core/tests/direct/crowd.rs). 400 clients make three requests a second each, half of them fetches of three registers. All packets pass through one
   queue, which the necessary ones keep 70% busy. With no fault at all, the old client failed 88% of its reads in the first five seconds and every read later, at nine calls a read.
 - **Real processes,** in a network namespace on one machine: nine nodes in three racks, with TLS and 200 shards, and `pawl bench --instances 1000 --rate 3000` with `customer-fetches.toml`.
   A `tc` class of kind `htb` held the client ports to 30,000 packets a second, by counting each as at least 1,000 bytes. The load needs 18,500. The link then all but stalled for half a second.

@@ -27,7 +27,7 @@ under `pawl bench --preload --merchants 100000 --connections 2000 --rate 126000`
 
 ## The rooflines
 
-The first two are estimates, from the counts that [the cost test](../enclave/core/src/cost.rs) pins. They assume 0.1 µs for a cache miss or a BLAKE3 block, 0.2 µs to encode, decode and
+The first two are estimates, from the counts that [the cost test](../tools/client-core/tests/cost.rs) pins. They assume 0.1 µs for a cache miss or a BLAKE3 block, 0.2 µs to encode, decode and
 dispatch a message, and 0.5 ns to encrypt, copy and decrypt a byte.
 
 | | Work | Floor |

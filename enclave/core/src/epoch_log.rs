@@ -121,7 +121,7 @@ impl EpochLog {
 }
 
 impl Opening {
-    pub(crate) fn summary(first: Epoch, last: Epoch, cause: Cause, shards: ShardRuns) -> Opening {
+    pub fn summary(first: Epoch, last: Epoch, cause: Cause, shards: ShardRuns) -> Opening {
         Opening { first, last, cause, shards, absent: None }
     }
 

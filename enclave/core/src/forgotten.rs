@@ -57,12 +57,12 @@ impl Forgotten {
         Forgotten { from: horizon, to: horizon, hashes: Vec::new(), ..*self }
     }
 
-    pub(crate) fn may_include(&self, key: &[u8], tag: Tag) -> bool {
+    pub fn may_include(&self, key: &[u8], tag: Tag) -> bool {
         tag <= self.from || self.hashes.binary_search(&Forgotten::hash_of(key)).is_ok()
     }
 
     /// Whether a member with this horizon lacks this record because the salvage did, and not for any delete.
-    pub(crate) fn was_lost(&self, key: &[u8], tag: Tag, horizon: Tag) -> bool {
+    pub fn was_lost(&self, key: &[u8], tag: Tag, horizon: Tag) -> bool {
         self.accounts_for(horizon) && tag.epoch < self.salvage && !self.may_include(key, tag)
     }
 }

@@ -16,7 +16,7 @@ impl Tag {
     }
 
     /// Whether it may stand for an absent key.
-    pub(crate) fn is_horizon(self) -> bool {
+    pub fn is_horizon(self) -> bool {
         self == Tag::NONE || self == Tag::horizon(self.epoch, self.counter)
     }
 }

@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use crate::{Period, ShardId};
 
 #[derive(Clone, Default)]
-pub(crate) struct KnownEpochs {
+pub struct KnownEpochs {
     /// The latest that each shard has been seen to serve in.
     epochs: HashMap<ShardId, Period>,
     /// The shards whose entry there has risen, since the caller was last told.

@@ -47,7 +47,7 @@ pub struct Offer {
 
 /// The offers that a write's sender has accepted, and that may yet take effect. Oldest first.
 #[derive(Clone, Default)]
-pub(crate) struct Accepted(Vec<Offer>);
+pub struct Accepted(Vec<Offer>);
 
 impl Accepted {
     /// If so, nothing of the write has been stored that can take effect.
@@ -103,7 +103,7 @@ impl Accepted {
 }
 
 impl Write {
-    pub(crate) fn given_up(&self) -> Option<Epoch> {
+    pub fn given_up(&self) -> Option<Epoch> {
         self.relayed.as_ref()?.given_up
     }
 }

@@ -121,7 +121,7 @@ impl Operation {
     }
 
     /// 0 unless it is a versioned write.
-    pub(crate) fn version(&self) -> u64 {
+    pub fn version(&self) -> u64 {
         if let Operation::Write(write) = self { write.version } else { 0 }
     }
 }

@@ -154,7 +154,7 @@ impl Readings {
 
     /// No record that was complete when the read began is above this. Every read quorum includes
     /// a member that confirmed it, so the most favourable one will do.
-    pub(crate) fn floor(&self, membership: &Membership) -> Option<Tag> {
+    pub fn floor(&self, membership: &Membership) -> Option<Tag> {
         let ceilings = self.heard.iter().map(|heard| (self.ceiling(heard.exposed), heard.node));
         let (first, _) = ceilings.clone().next()?;
         if !membership.is_read_quorum(|node| self.includes(node)) {

@@ -82,7 +82,7 @@ impl Tag {
         Tag { epoch: Epoch::MAX, version: u64::MAX, counter: u64::MAX, writer: u128::MAX };
 
     /// A lift changes the epoch, so the rest of the tag must name the record by itself.
-    pub(crate) fn of_reset(ballot: Epoch, version: u64) -> Tag {
+    pub fn of_reset(ballot: Epoch, version: u64) -> Tag {
         Tag { epoch: ballot, version, counter: 0, writer: ballot.into() }
     }
 

@@ -133,7 +133,7 @@ impl Report {
     }
 
     /// An epoch in which this member or its witnesses have served, or 0.
-    pub(crate) fn opened_epoch(&self) -> Epoch {
+    pub fn opened_epoch(&self) -> Epoch {
         match self.standing {
             Standing::Serving { epoch, .. } | Standing::Fenced { intact: Some(epoch), .. } => epoch,
             Standing::Unadmitted { life, .. } => life.epoch,
@@ -141,7 +141,7 @@ impl Report {
         }
     }
 
-    pub(crate) fn obeyed_ballot(&self) -> Epoch {
+    pub fn obeyed_ballot(&self) -> Epoch {
         match self.standing {
             Standing::Fenced { ballot, .. } => ballot,
             Standing::Serving { .. } => self.obeyed,
@@ -151,16 +151,16 @@ impl Report {
     }
 
     /// Whether this epoch is known to have opened with each of its versioned records from earlier ones.
-    pub(crate) fn revives_nothing_in(&self, epoch: Epoch) -> bool {
+    pub fn revives_nothing_in(&self, epoch: Epoch) -> bool {
         self.disk_epoch == epoch && self.era >= UNMIXED
     }
 
     /// The last epoch or ballot whose opening state it has held.
-    pub(crate) fn last_gathering(&self) -> Epoch {
+    pub fn last_gathering(&self) -> Epoch {
         self.disk_epoch.max(self.era & !UNMIXED)
     }
 
-    pub(crate) fn has_tags_of(&self, other: &Report) -> bool {
+    pub fn has_tags_of(&self, other: &Report) -> bool {
         (self.digest, self.fingerprint) == (other.digest, other.fingerprint)
     }
 }
@@ -191,7 +191,7 @@ pub fn latest_lives(reports: &[(NodeId, Report)]) -> Vec<NodeId> {
     serving.filter(|(_, report)| report.roll == roll).map(|(node, _)| *node).collect()
 }
 
-pub(crate) fn commonest_roll<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> u64 {
+pub fn commonest_roll<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> u64 {
     let rolls = reports.map(|report| report.roll);
     rolls.clone().max_by_key(|&one| rolls.clone().filter(|&it| it == one).count()).unwrap_or(0)
 }

@@ -257,7 +257,7 @@ impl RecordHeader {
     }
 
     /// Whether it wins in a union. A lifted one yields to a higher version that outranks its first tag.
-    pub(crate) fn replaces(&self, other: &RecordHeader) -> bool {
+    pub fn replaces(&self, other: &RecordHeader) -> bool {
         let yields = |lifted: &RecordHeader, rival: &RecordHeader| {
             lifted.first_tag < rival.tag && lifted.tag.version < rival.tag.version
         };

@@ -34,7 +34,7 @@ use crate::{Epoch, Incarnation, Micros, NodeId, ProcessId};
 )]
 pub struct Life {
     /// For the life of a whole process, which holds a [`crate::Lease`], this is its generation.
-    pub(crate) epoch: Epoch,
+    pub epoch: Epoch,
     /// 0 for one that the operator vouched for.
     number: u64,
     /// At random.
@@ -58,7 +58,7 @@ pub struct Roll(Arc<Vec<(NodeId, Life)>>);
 
 /// What one reply's roll has shown.
 #[derive(Default)]
-pub(crate) struct Hearing {
+pub struct Hearing {
     /// A later life of the sender is known, so this reply must not count.
     pub is_outlived: bool,
     /// These members have later lives than was known, so their earlier replies must count no longer.
@@ -121,7 +121,7 @@ impl Roll {
         xxh3_64(&borsh::to_vec(self).expect("it is plain data")) | 1
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
@@ -132,7 +132,7 @@ impl Roll {
     /// A round begins with no roll, and costs nothing unless its replies have one. None outlasts its round:
     /// it could hold on to a life that was never admitted and that every member has since forgotten, and
     /// would then refuse the member's true life for ever.
-    pub(crate) fn hear_in_a_round(
+    pub fn hear_in_a_round(
         known: &mut Option<Roll>,
         from: NodeId,
         theirs: Option<Roll>,
@@ -156,7 +156,7 @@ impl Roll {
     }
 
     /// True if this takes the place of an earlier life. One that is lower changes nothing.
-    pub(crate) fn enrol(&mut self, node: NodeId, life: Life) -> bool {
+    pub fn enrol(&mut self, node: NodeId, life: Life) -> bool {
         match self.0.binary_search_by_key(&node, |entry| entry.0) {
             Ok(index) if self.0[index].1 < life => {
                 Arc::make_mut(&mut self.0)[index].1 = life;

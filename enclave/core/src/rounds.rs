@@ -18,7 +18,7 @@ const READS_UNDER_WAY: usize = 4;
 type Id = u64;
 
 #[derive(Clone)]
-pub(crate) struct Rounds {
+pub struct Rounds {
     most_under_way: usize,
     of_keys: HashMap<Key, OfKey>,
     /// How many times messages have left.
@@ -34,7 +34,7 @@ struct OfKey {
 }
 
 /// What is to become of a new request.
-pub(crate) enum Place {
+pub enum Place {
     /// No message of this round has left.
     Join(Id),
     Hold,

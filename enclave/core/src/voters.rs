@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use crate::NodeId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Voters(SmallVec<[NodeId; 8]>);
+pub struct Voters(SmallVec<[NodeId; 8]>);
 
 impl Voters {
     pub fn insert(&mut self, node: NodeId) {

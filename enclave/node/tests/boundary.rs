@@ -5,18 +5,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
-/// The modules of the node's own crates that are for the operator or a client. They stay out of
-/// the program only because the node never calls them.
-const NOT_THE_NODES: [&str; 3] =
-    ["pawl_core::operator::", "pawl_core::direct::", "pawl_resp::client::"];
-/// Except for the messages that the node exchanges with those parties, and the date in a ballot.
-const MESSAGES: [&str; 5] = [
-    "pawl_core::operator::issuer::date_of",
-    "pawl_core::operator::ledger::Order",
-    "pawl_core::operator::ledger::Action",
-    "pawl_core::operator::ledger::Abandoned",
-    "pawl_core::direct::call::",
-];
+/// The client's half of the Redis protocol stays out of the program only because the node never calls it.
+const CLIENTS_PARSER: &str = "pawl_resp::client::";
 
 #[test]
 fn the_node_is_made_of_the_listed_crates() {
@@ -42,31 +32,18 @@ fn the_node_is_made_of_the_listed_crates() {
 }
 
 #[test]
-fn the_program_has_none_of_the_operators_or_the_clients_logic() {
+fn the_program_lacks_the_clients_parser() {
     let symbols = output_of(Command::new("nm").args(["-C", env!("CARGO_BIN_EXE_pawl-node")]));
     assert!(symbols.contains(type_name::<pawl_core::Replica>()), "the symbols are unreadable");
 
-    let found: Vec<_> = symbols.lines().filter(|symbol| is_not_the_nodes(symbol)).collect();
+    let found: Vec<_> = symbols.lines().filter(|symbol| symbol.contains(CLIENTS_PARSER)).collect();
     assert!(found.is_empty(), "pawl-node has these:\n{}", found.join("\n"));
 }
 
 /// Or the test above would pass for ever once a module had been renamed.
 #[test]
-fn that_logic_is_where_this_test_looks_for_it() {
-    for name in [
-        type_name::<pawl_core::Procedure>(),
-        type_name::<pawl_core::Mover>(),
-        type_name::<pawl_core::Ledger>(),
-        type_name::<pawl_core::DirectClient>(),
-        type_name::<pawl_resp::client::Reply>(),
-    ] {
-        assert!(is_not_the_nodes(name), "{name} has moved");
-    }
-}
-
-fn is_not_the_nodes(symbol: &str) -> bool {
-    let rest = MESSAGES.iter().fold(symbol.to_owned(), |rest, message| rest.replace(message, ""));
-    NOT_THE_NODES.iter().any(|module| rest.contains(module))
+fn that_parser_is_where_this_test_looks_for_it() {
+    assert!(type_name::<pawl_resp::client::Reply>().starts_with(CLIENTS_PARSER));
 }
 
 fn output_of(command: &mut Command) -> String {

@@ -4,7 +4,8 @@
 #![no_main]
 
 use borsh::BorshDeserialize;
-use pawl_core::{CallId, CallReply, DirectClient, Key, Operation, Outcome, Record};
+use pawl_core::{CallId, CallReply, Key, Operation, Outcome, Record};
+use pawl_client_core::{DirectClient};
 use pawl_fuzz::{bytes, samples, seed};
 use pawl_resp::decode_frame;
 

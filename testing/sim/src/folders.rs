@@ -7,10 +7,8 @@
 use std::slice;
 use std::sync::Arc;
 
-use pawl_core::{
-    Epoch, EpochLog, Goal, Ledger, Membership, MoveStep, Mover, NodeId, Obstacle, Past, Procedure,
-    Record, Step, Tag, serving_peers,
-};
+use pawl_core::{Epoch, EpochLog, Membership, NodeId, Record, Tag, serving_peers};
+use pawl_operator_core::{Goal, Ledger, MoveStep, Mover, Obstacle, Past, Procedure, Step};
 
 use crate::Image;
 use crate::dice::Dice;

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pawl_core::{
-    EpochLog, Goal, Issuer, Key, Ledger, NodeId, Objection, Operation, Outcome, Past, Prefixes,
-    Procedure, Record, Removals, SalvageChoices, Step, Tag,
+use pawl_core::{EpochLog, Key, NodeId, Operation, Outcome, Prefixes, Record, Tag};
+use pawl_operator_core::{
+    Goal, Issuer, Ledger, Objection, Past, Procedure, Removals, SalvageChoices, Step,
 };
 
 use crate::Image;

@@ -7,9 +7,10 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use pawl_client_core::DirectCounts;
 use pawl_core::{
-    BUCKETS, Command, DirectCounts, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES,
-    MAX_VERSION, Operation, Outcome, Period, Record, Relayed, ShardId, Tag, Value, Write,
+    BUCKETS, Command, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
+    Outcome, Period, Record, Relayed, ShardId, Tag, Value, Write,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot, watch};

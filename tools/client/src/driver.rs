@@ -12,9 +12,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use pawl_client_core::{DirectClient, LinkChange};
 use pawl_core::{
-    Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, DirectClient, Failure,
-    LinkChange, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+    Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, Failure, Membership,
+    MembershipNumber, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};

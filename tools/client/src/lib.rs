@@ -18,7 +18,7 @@
 //! ```
 //!
 //! It needs a Tokio runtime with I/O and timers enabled, unless it is used through [`Blocking`].
-//! Whom to ask, when, and what the replies mean is decided by [`pawl_core::DirectClient`], which
+//! Whom to ask, when, and what the replies mean is decided by [`pawl_client_core::DirectClient`], which
 //! the simulator drives too. This crate adds the connections.
 
 mod authorities;

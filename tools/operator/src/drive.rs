@@ -5,10 +5,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use pawl_core::{
-    Action, Goal, LeaseState, Ledger, Micros, NodeId, Obstacle, Procedure, Report, ShardId,
-    Standing, Step,
-};
+use pawl_core::{Action, LeaseState, Micros, NodeId, Report, ShardId, Standing};
+use pawl_operator_core::{Goal, Ledger, Obstacle, Procedure, Step};
 use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};

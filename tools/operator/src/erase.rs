@@ -8,7 +8,8 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::{anyhow, bail, ensure};
-use pawl_core::{Goal, Prefixes, Procedure, ShardId};
+use pawl_core::{Prefixes, ShardId};
+use pawl_operator_core::{Goal, Procedure};
 
 use crate::command_log::{self, ErasedPrefixes};
 use crate::drive::{Procedures, await_start, drive_procedures, reopen};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use pawl_core::{Goal, Ledger, Step};
+use pawl_operator_core::{Goal, Ledger, Step};
 
 use crate::drive::{await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{
-    Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, Ledger, NodeId, Obstacle, Voter,
-};
+use pawl_core::{Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, NodeId, Voter};
+use pawl_operator_core::{Ledger, Obstacle};
 
 use crate::drive::advice;
 use crate::fleet::Fleet;

@@ -5,7 +5,9 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Epoch, Ledger, Past, Removals, Report, ShardId, legacy};
+use pawl_core::{Epoch, Report, ShardId};
+use pawl_operator_core::legacy;
+use pawl_operator_core::{Ledger, Past, Removals};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_trust::files::{self, Header, Visibility};
@@ -215,7 +217,8 @@ mod tests {
     use std::collections::BTreeSet;
     use std::time::{Duration, Instant};
 
-    use pawl_core::{Cause, EpochLog, Issuer, MINUTE, Opening, ShardRuns};
+    use pawl_core::{Cause, EpochLog, MINUTE, Opening, ShardRuns};
+    use pawl_operator_core::Issuer;
     use pawl_plan::{PlanArgs, plan};
     use pawl_trust::manifest::MAX_SHARDS;
 

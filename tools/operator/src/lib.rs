@@ -1,8 +1,8 @@
 //! What the operator does to a running cluster, over the nodes' peer ports.
 //!
-//! The decisions are made by [`pawl_core::Procedure`], which the simulator also runs. This crate
+//! The decisions are made by [`pawl_operator_core::Procedure`], which the simulator also runs. This crate
 //! gives it a network (`fleet`), a disk (`ledgers`) and a loop (`drive`), and talks to the person.
-//! `moves` does the same for [`pawl_core::Mover`], and decides where shards are to go.
+//! `moves` does the same for [`pawl_operator_core::Mover`], and decides where shards are to go.
 //! Each public module but `output` is one command.
 
 pub mod add;

@@ -1,7 +1,8 @@
 //! Tells the operator why a salvage cannot go ahead, and what to say.
 
 use anyhow::ensure;
-use pawl_core::{Objection, SalvageChoices, ShardId};
+use pawl_core::ShardId;
+use pawl_operator_core::{Objection, SalvageChoices};
 
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;

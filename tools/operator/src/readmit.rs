@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, ShardState, Standing, Step};
+use pawl_core::{NodeId, Report, ShardId, ShardState, Standing};
+use pawl_operator_core::{Goal, Obstacle, Procedure, Step};
 
 use crate::drive::{advice, drive_procedures, rehearse};
 use crate::fleet::Fleet;

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{anyhow, bail, ensure};
-use pawl_core::{Authorship, Contents, Goal, MAX_KEY_BYTES, MAX_VERSION, Procedure, Tag, Value};
+use pawl_core::{Authorship, Contents, MAX_KEY_BYTES, MAX_VERSION, Tag, Value};
+use pawl_operator_core::{Goal, Procedure};
 
 use crate::drive::{await_start, drive_procedures, reopen};
 use crate::fleet::Fleet;

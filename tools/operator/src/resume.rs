@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use pawl_core::{Goal, Ledger, Obstacle, Report, ShardId, Step};
+use pawl_core::{Report, ShardId};
+use pawl_operator_core::{Goal, Ledger, Obstacle, Step};
 use pawl_plan::{CLONE_SAFE_FORMAT, CloneGuard, OperatorFolder};
 use pawl_trust::Roster;
 use pawl_wire::Status;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Revival, SalvageChoices, ShardId};
+use pawl_core::{Revival, ShardId};
+use pawl_operator_core::SalvageChoices;
 use pawl_plan::OperatorFolder;
 
 use crate::fleet::Fleet;

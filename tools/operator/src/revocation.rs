@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Ledger, NodeId, ShardId, latest_lives};
+use pawl_core::{NodeId, ShardId, latest_lives};
+use pawl_operator_core::Ledger;
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 

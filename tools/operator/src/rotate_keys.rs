@@ -1,11 +1,12 @@
-//! `pawl rotate-keys`. [`pawl_core::Rotation`] chooses each step, from the folder and the nodes' reports.
+//! `pawl rotate-keys`. [`pawl_operator_core::Rotation`] chooses each step, from the folder and the nodes' reports.
 
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{KeyHolder, Ledger, NodeId, RotationStep, Subject};
+use pawl_core::{NodeId, Subject};
+use pawl_operator_core::{KeyHolder, Ledger, RotationStep};
 use pawl_plan::{Certifier, Missed, NEXT_REQUEST, OperatorFolder, read_authority};
 use pawl_trust::KeyReport;
 

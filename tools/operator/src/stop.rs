@@ -6,7 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
-use pawl_core::{Goal, Ledger, NodeId};
+use pawl_core::NodeId;
+use pawl_operator_core::{Goal, Ledger};
 use pawl_wire::Dismissal;
 
 use crate::caller::Errand;

@@ -8,7 +8,8 @@ use std::{
     sync::Arc,
 };
 
-use pawl_core::{Issuer, Micros, NodeId};
+use pawl_core::{Micros, NodeId};
+use pawl_operator_core::Issuer;
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{

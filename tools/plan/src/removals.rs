@@ -1,6 +1,6 @@
 //! The manifest's sealed record of resets and erasures. A folder that lacks the key does without it.
 
-use pawl_core::Removals;
+use pawl_operator_core::Removals;
 use pawl_trust::{Manifest, Sealed};
 
 use crate::{OperatorFolder, keys};

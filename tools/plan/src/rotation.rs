@@ -1,11 +1,12 @@
-//! The changes that a rotation makes in a plan's folder. [`pawl_core::Rotation`] chooses their order.
+//! The changes that a rotation makes in a plan's folder. [`pawl_operator_core::Rotation`] chooses their order.
 //! Each can be cut short anywhere, and repeated.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use pawl_core::{ListedKeys, NodeId, Rotation};
+use pawl_core::{ListedKeys, NodeId};
+use pawl_operator_core::Rotation;
 use pawl_trust::files::{
     self,
     Visibility::{Public, Secret as Private},

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_client::{Client, Config, ConnectError, Stats};
-use pawl_core::DirectCounts;
+use pawl_client_core::DirectCounts;
 use pawl_metrics::ClientLimit;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};

@@ -4,10 +4,9 @@ mod epochs;
 
 use borsh::BorshDeserialize;
 
-pub use self::epochs::{Conclusions, log_of_ledgers, log_of_manifest};
-pub(crate) use self::epochs::{LAST_COUNTED_EPOCH, epoch_of_era};
+pub use self::epochs::{between, log_of_manifest, summaries};
 use crate::record::Parts;
-use crate::{Content, Ledger, Record, Tag};
+use crate::{Content, Record, Tag};
 
 const TOMBSTONE: u8 = 1;
 const LIFTED: u8 = 2;
@@ -32,14 +31,6 @@ pub fn read_record(bytes: &mut &[u8]) -> Option<Record> {
     let tag = Tag { epoch: epoch.into(), version, counter, writer };
     let parts = Parts { content, body, origins, ..Parts::of(key, tag, None) };
     parts.is_well_formed().then(|| parts.assemble())
-}
-
-/// Completes a ledger that was read from format 1. Release 0.2 vouched with no era, and servers know
-/// such an epoch's era by the epoch's own number.
-pub fn upgrade_ledger(ledger: &mut Ledger) {
-    if let Some(vouch) = ledger.vouch.as_mut().filter(|it| it.era == 0 && !it.members.is_empty()) {
-        vouch.era = vouch.epoch;
-    }
 }
 
 #[cfg(test)]

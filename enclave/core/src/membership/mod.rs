@@ -188,8 +188,8 @@ impl Membership {
         later.step > self.step + 4
     }
 
-    /// The next step of a move. Only [`crate::Mover`] knows when that is safe.
-    pub(crate) fn advanced(&self) -> Membership {
+    /// The next step of a move. Only the operator's `Mover` knows when that is safe.
+    pub fn advanced(&self) -> Membership {
         let (side, (stage, other)) =
             (self.sides.side.clone(), self.sides.moving.clone().expect("it is moving"));
         match stage {

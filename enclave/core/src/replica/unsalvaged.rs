@@ -29,11 +29,11 @@ pub struct LeftOut {
 }
 
 impl LeftOut {
-    pub(crate) fn skips(&self, tag: Tag) -> bool {
+    pub fn skips(&self, tag: Tag) -> bool {
         self.epochs.iter().any(|it| it.contains(&tag.epoch))
     }
 
-    pub(crate) fn erases(&self, key: &[u8], tag: Tag) -> bool {
+    pub fn erases(&self, key: &[u8], tag: Tag) -> bool {
         self.erased.iter().any(|(epoch, prefixes)| tag.epoch < *epoch && prefixes.matches(key))
     }
 }

@@ -73,8 +73,8 @@ impl Secrets {
     }
 
     pub fn position(&self, key: &[u8]) -> u64 {
-        #[cfg(test)]
-        crate::cost::LOOKUPS.with(|it| it.update(|count| count + 1));
+        #[cfg(debug_assertions)]
+        crate::counts::LOOKUPS.with(|it| it.update(|count| count + 1));
         position(&self.position, key)
     }
 
@@ -102,8 +102,8 @@ impl Secrets {
 
     /// Of a register that is settled at this tag.
     pub fn digests(&self, key: &[u8], tag: Tag) -> Digests {
-        #[cfg(test)]
-        crate::cost::DIGESTS.with(|it| it.update(|count| count + 1));
+        #[cfg(debug_assertions)]
+        crate::counts::DIGESTS.with(|it| it.update(|count| count + 1));
         let (mut hash, mut input) = ([[0; 16]; 3], [0; MAX_INPUT_BYTES]);
         let mut hasher = blake3::Hasher::new_keyed(&self.digest);
         hasher

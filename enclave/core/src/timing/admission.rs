@@ -20,7 +20,7 @@ const SPARE: usize = 4;
 const LONGEST_QUEUE: Micros = DEADLINE - BRIEF_WAIT;
 
 #[derive(Clone)]
-pub(crate) struct Admission<T> {
+pub struct Admission<T> {
     period: Micros,
     under_way: usize,
     /// Of the shards that have lately had requests.

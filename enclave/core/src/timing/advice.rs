@@ -27,7 +27,7 @@ pub struct Advice {
     hot_shards: Vec<ShardId>,
     /// How many clients the node has lately had, in steps of [`CROWD_STEP`].
     crowd: u16,
-    pub(crate) room: Room,
+    pub room: Room,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -44,11 +44,11 @@ pub struct Condition {
 /// A request's luck, from 0 to 99. One draw is held against every node, so that a request is turned away
 /// no more often than the least busy of its ways asks for.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Draw(u8);
+pub struct Draw(u8);
 
 /// How a node would take a request with some draw. The better come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Welcome {
+pub enum Welcome {
     Gladly,
     IfNeedBe,
     Not,
@@ -70,12 +70,12 @@ impl Advice {
         self.conditions.is_empty()
     }
 
-    pub(crate) fn is_any_shedding(&self) -> bool {
+    pub fn is_any_shedding(&self) -> bool {
         self.conditions.iter().any(|it| it.shed_percent() > 0)
     }
 
     /// The part that is still of use when the rest has lapsed, since a long queue takes long to drain.
-    pub(crate) fn of_swamped_nodes(&self) -> Advice {
+    pub fn of_swamped_nodes(&self) -> Advice {
         let conditions = self.conditions.iter().map(|&it| Condition { is_away: false, ..it });
         (0..).zip(conditions).filter(|it| it.1.is_swamped()).collect()
     }
@@ -84,7 +84,7 @@ impl Advice {
         Advice { hot_shards, ..self }
     }
 
-    pub(crate) fn is_hot(&self, shard: ShardId) -> bool {
+    pub fn is_hot(&self, shard: ShardId) -> bool {
         self.hot_shards.contains(&shard)
     }
 
@@ -101,14 +101,14 @@ impl Advice {
     }
 
     /// The time over which the crowd is to spread its dials to any one node.
-    pub(crate) fn dial_window(&self) -> Micros {
+    pub fn dial_window(&self) -> Micros {
         let window = Micros::from(self.crowd) * CROWD_STEP * LOGIN_PACE;
         if window > 0 { window.max(SHORTEST_WINDOW) } else { 0 }
     }
 
     /// For how long in all a client's requests of one kind may have been under way, before it must hold back the
     /// next from flooded nodes. The larger the crowd, the smaller each one's part. A few clients have no limit.
-    pub(crate) fn allowance(&self) -> Option<Micros> {
+    pub fn allowance(&self) -> Option<Micros> {
         INTERVAL.checked_div(self.crowd.into())
     }
 
@@ -145,11 +145,11 @@ impl Condition {
     }
 
     /// It sheds most requests, and its queue is as long as advice can say, or longer.
-    pub(crate) fn is_swamped(self) -> bool {
+    pub fn is_swamped(self) -> bool {
         self.shed_percent() > Condition::FULL / 2 && self.queue() >= INTERVAL
     }
 
-    pub(crate) fn queue(self) -> Micros {
+    pub fn queue(self) -> Micros {
         Micros::from(self.queue_ms) * 1_000
     }
 
@@ -165,7 +165,7 @@ impl Condition {
         full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
     }
 
-    pub(crate) fn welcome(self, Draw(draw): Draw) -> Welcome {
+    pub fn welcome(self, Draw(draw): Draw) -> Welcome {
         match (self.busy_percent() > draw, self.shed_percent() > draw) {
             (false, _) => Welcome::Gladly,
             (true, false) => Welcome::IfNeedBe,

@@ -11,7 +11,7 @@ use super::{BRIEF_WAIT, DEADLINE, INTERVAL, Micros};
 const BEARABLE: Micros = 2 * INTERVAL;
 
 #[derive(Clone, Default)]
-pub(crate) struct Batching {
+pub struct Batching {
     /// When the last batch left, and when the next may.
     left_at: Micros,
     next_at: Micros,

@@ -8,7 +8,7 @@ const REQUESTS_PER_HEDGE: u64 = 10;
 const RESERVE: u64 = 16 * REQUESTS_PER_HEDGE;
 
 #[derive(Clone)]
-pub(crate) struct Budget {
+pub struct Budget {
     /// A request earns one.
     credits: u64,
     halved_at: Micros,

@@ -23,13 +23,13 @@ mod pressure;
 mod room;
 mod round_trip;
 
-pub(crate) use self::admission::Admission;
+pub use self::admission::Admission;
 pub use self::advice::{Advice, Condition};
-pub(crate) use self::advice::{Draw, Welcome};
-pub(crate) use self::batching::Batching;
-pub(crate) use self::budget::Budget;
+pub use self::advice::{Draw, Welcome};
+pub use self::batching::Batching;
+pub use self::budget::Budget;
 pub use self::heartbeat::{Beat, Heartbeat, Probe};
-pub(crate) use self::peers::Peers;
+pub use self::peers::Peers;
 pub use self::pressure::{Load, hot_shard};
 pub use self::room::{Breadth, Room};
 
@@ -86,6 +86,6 @@ pub fn deadline_for(round_trip_ms: u16) -> Micros {
 
 /// Whether a deadline that was set at most `longest_wait` ahead has come. One that is far further
 /// off than that shows that the clock has gone back, and waiting for it could take for ever.
-pub(crate) fn is_due(deadline: Micros, longest_wait: Micros, now: Micros) -> bool {
+pub fn is_due(deadline: Micros, longest_wait: Micros, now: Micros) -> bool {
     now >= deadline || deadline - now > 2 * longest_wait
 }

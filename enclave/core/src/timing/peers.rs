@@ -16,7 +16,7 @@ const PACED_HOPS: Micros = 10;
 const FEW_OWED: u32 = 16;
 
 #[derive(Clone, Default)]
-pub(crate) struct Peers {
+pub struct Peers {
     /// Indexed by node. It ends after the last that has been asked.
     all: Vec<Peer>,
     /// Stands for those after that.

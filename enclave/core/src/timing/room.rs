@@ -56,7 +56,7 @@ impl Room {
 
     /// The least and the most that a quiet client should keep. Between two levels that ask for different
     /// breadths is one that allows both, so a crowd comes to rest there and does not swing.
-    pub(crate) fn breadths(self) -> (Breadth, Breadth) {
+    pub fn breadths(self) -> (Breadth, Breadth) {
         match self {
             Room::Empty => (Breadth::All, Breadth::All),
             Room::Ample => (Breadth::Quorums, Breadth::All),
@@ -68,7 +68,7 @@ impl Room {
     }
 
     /// Busy clients are few, and would load the nodes that coordinated for them.
-    pub(crate) fn breadth_when_busy(self) -> Breadth {
+    pub fn breadth_when_busy(self) -> Breadth {
         if self >= Room::Tight { Breadth::All } else { Breadth::Quorums }
     }
 }

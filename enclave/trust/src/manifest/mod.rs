@@ -49,7 +49,7 @@ pub struct Manifest {
     epochs: EpochLog,
     /// Format 3 had these in its place. They are kept because the signature covers them.
     skipped_epochs: Vec<Range<Epoch>>,
-    /// The [`pawl_core::Removals`], for the same copies.
+    /// The [`pawl_operator_core::Removals`], for the same copies.
     pub removals: Option<Sealed>,
     /// Whether the operator has chosen, since the plan, to do without a defence against clones. Only the other
     /// copies of the operator's folder read this.

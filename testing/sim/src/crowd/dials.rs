@@ -1,6 +1,7 @@
 //! Clients that restart or lose a node, and the packets that their logins cost.
 
-use pawl_core::{Advice, Call, DirectClient, LinkChange, NodeId};
+use pawl_client_core::{DirectClient, LinkChange};
+use pawl_core::{Advice, Call, NodeId};
 
 use super::network::{End, Lane, Payload, Way};
 use super::{Crowd, NODES};

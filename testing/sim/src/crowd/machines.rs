@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use pawl_core::{
-    Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Goal, Heartbeat, Key, Ledger, Load,
-    Message, Micros, NodeId, Outbox, Procedure, Request, SLOW_ROUND, Settings, ShardId, Step,
-    TARGET, Tag, Unchecked, hot_shard,
+    Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Heartbeat, Key, Load, Message, Micros,
+    NodeId, Outbox, Request, SLOW_ROUND, Settings, ShardId, TARGET, Tag, Unchecked, hot_shard,
 };
+use pawl_operator_core::{Goal, Ledger, Procedure, Step};
 use slab::Slab;
 
 use super::network::{End, Lane, Payload, Way};

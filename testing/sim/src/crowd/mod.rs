@@ -18,10 +18,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, Op, Outcome};
-use pawl_core::{
-    Advice, BEAT, DirectClient, LinkChange, Membership, Micros, NodeId, QuorumRule, Room, Settings,
-    ShardId,
-};
+use pawl_client_core::{DirectClient, LinkChange};
+use pawl_core::{Advice, BEAT, Membership, Micros, NodeId, QuorumRule, Room, Settings, ShardId};
 use slab::Slab;
 
 pub use self::cases::{Case, LEAD_IN, Trial};

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Goal, HEALING, Issuer, Ledger, Membership, Message, Micros, MoveStep, Mover, NodeId, Order,
-    Procedure, Report, Settings, Side, Step, TICK,
+    HEALING, Membership, Message, Micros, NodeId, Order, Report, Settings, Side, TICK,
 };
+use pawl_operator_core::{Goal, Issuer, Ledger, MoveStep, Mover, Procedure, Step};
 
 use super::clients::Clients;
 use super::forwarding::{Forwarding, Frame};

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use pawl_core::{MEMORY, Message, NodeId, Procedure, Pull, Step};
+use pawl_core::{MEMORY, Message, NodeId, Pull};
+use pawl_operator_core::{Procedure, Step};
 
 use super::{Envelope, MOST_POLLS, Script};
 use crate::node::Node;

@@ -15,9 +15,10 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Confirmation, Electorate, Issuer, Ledger, Membership, MembershipNumber, Message, Micros,
-    NodeId, Page, PasswordId, Pull, Report, Request, Settings, ShardState, Standing, Tag,
+    Confirmation, Electorate, Membership, MembershipNumber, Message, Micros, NodeId, Page,
+    PasswordId, Pull, Report, Request, Settings, ShardState, Standing, Tag,
 };
+use pawl_operator_core::{Issuer, Ledger};
 
 use self::clients::Client;
 pub use self::clients::{Job, KEY};

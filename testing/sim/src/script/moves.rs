@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Membership, MembershipNumber, MoveStep, Mover, NodeId, Order, Report, Settings};
+use pawl_core::{Membership, MembershipNumber, NodeId, Order, Report, Settings};
+use pawl_operator_core::{MoveStep, Mover};
 
 use super::{Script, entropy, flush};
 use crate::Image;

@@ -1,9 +1,10 @@
 //! A script's operator.
 
 use pawl_core::{
-    Finding, Goal, Inquiry, Issuer, Membership, Message, Micros, NodeId, Objection, Order, Outbox,
-    PasswordId, Procedure, QuorumRule, RackId, Revival, SalvageChoices, Step,
+    Finding, Inquiry, Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, QuorumRule,
+    RackId, Revival,
 };
+use pawl_operator_core::{Goal, Issuer, Objection, Procedure, SalvageChoices, Step};
 
 use super::{ALL, NOTARIES, Script};
 

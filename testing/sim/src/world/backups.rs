@@ -2,7 +2,8 @@
 //!
 //! If no member in sight shows a later epoch, nothing could tell, so the newest is used instead.
 
-use pawl_core::{Epoch, Goal, Ledger, NodeId, Procedure, Report, ShardId, Standing, Step};
+use pawl_core::{Epoch, NodeId, Report, ShardId, Standing};
+use pawl_operator_core::{Goal, Ledger, Procedure, Step};
 
 use super::World;
 use crate::Mark;

@@ -4,9 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{
-    Action, Epoch, Key, NodeId, Objection, Order, Prefixes, Record, SalvageChoices, ShardId, Tag,
-};
+use pawl_core::{Action, Epoch, Key, NodeId, Order, Prefixes, Record, ShardId, Tag};
+use pawl_operator_core::{Objection, SalvageChoices};
 
 use super::World;
 

@@ -3,7 +3,8 @@
 //! A ghost takes its machine's place for the length of one event, so the rest of the world need not know
 //! of it. Only a world that has leases, or is clone-safe, has any.
 
-use pawl_core::{Goal, Key, Membership, Message, NodeId, Report, ShardId};
+use pawl_core::{Key, Membership, Message, NodeId, Report, ShardId};
+use pawl_operator_core::Goal;
 
 use super::World;
 use super::events::{Event, Stimulus, Timer};

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use pawl_client_core::DirectClient;
 use pawl_core::{
-    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
-    NodeId, Operation, Outcome, Settings, ShardId, Tag, Ticket,
+    Advice, Ask, Call, CallId, CallReply, Condition, Key, MembershipNumber, Micros, NodeId,
+    Operation, Outcome, Settings, ShardId, Tag, Ticket,
 };
 
 use super::events::{Event, Stimulus};

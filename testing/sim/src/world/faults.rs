@@ -1,6 +1,7 @@
 //! What the host does to the machines.
 
-use pawl_core::{Goal, Micros, NodeId, ShardId};
+use pawl_core::{Micros, NodeId, ShardId};
+use pawl_operator_core::Goal;
 
 use super::events::Event;
 use super::machine::SANE_CLOCK;

@@ -2,7 +2,8 @@
 //!
 //! During the faults an order may be replayed too, but any halt is then excused, and is mended.
 
-use pawl_core::{Goal, Procedure, ShardId, Step};
+use pawl_core::ShardId;
+use pawl_operator_core::{Goal, Procedure, Step};
 
 use super::calm::PROMISE;
 use super::events::Stimulus;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Issuer, Membership, Message, MoveStage, MoveStep, Mover, NodeId, Report, Request,
-    Settings, ShardId,
+    Action, Membership, Message, MoveStage, NodeId, Report, Request, Settings, ShardId,
 };
+use pawl_operator_core::{Issuer, MoveStep, Mover};
 
 use super::calm::PROMISE;
 use super::clones::has_agreeing_set;

@@ -1,10 +1,10 @@
 //! The operator, who may give any command and walk away from it.
 
 use pawl_core::{
-    Action, Goal, Issuer, Key, Ledger, Membership, MembershipNumber, Micros, Mover, NodeId,
-    Obstacle, Order, Procedure, Report, ShardId, ShardState, Step, awaiting_readmission,
-    is_partly_frozen,
+    Action, Key, Membership, MembershipNumber, Micros, NodeId, Order, Report, ShardId, ShardState,
+    awaiting_readmission, is_partly_frozen,
 };
+use pawl_operator_core::{Goal, Issuer, Ledger, Mover, Obstacle, Procedure, Step};
 
 use super::backups::Backups;
 use super::events::{Event, Stimulus};

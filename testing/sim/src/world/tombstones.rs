@@ -1,6 +1,7 @@
 //! The operator's erasures, and the demand that plain tombstones go.
 
-use pawl_core::{Content, Epoch, Goal, Micros, Prefixes, Procedure, Record, Replica, ShardId, Tag};
+use pawl_core::{Content, Epoch, Micros, Prefixes, Record, Replica, ShardId, Tag};
+use pawl_operator_core::{Goal, Procedure};
 
 use super::{SECOND, World};
 use crate::Mark;

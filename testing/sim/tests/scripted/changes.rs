@@ -1,6 +1,7 @@
 //! Changes: each version has one winner, and a condition holds at the moment when its write takes effect.
 
-use pawl_core::{Command, Failure, Fields, Goal, MEMORY, NodeId, Outcome, Step, Test, Write};
+use pawl_core::{Command, Failure, Fields, MEMORY, NodeId, Outcome, Test, Write};
+use pawl_operator_core::{Goal, Step};
 use pawl_sim::script::Round::{Confirm, Query, Store};
 use pawl_sim::script::*;
 

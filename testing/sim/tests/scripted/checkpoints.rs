@@ -1,6 +1,7 @@
 //! A disk's stamps, and a replica that serves before its checkpoint has been written.
 
-use pawl_core::{Entry, Goal, NodeId, Report, Step};
+use pawl_core::{Entry, NodeId, Report};
+use pawl_operator_core::{Goal, Step};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 

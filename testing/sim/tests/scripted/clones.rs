@@ -1,9 +1,11 @@
 //! A host that starts a node again while its earlier life is still running.
 
+use pawl_client_core::DirectClient;
 use pawl_core::{
-    Action, CallReply, DirectClient, Key, Membership, Micros, Mover, NodeId, Obstacle, Operation,
-    Order, Outcome, Report, ShardState, Standing, Step,
+    Action, CallReply, Key, Membership, Micros, NodeId, Operation, Order, Outcome, Report,
+    ShardState, Standing,
 };
+use pawl_operator_core::{Mover, Obstacle, Step};
 use pawl_sim::script::*;
 
 use crate::moves::{NEW, NODES, OLD, PREPARING, X, Y, side};

@@ -1,6 +1,7 @@
 //! Forgetting tombstones while the shard moves.
 
-use pawl_core::{Failure, Mover, Operation, Outcome};
+use pawl_core::{Failure, Operation, Outcome};
+use pawl_operator_core::Mover;
 use pawl_sim::script::*;
 
 use crate::moves::*;

@@ -1,6 +1,7 @@
 //! A recovery or a move outbids the writes that are under way. Each must still learn its outcome, and never guess it.
 
-use pawl_core::{Mover, Write};
+use pawl_core::Write;
+use pawl_operator_core::Mover;
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
 

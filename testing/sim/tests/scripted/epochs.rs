@@ -1,7 +1,8 @@
 //! What a vouch did not see must stay harmless, whenever it turns up.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Entry, Obstacle, Procedure, Record, ShardState, Step, Tag};
+use pawl_core::{Entry, Record, ShardState, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Obstacle, Procedure, Step};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 

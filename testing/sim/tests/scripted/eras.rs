@@ -1,10 +1,11 @@
 //! Each reset and each salvage opens an era, and no two open the same.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{
-    Era, FIRST_ERA, Failure, Goal, Ledger, NodeId, Obstacle, Operation, Outcome, Period, Procedure,
-    Record, Relayed, Step, Tag, Write, is_remembered,
+    Era, FIRST_ERA, Failure, NodeId, Operation, Outcome, Period, Record, Relayed, Tag, Write,
+    is_remembered,
 };
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Goal, Ledger, Obstacle, Procedure, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, reset_to_version_1, value};

@@ -1,7 +1,8 @@
 //! The operator's commands, when some replicas cannot flush.
 
-use pawl_core::Goal::{self, Init, Resume, Salvage, Stop};
-use pawl_core::{Ledger, NodeId, Obstacle, Procedure, Record, Step, Tag};
+use pawl_core::{NodeId, Record, Tag};
+use pawl_operator_core::Goal::{self, Init, Resume, Salvage, Stop};
+use pawl_operator_core::{Ledger, Obstacle, Procedure, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};

@@ -1,7 +1,8 @@
 //! The notaries' part in the operator's commands. A, B and C share a rack.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Obstacle, Procedure, Record, ShardState, Step, Tag};
+use pawl_core::{Record, ShardState, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Obstacle, Procedure, Step};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 

@@ -1,7 +1,8 @@
 //! A host that has watched a digest change, and drops from a disk some writes whose changes cancel.
 
-use pawl_core::Goal::{Resume, Stop};
-use pawl_core::{Digest, Entry, Goal, Key, NodeId, Obstacle, Operation, Outcome, Report, Step};
+use pawl_core::{Digest, Entry, Key, NodeId, Operation, Outcome, Report};
+use pawl_operator_core::Goal::{Resume, Stop};
+use pawl_operator_core::{Goal, Obstacle, Step};
 use pawl_sim::script::*;
 
 use crate::value;

@@ -1,6 +1,7 @@
 //! What a shard's members may do with and without their leases. The rules of leases are in `leases.rs`.
 
-use pawl_core::{CallReply, DirectClient, Key, LEASE_WAIT, Micros, NodeId, Operation};
+use pawl_client_core::DirectClient;
+use pawl_core::{CallReply, Key, LEASE_WAIT, Micros, NodeId, Operation};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};

@@ -1,7 +1,8 @@
 //! Restores, and what a salvage makes of the disks and the resets of other times.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Membership, Procedure, Record, Step, Tag};
+use pawl_core::{Membership, Record, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Procedure, Step};
 use pawl_sim::script::*;
 use pawl_sim::{Image, folders, salvages};
 

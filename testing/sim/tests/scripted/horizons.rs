@@ -1,9 +1,7 @@
 //! What a disk's horizon means to a resume and a salvage, and the operator's erasures.
 
-use pawl_core::{
-    Entry, Goal, NodeId, Objection, Obstacle, Outcome, Prefixes, Procedure, Record, SalvageChoices,
-    Step, Tag,
-};
+use pawl_core::{Entry, NodeId, Outcome, Prefixes, Record, Tag};
+use pawl_operator_core::{Goal, Objection, Obstacle, Procedure, SalvageChoices, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 

@@ -1,6 +1,7 @@
 //! Writes that change nothing: what they store, and what a salvage makes of that.
 
-use pawl_core::{Authorship, Command, Goal, Outcome, Relayed, Step, Test, Write};
+use pawl_core::{Authorship, Command, Outcome, Relayed, Test, Write};
+use pawl_operator_core::{Goal, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 

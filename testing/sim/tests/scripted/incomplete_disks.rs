@@ -1,6 +1,7 @@
 //! A disk that does not match its stamp has no horizon, so a true disk must never need one then.
 
-use pawl_core::{Action, Entry, Goal, NodeId, Step};
+use pawl_core::{Action, Entry, NodeId};
+use pawl_operator_core::{Goal, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 

@@ -1,7 +1,8 @@
 //! A notary keeps every value, so none is lost while a read quorum serves. A, B and C share a rack.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Failure, NodeId, Outcome, Step};
+use pawl_core::{Failure, NodeId, Outcome};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::Step;
 use pawl_sim::Image;
 use pawl_sim::script::*;
 

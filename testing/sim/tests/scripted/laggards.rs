@@ -1,7 +1,8 @@
 //! The operator's commands, when a source has fallen behind and every page takes a step.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Action, NodeId, Operation, Procedure, Record, Step, Tag};
+use pawl_core::{Action, NodeId, Operation, Record, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Procedure, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};

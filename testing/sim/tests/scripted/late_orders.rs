@@ -1,7 +1,8 @@
 //! The fences of a command that has failed, which arrive once the operator has been told that all is well.
 
-use pawl_core::Goal::{Resume, Stop};
-use pawl_core::{Action, ShardState, Step};
+use pawl_core::{Action, ShardState};
+use pawl_operator_core::Goal::{Resume, Stop};
+use pawl_operator_core::Step;
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};

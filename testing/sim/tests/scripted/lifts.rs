@@ -1,6 +1,7 @@
 //! A salvage that skips its lift must keep every version that one which lifts would keep, even past the bound.
 
-use pawl_core::{Goal, NodeId, SalvageChoices, Step};
+use pawl_core::NodeId;
+use pawl_operator_core::{Goal, SalvageChoices, Step};
 use pawl_sim::dice::Dice;
 use pawl_sim::script::*;
 

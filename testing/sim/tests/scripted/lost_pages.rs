@@ -1,7 +1,8 @@
 //! The operator's commands, when some members' pages are lost and no link is reported as broken.
 
-use pawl_core::Goal::{Resume, Stop};
-use pawl_core::{NodeId, Procedure, Record, Step, Tag};
+use pawl_core::{NodeId, Record, Tag};
+use pawl_operator_core::Goal::{Resume, Stop};
+use pawl_operator_core::{Procedure, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};

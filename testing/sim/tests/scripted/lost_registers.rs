@@ -1,10 +1,9 @@
 //! Bare tags, which the disks of an earlier release may hold.
 //! A, B and C share a rack.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{
-    Entry, Failure, Key, NodeId, Obstacle, Operation, Outcome, Procedure, Record, Step,
-};
+use pawl_core::{Entry, Failure, Key, NodeId, Operation, Outcome, Record};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Obstacle, Procedure, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 

@@ -52,9 +52,8 @@ mod unsalvaged;
 mod unsteady_members;
 mod watches;
 
-use pawl_core::{
-    Entry, Goal, NodeId, Objection, Outcome, Procedure, RackId, Record, SalvageChoices, Step, Tag,
-};
+use pawl_core::{Entry, NodeId, Outcome, RackId, Record, Tag};
+use pawl_operator_core::{Goal, Objection, Procedure, SalvageChoices, Step};
 use pawl_sim::script::{ALL, Job, KEY, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };

@@ -1,6 +1,7 @@
 //! The horizons of a salvage or a restore that was a mistake, once a later salvage has brought back what it lost.
 
-use pawl_core::{Entry, Goal, Operation, Procedure, Step};
+use pawl_core::{Entry, Operation};
+use pawl_operator_core::{Goal, Procedure, Step};
 use pawl_sim::Image;
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;

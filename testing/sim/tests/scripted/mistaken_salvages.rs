@@ -1,7 +1,8 @@
 //! A salvage is begun on the wrong disks.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Entry, Outcome, Procedure, Record, Standing, Step, Tag};
+use pawl_core::{Entry, Outcome, Record, Standing, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Procedure, Step};
 use pawl_sim::script::*;
 use pawl_sim::{Dice, Image};
 

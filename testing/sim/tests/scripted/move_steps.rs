@@ -1,9 +1,7 @@
 //! What each step of a move waits for.
 
-use pawl_core::{
-    Action, Goal, Membership, MembershipNumber, Mover, NodeId, Order, QuorumRule, Report, Side,
-    Step,
-};
+use pawl_core::{Action, Membership, MembershipNumber, NodeId, Order, QuorumRule, Report, Side};
+use pawl_operator_core::{Goal, Mover, Step};
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 

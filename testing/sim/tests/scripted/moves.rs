@@ -1,6 +1,7 @@
 //! What the tests of moves share. Each side has three replicas, of which any two are a quorum.
 
-use pawl_core::{Membership, MembershipNumber, Mover, NodeId, QuorumRule, Side};
+use pawl_core::{Membership, MembershipNumber, NodeId, QuorumRule, Side};
+use pawl_operator_core::Mover;
 use pawl_sim::script::*;
 
 pub const X: NodeId = 3;

@@ -1,9 +1,10 @@
 //! What a salvage refuses without the operator's word, and what it does with old disks once it has that.
 
-use pawl_core::Goal::{Init, Resume, Salvage, Stop};
-use pawl_core::{
-    Entry, Issuer, Key, Loss, MINUTE, Objection, Operation, Past, Prefixes, Procedure, Record,
-    Removals, SalvageChoices, Step, Tag, legacy, proof_of_loss,
+use pawl_core::{Entry, Key, MINUTE, Operation, Prefixes, Record, Tag};
+use pawl_operator_core::Goal::{Init, Resume, Salvage, Stop};
+use pawl_operator_core::legacy;
+use pawl_operator_core::{
+    Issuer, Loss, Objection, Past, Procedure, Removals, SalvageChoices, Step, proof_of_loss,
 };
 use pawl_sim::Image;
 use pawl_sim::script::*;

@@ -1,9 +1,11 @@
 //! Writes that their senders have given up on, or have sent to a second node.
 
+use pawl_client_core::DirectClient;
 use pawl_core::{
-    Ask, CallReply, Command, Contents, DirectClient, Failure, Forwarder, Goal, NodeId, Offer,
-    OfferId, Operation, Outcome, Proposal, Relayed, Step, Test, Value, Write,
+    Ask, CallReply, Command, Contents, Failure, Forwarder, NodeId, Offer, OfferId, Operation,
+    Outcome, Proposal, Relayed, Test, Value, Write,
 };
+use pawl_operator_core::{Goal, Step};
 use pawl_sim::script::Round::{Query, Store};
 use pawl_sim::script::*;
 

@@ -1,7 +1,8 @@
 //! The operator gives a command from a backup of the ledger.
 
-use pawl_core::Goal::{Readmit, Resume, Salvage, Stop};
-use pawl_core::{Ledger, Obstacle, Procedure, Record, Step, Tag};
+use pawl_core::{Record, Tag};
+use pawl_operator_core::Goal::{Readmit, Resume, Salvage, Stop};
+use pawl_operator_core::{Ledger, Obstacle, Procedure, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, reset_to_version_1, value};

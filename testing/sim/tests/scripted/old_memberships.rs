@@ -1,8 +1,8 @@
 //! Coordinators, clients and members that a move has left behind.
 
-use pawl_core::{
-    CallReply, DirectClient, Goal, Key, Membership, Mover, Obstacle, Operation, Outcome, Step,
-};
+use pawl_client_core::DirectClient;
+use pawl_core::{CallReply, Key, Membership, Operation, Outcome};
+use pawl_operator_core::{Goal, Mover, Obstacle, Step};
 use pawl_sim::script::Round::{Confirm, Read, Store};
 use pawl_sim::script::*;
 

@@ -1,7 +1,8 @@
 //! Ways in which a host might turn the operator's commands into a rollback.
 
-use pawl_core::Goal::{Init, Resume, Salvage, Stop};
-use pawl_core::{Action, Membership, Obstacle, Order, ShardState, Step};
+use pawl_core::{Action, Membership, Order, ShardState};
+use pawl_operator_core::Goal::{Init, Resume, Salvage, Stop};
+use pawl_operator_core::{Obstacle, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};

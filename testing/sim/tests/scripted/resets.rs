@@ -1,10 +1,8 @@
 //! The operator puts a register back to a lower version.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{
-    Action, DEADLINE, Failure, MAX_VERSION, NodeId, Obstacle, Order, Outcome, Procedure, Record,
-    Step, Tag,
-};
+use pawl_core::{Action, DEADLINE, Failure, MAX_VERSION, NodeId, Order, Outcome, Record, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Obstacle, Procedure, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 

@@ -1,7 +1,8 @@
 //! What a salvage lists of a revoked password's writes.
 
-use pawl_core::Goal::Salvage;
-use pawl_core::{Authorship, Entry, NodeId, PasswordId, Record, SalvageChoices, Step, Tag, Write};
+use pawl_core::{Authorship, Entry, NodeId, PasswordId, Record, Tag, Write};
+use pawl_operator_core::Goal::Salvage;
+use pawl_operator_core::{SalvageChoices, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 

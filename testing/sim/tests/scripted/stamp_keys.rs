@@ -1,6 +1,7 @@
 //! A disk's stamps, and a vouch that is on its way, across a change of the digest key.
 
-use pawl_core::{Goal, NodeId, Step};
+use pawl_core::NodeId;
+use pawl_operator_core::{Goal, Step};
 use pawl_sim::script::*;
 
 use crate::WRITTEN;

@@ -1,9 +1,8 @@
 //! The operator's commands, when one member is slow, silent or cut off.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{
-    Entry, Micros, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, TICK, Tag,
-};
+use pawl_core::{Entry, Micros, NodeId, Pull, Record, Standing, TICK, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Obstacle, Procedure, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};

@@ -1,8 +1,7 @@
 //! Forgetting plain tombstones, while the shard serves and as its members recover.
 
-use pawl_core::{
-    Command, Entry, Failure, Goal, Key, NodeId, Operation, Outcome, Record, Step, Test, Write,
-};
+use pawl_core::{Command, Entry, Failure, Key, NodeId, Operation, Outcome, Record, Test, Write};
+use pawl_operator_core::{Goal, Step};
 use pawl_sim::script::Round::{Read, Store};
 use pawl_sim::script::*;
 
@@ -231,8 +230,8 @@ fn tombstones_go_though_a_wrong_clock_has_put_every_counter_ahead() {
         collect_among(&mut shard, &ALL);
         shard.turn_clocks_back();
         if is_resumed {
-            shard.operate(pawl_core::Goal::Stop, &ALL);
-            shard.operate(pawl_core::Goal::Resume, &ALL);
+            shard.operate(pawl_operator_core::Goal::Stop, &ALL);
+            shard.operate(pawl_operator_core::Goal::Resume, &ALL);
         }
         assert_eq!(shard.delete(0, &ALL), WRITTEN);
         shard.collect(A, &[B]);
@@ -246,8 +245,8 @@ fn no_horizon_is_raised_until_a_limit_above_it_is_complete() {
     for (down, left) in [(&[E][..], 0), (&[D, E], 1)] {
         let mut shard = Script::serving(5, 4);
         shard.delete(0, &ALL);
-        shard.operate(pawl_core::Goal::Stop, &ALL);
-        shard.operate(pawl_core::Goal::Resume, &ALL);
+        shard.operate(pawl_operator_core::Goal::Stop, &ALL);
+        shard.operate(pawl_operator_core::Goal::Resume, &ALL);
         down.iter().for_each(|&node| shard.restart(node, shard.disk(node)));
         shard.collect(A, &[B]);
         assert_eq!(registers(&shard, A), left);
@@ -261,8 +260,8 @@ fn a_counter_that_is_far_ahead_spreads_to_no_later_epoch() {
         let job = shard.at_time(1 << 50).submit(write.into());
         assert!(shard.finish(job, &ALL).is_success());
     }
-    shard.operate(pawl_core::Goal::Stop, &ALL);
-    shard.operate(pawl_core::Goal::Resume, &ALL);
+    shard.operate(pawl_operator_core::Goal::Stop, &ALL);
+    shard.operate(pawl_operator_core::Goal::Resume, &ALL);
     collect_among(&mut shard, &ALL);
     assert_eq!((registers(&shard, A), shard.write(0, "new", &ALL)), (1, WRITTEN));
     assert!(shard.peek(A).unwrap().reading.exposed.highest().counter < 1 << 40);

@@ -1,9 +1,8 @@
 //! Files that a salvage could not read, and that are mended before the next.
 
-use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{
-    Entry, Key, NodeId, Objection, Prefixes, Procedure, SalvageChoices, Step, proof_of_loss,
-};
+use pawl_core::{Entry, Key, NodeId, Prefixes};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Objection, Procedure, SalvageChoices, Step, proof_of_loss};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -132,7 +131,7 @@ fn a_disk_with_such_files_is_whole_and_matches_a_stop() {
 /// A salvage has done without the files that this returns, which alone had the key.
 fn with_a_lost_key() -> (Script, Image) {
     let mut shard = Script::new(Script::serving(5, 4).membership().clone());
-    assert_eq!(shard.operate(pawl_core::Goal::Init, &ALL), Step::Done);
+    assert_eq!(shard.operate(pawl_operator_core::Goal::Init, &ALL), Step::Done);
     let wrong = shard.disks();
     assert!(shard.write(0, "lost", &ALL).is_success());
     let unread = shard.disk(A);

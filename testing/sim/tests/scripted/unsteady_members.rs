@@ -1,6 +1,7 @@
 //! The operator's commands, when a member answers them but takes no fence, or keeps restarting.
 
-use pawl_core::{Goal, Obstacle, Procedure, Record, SalvageChoices, Step, Tag};
+use pawl_core::{Record, Tag};
+use pawl_operator_core::{Goal, Obstacle, Procedure, SalvageChoices, Step};
 use pawl_sim::script::*;
 
 use crate::value;

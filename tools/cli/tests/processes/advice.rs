@@ -1,7 +1,8 @@
 //! What `pawl status` advises must be able to help.
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ShardState};
-use pawl_core::{Action, Goal, Procedure, Step};
+use pawl_core::Action;
+use pawl_operator_core::{Goal, Procedure, Step};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
 

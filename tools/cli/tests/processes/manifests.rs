@@ -6,8 +6,9 @@ use std::{fs, thread};
 
 use pawl_chaos::cluster::{Cluster, Disk, Members, PATIENCE, Plan};
 use pawl_client::{Client, Config};
-use pawl_core::{Log, MoveStep, Mover, NodeId, ShardId, Standing};
+use pawl_core::{Log, NodeId, ShardId, Standing};
 use pawl_disk::Folder;
+use pawl_operator_core::{MoveStep, Mover};
 use pawl_plan::{OBSERVER, OperatorFolder};
 use pawl_trust::{Manifest, NodeFolder, Roster};
 use pawl_wire::{FORMAT_VERSION, Frame, Orders, Status};

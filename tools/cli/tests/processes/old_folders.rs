@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ShardState};
-use pawl_core::{Action, Goal};
+use pawl_core::Action;
+use pawl_operator_core::Goal;
 
 use crate::advice::cut_short_among;
 use crate::support::*;

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ReplicaState, ShardState};
-use pawl_core::{Action, Order, Procedure, Record, Step, Tag};
+use pawl_core::{Action, Order, Record, Tag};
+use pawl_operator_core::{Procedure, Step};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
 

@@ -258,7 +258,7 @@ pub fn within<T>(limit: Duration, what: &str, mut attempt: impl FnMut() -> Optio
 pub struct Ledgers {
     format: u32,
     history: u64,
-    pub shards: Vec<pawl_core::Ledger>,
+    pub shards: Vec<pawl_operator_core::Ledger>,
 }
 
 impl Ledgers {

@@ -246,7 +246,7 @@ fn take_turn(cluster: &Cluster, dates: Dates) -> Dates {
 }
 
 fn manifest_date(cluster: &Cluster) -> u64 {
-    pawl_core::date_of(OperatorFolder::open(&cluster.dir()).unwrap().manifest.serial)
+    pawl_operator_core::date_of(OperatorFolder::open(&cluster.dir()).unwrap().manifest.serial)
 }
 
 fn minutes_from_now(minutes: u64) -> u64 {

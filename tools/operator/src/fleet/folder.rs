@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use anyhow::ensure;
-use pawl_core::{Subject, TURN_LEASE, date_of};
+use pawl_core::{Subject, TURN_LEASE};
+use pawl_operator_core::date_of;
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_wire::Status;

@@ -10,7 +10,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use pawl_core::{Claim, Dates, Incarnation, Issuer, Micros, NodeId, ShardId, Standing};
+use pawl_core::{Claim, Dates, Incarnation, Micros, NodeId, ShardId, Standing};
+use pawl_operator_core::Issuer;
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Address, Manifest, Roster, Signed, SignedAccess, files};
 use pawl_wire::{Orders, Outlook};

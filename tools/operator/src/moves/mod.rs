@@ -14,7 +14,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use pawl_core::{Ledger, Membership, NodeId, Side};
+use pawl_core::{Membership, NodeId, Side};
+use pawl_operator_core::Ledger;
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use serde::{Deserialize, Serialize};

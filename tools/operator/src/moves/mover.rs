@@ -6,7 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use pawl_core::{Membership, MoveStage, MoveStep, Mover, NodeId, ShardId, Side};
+use pawl_core::{Membership, MoveStage, NodeId, ShardId, Side};
+use pawl_operator_core::{MoveStep, Mover};
 use pawl_wire::Orders;
 
 use super::waiting::{self, Leaving};

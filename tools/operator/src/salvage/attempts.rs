@@ -8,7 +8,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{anyhow, bail, ensure};
-use pawl_core::{Goal, NodeId, Procedure, Report, SalvageChoices, ShardId, Standing};
+use pawl_core::{NodeId, Report, ShardId, Standing};
+use pawl_operator_core::{Goal, Procedure, SalvageChoices};
 
 use super::{Args, OtherHistory, PATIENCE, report};
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};

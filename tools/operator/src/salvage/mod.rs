@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, ShardId, ShardState};
+use pawl_core::{ShardId, ShardState};
+use pawl_operator_core::Goal;
 
 use crate::drive::await_disks;
 use crate::fleet::{Fleet, Forks};

@@ -1,6 +1,7 @@
 //! What a salvage shows before it asks.
 
-use pawl_core::{Loss, NodeId, Report, ShardId, Standing, proof_of_loss};
+use pawl_core::{NodeId, Report, ShardId, Standing};
+use pawl_operator_core::{Loss, proof_of_loss};
 
 use super::OtherHistory;
 use crate::ledgers::Ledgers;

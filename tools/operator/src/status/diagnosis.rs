@@ -1,9 +1,7 @@
 //! Why a shard does not serve, and what would bring it back.
 
-use pawl_core::{
-    Goal, Ledger, Membership, NodeId, Obstacle, Procedure, Report, ShardId, ShardState,
-    is_partly_frozen,
-};
+use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, is_partly_frozen};
+use pawl_operator_core::{Goal, Ledger, Obstacle, Procedure};
 use serde::Serialize;
 
 use crate::drive::{advice, obstacle};

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{
-    LeaseState, Ledger, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing,
-};
+use pawl_core::{LeaseState, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing};
+use pawl_operator_core::Ledger;
 use pawl_plan::CloneGuard;
 use pawl_wire::Alarm;
 use serde::Serialize;

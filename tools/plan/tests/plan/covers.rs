@@ -1,9 +1,7 @@
 //! A crowd of quiet clients fits the nodes' limits, on the placements that `pawl plan` makes.
 
-use pawl_core::{
-    Advice, Breadth, CallReply, DirectClient, LinkChange, Membership, Micros, NodeId, Room,
-    ShardMap,
-};
+use pawl_client_core::{DirectClient, LinkChange};
+use pawl_core::{Advice, Breadth, CallReply, Membership, Micros, NodeId, Room, ShardMap};
 use rayon::prelude::*;
 
 use super::*;

@@ -468,7 +468,7 @@ fn the_library_refuses_both_keys_of_a_node_that_is_retired_during_a_rotation() {
         let cluster = Cluster::new();
         cluster.operator().add_node(&NewNode::default()).unwrap();
         cluster.operator().begin_rotation(pawl_plan::Certifier::AsBefore).unwrap();
-        let pawl_core::Rotation { old, new } = cluster.operator().rotation().unwrap();
+        let pawl_operator_core::Rotation { old, new } = cluster.operator().rotation().unwrap();
         for (in_use, spare) in [(old, Some(new)), (new, Some(old)), (new, None)] {
             cluster.operator().list_keys(pawl_core::ListedKeys { in_use, spare }).unwrap();
         }

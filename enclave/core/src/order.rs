@@ -1,0 +1,75 @@
+//! The operator's orders to a member.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::timing::INTERVAL;
+use crate::{
+    Digest, Epoch, Era, Incarnation, MembershipNumber, Micros, NodeId, Prefixes, Record, Roll,
+    ShardId,
+};
+
+/// Once a write quorum has gathered, the rest have this long. They can recover afterwards.
+/// A broken link that holds up the gathering has as long to mend, and a laggard as long to be copied.
+pub const LATE_MEMBER_WAIT: Micros = 15 * INTERVAL;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub shard: ShardId,
+    pub incarnation: Incarnation,
+    /// Names one attempt, and is the epoch that it opens if it ends in a vouch.
+    pub ballot: Epoch,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// Stop serving and recovering. What was gathered under the ballot `opened` has been vouched for.
+    Fence { opened: Epoch, abandoned: Abandoned },
+    /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
+    /// an epoch, which may be 0, and older versioned records are lifted into this ballot.
+    /// The records of resets are added before that. One of this ballot outranks any version of an earlier epoch.
+    Gather {
+        sources: Vec<NodeId>,
+        lift_below: Option<Epoch>,
+        resets: Vec<Record>,
+        /// The records that match each erasure are reset to plain tombstones in its epoch.
+        erased: Vec<(Epoch, Prefixes)>,
+        /// In a salvage, the latest epoch that a source has served in, and the sources that have not.
+        outdated: Option<(Epoch, Vec<NodeId>)>,
+        /// A vouch may follow, so the disk must name this ballot. A stop has none, and may need no write at all.
+        may_open: bool,
+        /// The sources hold the same records, so it is enough to have all that one of them has.
+        any_will_do: bool,
+    },
+    /// Serve in this era, if what you have gathered has this digest. With `lives`, the epoch is safe against
+    /// clones, and they are its roll.
+    Vouch { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era },
+    /// Report that you serve, and have this membership. From now on, refuse any fence up to this ballot.
+    Confirm { membership: MembershipNumber },
+    /// Under this membership, copy a read quorum afresh, flush, expose and report.
+    Copy { membership: MembershipNumber },
+    /// No other life of yours is running, so recover in this epoch though too few serve to admit you.
+    /// `reported` is the digest in the report that this answers.
+    Readmit { readmitted: Roll, reported: u64 },
+}
+
+/// What a fence is to undo.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Abandoned {
+    /// Their lifts are undone.
+    pub salvages: Vec<Epoch>,
+    /// No record or horizon is left in these.
+    pub epochs: Vec<Range<Epoch>>,
+    /// A disk of these epochs loses a horizon of theirs, since it may lack keys that were lost and not deleted.
+    pub horizons: Vec<Range<Epoch>>,
+    /// If set, the member takes in the files that an earlier salvage could not read, but for this.
+    pub unsalvaged: Option<crate::LeftOut>,
+}
+
+impl Action {
+    pub fn is_vouch(&self) -> bool {
+        matches!(self, Action::Vouch { .. })
+    }
+}

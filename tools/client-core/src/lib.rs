@@ -1,0 +1,632 @@
+//! A client that reads in one round trip, by applying the read rule itself.
+//!
+//! It asks a read quorum of replicas at once, and another replica if one is late, so no node can
+//! hold it up. Only replies to that one read count, and nothing is cached. Whatever else there is
+//! to do, it hands to a node to coordinate. So it does with a crowd's reads when packets are scarce.
+
+mod cover;
+mod dials;
+mod nodes;
+mod peek;
+mod relay;
+mod task;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use hashbrown::{HashMap, HashSet};
+use pawl_core::{
+    Admission, Advice, Ask, BRIEF_WAIT, Breadth, Budget, Call, CallId, CallReply, Calls, Epoch,
+    Failure, INTERVAL, Key, KnownEpochs, Membership, Micros, NodeId, Operation, Outcome, Peers,
+    Period, Place, Rounds, ShardId, ShardMap, Ticket, Voters,
+};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use self::dials::Dials;
+use self::nodes::{Fault, Nodes};
+use self::task::{Stage, Task};
+
+const MAX_TASKS: usize = 1 << 16;
+/// A round that is held back must be left most of its time. One that is older than this, as after a
+/// pause of the process, takes no more reads, since they would share its deadline.
+const LONGEST_HOLD: Micros = BRIEF_WAIT / 2;
+/// A client that begins this many requests in an interval is not one of a crowd. It shares packets and
+/// rounds by itself, and hears enough to keep to what the nodes can do. It may also be one that sends
+/// only as fast as it is answered, and would just fail the faster if it refused itself.
+const BUSY_CLIENT: u32 = 128;
+
+/// The id of a peek that asks only whether a node is alive. No task has it.
+const SOUNDING: CallId = 0;
+
+/// Its clock must never go back.
+#[derive(Clone)]
+pub struct DirectClient {
+    memberships: ShardMap,
+    /// The time that each request has. It is for the nodes to say.
+    pub deadline: Micros,
+    /// The time that a plain write has once it may have been stored, if that is longer.
+    pub time_in_doubt: Micros,
+    nodes: Nodes,
+    dials: Dials,
+    epochs: KnownEpochs,
+    /// Indexed by [`Hedged`].
+    budgets: [Budget; 2],
+    /// For reads, and for writes. A shard that cannot write may still read, so neither waits behind the other.
+    admissions: [Admission<CallId>; 2],
+    /// The present interval, and how many requests began in it and in the one before.
+    rate: (u64, [u32; 2]),
+    counts: DirectCounts,
+    /// A call's id is a count of tasks, with the task's slot in its low bits.
+    tasks: Slab<(Task, Micros)>,
+    /// Of the shards that have any.
+    tasks_per_shard: HashMap<ShardId, usize>,
+    begun: u64,
+    /// An entry is void unless its time is the one that its task is stored with.
+    timers: BinaryHeap<Reverse<(Micros, CallId)>>,
+    rounds: Rounds,
+    /// The registers that a node is reading for this client.
+    relayed: HashSet<Key>,
+    outcomes: Vec<(Ticket, Outcome)>,
+    doubts: Vec<(Key, Epoch)>,
+}
+
+/// Each kind earns its own hedges. A write costs the nodes many times what a read does, and there
+/// are few enough of them that the reads' budget would pay for two more copies of every one.
+#[derive(Clone, Copy)]
+enum Hedged {
+    Peek,
+    Relay,
+}
+
+/// What is to be done about one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkChange {
+    /// It ends in a welcome, or in [`DirectClient::on_dial_failed`]. So many dials have failed before it.
+    Dial { node: NodeId, failures: u32 },
+    /// No request waits for this node, and the client already takes it for disconnected.
+    Close(NodeId),
+}
+
+/// What a client has done since it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DirectCounts {
+    /// Rounds of reading that the replicas' own replies answered.
+    pub peeked: u64,
+    /// Rounds of reading that were handed to a node, because the replicas' replies gave no answer.
+    pub relayed: u64,
+    /// Rounds of reading that were sent through one node, because the replicas were busy or slow.
+    pub diverted: u64,
+    /// Requests that were refused without being sent, because no node had room.
+    pub shed: u64,
+    /// Reads that joined another read's round.
+    pub shared: u64,
+    /// Rounds of reading that waited to begin, for their batch or because their key had enough under way.
+    pub held: u64,
+    /// Second replies from replicas that had met a write.
+    pub follow_ups: u64,
+    pub hedges: u64,
+    /// Hedges that the budget had no room for.
+    pub hedges_withheld: u64,
+}
+
+impl DirectCounts {
+    pub fn named(self) -> [(&'static str, u64); 9] {
+        [
+            ("peeked", self.peeked),
+            ("relayed", self.relayed),
+            ("diverted", self.diverted),
+            ("shed", self.shed),
+            ("shared", self.shared),
+            ("held", self.held),
+            ("follow_ups", self.follow_ups),
+            ("hedges", self.hedges),
+            ("hedges_withheld", self.hedges_withheld),
+        ]
+    }
+}
+
+/// What a task uses to take a step.
+struct Context<'a> {
+    id: CallId,
+    shard: ShardId,
+    membership: &'a Membership,
+    nodes: &'a mut Nodes,
+    epochs: &'a mut KnownEpochs,
+    last_epoch: Option<Period>,
+    deadline: Micros,
+    budgets: &'a mut [Budget; 2],
+    rounds: &'a mut Rounds,
+    relayed: &'a mut HashSet<Key>,
+    counts: &'a mut DirectCounts,
+    now: Micros,
+    out: &'a mut dyn Calls,
+}
+
+impl DirectClient {
+    /// `memberships` must come from a node. No node is connected yet.
+    pub fn new(memberships: impl Into<ShardMap>, entropy: u64) -> DirectClient {
+        let (memberships, mut nodes) = (memberships.into(), Nodes::new(entropy));
+        nodes.follow(&memberships);
+        DirectClient {
+            admissions: std::array::from_fn(|_| Admission::new(2 * BRIEF_WAIT)),
+            tasks_per_shard: HashMap::new(),
+            memberships,
+            deadline: pawl_core::DEADLINE,
+            time_in_doubt: 0,
+            dials: Dials::new(nodes.draw_below(u64::MAX)),
+            nodes,
+            epochs: KnownEpochs::default(),
+            budgets: Default::default(),
+            rate: Default::default(),
+            counts: DirectCounts::default(),
+            tasks: Slab::new(),
+            begun: 0,
+            timers: BinaryHeap::new(),
+            rounds: Rounds::of_reads(),
+            relayed: HashSet::new(),
+            outcomes: Vec::new(),
+            doubts: Vec::new(),
+        }
+    }
+
+    pub fn memberships(&self) -> &ShardMap {
+        &self.memberships
+    }
+
+    /// The nodes that hold replicas, on either side of a move.
+    pub fn holders(&self) -> Vec<NodeId> {
+        cover::holders(&self.memberships)
+    }
+
+    /// The nodes that it means to be connected to.
+    pub fn wanted(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.dials.wanted.iter().copied()
+    }
+
+    pub fn breadth(&self) -> Breadth {
+        self.dials.breadth
+    }
+
+    /// No other node will be dialled. To be called before the first welcome.
+    pub fn pin(&mut self, node: NodeId) {
+        self.dials.pin(node);
+    }
+
+    /// Begins an operation. Exactly one outcome will follow under `ticket`.
+    pub fn submit(
+        &mut self,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        let mut place = match &operation {
+            Operation::Read { key } => self.rounds.place(key),
+            _ => Place::Begin,
+        };
+        // No replica has been asked yet, so every reply will be made after this read began too.
+        if let Place::Join(id) = place
+            && let Some(slot) = self.slot_of(id)
+        {
+            if self.tasks[slot].0.age(now) <= LONGEST_HOLD {
+                self.counts.shared += 1;
+                return self.tasks[slot].0.tickets.push(ticket);
+            }
+            place = Place::Hold;
+        }
+        // A shard may hold no more than is left free, so those that are down leave room for the rest.
+        if self.tasks_per_shard.get(&shard).copied().unwrap_or(0) >= MAX_TASKS - self.tasks.len() {
+            return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
+        }
+        *self.tasks_per_shard.entry(shard).or_default() += 1;
+        self.begun += 1;
+        // Watches follow their shards however quiet their program is.
+        if !matches!(operation, Operation::Follow(_)) {
+            self.count_request(now);
+        }
+        let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
+        let mut task = Task::new(id, ticket, shard, operation, self.deadline, now);
+        task.time_in_doubt = self.time_in_doubt;
+        if let (Place::Hold, Some(key)) = (place, task.read_key()) {
+            self.counts.held += 1;
+            self.rounds.on_held(key, id);
+            // The rounds ahead of it may be stuck where a new one would not be.
+            let patience = self.nodes.longest_patience(self.memberships[shard].replicas());
+            task.stage = Stage::Held(now.saturating_add(patience.min(LONGEST_HOLD)));
+        }
+        let slot = self.tasks.insert((task, 0));
+        self.step(slot, now, out, |_, _| {});
+    }
+
+    /// Must be called before any of the calls made so far leaves. A read that begins later may not
+    /// share their replies, since those could be older than it is.
+    pub fn before_sending(&mut self) {
+        self.rounds.before_sending();
+        self.nodes.draw_again();
+    }
+
+    pub fn on_reply(
+        &mut self,
+        from: NodeId,
+        id: CallId,
+        reply: CallReply,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        if !self.nodes.is_connected(from) {
+            return;
+        }
+        let is_peeked = matches!(reply, CallReply::Peeked(_));
+        let peeked_at = if is_peeked { self.nodes.on_peeked(from) } else { None };
+        match reply {
+            CallReply::Peeked(Some(_)) => {}
+            CallReply::Peeked(None) if id == SOUNDING => {}
+            CallReply::Ran(_) => self.nodes.on_ran(from, id),
+            CallReply::Peeked(None) => self.nodes.blame(from, Fault::Refused, now),
+            CallReply::FollowUp(_) => self.counts.follow_ups += 1,
+            CallReply::Moved(shard, membership) => return self.adopt(shard, &membership, now, out),
+            CallReply::Advice(advice) => return self.nodes.on_advice(from, advice),
+            CallReply::Addresses(_)
+            | CallReply::Epochs(_)
+            | CallReply::Revoked
+            | CallReply::Hint(..) => return,
+        }
+        self.nodes.on_reply(from, id, peeked_at, now);
+        if let Some(slot) = self.slot_of(id) {
+            self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
+        }
+    }
+
+    /// To be called before an offer is handed over. It is not accepted if its write's caller has given up.
+    pub fn call_off_if(&mut self, id: CallId, has_given_up: impl FnOnce(Ticket) -> bool) {
+        if let Some(slot) = self.slot_of(id).filter(|&it| has_given_up(self.tasks[it].0.tickets[0]))
+        {
+            self.tasks[slot].0.call_off();
+        }
+    }
+
+    /// Takes up a membership that a node has given, unless it is older.
+    pub fn adopt(
+        &mut self,
+        shard: ShardId,
+        membership: &Membership,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        if self.memberships.get(shard).is_some_and(|held| held.number() < membership.number()) {
+            self.adopt_each(|it| (it == shard).then_some(membership), now, out);
+        }
+    }
+
+    /// The same for every shard.
+    pub fn adopt_all(&mut self, given: &ShardMap, now: Micros, out: &mut dyn Calls) {
+        if *given != self.memberships {
+            self.adopt_each(|shard| given.get(shard), now, out);
+        }
+    }
+
+    /// The node must have said, over an authenticated connection, that this is its number.
+    pub fn on_connected(&mut self, node: NodeId) {
+        self.nodes.on_connected(node);
+    }
+
+    pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
+        self.nodes.on_welcome(node, advice, now);
+        self.dials.on_welcome(node, &self.memberships, &mut self.nodes, now);
+    }
+
+    pub fn on_dial_failed(&mut self, node: NodeId, now: Micros) {
+        self.dials.on_dial_failed(node, &self.memberships, &mut self.nodes, now);
+    }
+
+    /// To be called after each turn's events, and at [`DirectClient::next_change_at`], until it gives `None`.
+    pub fn take_change(&mut self, now: Micros, out: &mut dyn Calls) -> Option<LinkChange> {
+        let DirectClient { memberships, nodes, dials, tasks, .. } = self;
+        nodes.forget_old_advice(now);
+        dials.review(memberships, nodes, now, out);
+        if let Some((node, failures)) = dials.take_due(nodes, now) {
+            return Some(LinkChange::Dial { node, failures });
+        }
+        let is_idle = |&node: &NodeId| !tasks.iter().any(|(_, (task, _))| task.awaits(node));
+        let node = dials.surplus.iter().copied().find(is_idle)?;
+        (!dials.is_short(nodes, now)).then(|| {
+            self.on_disconnected(node, now, out);
+            LinkChange::Close(node)
+        })
+    }
+
+    pub fn next_change_at(&self, now: Micros) -> Option<Micros> {
+        self.dials.due_at(&self.nodes, now)
+    }
+
+    /// Over how long to spread any other dial that the whole crowd may want at once.
+    pub fn dial_window(&self, now: Micros) -> Micros {
+        let is_urgent = !self.nodes.peers.is_quiet || self.dials.is_short(&self.nodes, now);
+        if is_urgent { 0 } else { self.nodes.dial_window }
+    }
+
+    /// Nothing more will come of the calls that were sent to `node`.
+    pub fn on_disconnected(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
+        self.nodes.on_disconnected(node);
+        self.dials.on_disconnected(node, &self.memberships, &mut self.nodes, now);
+        let ids = self.tasks.iter().map(|(_, (task, _))| task.id).collect();
+        self.step_each(ids, now, out, |task, context| task.on_disconnected(node, context));
+    }
+
+    /// For how long `node` has owed a reply and sent none.
+    pub fn silence(&self, node: NodeId, now: Micros) -> Micros {
+        self.nodes.peers.silence(node, now)
+    }
+
+    /// Whether `node` seems to be dead, and not just behind a network that is slow for every node.
+    pub fn is_silent(&self, node: NodeId, now: Micros) -> bool {
+        self.nodes.peers.is_silent(node, now)
+    }
+
+    /// How long a reply from `node` may take before it is late.
+    pub fn patience(&self, node: NodeId) -> Micros {
+        self.nodes.peers.patience(node)
+    }
+
+    /// When [`DirectClient::tick`] next has something to do.
+    pub fn wake_at(&mut self) -> Option<Micros> {
+        while let Some(&Reverse((at, id))) = self.timers.peek() {
+            if self.slot_of(id).is_some_and(|slot| self.tasks[slot].1 == at) {
+                return Some(at);
+            }
+            self.timers.pop();
+        }
+        None
+    }
+
+    /// Hedges, retries and gives up, as each falls due. Hand over the replies that have come first,
+    /// so that a pause of this process is not taken for the silence of the nodes.
+    pub fn tick(&mut self, now: Micros, out: &mut dyn Calls) {
+        while self.wake_at().is_some_and(|at| at <= now) {
+            let Reverse((_, id)) = self.timers.pop().expect("a timer is due");
+            let slot = self.slot_of(id).expect("its task is under way");
+            self.tasks[slot].1 = 0;
+            self.step(slot, now, out, Task::on_timeout);
+        }
+    }
+
+    /// Moves the outcomes so far to the end of `into`. For each plain write among them that is uncertain, it
+    /// returns the key and what later writes of that should name as [given up](pawl_core::Relayed::given_up).
+    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) -> Vec<(Key, Epoch)> {
+        into.append(&mut self.outcomes);
+        std::mem::take(&mut self.doubts)
+    }
+
+    /// The shards whose epoch has gone back since the last call. Take these before the new ones.
+    pub fn take_fallen_epochs(&mut self) -> impl Iterator<Item = (ShardId, Period)> {
+        self.epochs.fallen.drain()
+    }
+
+    /// The shards that have been seen in a new epoch since the last call.
+    pub fn take_new_epochs(&mut self) -> impl Iterator<Item = (ShardId, Period)> {
+        self.epochs.risen.drain()
+    }
+
+    pub fn counts(&self) -> DirectCounts {
+        self.counts
+    }
+
+    fn adopt_each<'a>(
+        &mut self,
+        given: impl Fn(ShardId) -> Option<&'a Membership>,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        let held = &self.memberships;
+        let newer = |shard| given(shard).filter(|it| held[shard].number() < it.number());
+        let moved = self.tasks.iter().filter(|(_, (task, _))| newer(task.shard).is_some());
+        let ids = moved.map(|(_, (task, _))| task.id).collect();
+        self.memberships = held.iter().map(|(shard, old)| newer(shard).unwrap_or(old)).collect();
+        self.nodes.follow(&self.memberships);
+        self.dials.on_moved(&self.memberships, &mut self.nodes, now);
+        self.step_each(ids, now, out, Task::on_new_membership);
+    }
+
+    fn slot_of(&self, id: CallId) -> Option<usize> {
+        let slot = (id % MAX_TASKS as u64) as usize;
+        self.tasks.get(slot).is_some_and(|(task, _)| task.id == id).then_some(slot)
+    }
+
+    /// A task that ends may release a held one, which may end before its turn here has come.
+    fn step_each(
+        &mut self,
+        ids: Vec<CallId>,
+        now: Micros,
+        out: &mut dyn Calls,
+        event: impl Fn(&mut Task, &mut Context),
+    ) {
+        for id in ids {
+            if let Some(slot) = self.slot_of(id) {
+                self.step(slot, now, out, &event);
+            }
+        }
+    }
+
+    fn count_request(&mut self, now: Micros) {
+        self.budgets[Hedged::Peek as usize].on_request(now);
+        self.nodes.forget_old_advice(now);
+        let (interval, counts) = &mut self.rate;
+        match (now / INTERVAL).abs_diff(std::mem::replace(interval, now / INTERVAL)) {
+            0 => counts[0] += 1,
+            1 => *counts = [1, counts[0]],
+            _ => *counts = [1, 0],
+        }
+        self.nodes.peers.is_quiet = counts.iter().all(|&count| count < BUSY_CLIENT);
+        if !self.nodes.peers.is_quiet {
+            self.dials.on_busy(&self.memberships, &mut self.nodes, now);
+        }
+    }
+
+    /// Gives a task an event. If that ends it, or its wait, then others of its shard may begin.
+    fn step(
+        &mut self,
+        slot: usize,
+        now: Micros,
+        out: &mut dyn Calls,
+        event: impl FnOnce(&mut Task, &mut Context),
+    ) {
+        let Task { shard, stage, .. } = self.tasks[slot].0;
+        let kind = self.tasks[slot].0.kind();
+        if matches!(stage, Stage::Held(until) if now >= until) {
+            self.begin_or_queue(slot, now, out);
+        } else {
+            self.apply(slot, now, out, |task, context| {
+                event(task, context);
+                None
+            });
+        }
+        while let Some(slot) =
+            self.admissions[kind].expire(shard, now).and_then(|id| self.slot_of(id))
+        {
+            self.apply(slot, now, out, |_, _| Some(Outcome::Failed(Failure::Overloaded)));
+        }
+        while let Some(slot) =
+            self.admissions[kind].admit(shard, now).and_then(|it| self.slot_of(it.0))
+        {
+            self.begin(slot, now, out);
+        }
+    }
+
+    fn begin_or_queue(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
+        let batch_at = self.batch_at(&self.tasks[slot].0, now);
+        let task = &mut self.tasks[slot].0;
+        if let Some((key, until)) = task.read_key().zip(batch_at) {
+            self.counts.held += 1;
+            self.rounds.on_held(key, task.id);
+            (task.stage, task.is_batched) = (Stage::Held(until), true);
+            return self.apply(slot, now, out, |_, _| None);
+        }
+        let admission = &mut self.admissions[task.kind()];
+        if admission.admit_at_once(task.shard, now) {
+            return self.begin(slot, now, out);
+        }
+        task.stage = Stage::Queued(admission.push(task.shard, task.id, now));
+        task.read_key().into_iter().for_each(|key| self.rounds.on_held(key, task.id));
+        self.apply(slot, now, out, |_, _| None);
+    }
+
+    /// Until when a read waits for others to leave with. One that is to be shed is not kept waiting for that.
+    fn batch_at(&self, task: &Task, now: Micros) -> Option<Micros> {
+        let until = task.read_key().and(self.nodes.hold(now - task.age(now), now))?;
+        let (shard, is_behind) = (task.shard, self.is_behind(task.kind(), now));
+        let way = self.nodes.choose_way(shard, &self.memberships[shard], false, is_behind, now);
+        (!way.is_shut).then_some(until)
+    }
+
+    fn begin(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
+        let is_behind = self.is_behind(self.tasks[slot].0.kind(), now);
+        self.apply(slot, now, out, |task, context| task.begin(is_behind, context));
+    }
+
+    /// Whether the ages of its requests of this kind add up to its allowance. That takes fewer of them as the queues
+    /// grow, including the one for this process's own core. Operations that came together count as one request.
+    fn is_behind(&self, kind: usize, now: Micros) -> bool {
+        let Peers { advice, is_quiet, .. } = &self.nodes.peers;
+        advice.allowance().filter(|_| *is_quiet && advice.is_any_shedding()).is_some_and(|most| {
+            let tasks = self.tasks.iter().map(|(_, (task, _))| task);
+            let mut ages = SmallVec::<[Micros; 16]>::from_iter(
+                tasks.filter(|it| it.kind() == kind && it.is_brief()).map(|it| it.age(now)),
+            );
+            ages.sort_unstable();
+            ages.dedup();
+            ages.iter().sum::<Micros>() >= most
+        })
+    }
+
+    /// Runs `event`, and then either ends the task or sees that it will be woken.
+    fn apply(
+        &mut self,
+        slot: usize,
+        now: Micros,
+        out: &mut dyn Calls,
+        event: impl FnOnce(&mut Task, &mut Context) -> Option<Outcome>,
+    ) {
+        let DirectClient { memberships, nodes, budgets, rounds, relayed, counts, tasks, .. } = self;
+        let (task, timer) = &mut tasks[slot];
+        let (id, shard) = (task.id, task.shard);
+        let membership = &memberships[shard];
+
+        let context = &mut Context {
+            id,
+            shard,
+            membership,
+            nodes,
+            epochs: &mut self.epochs,
+            last_epoch: task.last_epoch,
+            deadline: self.deadline,
+            budgets,
+            rounds,
+            relayed,
+            counts,
+            now,
+            out,
+        };
+        let Some(outcome) = event(task, context).or_else(|| task.advance(context)) else {
+            if std::mem::replace(timer, task.due_at(now)) != *timer {
+                self.timers.push(Reverse((*timer, id)));
+            }
+            return;
+        };
+        let (task, _) = tasks.remove(slot);
+        self.tasks_per_shard.entry(shard).and_replace_entry_with(|_, it| (it > 1).then(|| it - 1));
+        let had_begun = task.stage == Stage::Begun;
+        if had_begun {
+            self.admissions[task.kind()].on_ended(shard);
+        }
+        task.sent_at.into_iter().for_each(|sent_at| nodes.batching.on_ended(sent_at, now));
+        task.relayed_read().map(|key| relayed.remove(key));
+        let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
+        if outcome == Outcome::Failed(Failure::Uncertain) {
+            self.doubts.extend(task.doubt());
+        }
+        self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
+        if let Some(slot) = held.and_then(|id| self.slot_of(id))
+            && matches!(self.tasks[slot].0.stage, Stage::Held(_))
+        {
+            self.begin_or_queue(slot, now, out);
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Whether a write that left now would name a later epoch than its caller allows.
+    fn is_outdated(&self) -> bool {
+        self.epochs.is_past(self.shard, self.last_epoch)
+    }
+
+    /// See [`KnownEpochs::admit`].
+    fn admit(&mut self, epoch: Period) -> Option<Period> {
+        self.epochs.admit(self.shard, self.last_epoch, epoch)
+    }
+
+    fn call(&mut self, node: NodeId, ask: Ask) {
+        let membership = self.membership.number();
+        self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });
+    }
+
+    fn sound(&mut self, node: NodeId) {
+        self.nodes.sound(node, self.now, self.out);
+    }
+
+    /// Asking another node in place of dead ones adds no load, so it is not charged to the budget. A
+    /// node that is silent under pressure is more likely swamped than dead.
+    fn may_hedge(&mut self, hedged: Hedged, late: &Voters) -> bool {
+        let peers = &self.nodes.peers;
+        let is_dead = |node| peers.is_away(node, self.now) && peers.advice.of(node).pressure == 0;
+        let alive = late.iter().filter(|&node| !is_dead(node));
+        // With no quorum outside the long queues, a hedge would only join them.
+        let has_room =
+            |node| self.membership.is_replica(node) && !peers.advice.of(node).is_swamped();
+        let is_allowed = self.membership.is_read_quorum(has_room)
+            && self.budgets[hedged as usize].spend(alive.count());
+        *if is_allowed { &mut self.counts.hedges } else { &mut self.counts.hedges_withheld } += 1;
+        is_allowed
+    }
+}

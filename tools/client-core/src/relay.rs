@@ -1,0 +1,360 @@
+//! An operation that a node coordinates for the client, and when it may be sent to another.
+//!
+//! A read, a listing or a versioned write may be sent any number of times, but the write is refused cleanly only if
+//! every copy was. If its peek found no quorum, its first copies only seek the epoch.
+//! A plain write stores nothing until the client accepts an [offer](pawl_core::Offer). If that node then fails, another is
+//! asked what became of the offer, and the write begins again only if it can never take effect.
+
+use pawl_core::{
+    Accepted, Ask, BRIEF_WAIT, Command, DEADLINE, Epoch, Failure, INTERVAL, Micros, NodeId, Offer,
+    Operation, Outcome, Record, TARGET, Voters, Write,
+};
+
+use super::nodes::Fault;
+use super::{Context, Hedged};
+
+/// A node waits briefly for the replicas that are gone, and only then refuses.
+const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
+
+/// A copy of a versioned write takes up to six rounds in a quiet shard, none of them longer than a peek.
+const PEEKS_PER_WRITE: Micros = 6;
+
+#[derive(Clone)]
+pub(super) struct Relay {
+    operation: Operation,
+    /// The nodes that have a copy and have not replied.
+    awaited: Voters,
+    /// The nodes whose copies are older than the one that may store. Their replies are ignored, and until then they
+    /// are given no other copy, since the reply would be taken for its outcome.
+    superseded: Voters,
+    accepted: Accepted,
+    /// The node whose offer was accepted last, until it replies.
+    offerer: Option<NodeId>,
+    /// Its time has run out, so no reply may lead to another copy.
+    pub is_over: bool,
+    /// A versioned write has been sent with its epoch.
+    has_left: bool,
+    copies: u32,
+    /// When the last of them should have ended, if its node is well.
+    expected_at: Micros,
+    /// The node that was first given a listing, until it replies. It ends that itself unless pages are coming.
+    lister: Option<NodeId>,
+    /// A copy has ended with its outcome unknown.
+    is_in_doubt: bool,
+    /// A refusal that another try would not change.
+    verdict: Option<Outcome>,
+    /// When [`Relay::on_timeout`] is due.
+    pub due_at: Option<Micros>,
+}
+
+impl Relay {
+    /// The first copy goes to `first`, if there is one.
+    pub fn begin(operation: Operation, first: Option<NodeId>, context: &mut Context) -> Relay {
+        let mut relay = Relay {
+            operation,
+            awaited: Voters::default(),
+            superseded: Voters::default(),
+            accepted: Accepted::default(),
+            offerer: None,
+            is_over: false,
+            has_left: false,
+            copies: 0,
+            expected_at: 0,
+            lister: None,
+            is_in_doubt: false,
+            verdict: None,
+            due_at: None,
+        };
+        context.budgets[Hedged::Relay as usize].on_request(context.now);
+        relay.send_copy(first, context);
+        relay
+    }
+
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.awaited.contains(node) || self.superseded.contains(node)
+    }
+
+    /// `outcome` is `None` if the node's connection has failed.
+    pub fn on_reply(&mut self, from: NodeId, outcome: Option<Outcome>, context: &mut Context) {
+        if !self.awaited.contains(from) {
+            return self.superseded.remove(from);
+        }
+        self.awaited.remove(from);
+        self.lister.take_if(|node| *node == from);
+        let was_acceptance = self.offerer.take_if(|node| *node == from).is_some();
+        let mut outcome = outcome.filter(|outcome| self.may_end_in(outcome));
+        if let Operation::Write(write) = &self.operation {
+            outcome = outcome.map(|it| self.accepted.on_outcome(write, it, was_acceptance));
+        }
+        match outcome {
+            // It was sent because a peek found its version to be the next, which holds only in that epoch.
+            Some(Outcome::Epoch(_)) if self.has_left => {}
+            Some(step @ (Outcome::Epoch(_) | Outcome::Offer(_) | Outcome::Resolved(_))) => {
+                self.verdict = None;
+                if self.is_over || self.go_on(from, step, context).is_none() {
+                    (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
+                }
+                return;
+            }
+            // Every replica has answered an inquiry, and none could tell.
+            Some(doubt @ Outcome::Failed(Failure::Uncertain))
+                if !(was_acceptance || self.accepted.is_empty()) =>
+            {
+                (self.verdict, self.due_at) = (Some(doubt), None);
+                return;
+            }
+            None if self.operation.is_write() && !self.has_left => {}
+            None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
+            Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
+            Some(Outcome::Failed(Failure::Overloaded)) if self.lister.is_some() => return,
+            // It may have asked members that the shard has left long ago.
+            Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
+            Some(outcome) => {
+                self.verdict
+                    .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
+                self.verdict.get_or_insert(outcome);
+                self.due_at = None;
+                return;
+            }
+        }
+        context.nodes.blame(from, Fault::Refused, context.now);
+        sound_the_accused(from, context);
+        if self.awaited.is_empty() && self.verdict.is_none() {
+            // The first try follows at once, and then the pause doubles.
+            let pause = self.copies.checked_sub(2).map_or(0, |tries| TARGET << (tries + 1).min(6));
+            self.due_at = Some(context.now.saturating_add(pause));
+        }
+    }
+
+    pub fn on_timeout(&mut self, time_left: Micros, context: &mut Context) {
+        for node in self.awaited.iter() {
+            context.nodes.blame(node, Fault::SlowToCoordinate, context.now);
+            sound_the_accused(node, context);
+        }
+        if time_left < TIME_TO_REFUSE && self.is_being_refused() {
+            // Another copy would still be out at the end, and make a clean refusal uncertain.
+            self.due_at = None;
+        } else if self.awaited.is_empty()
+            || (!self.would_hedge_in_vain(context)
+                && context.may_hedge(Hedged::Relay, &self.awaited))
+        {
+            self.send_copy(None, context);
+        } else {
+            // A hedge is free if those that are late are dead, which shows once another has answered.
+            // Plain writes wait for that as a peek does, or they would add to a crowd's stall.
+            if !self.is_a_plain_write() || time_left <= DEADLINE / 2 + 2 * INTERVAL {
+                let other = choose_coordinator(&self.awaited, context);
+                self.awaited.iter().chain(other).for_each(|node| context.sound(node));
+            }
+            self.due_at = Some(context.now.saturating_add(INTERVAL));
+        }
+    }
+
+    /// The epoch of the offers that it has accepted, if any of them may take effect.
+    pub fn accepted_in(&self) -> Option<Epoch> {
+        self.accepted.epoch()
+    }
+
+    pub fn lister(&self) -> Option<NodeId> {
+        self.lister
+    }
+
+    /// At the deadline. A connection that has died is found out, even if it carries nothing but relays.
+    /// A write needs none of this, since the next one peeks at a coordinator that has been late.
+    pub fn sound_the_awaited(&self, context: &mut Context) {
+        if !self.operation.is_write() {
+            self.awaited.iter().for_each(|node| context.sound(node));
+        }
+    }
+
+    /// `None` while it is worth waiting.
+    pub fn outcome(&self) -> Option<Outcome> {
+        let is_known = match &self.verdict {
+            Some(verdict) if self.is_final(verdict) => true,
+            Some(_) => self.awaited.is_empty(),
+            None => self.awaited.is_empty() && self.due_at.is_none(),
+        };
+        is_known.then(|| self.give_up())
+    }
+
+    /// The most that can be said now.
+    pub fn give_up(&self) -> Outcome {
+        match &self.verdict {
+            Some(verdict) if self.is_final(verdict) => verdict.clone(),
+            _ if self.may_have_written() => Outcome::Failed(Failure::Uncertain),
+            _ => Outcome::Failed(Failure::NoQuorum),
+        }
+    }
+
+    /// Sends `node` the copy that its reply calls for, unless the write may not be made in that epoch.
+    fn go_on(&mut self, node: NodeId, reply: Outcome, context: &mut Context) -> Option<()> {
+        let Operation::Write(write) = &mut self.operation else { unreachable!("it is a write") };
+        if let Outcome::Offer(offer) = reply {
+            let period = context.admit(offer.period)?;
+            let acceptance = self.accepted.accept(write, Offer { period, ..*offer })?;
+            self.supersede_copies();
+            self.offerer = Some(node);
+            self.send(node, acceptance.into(), context);
+        } else {
+            if let Outcome::Epoch(epoch) = reply {
+                write.last_epoch = Some(context.admit(epoch)?);
+            }
+            self.send_copy(Some(node), context);
+        }
+        Some(())
+    }
+
+    fn supersede_copies(&mut self) {
+        self.superseded = self.taken();
+        (self.awaited, self.copies, self.is_in_doubt) = Default::default();
+    }
+
+    /// Whether no other copy can make this untrue. A version has one winner, but a higher version does not
+    /// show who that was.
+    fn is_final(&self, verdict: &Outcome) -> bool {
+        let has_lost = *verdict == Outcome::Stale { version: self.operation.version() };
+        verdict.is_success() || has_lost || !self.may_have_written()
+    }
+
+    /// The caller is never given an outcome of the wrong kind, whatever comes from the network.
+    fn may_end_in(&self, outcome: &Outcome) -> bool {
+        match (&self.operation, outcome) {
+            (Operation::Write(write), _) if write.only_seeks_epoch() => {
+                matches!(outcome, Outcome::Epoch(_) | Outcome::Failed(_))
+            }
+            (Operation::Read { .. }, Outcome::Read(record))
+            | (Operation::Inspect { .. }, Outcome::Inspected { record, .. }) => {
+                !record.as_ref().is_some_and(Record::is_bare)
+            }
+            (Operation::Write(write), Outcome::Epoch(_)) => write.version > 0,
+            (Operation::Write(write), Outcome::Offer(_) | Outcome::Resolved(_)) => {
+                write.version == 0
+            }
+            (Operation::Write(write), Outcome::Written { .. } | Outcome::Changed { .. }) => {
+                matches!(write.command, Command::Put(_))
+                    == matches!(outcome, Outcome::Written { .. })
+            }
+            (write, Outcome::Stale { .. }) => write.is_write(),
+            (Operation::List { .. }, Outcome::Listed(_))
+            | (Operation::Follow(_), Outcome::Followed(_))
+            | (_, Outcome::Failed(_)) => true,
+            _ => false,
+        }
+    }
+
+    /// A dead node would never answer its copy, which would make a clean refusal by the others uncertain.
+    /// And a second copy of a plain write would outbid the first, so it only replaces dead ones.
+    /// A versioned write's would too, so the first is given the time that its rounds take.
+    fn would_hedge_in_vain(&self, context: &Context) -> bool {
+        let seems_dead = |node| context.nodes.seems_dead(node, context.now);
+        let would_raise_doubt = || {
+            !self.is_in_doubt && choose_coordinator(&self.taken(), context).is_some_and(seems_dead)
+        };
+        let is_early = context.now < self.expected_at;
+        !self.awaited.iter().all(seems_dead)
+            && (self.is_a_plain_write() || (self.has_left && (is_early || would_raise_doubt())))
+    }
+
+    fn is_a_plain_write(&self) -> bool {
+        matches!(self.operation, Operation::Write(Write { version: 0, .. }))
+    }
+
+    fn taken(&self) -> Voters {
+        self.awaited.iter().chain(self.superseded.iter()).collect()
+    }
+
+    /// Whether this is a write of which some copies have ended, and all of those in a clean refusal.
+    fn is_being_refused(&self) -> bool {
+        self.operation.is_write()
+            && !self.is_in_doubt
+            && self.accepted.is_empty()
+            && self.copies as usize > self.awaited.iter().count()
+    }
+
+    /// Whether some copy of a write has not been refused cleanly.
+    fn may_have_written(&self) -> bool {
+        !self.accepted.is_empty()
+            || (self.has_left && (self.is_in_doubt || !self.awaited.is_empty()))
+    }
+
+    fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
+        let is_listing = matches!(self.operation, Operation::List { .. });
+        let mut taken = self.taken();
+        if is_listing {
+            context.nodes.full_of_listings().for_each(|node| taken.insert(node));
+        }
+        let Some(node) = to.or_else(|| choose_coordinator(&taken, context)) else {
+            self.due_at = Some(context.now.saturating_add(TARGET));
+            return;
+        };
+        let copy = match &self.operation {
+            Operation::Write(write) => self.accepted.copy_of(write).into(),
+            operation => operation.clone(),
+        };
+        let may_store =
+            matches!(&copy, Operation::Write(it) if it.version > 0 && !it.only_seeks_epoch());
+        if is_listing {
+            context.nodes.on_listing(node, context.id);
+            self.lister = self.lister.or(Some(node).filter(|_| self.copies == 0));
+        } else if may_store && !std::mem::replace(&mut self.has_left, true) {
+            self.supersede_copies();
+        }
+        self.send(node, copy, context);
+    }
+
+    /// A copy is late after an interval, which is long enough for a flush, and three round trips.
+    fn send(&mut self, node: NodeId, copy: Operation, context: &mut Context) {
+        let patience = INTERVAL
+            + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
+        // Copies of a distant write that were all under way would outbid each other.
+        let for_distance = context.deadline.saturating_sub(DEADLINE) / 2;
+        let for_distance = if copy.is_write() { for_distance } else { for_distance / 3 };
+        let wait = (patience << self.awaited.iter().count().min(3))
+            + for_distance
+            + 2 * context.nodes.pace(context.now);
+        let peek_time = context.nodes.peers.slowest_usual(context.membership.replicas());
+        self.expected_at = context.now.saturating_add(PEEKS_PER_WRITE * peek_time);
+        self.awaited.insert(node);
+        self.copies += 1;
+        context.call(node, Ask::Run(copy));
+        self.due_at = Some(context.now.saturating_add(wait));
+    }
+}
+
+/// A replica makes the best coordinator, and the same one for all clients keeps the writes of a
+/// register from meeting each other. A notary is next best. But any node will do, except those that
+/// are `awaited` already.
+pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<NodeId> {
+    let Context { membership, nodes, now, .. } = context;
+    let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
+    let late = replicas.clone().filter(|&node| nodes.peers.is_late(node, *now));
+    let late = Voters::from_iter(late.chain(awaited.iter()));
+    let is_doubtful = |node| late.iter().any(|it| nodes.rack(it) == nodes.rack(node));
+    let standing = |&node: &NodeId| (nodes.suspicion_as_coordinator(node, *now), is_doubtful(node));
+    let is_free = |node: &NodeId| !awaited.contains(*node);
+    let best = replicas.clone().filter(is_free).min_by_key(standing);
+    let spread =
+        |node: &NodeId| (standing(node), !membership.contains(*node), nodes.luck((*node).into()));
+    if best.is_some() && replicas.clone().any(|node| nodes.is_promising(node, *now)) {
+        return best;
+    }
+    // The replicas in reach may be the ones that are cut off from the rest.
+    let free = || nodes.connected().filter(is_free);
+    let promising = free().filter(|&it| nodes.is_promising(it, *now) && nodes.is_in_use(it));
+    promising.min_by_key(spread).or(best).or_else(|| free().min_by_key(spread))
+}
+
+/// A node that fails the client may be the one that is cut off, so the replicas that it calls away are
+/// given the chance to answer for themselves.
+fn sound_the_accused(accuser: NodeId, context: &mut Context) {
+    for &node in context.membership.replicas() {
+        if context.nodes.is_connected(node) && context.nodes.has_yet_to_answer(node, accuser) {
+            context.sound(node);
+        }
+    }
+}
+
+/// Whether this node holds nothing, though the client is connected to others that do.
+fn is_outsider(node: NodeId, Context { nodes, .. }: &Context) -> bool {
+    !nodes.is_in_use(node) && nodes.connected().any(|other| nodes.is_in_use(other))
+}

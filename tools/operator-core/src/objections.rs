@@ -1,0 +1,215 @@
+//! When a salvage must not go ahead without the operator's word.
+
+use pawl_core::{
+    Finding, Inquiry, Key, Membership, NodeId, Report, Revival, ShardId, find_revivals,
+};
+
+use super::disputes::Disputes;
+use super::links::shows_all;
+use super::salvage::Salvage;
+use super::{Goal, Ledger, Procedure, Reports};
+
+/// What the operator has said. Each answers one objection, and none implies another.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SalvageChoices {
+    /// Whether an earlier salvage was made from the wrong disks.
+    pub redo: Option<bool>,
+    pub despite_stop: bool,
+    /// Whether a restore was a mistake, so that the writes which it left behind are wanted.
+    pub keep_other_history: Option<bool>,
+    pub accept_loss: bool,
+    pub revive_deleted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Objection {
+    /// These replicas match a planned stop. A union would spoil them even if it were never vouched for, and a resume
+    /// would overwrite the others. Only the operator knows whether what was stopped came of a mistaken salvage.
+    SpoilsStop(Vec<NodeId>),
+    /// One such disk is a node that was away for a restore. A read quorum may be the true disks.
+    QuorumOfAnotherHistory,
+    /// These members have records that an earlier salvage left out, or that have been deleted since. One guess
+    /// would destroy the only copies of acknowledged writes, and the other would undo a restore or a delete.
+    OlderDisksHaveMore(Vec<NodeId>),
+    /// These members missed a gathering, and the ledger cannot tell whether it was vouched for. One guess would
+    /// replace a conditional write that clients have read, and the other would drop acknowledged ones.
+    GatheringInDoubt(Vec<NodeId>),
+    /// See [`proof_of_loss`].
+    ProvenLoss,
+    /// Every disk has missed a reset or an erasure that the ledger cannot repeat, or may have.
+    UndoesRemoval,
+    /// A redone salvage would bring these back, and cannot tell whether they were lost or deleted.
+    MayReviveDeleted(Vec<Key>),
+}
+
+/// Why a salvage's assumption is known to be false.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// A stop leaves its state on a write quorum of disks, so a read quorum of intact ones would have a match.
+    NoDiskMatchesStop,
+    /// No read quorum is left without these replicas, which are blank, damaged, or older than an epoch that they opened.
+    TooFewIntact(Vec<NodeId>),
+}
+
+impl SalvageChoices {
+    /// `reports` are of the members whose copies the salvage will use. The error names one that did not answer.
+    pub fn objections(
+        self,
+        ledger: &Ledger,
+        membership: &Membership,
+        reports: Reports,
+        ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+    ) -> Result<Vec<Objection>, NodeId> {
+        let mut found = Vec::new();
+        if !self.despite_stop {
+            found.extend(
+                any(spoilt_matches(ledger, membership, reports)).map(Objection::SpoilsStop),
+            );
+        }
+        let is_other =
+            |node| reports.iter().any(|it| it.0 == node && ledger.is_of_another_history(&it.1));
+        if self.keep_other_history.is_none() && membership.is_read_quorum(is_other) {
+            found.push(Objection::QuorumOfAnotherHistory);
+        }
+        if !self.accept_loss {
+            found.extend(proof_of_loss(ledger, membership, reports).map(|_| Objection::ProvenLoss));
+        }
+
+        let (untold, (ledger, salvage)) = (ledger, self.rehearse(ledger, membership, reports));
+        let has_registers = reports.iter().any(|it| it.1.usage.registers > 0);
+        if !self.revive_deleted && has_registers && untold.lacks_a_reset(&salvage) {
+            found.push(Objection::UndoesRemoval);
+        }
+        let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
+        if self.redo.is_none() {
+            found.extend(any(disputes.older_disks_with_more()?).map(Objection::OlderDisksHaveMore));
+            found.extend(
+                ledger.gathering_in_doubt(reports).map(|it| Objection::GatheringInDoubt(it.1)),
+            );
+        } else if self.is_redone() && !self.revive_deleted {
+            found
+                .extend(any(disputes.keys_that_may_be_deleted()?).map(Objection::MayReviveDeleted));
+        }
+        Ok(found)
+    }
+
+    /// Those of [`find_revivals`] that the salvage would not drop.
+    pub fn revivals(
+        self,
+        ledger: &Ledger,
+        membership: &Membership,
+        reports: Reports,
+        ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+    ) -> Result<Vec<Revival>, NodeId> {
+        let mut taken = reports.to_vec();
+        taken.iter_mut().filter(|_| !self.is_redone()).for_each(|it| it.1.unsalvaged = None);
+        let mut found = find_revivals(membership, &taken, ask)?;
+        if !found.is_empty() {
+            let (_, salvage) = self.rehearse(ledger, membership, reports);
+            found.retain(|it| {
+                it.holders.iter().any(|&node| salvage.takes(node, it.record.tag.epoch))
+            });
+        }
+        Ok(found)
+    }
+
+    /// The `reports` less those of the `unwanted` members that add nothing, key by key. Those go in the order
+    /// given, while a write quorum is left that has no `failing` disk.
+    pub fn without_superfluous(
+        self,
+        ledger: &Ledger,
+        membership: &Membership,
+        reports: Reports,
+        unwanted: &[NodeId],
+        failing: &[NodeId],
+        ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+    ) -> Result<Vec<(NodeId, Report)>, NodeId> {
+        let (ledger, salvage) = self.rehearse(ledger, membership, reports);
+        let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
+        let mut kept = reports.to_vec();
+        for &member in unwanted {
+            let rest = Vec::from_iter(kept.iter().copied().filter(|it| it.0 != member));
+            let can_flush = |node| !failing.contains(&node) && rest.iter().any(|it| it.0 == node);
+            let replicas = rest.iter().filter(|it| membership.is_replica(it.0) && it.1.lost == 0);
+            if kept.iter().any(|it| it.0 == member && shows_all(&it.1))
+                && membership.is_write_quorum(can_flush)
+                && disputes.is_superfluous(member, &Vec::from_iter(replicas.map(|it| it.0)))?
+            {
+                kept = rest;
+            }
+        }
+        Ok(kept)
+    }
+
+    /// Records in the ledger what they say of the past. That must be saved before the salvage begins.
+    pub fn tell(self, ledger: &mut Ledger, reports: Reports) {
+        if self.keep_other_history == Some(true) {
+            ledger.merge_histories(reports);
+        }
+        if self.redo == Some(false) {
+            ledger.accept_gathering(reports);
+        }
+    }
+
+    /// `shown` are the copies that the objections were about, less any that are superfluous.
+    pub fn procedure(self, membership: &Membership, shard: ShardId, shown: Reports) -> Procedure {
+        Procedure {
+            is_redone: self.is_redone(),
+            shown: shown.to_vec(),
+            ..Procedure::new(membership, shard, Goal::Salvage)
+        }
+    }
+
+    fn rehearse(
+        self,
+        ledger: &Ledger,
+        membership: &Membership,
+        reports: Reports,
+    ) -> (Ledger, Salvage) {
+        let mut ledger = ledger.clone();
+        self.tell(&mut ledger, reports);
+        let salvage = Salvage::new(&ledger, membership, reports, self.is_redone());
+        (ledger, salvage)
+    }
+
+    fn is_redone(self) -> bool {
+        self.redo == Some(true)
+    }
+}
+
+/// A node that was only off when an epoch opened has an intact disk, however old.
+pub fn proof_of_loss(ledger: &Ledger, membership: &Membership, reports: Reports) -> Option<Loss> {
+    if ledger.lacks_stopped_state(reports) {
+        return Some(Loss::NoDiskMatchesStop);
+    }
+    let last_opened = ledger.last_stamped(None);
+    let may_be_intact = |(node, it): &(NodeId, Report)| {
+        if membership.is_notary(*node) {
+            it.remembered_epoch().is_some_and(|epoch| epoch >= last_opened)
+        } else if last_opened == 0 {
+            // The disks may be of a release that made no stamps, and left no trace of an empty shard.
+            let is_empty = |it: &Report| it.usage.registers == 0;
+            it.last_gathering() > 0 || !is_empty(it) || reports.iter().all(|it| is_empty(&it.1))
+        } else {
+            // Any read quorum has a member that opened the last epoch, even if it is not known which.
+            it.last_gathering() >= ledger.last_stamped(Some(*node)).max(1)
+                && reports.iter().any(|it| it.1.last_gathering() >= last_opened)
+        }
+    };
+    let (intact, others): (Vec<(NodeId, Report)>, Vec<_>) =
+        reports.iter().partition(|it| may_be_intact(it));
+    let others = others.iter().map(|it| it.0).filter(|&node| membership.is_replica(node));
+    let has_quorum = membership.is_read_quorum(|node| intact.iter().any(|it| it.0 == node));
+    any(others.collect()).filter(|_| !has_quorum).map(Loss::TooFewIntact)
+}
+
+fn spoilt_matches(ledger: &Ledger, membership: &Membership, reports: Reports) -> Vec<NodeId> {
+    let any_differs =
+        reports.iter().any(|(_, it)| it.digest != 0 && Some(it.digest) != ledger.stopped());
+    let replicas = reports.iter().filter(|it| any_differs && membership.is_replica(it.0));
+    replicas.filter(|it| ledger.matches_stop(&it.1)).map(|it| it.0).collect()
+}
+
+fn any<T>(found: Vec<T>) -> Option<Vec<T>> {
+    (!found.is_empty()).then_some(found)
+}

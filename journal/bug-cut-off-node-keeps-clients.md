@@ -17,4 +17,4 @@ A node that can read any shard keeps the connections that it has, since those re
 
 **The cost.** A node whose peers are all dead, or have not started yet, closes its connections and answers `PING` with `LOADING` too. It could serve nothing before either.
 
-**The tests** are in `tools/cli/tests/processes/cuts.rs` and `enclave/core/src/timing/heartbeat.rs`. [`cut_off_node_keeps_clients`](../testing/bugs/mended/cut_off_node_keeps_clients.py) plays the three cuts on a real network.
+**The tests** are in `tools/cli/tests/processes/cuts.rs` and `enclave/core/src/flow/timing/heartbeat.rs`. [`cut_off_node_keeps_clients`](../testing/bugs/mended/cut_off_node_keeps_clients.py) plays the three cuts on a real network.

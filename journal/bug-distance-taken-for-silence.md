@@ -14,4 +14,4 @@ With 60, 150 and 240 ms added, no write failed. With 300 ms up to a quarter did 
 
 **The cost.** A peer that dies within half a second of a stall is found silent later, by as long as it had stalled, and in 1.5 s at most.
 
-**The test** is `a_long_round_trip_is_not_taken_for_a_silence_again_and_again`, in `enclave/core/src/timing/heartbeat.rs`.
+**The test** is `a_long_round_trip_is_not_taken_for_a_silence_again_and_again`, in `enclave/core/src/flow/timing/heartbeat.rs`.

@@ -14,4 +14,4 @@ The last condition is for notaries of release 0.2, which serve with only tags. I
 **The cost.** On a volume without room for both, a swap of folders cannot be undone once every shard serves. Their owner then counts as having lost its disk.
 While any shard is halted or has lost registers, such a node does not heal. In a cluster of over 128 nodes, a node may not see every shard, and the operator must then remove the files.
 
-**The tests.** [garbage.rs](../enclave/disk/tests/garbage.rs), the one in [view.rs](../enclave/core/src/view), and the script [`full_disk_deletes_halted_shards_copy`](../testing/bugs/mended/full_disk_deletes_halted_shards_copy.py).
+**The tests.** [garbage.rs](../enclave/disk/tests/garbage.rs), the one in [view.rs](../enclave/core/src/flow/view), and the script [`full_disk_deletes_halted_shards_copy`](../testing/bugs/mended/full_disk_deletes_halted_shards_copy.py).

@@ -16,4 +16,4 @@ So with two full disks and enough cut links, every node could think that a peer 
 **The cost.** These writes take two more round trips, and are `UNCERTAIN` if the deputy dies under them. With a member at its quota, that includes writes which need no room, and which the node could have made itself.
 While a member of a shard is lost, each write of that shard looks at the other members' reports.
 
-**The tests.** [`full_disk_and_cut_link_refuse_writes`](../testing/bugs/mended/full_disk_and_cut_link_refuse_writes.py), [`cut_link_says_oom`](../testing/bugs/mended/cut_link_says_oom.py), and one in [view.rs](../enclave/core/src/view).
+**The tests.** [`full_disk_and_cut_link_refuse_writes`](../testing/bugs/mended/full_disk_and_cut_link_refuse_writes.py), [`cut_link_says_oom`](../testing/bugs/mended/cut_link_says_oom.py), and one in [view.rs](../enclave/core/src/flow/view).

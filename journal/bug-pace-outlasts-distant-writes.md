@@ -13,4 +13,4 @@ With the proxy beside the nodes, the median write fell from 1.2 to 1.4 s to unde
 
 **What is left.** With notaries, 2 of 215 writes still ended `UNCERTAIN`, both in the first 5 s. We did not trace them.
 
-**The test** is `a_delay_that_sheds_nothing_leaves_a_distant_write_its_time`, in [advice.rs](../enclave/core/src/timing/advice.rs). It checks only the pace.
+**The test** is `a_delay_that_sheds_nothing_leaves_a_distant_write_its_time`, in [advice.rs](../enclave/core/src/flow/timing/advice.rs). It checks only the pace.

@@ -11,4 +11,4 @@ No rotation then failed in 36 cuts.
 
 **The cost.** If those peers are really dead, clients find that out for themselves.
 
-**The test** is `a_rack_whose_links_are_reset_says_at_once_that_it_is_away_and_blames_nobody`, in `enclave/core/src/timing/heartbeat.rs`.
+**The test** is `a_rack_whose_links_are_reset_says_at_once_that_it_is_away_and_blames_nobody`, in `enclave/core/src/flow/timing/heartbeat.rs`.

@@ -11,7 +11,7 @@ Meanwhile thousands of reads failed, and read p99 was 0.3 to 1.2 s. Nobody knew 
 
 We suspected the shards' locks, page faults, and the loaders' use of every core. It was none of those. With 50,000 registers, and three nodes simply left off for 6 s, 1,809 reads of 18,000 failed in the same way.
 
-A client [limits](../enclave/core/src/timing/admission.rs) how many requests of a shard may be under way. Writes that could not end took all that room, so reads queued behind them and were refused after 1.4 s. Reads and writes now have a limit each.
+A client [limits](../enclave/core/src/flow/timing/admission.rs) how many requests of a shard may be under way. Writes that could not end took all that room, so reads queued behind them and were refused after 1.4 s. Reads and writes now have a limit each.
 
 What was left was 150 to 400 failed reads in about one restart of three. Their rate and the client's counts fit [a caught write](bug-caught-write.md) of a hot register, which two survivors cannot answer for. It lasts until its shard can write, and shards came back in the order of their numbers.
 But such a shard shows itself: its readers send stores to the restarted nodes. Those now load and recover it first. The reads then wait, which is the worst second of 400 ms in the tables below.

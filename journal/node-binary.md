@@ -36,6 +36,11 @@ that the node must decode. It also compares the node's crates with a list. We sa
 `Procedure::step` and `parse_reply`, and the other when the node depended on the checker. The first would miss a function that is small
 enough to be inlined wherever it is used.
 
+We later took the second choice for `core`, when a fifth of that crate never ran in the enclave. Its cost was as foreseen: twelve types and functions
+became public, with their methods, and the table's counters now exist in any build with assertions, since the test of a request's cost is in another crate.
+The symbols are still checked for the client's parser. The rest of `core` was grouped in modules. They still refer to each other in circles, chiefly
+through `Micros` and the messages, so they are not yet crates. The node was not divided into a part with I/O and one without, since that takes more than moving files.
+
 Cargo merges the features of other people's crates in the same way. `cargo build --release -p pawl-node` avoids that, and gave a program
 that is 14 KB smaller, so the deployment guide keeps the one command.
 

@@ -96,7 +96,7 @@ A reply is late after the node's mean round trip and four deviations, as in TCP 
 The mean counts for at most 0.4 s, and so does a reply that is more than 1.8 s old, so a stall in the past leaves a request the time to hedge.
 A quiet client waits at least 10 ms, and any client waits longer for a node that is busy. If no node at all has answered, it waits 200 ms.
 A node is *silent* when another has answered a peek that left no earlier, and it has itself sent nothing for 100 ms, and for twice the time after which it is late, up to 0.9 s.
-Coordinators judge their peers by [the same code](../enclave/core/src/timing/peers.rs).
+Coordinators judge their peers by [the same code](../enclave/core/src/flow/timing/peers.rs).
 
 Hedges are paid from a budget of one call for every ten requests, with a reserve of 16. It is free to replace a node that is silent or [away](#advice), unless that node is also
 busy. It is free too once another node has answered a peek that left 0.9 s later.
@@ -104,7 +104,7 @@ Only a peek shows silence. So when a relayed call is late and cannot be hedged, 
 It sounds another replica too when a peek has waited 0.9 s without a hedge, and nothing is being heard. The reply also brings it advice. A hedge that is made so late asks every replica that is left.
 
 A client with 512 requests under way lets each shard have only about as many as it has ended in the last 0.8 s. The others wait in the client, and are refused after 1.4 s.
-So an overload costs the excess, and the rest is served. A coordinator holds writes back by [the same rule](../enclave/core/src/timing/admission.rs), with a period of 0.4 s.
+So an overload costs the excess, and the rest is served. A coordinator holds writes back by [the same rule](../enclave/core/src/flow/timing/admission.rs), with a period of 0.4 s.
 
 - **Only replies to this read count,** and they must be of one epoch and one membership. Nothing
   is cached. Reads of one key [share a round](../docs/protocol.md#shared-rounds) only if none of its peeks had left when they began. A client that has four
@@ -377,7 +377,7 @@ A ledger that takes up a later epoch forgets its stop and any reset that was cut
 ## Leases
 
 So far a restart has ended the life before it. A host breaks that if it replaces a node that is only cut off. So by default each process needs a *lease* from a majority of the cluster's *voters*, and the shards run unchanged above that.
-The manifest lists up to 21 voters, taken from each rack in turn. A node that is only a notary has two votes, and of three or more racks none has half. The code is in [`lease/`](../enclave/core/src/lease).
+The manifest lists up to 21 voters, taken from each rack in turn. A node that is only a notary has two votes, and of three or more racks none has half. The code is in [`lease/`](../enclave/core/src/cell/lease).
 
 Each process is a numbered *life* of its node, and keeps a *roll* in memory of the highest life of every node that it has heard of.
 A life's number begins with that of the *electorate* under which it was announced, which rises with each step of rules 7 and 8.
@@ -405,7 +405,7 @@ Each life of a member has a number, above any that a read quorum has told it of,
 The operator's vouch gives an epoch its first roll. An epoch that was opened without one has none, and pays nothing.
 
 1. **Every reply carries its sender's roll. Replies are a quorum only if none of them knows a later life of another.** That holds for reads, peeks, writes, admitters and witnesses, and is
-   [one function](../enclave/core/src/roll.rs). The operator compares digests of rolls instead, which members bring to agree in the background.
+   [one function](../enclave/core/src/cell/roll.rs). The operator compares digests of rolls instead, which members bring to agree in the background.
 2. **A new life is admitted first.** A write quorum of serving members, not counting its own node, must have put it on their rolls.
 3. **Then it recovers,** from witnesses that have it on their rolls. It takes over what theirs say, and only then serves or admits another.
 4. **A life that hears of a later one stops serving.** That one may have died unadmitted, so it begins again under a higher number. It first pauses for one to four seconds, so that two live copies do not just duel.
@@ -466,7 +466,7 @@ A clearing gives no order and holds up no request. All that it can do is drop a 
 
 A record that is gone for good may still be on an old disk, where a salvage would find it. So each record names the password that wrote it, outside its tag. The node that checks the login sets that, whatever the client has sent.
 
-No true disk has such a record, and a salvage assumes that a read quorum of the disks is true. So before it fences anything, the command [lists](../enclave/core/src/revival.rs) each record for which all of this holds:
+No true disk has such a record, and a salvage assumes that a read quorum of the disks is true. So before it fences anything, the command [lists](../enclave/core/src/protocol/revival.rs) each record for which all of this holds:
 
 - A revoked password wrote it.
 - The replicas that lack it or are left out are a read quorum, and some copy in sight lacks it.

@@ -1,6 +1,6 @@
 # Timing constants
 
-When nodes began to give advice, the coordinator's and the client's timing moved into one module, `enclave/core/src/timing`. The aim was to be left with
+When nodes began to give advice, the coordinator's and the client's timing moved into one module, `enclave/core/src/flow/timing`. The aim was to be left with
 fewer than half of the tuning constants. This page counts them before, at `fbf301c`, and after, at `676cf1a`. **The aim was missed.**
 
 | | Before | After | Share left |

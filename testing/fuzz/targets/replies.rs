@@ -5,7 +5,7 @@
 
 use borsh::BorshDeserialize;
 use pawl_core::{CallId, CallReply, Key, Operation, Outcome, Record};
-use pawl_client_core::{DirectClient};
+use pawl_client_core::DirectClient;
 use pawl_fuzz::{bytes, samples, seed};
 use pawl_resp::decode_frame;
 

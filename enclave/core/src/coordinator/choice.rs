@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::timing::{GRANULE, INTERVAL, MEMORY, Peers, SLOW_ROUND, is_due};
+use crate::flow::timing::{GRANULE, INTERVAL, MEMORY, Peers, SLOW_ROUND, is_due};
 use crate::{Membership, Micros, NodeId, RoundId, Settings, ShardId};
 
 /// How long a replica that has said it is not serving is left alone. It outlasts one retry.
@@ -230,7 +230,7 @@ impl Choice {
 mod tests {
     use super::*;
 
-    use crate::unique::Unique;
+    use crate::protocol::unique::Unique;
 
     #[test]
     fn only_a_failed_link_or_a_refusal_rules_a_replica_out() {

@@ -16,8 +16,8 @@ use std::hint::black_box;
 use smallvec::SmallVec;
 
 use super::round::{Context, Reply};
-use crate::timing::{BRIEF_WAIT, INTERVAL, SLOW_ROUND};
-use crate::voters::Voters;
+use crate::flow::timing::{BRIEF_WAIT, INTERVAL, SLOW_ROUND};
+use crate::protocol::voters::Voters;
 use crate::{
     Answer, Confirmation, Epoch, Incarnation, Key, Limits, Membership, Message, Micros, NodeId,
     Parent, Record, Request, RoundId, Tag,

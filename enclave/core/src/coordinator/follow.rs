@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::round::{Context, EpochCheck, Reply};
-use crate::timing::SLOW_ROUND;
-use crate::voters::Voters;
+use crate::flow::timing::SLOW_ROUND;
+use crate::protocol::voters::Voters;
 use crate::{
     Answer, Bookmark, Epoch, Excerpt, Follow, Followed, Membership, NodeId, Outcome, Request,
     RoundId,

@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 
 use super::round::{Context, EpochCheck, Reply};
-use crate::timing::INTERVAL;
-use crate::voters::Voters;
+use crate::flow::timing::INTERVAL;
+use crate::protocol::voters::Voters;
 use crate::{
     Answer, Epoch, Key, Listing, Membership, NO_BUCKET, NodeId, Outcome, Presence, Request,
     RoundId, Settings, Size,

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{MAX_OPERATIONS, Ticket};
-use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
+use crate::flow::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
 use crate::{Failure, Micros, ShardId};
 
 const AT_ONCE: usize = 8;

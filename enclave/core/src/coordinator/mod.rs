@@ -6,6 +6,7 @@ mod choice;
 mod contests;
 mod finish;
 mod follow;
+pub(crate) mod forwarder;
 mod list;
 mod listings;
 mod offering;
@@ -33,10 +34,10 @@ pub use self::preparing::WriteName;
 use self::round::{Context, Reply, Retry};
 use self::work::Work;
 use self::write::Writing;
-use crate::rounds::Rounds;
-use crate::timing::{Admission, BRIEF_WAIT, GRANULE, INTERVAL, SLOW_ROUND, is_due};
-use crate::unique::Unique;
-use crate::voters::Voters;
+use crate::flow::rounds::Rounds;
+use crate::flow::timing::{Admission, BRIEF_WAIT, GRANULE, INTERVAL, SLOW_ROUND, is_due};
+use crate::protocol::unique::Unique;
+use crate::protocol::voters::Voters;
 use crate::{
     Advice, Answer, Epoch, Failure, Limits, Membership, Message, Micros, NodeId, Operation, Outbox,
     Outcome, PREFETCH_KEYS, Record, Refusal, Roll, RoundId, Settings, ShardId,

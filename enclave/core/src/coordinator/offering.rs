@@ -1,4 +1,4 @@
-//! The coordinator's side of an [offer](crate::offer).
+//! The coordinator's side of an [offer](crate::protocol::offer).
 //!
 //! An offer is the outcome of one copy of a write, and its acceptance is the next copy. The round waits in between,
 //! and keeps the write's place without a ticket.
@@ -6,7 +6,7 @@
 use super::batch::{Each, Effect};
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
-use crate::timing::{BRIEF_WAIT, INTERVAL};
+use crate::flow::timing::{BRIEF_WAIT, INTERVAL};
 use crate::{
     Failure, Micros, Offer, OfferId, Outbox, Outcome, Parent, Period, Proposal, Record, Settings,
     Write,

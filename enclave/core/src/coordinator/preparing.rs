@@ -11,8 +11,8 @@ use std::mem::replace;
 use super::work::Work;
 use super::write::Writing;
 use super::{Coordinator, Ticket};
-use crate::rounds::Place;
-use crate::timing::{BRIEF_WAIT, INTERVAL};
+use crate::flow::rounds::Place;
+use crate::flow::timing::{BRIEF_WAIT, INTERVAL};
 use crate::{CallId, Failure, Micros, Operation, Outbox, Outcome, ShardId};
 
 /// Names one write of one client: a number that the node gave its connection, and its call.

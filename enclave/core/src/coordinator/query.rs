@@ -1,8 +1,8 @@
 //! A write's first round: whom it asks, and what their replies add up to.
 
 use super::round::{Context, EpochCheck, Reply};
-use crate::timing::SLOW_ROUND;
-use crate::voters::Voters;
+use crate::flow::timing::SLOW_ROUND;
+use crate::protocol::voters::Voters;
 use crate::{
     Answer, Descent, Epoch, Era, Membership, NodeId, Period, Promise, Promised, Proposal, Record,
     Request, RoundId, Tag,

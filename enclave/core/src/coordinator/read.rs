@@ -9,7 +9,7 @@ use super::choice::Route;
 use super::finish::Finish;
 use super::round::{Context, Reply};
 use super::write::Writing;
-use crate::voters::Voters;
+use crate::protocol::voters::Voters;
 use crate::{
     Answer, Digest, Failure, Key, NodeId, Outcome, Readings, Record, Request, RoundId, Tag, Verdict,
 };

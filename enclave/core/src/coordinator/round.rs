@@ -1,7 +1,7 @@
 //! What every kind of task uses to talk to its shard.
 
 use super::Shared;
-use crate::timing::INTERVAL;
+use crate::flow::timing::INTERVAL;
 use crate::{
     Answer, Epoch, Limits, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, Settings,
     ShardId,

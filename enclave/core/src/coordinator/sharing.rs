@@ -1,4 +1,4 @@
-//! Requests of one register that share a round, by the rule of [`crate::rounds`].
+//! Requests of one register that share a round, by the rule of [`crate::flow::rounds`].
 //!
 //! A coordinator cannot tell when its own replica is asked, so requests join only a round that is held
 //! back, and has sent nothing. Reads all get that round's answer. Writes are applied in turn, and
@@ -6,8 +6,8 @@
 
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
-use crate::rounds::Place;
-use crate::timing::{BRIEF_WAIT, INTERVAL, SLOW_ROUND};
+use crate::flow::rounds::Place;
+use crate::flow::timing::{BRIEF_WAIT, INTERVAL, SLOW_ROUND};
 use crate::{Key, Micros, Operation, Outbox, Outcome, ShardId, Write};
 
 impl Coordinator {

@@ -1,8 +1,8 @@
 //! A write: find the newest record, make a higher one, and finish that.
 //!
-//! A blind write needs only the newest tag. A [change](crate::proposal) needs the record, and promises with it.
+//! A blind write needs only the newest tag. A [change](crate::protocol::proposal) needs the record, and promises with it.
 //! Whoever is outbid pauses and goes on as a change, even a reader that was only finishing another's record.
-//! A relayed plain write also reserves its proposal, and [offers](crate::offer) it to its sender before each store.
+//! A relayed plain write also reserves its proposal, and [offers](crate::protocol::offer) it to its sender before each store.
 
 mod decision;
 
@@ -16,8 +16,8 @@ use super::finish::{Finish, Finished};
 use super::offering::{Offering, offer_timeout};
 use super::query::{Query, Seen};
 use super::round::{Context, Reply};
-use crate::record::HIGHEST_CLOCK;
-use crate::timing::{GRANULE, INTERVAL, SLOW_ROUND};
+use crate::flow::timing::{GRANULE, INTERVAL, SLOW_ROUND};
+use crate::protocol::record::HIGHEST_CLOCK;
 use crate::{
     Descent, Epoch, Failure, Key, Limits, Membership, Message, Micros, NodeId, Offer, OfferId,
     Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag, Write,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::logged::Logged;
 use super::rebuild::Rebuild;
 use super::unsalvaged::Unsalvaged;
-use crate::register::Summary;
 use crate::table::Table;
+use crate::table::register::Summary;
 use crate::{Content, DiskStamp, Entry, Epoch, Forgotten, Parts, Position, Record, Settings, Tag};
 
 const KEPT_AT_ONCE: usize = 64;

@@ -1,4 +1,4 @@
-//! Forgetting plain tombstones, which a serving member does by raising its [horizon](crate::horizon).
+//! Forgetting plain tombstones, which a serving member does by raising its [horizon](crate::protocol::horizon).
 //!
 //! It has a read quorum of replicas promise to store no plain record up to some counter, and then copies them.
 //! It then holds every such record that can ever be complete, or a higher one. Nobody waits for a member
@@ -13,9 +13,9 @@ use super::pull::Arrival;
 use super::quota::Quota;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
-use crate::forgotten::MOST_HASHES;
-use crate::record::HIGHEST_CLOCK;
-use crate::timing::is_due;
+use crate::flow::timing::is_due;
+use crate::protocol::forgotten::MOST_HASHES;
+use crate::protocol::record::HIGHEST_CLOCK;
 use crate::{
     Content, Entry, Forgotten, Limits, Log, Micros, NodeId, Proposal, Record, Report, ShardId, Tag,
 };

@@ -6,8 +6,8 @@
 
 use super::Context;
 use super::serving::Serving;
-use crate::timing::{INTERVAL, is_due};
-use crate::voters::Voters;
+use crate::flow::timing::{INTERVAL, is_due};
+use crate::protocol::voters::Voters;
 use crate::{Epoch, Message, Micros, NodeId, Page, Pull, Report, RoundId, Source};
 
 /// A command that can do without this member has gone on by then. One that cannot is held up no longer.

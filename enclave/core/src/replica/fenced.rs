@@ -8,9 +8,9 @@ use super::rivals::{Ending, Look, Rivals};
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
-use crate::log::UNMIXED;
+use crate::flow::timing::{BRIEF_WAIT, DEADLINE};
+use crate::protocol::log::UNMIXED;
 use crate::table::Table;
-use crate::timing::{BRIEF_WAIT, DEADLINE};
 use crate::{
     Abandoned, Digest, Epoch, Log, Micros, NodeId, Prefixes, Record, ShardId, Source, Standing,
 };

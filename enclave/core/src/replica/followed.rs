@@ -2,7 +2,7 @@
 
 use super::serving::Serving;
 use super::{Replica, State};
-use crate::unique::Unique;
+use crate::protocol::unique::Unique;
 use crate::watch::feed::Feed;
 use crate::{Excerpt, FeedPosition, Interest, Key, Record};
 

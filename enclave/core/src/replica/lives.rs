@@ -1,12 +1,12 @@
-//! A member's own life and its roll, in a shard that is safe against clones. See [`crate::roll`].
+//! A member's own life and its roll, in a shard that is safe against clones. See [`crate::cell::roll`].
 //!
 //! A new life takes a number above any that it hears of, and asks the members that serve to *enrol* it.
 //! Once a write quorum of them has, not counting its own node, it is *admitted*, and may recover.
 
 use super::Context;
-use crate::roll::{Hearing, Life, Roll};
-use crate::timing::{INTERVAL, is_due};
-use crate::voters::Voters;
+use crate::cell::roll::{Hearing, Life, Roll};
+use crate::flow::timing::{INTERVAL, is_due};
+use crate::protocol::voters::Voters;
 use crate::{
     Epoch, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report, RoundId, Source,
     Standing,

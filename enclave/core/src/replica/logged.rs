@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 
 use siphasher::sip::SipHasher13;
 
-use crate::log::UNMIXED;
+use crate::protocol::log::UNMIXED;
 use crate::{DiskStamp, Entry, Epoch, Key, Log, Position, Record, Settings, ShardId, Tag};
 
 #[derive(Clone, Copy, Hash)]

@@ -57,11 +57,11 @@ use self::source::serve;
 use self::successors::Successors;
 pub use self::unsalvaged::LeftOut;
 use self::unsalvaged::Unsalvaged;
-use crate::log::NoDisk;
+use crate::protocol::log::NoDisk;
 
+use crate::flow::timing::MEMORY;
+use crate::protocol::unique::Unique;
 use crate::table::Table;
-use crate::timing::MEMORY;
-use crate::unique::Unique;
 use crate::{
     Action, Answer, Entry, Epoch, Finding, Forgotten, HashRange, Held, Incarnation, Inquiry, Key,
     Limits, Log, Membership, Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked,

@@ -9,7 +9,7 @@ use hashbrown::DefaultHashBuilder;
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
-use crate::timing::MEMORY;
+use crate::flow::timing::MEMORY;
 use crate::{
     Descent, Epoch, Key, Limits, Micros, Parent, Prepare, Promise, Promised, Proposal, Record,
     Settings, Tag,

@@ -1,7 +1,7 @@
 //! Asking another member for pages, and waiting for them.
 
 use super::Context;
-use crate::timing::is_due;
+use crate::flow::timing::is_due;
 use crate::{Log, Message, Micros, NodeId, Page, Pull, RoundId, ShardId, Source};
 
 /// How long a first attempt waits for a page. Each failure doubles it, a few times.

@@ -2,8 +2,8 @@
 //!
 //! Such a member is then merely one that misses writes, which the protocol allows of any.
 
-use crate::register::Register;
 use crate::table::Table;
+use crate::table::register::Register;
 use crate::{Record, Report};
 
 /// How a node's memory stands to its quota.

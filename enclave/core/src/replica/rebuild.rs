@@ -7,8 +7,8 @@ use super::logged::Logged;
 use super::range_set::RangeSet;
 use super::transfer::Target;
 use super::unsalvaged::Unsalvaged;
-use crate::register::{Register, Summary};
 use crate::table::Table;
+use crate::table::register::{Register, Summary};
 use crate::{
     Abandoned, Content, Entry, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record,
     Settings, ShardId, Tag, Usage,

@@ -10,7 +10,7 @@ use super::pull::Arrival;
 use super::rebuild::Rebuild;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
-use crate::timing::is_due;
+use crate::flow::timing::is_due;
 use crate::{Epoch, Membership, Micros, NodeId, Report, Roll, Standing, serving_peers};
 
 #[derive(Clone, Hash)]

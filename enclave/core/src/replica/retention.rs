@@ -5,7 +5,7 @@
 
 use super::serving::Serving;
 use crate::Micros;
-use crate::timing::is_due;
+use crate::flow::timing::is_due;
 
 /// Any transfer may meet one move of the horizon.
 const RESTARTS_BEFORE_A_HOLD: u8 = 2;

@@ -1,6 +1,6 @@
 //! How a record of a revoked password spreads in a shard that is safe against clones.
 //!
-//! A replaced process may hold such a record, which no [clearing](crate::clearing) has seen. A store does not show
+//! A replaced process may hold such a record, which no [clearing](crate::cell::clearing) has seen. A store does not show
 //! which life sent it, but a page does. So a member takes the record from no store. It refuses, and copies
 //! from the sender instead. If the sender is that member's latest life, its next store finds the record there.
 

@@ -15,8 +15,8 @@
 
 use super::rebuild::{Rebuild, next_step, take_turn};
 use super::transfer::Target;
-use crate::register::Register;
 use crate::table::Table;
+use crate::table::register::Register;
 use crate::{Epoch, HashRange, Key, Limits, Log, NodeId, Parts, Record, ShardId, Tag};
 
 #[derive(Clone, Hash)]

@@ -13,10 +13,10 @@ use super::retention::Hold;
 use super::transfer::{Target, Transfer};
 use super::witnesses::Witnesses;
 use super::{Context, Me};
-use crate::register::{Pending, Register};
+use crate::flow::timing::is_due;
+use crate::protocol::unique::Unique;
 use crate::table::Table;
-use crate::timing::is_due;
-use crate::unique::Unique;
+use crate::table::register::{Pending, Register};
 use crate::watch::feed::Feed;
 use crate::{
     Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Held, Lack, Limits, Log,

@@ -1,8 +1,8 @@
 //! The peer's side of a [transfer](super::transfer). It keeps no state, and does a bounded amount of work for a pull.
 
 use super::{Replica, Response};
-use crate::register::Register;
 use crate::table::Table;
+use crate::table::register::Register;
 use crate::{
     Checksum, Difference, HashRange, Message, Page, Pull, Question, RangeAnswer, RecordWriter,
     Roll, RoundId, Run, Settings, ShardId,

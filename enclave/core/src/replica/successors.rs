@@ -5,8 +5,8 @@
 //! only say whom to ask, and a read quorum must answer as witnesses.
 
 use super::Context;
-use crate::timing::{INTERVAL, is_due};
-use crate::voters::Voters;
+use crate::flow::timing::{INTERVAL, is_due};
+use crate::protocol::voters::Voters;
 use crate::{Epoch, Message, Micros, NodeId, Pull, RoundId};
 
 #[derive(Clone, Hash)]

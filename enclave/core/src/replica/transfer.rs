@@ -7,7 +7,7 @@
 //! There is no snapshot. When a transfer is done, then for each register there was a moment after
 //! it began at which the peer was the `Source` asked for and held no tag that the target lacks,
 //! nor the value of a tag that the target has bare. A key that the peer lacks counts as a tombstone at its
-//! [horizon](crate::horizon), so a transfer begins again if that moves. If it keeps having to, the peer
+//! [horizon](crate::protocol::horizon), so a transfer begins again if that moves. If it keeps having to, the peer
 //! [holds its horizon still](super::retention).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
 use super::source::{MOST_BITS, most_questions};
+use crate::flow::timing::TARGET;
 use crate::table::Table;
-use crate::timing::TARGET;
 use crate::{
     Checksum, Difference, Fingerprint, HashRange, Key, Limits, Log, NodeId, Page, Parts, Pull,
     Question, RangeAnswer, Record, ShardId, Tag, Usage,

@@ -3,8 +3,8 @@
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
 use super::transfer::{Target, Transfer};
+use crate::protocol::voters::Voters;
 use crate::table::Table;
-use crate::voters::Voters;
 use crate::{Epoch, HashRange, NodeId, Pull, Report};
 
 /// After this many failed passes, a member tries witnesses of the other kind, and so on in turn.

@@ -6,7 +6,7 @@ use super::Table;
 use super::digest::Digests;
 use super::lanes::LANES;
 use super::prefetch::prefetch_positions;
-use crate::register::{Register, Summary};
+use crate::table::register::{Register, Summary};
 use crate::{Parts, Tag};
 
 impl Table {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lanes::{LANES, keyed_hashes};
-use crate::register::{Pending, Register};
+use crate::table::register::{Pending, Register};
 use crate::{Checksum, Content, MAX_KEY_BYTES, Record, Settings, Tag};
 
 /// To hash all the lanes takes about as long as to hash so many records one by one.
@@ -74,7 +74,7 @@ impl Secrets {
 
     pub fn position(&self, key: &[u8]) -> u64 {
         #[cfg(debug_assertions)]
-        crate::counts::LOOKUPS.with(|it| it.update(|count| count + 1));
+        crate::table::counts::LOOKUPS.with(|it| it.update(|count| count + 1));
         position(&self.position, key)
     }
 
@@ -103,7 +103,7 @@ impl Secrets {
     /// Of a register that is settled at this tag.
     pub fn digests(&self, key: &[u8], tag: Tag) -> Digests {
         #[cfg(debug_assertions)]
-        crate::counts::DIGESTS.with(|it| it.update(|count| count + 1));
+        crate::table::counts::DIGESTS.with(|it| it.update(|count| count + 1));
         let (mut hash, mut input) = ([[0; 16]; 3], [0; MAX_INPUT_BYTES]);
         let mut hasher = blake3::Hasher::new_keyed(&self.digest);
         hasher

@@ -4,9 +4,12 @@
 //! registers. A [`segment`] has its records [`packed`] into [`pages`], behind a sorted [`index`].
 
 mod bulk;
+#[cfg(debug_assertions)]
+pub mod counts;
 mod digest;
 mod directory;
 mod entries;
+pub(crate) mod held;
 mod holes;
 mod index;
 mod lanes;
@@ -17,6 +20,7 @@ mod pages;
 mod prefetch;
 mod range;
 mod ranges;
+pub(crate) mod register;
 mod segment;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -38,7 +42,7 @@ pub use range::HashRange;
 use segment::{Segment, Slot};
 pub use usage::Usage;
 
-use crate::register::{Pending, Register};
+use crate::table::register::{Pending, Register};
 use crate::{Confirmation, Epoch, Parts, Record, Settings, Tag};
 
 /// A segment is split beyond this size, or beyond [`Settings::segment_keys`].
@@ -52,7 +56,7 @@ pub(crate) struct Table {
     segments: Directory,
     highest_epoch: Epoch,
     written_epoch: Epoch,
-    /// See [`crate::horizon`]. Whoever inserts a record below it must first see to the key's absence.
+    /// See [`crate::protocol::horizon`]. Whoever inserts a record below it must first see to the key's absence.
     horizon: Tag,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::digest::{Digests, Totals};
 use super::{HashRange, Table};
-use crate::register::{Register, Summary};
+use crate::table::register::{Register, Summary};
 use crate::{Authorship, Content, MAX_HASH_BYTES, MAX_KEY_BYTES, Record, Settings, Tag};
 
 /// One operation. Any bytes are one.

@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 use super::holes::Holes;
 use super::index::Index;
 use super::pages::{Address, Pages};
-use crate::record::{Origins, Parts, TAG_BYTES, origins_after_lift};
-use crate::stored::read_varint;
+use crate::protocol::record::{Origins, Parts, TAG_BYTES, origins_after_lift};
+use crate::protocol::stored::read_varint;
 use crate::{Authorship, Content, Epoch, Kind, MAX_KEY_BYTES, PasswordId, Record, Tag};
 
 const MAX_HEAD_BYTES: usize = MAX_KEY_BYTES + 64 + TAG_BYTES;

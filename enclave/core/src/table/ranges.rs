@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::segment::Segment;
 use super::{Digest, Fingerprint, HashRange, Table};
-use crate::register::Register;
+use crate::table::register::Register;
 use crate::{Checksum, Content, Epoch, Key, Record};
 
 impl Table {

@@ -11,8 +11,8 @@ use super::lanes::LANES;
 use super::packed::{Packed, Records};
 use super::pages::Address;
 use super::range::HashRange;
-use crate::record::Parts;
-use crate::register::{Pending, Register};
+use crate::protocol::record::Parts;
+use crate::table::register::{Pending, Register};
 use crate::{Epoch, Record, Tag};
 
 /// A register's place in the index, or the place that it would have.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::follow::{Interest, RecentInterests};
-use crate::timing::{MEMORY, is_due};
+use crate::flow::timing::{MEMORY, is_due};
 use crate::{Key, Micros};
 
 /// A key is kept for at least this long.

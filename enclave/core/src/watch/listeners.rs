@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::follow::{Interest, RecentInterests};
-use crate::timing::{MEMORY, is_due};
+use crate::flow::timing::{MEMORY, is_due};
 use crate::{Key, Micros, ShardId};
 
 /// A follower renews its interest at least twice in this time.

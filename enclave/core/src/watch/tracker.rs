@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::accounts::{AccountId, Accounts};
 use super::window::Window;
 use super::{Bookmark, Cursor, Follow, Followed, Interest};
-use crate::timing::{INTERVAL, MEMORY, TARGET};
+use crate::flow::timing::{INTERVAL, MEMORY, TARGET};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
 
 pub(super) const ROUND_INTERVAL: Micros = MEMORY;

@@ -11,7 +11,7 @@ use super::Cursor;
 use super::accounts::AccountId;
 use super::links::{Link, Links};
 use super::tracker::{Event, Moment, REGISTER_BYTES, ROUND_INTERVAL, RegisterId, Tracker};
-use crate::timing::{DEADLINE, INTERVAL};
+use crate::flow::timing::{DEADLINE, INTERVAL};
 use crate::{Failure, Key, Micros, Operation, Outcome, Record, ShardId, Ticket};
 
 /// What a watch takes beside its register.

@@ -4,7 +4,7 @@ use super::Writing;
 use crate::coordinator::batch::{Each, Effect};
 use crate::coordinator::query::{Query, Seen, holds_a_reservation};
 use crate::coordinator::round::Context;
-use crate::timing::INTERVAL;
+use crate::flow::timing::INTERVAL;
 use crate::{
     Contents, Descent, Failure, Membership, Outcome, Parent, Proposal, Record, Tag, Value,
 };

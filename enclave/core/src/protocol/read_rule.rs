@@ -26,7 +26,7 @@ pub enum Lack {
     Nothing,
     /// The member's newest record is a bare tag.
     Value,
-    /// It has no settled record, and what it exposes firmly is a tombstone at its [horizon](crate::horizon).
+    /// It has no settled record, and what it exposes firmly is a tombstone at its [horizon](crate::protocol::horizon).
     Record,
 }
 
@@ -191,7 +191,7 @@ impl Readings {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::exposure::tests::exposure;
+    use crate::protocol::exposure::tests::exposure;
 
     fn floor(replies: &[(NodeId, Exposure)]) -> Option<u64> {
         let mut readings = Readings::default();

@@ -196,7 +196,7 @@ impl Draw {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::DEADLINE;
+    use crate::flow::timing::DEADLINE;
 
     /// A client that is as far away adds two round trips to a write's three, of which only those are paced.
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! A node may have lost too many of a shard's members to write it, while a peer still hears them. A stock
 //! client stays with such a node, and nothing makes it leave without breaking the order of its commands. So the
-//! node does what the library would. It has that peer coordinate the write, and accepts its [offers](crate::offer).
+//! node does what the library would. It has that peer coordinate the write, and accepts its [offers](crate::protocol::offer).
 //! The writes of a contested register are forwarded too, so that they all meet at one node.
 //!
 //! Only one copy counts at a time, and the peer never forwards it again. If the peer fails a plain write, that goes to
@@ -10,9 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::known_epochs::KnownEpochs;
-use crate::offer::Accepted;
-use crate::timing::{HEALING, INTERVAL, MINUTE};
+use crate::flow::timing::{HEALING, INTERVAL, MINUTE};
+use crate::protocol::known_epochs::KnownEpochs;
+use crate::protocol::offer::Accepted;
 use crate::{
     Failure, Micros, NodeId, Offer, OfferId, Outcome, Period, Relayed, ShardId, Ticket, Write,
 };

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::Content;
-use crate::register::Register;
+use crate::table::register::Register;
 
 /// In order, and none begins with another.
 #[derive(

@@ -5,7 +5,7 @@ mod epochs;
 use borsh::BorshDeserialize;
 
 pub use self::epochs::{between, log_of_manifest, summaries};
-use crate::record::Parts;
+use crate::protocol::record::Parts;
 use crate::{Content, Record, Tag};
 
 const TOMBSTONE: u8 = 1;

@@ -44,7 +44,7 @@ pub struct Prepare {
     pub proposal: Proposal,
     /// The replica is to promise to store nothing below the proposal.
     pub is_a_change: bool,
-    /// The replica is to tell later writes to outrank the proposal, which will be [offered](crate::offer).
+    /// The replica is to tell later writes to outrank the proposal, which will be [offered](crate::protocol::offer).
     pub reserves: bool,
     /// What this change has itself made complete, and in which epoch.
     pub limits: (Epoch, Limits),

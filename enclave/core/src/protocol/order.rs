@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::timing::INTERVAL;
+use crate::flow::timing::INTERVAL;
 use crate::{
     Digest, Epoch, Era, Incarnation, MembershipNumber, Micros, NodeId, Prefixes, Record, Roll,
     ShardId,

@@ -118,7 +118,7 @@ impl View {
         };
         let mut shards = (0..).take(settings.memberships.len());
         shards.clone().all(|it| has_witnesses(it, Micros::MAX))
-            && shards.any(|it| has_witnesses(it, crate::timing::DEADLINE))
+            && shards.any(|it| has_witnesses(it, crate::flow::timing::DEADLINE))
     }
 
     pub fn sees_all_serve(&self, settings: &Settings) -> bool {

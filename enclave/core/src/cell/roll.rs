@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::voters::Voters;
+use crate::protocol::voters::Voters;
 use crate::{Epoch, Incarnation, Micros, NodeId, ProcessId};
 
 /// Later lives are higher.

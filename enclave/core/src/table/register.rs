@@ -4,7 +4,7 @@ use std::hint::black_box;
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::exposure::Confirmations;
+use crate::protocol::exposure::Confirmations;
 use crate::table::Packed;
 use crate::{Content, Exposure, Held, Record, Tag};
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::record::{Origins, Parts};
+use crate::protocol::record::{Origins, Parts};
 use crate::{Authorship, Content, Epoch, Kind, Record, Tag, legacy};
 
 /// The two lowest bits of the flags index this.

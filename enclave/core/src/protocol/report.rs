@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::log::UNMIXED;
+use crate::protocol::log::UNMIXED;
 use crate::{
     Digest, Epoch, Era, Fingerprint, Incarnation, Life, Membership, MembershipNumber, NodeId,
     Period, ShardId, Usage,
@@ -43,7 +43,7 @@ pub struct Report {
     /// The last epoch that it served in, by its memory or by its disk's last stamp. 0 if its disk did not
     /// prove itself whole, until it serves again.
     pub disk_epoch: Epoch,
-    /// Of its [horizon](crate::horizon), or 0.
+    /// Of its [horizon](crate::protocol::horizon), or 0.
     pub horizon_epoch: Epoch,
     /// The first and the last epoch of any files that an earlier salvage could not read. If they are whole, the first
     /// is that of their stamp. The other fields leave their records out.

@@ -6,7 +6,7 @@ use crate::{DEADLINE, Membership, Micros, ShardId};
 pub const BUCKETS: u16 = 256;
 const PAGE_KEYS: usize = 512;
 /// A write whose counter is older than this may have to be ranked again, so it allows for clocks that differ.
-const COLLECTION_PERIOD: Micros = crate::timing::MINUTE / 2;
+const COLLECTION_PERIOD: Micros = crate::flow::timing::MINUTE / 2;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Settings {

@@ -95,7 +95,7 @@ impl Confirmations {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use crate::unique::Unique;
+    use crate::protocol::unique::Unique;
 
     fn tag(counter: u64) -> Tag {
         Tag { counter, ..Tag::NONE }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::register::Register;
 use crate::table::Table;
+use crate::table::register::Register;
 use crate::{Content, Key};
 
 /// A bucket that holds nothing. Listing it asks a read quorum for no more than the shard's [`Size`].

@@ -1,0 +1,35 @@
+//! What every party agrees on: records, messages, orders, quorums and the read rule.
+
+pub(crate) mod call;
+pub(crate) mod command;
+pub(crate) mod epoch_log;
+pub(crate) mod epochs;
+pub(crate) mod era;
+pub(crate) mod exposure;
+pub(crate) mod fields;
+pub(crate) mod forgotten;
+pub(crate) mod horizon;
+pub(crate) mod known_epochs;
+pub mod legacy;
+pub(crate) mod lineage;
+pub(crate) mod listing;
+pub(crate) mod log;
+pub(crate) mod membership;
+pub(crate) mod message;
+pub(crate) mod offer;
+pub(crate) mod operation;
+pub(crate) mod order;
+pub(crate) mod prefixes;
+pub(crate) mod proposal;
+pub(crate) mod read_rule;
+pub(crate) mod record;
+pub(crate) mod report;
+pub(crate) mod revival;
+pub(crate) mod rotation;
+pub(crate) mod settings;
+pub(crate) mod shard_runs;
+pub(crate) mod status;
+pub(crate) mod stored;
+pub(crate) mod turn;
+pub(crate) mod unique;
+pub(crate) mod voters;

@@ -81,8 +81,12 @@ def steady(run: compare.Run, factor: float, seconds: int) -> None:
 def rack_returns(run: compare.Run) -> None:
     cluster, whole_after = run.cluster, dict[int, float]()
     for node in RACK:
+        # Or a checkpoint would remove files during the copy.
+        cluster.processes[node].send_signal(signal.SIGSTOP)
         shutil.copytree(cluster.state(node), cluster.folder / f"old-{node}")
+        cluster.processes[node].send_signal(signal.SIGCONT)
     os.sync()
+    clusters.wait_until(cluster.is_whole, "the paused nodes")
 
     def fault() -> None:
         time.sleep(2)

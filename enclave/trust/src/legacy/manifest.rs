@@ -110,6 +110,7 @@ impl From<Format2> for Written {
             round_trip_ms: 0,
             history: 0,
             format_4: Default::default(),
+            format_5: Default::default(),
             skipped_epochs: Vec::new(),
             insecure_clients: old.insecure_clients,
             lowest_peer_format: old.lowest_peer_format,

@@ -5,7 +5,7 @@
 //! signature on that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, EpochLog, NodeId, ShardId};
+use pawl_core::{Electorate, Epoch, EpochLog, NodeId, ShardId};
 
 use super::written::Shard;
 use super::{ClientKey, Manifest, Member, positions_of};
@@ -17,6 +17,8 @@ pub struct Amendment {
     pub serial: u64,
     made_from: Option<u64>,
     history: u64,
+    rotation_step: u64,
+    last_stop: Epoch,
     /// If it has changed.
     epochs: Option<EpochLog>,
     /// The same.
@@ -48,6 +50,8 @@ impl Amendment {
             serial: after.serial,
             made_from: after.made_from,
             history: after.history,
+            rotation_step: after.rotation_step,
+            last_stop: after.last_stop,
             epochs: (after.epochs != before.epochs).then(|| after.epochs.clone()),
             removals: (after.removals != before.removals).then(|| after.removals.clone()),
             electorate: (after.electorate != before.electorate).then(|| after.electorate.clone()),
@@ -60,8 +64,9 @@ impl Amendment {
 
     /// The result has yet to be verified, which fails if `before` was the wrong manifest.
     pub fn apply(&self, before: &Manifest) -> Option<Signed<Manifest>> {
-        let &Amendment { serial, made_from, history, .. } = self;
-        let mut after = Manifest { serial, made_from, history, ..before.clone() };
+        let &Amendment { serial, made_from, history, rotation_step, last_stop, .. } = self;
+        let mut after =
+            Manifest { serial, made_from, history, rotation_step, last_stop, ..before.clone() };
         after.client_keys.extend(self.client_keys.iter().cloned());
         if let Some(epochs) = &self.epochs {
             after.epochs.clone_from(epochs);

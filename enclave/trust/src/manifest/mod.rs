@@ -30,7 +30,7 @@ use written::Written;
 pub const MAX_SHARDS: usize = 16384;
 /// Of a manifest as it is sent. It leaves room in a frame.
 pub const MAX_MANIFEST_BYTES: usize = 7 << 20;
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// A shard of the most members takes under 2 KiB while it moves, and all may move at once.
 const MAX_FILE_BYTES: u64 = MAX_SHARDS as u64 * (4 << 10);
 
@@ -66,6 +66,12 @@ pub struct Manifest {
     pub electorate: Option<Electorate>,
     /// Only during a rotation.
     pub spare_keys: Option<SpareKeys>,
+    /// A random number for the last step of a rotation of keys, or 0. A copy of the operator's folder that has
+    /// never had it lacks that step.
+    pub rotation_step: u64,
+    /// The ballot of the last planned stop, or 0. Nothing else tells another copy of the operator's folder that
+    /// the nodes did not crash.
+    pub last_stop: Epoch,
     /// Those of the nodes that were added or retired, so that every copy of the operator's folder can tell
     /// clients to refuse a retired one.
     pub client_keys: BTreeSet<ClientKey>,
@@ -184,6 +190,8 @@ impl Manifest {
             observer: None,
             electorate: None,
             spare_keys: None,
+            rotation_step: 0,
+            last_stop: 0,
             client_keys: BTreeSet::new(),
             relocations: BTreeMap::new(),
             memberships: memberships(shards, &positions_of(&nodes))?,

@@ -17,8 +17,10 @@ use crate::legacy::manifest::Format2;
 use crate::{ClusterId, PublicKey, Sealed};
 
 /// Comes first in the signed bytes, where format 2 has the cluster's random name.
-const MARK: [u8; 16] = *b"pawl manifest 4\n";
-/// The same for a manifest that says nothing in the fields of [`Format4`].
+const MARK: [u8; 16] = *b"pawl manifest 5\n";
+/// The same for a manifest that says nothing in the fields of [`Format5`].
+const MARK_4: [u8; 16] = *b"pawl manifest 4\n";
+/// Nor in those of [`Format4`].
 const MARK_3: [u8; 16] = *b"pawl manifest 3\n";
 
 /// The fields that format 4 has added.
@@ -33,6 +35,14 @@ pub(crate) struct Format4 {
     made_from: Option<u64>,
 }
 
+/// The fields that format 5 has added.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Format5 {
+    rotation_step: u64,
+    last_stop: Epoch,
+}
+
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Written {
     pub(crate) cluster: ClusterId,
@@ -42,6 +52,10 @@ pub struct Written {
     #[serde(flatten)]
     #[borsh(skip)]
     pub(crate) format_4: Format4,
+    /// And then this.
+    #[serde(flatten)]
+    #[borsh(skip)]
+    pub(crate) format_5: Format5,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) skipped_epochs: Vec<Range<Epoch>>,
     pub(crate) insecure_clients: bool,
@@ -145,6 +159,10 @@ impl From<Manifest> for Written {
                 made_from: manifest.made_from,
                 relocations: manifest.relocations.into_iter().collect(),
             },
+            format_5: Format5 {
+                rotation_step: manifest.rotation_step,
+                last_stop: manifest.last_stop,
+            },
             skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
             round_trip_ms: manifest.round_trip_ms,
@@ -173,6 +191,8 @@ impl TryFrom<Written> for Manifest {
             client_keys: written.format_4.client_keys,
             removals: written.format_4.removals,
             relocations: written.format_4.relocations.into_iter().collect(),
+            rotation_step: written.format_5.rotation_step,
+            last_stop: written.format_5.last_stop,
             skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
             round_trip_ms: written.round_trip_ms,
@@ -187,16 +207,22 @@ impl TryFrom<Written> for Manifest {
 }
 
 /// The signature covers what the file says, so it outlives changes to how peers send a membership.
-/// One that fits format 2 or 3 has that format's bytes, so that nodes can pass on what an earlier release signed.
+/// One that fits an earlier format has that format's bytes, so that nodes can pass on what an earlier release signed.
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let written = Written::from(self.clone());
+        if written.format_5 != Format5::default() {
+            return borsh::to_writer(
+                writer,
+                &(MARK, &written, &written.format_4, &written.format_5),
+            );
+        }
         match Format2::of(&written) {
             Some(old) => borsh::to_writer(writer, &old),
             None if written.format_4 == Format4::default() => {
                 borsh::to_writer(writer, &(MARK_3, written))
             }
-            None => borsh::to_writer(writer, &(MARK, &written, &written.format_4)),
+            None => borsh::to_writer(writer, &(MARK_4, &written, &written.format_4)),
         }
     }
 }
@@ -205,6 +231,10 @@ impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Manifest> {
         let written = match <[u8; 16]>::deserialize_reader(reader)? {
             MARK => {
+                let (written, format_4, format_5) = BorshDeserialize::deserialize_reader(reader)?;
+                Written { format_4, format_5, ..written }
+            }
+            MARK_4 => {
                 let (written, format_4) = BorshDeserialize::deserialize_reader(reader)?;
                 Written { format_4, ..written }
             }

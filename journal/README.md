@@ -269,6 +269,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A proxy that died in a bulk write held up other clients' writes](bug-dead-proxy-blocks-shard.md).
 - [Between distant nodes, racing writes of one key run out of time](bug-hot-key-starves-distant-writers.md), which is mended but for a sudden start.
 - [The chart missed an unlisted node, and an uninstall removed the budgets](bug-chart-misses-unlisted-nodes.md).
+- [A budget of the chart blocked upgrades on AKS](bug-budget-blocks-managed-upgrades.md).
 - [A catch-up over a narrow link gained nothing](bug-narrow-catch-up-gains-nothing.md).
 - [After an erasure, nodes delete the files that a redo needs](bug-erase-makes-redo-lose-mended-files.md), which is open.
 - [One unread file lifts the log's limit for a whole run](bug-failed-read-lifts-log-limit.md), which is open.

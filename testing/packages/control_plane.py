@@ -25,6 +25,15 @@ def create(kind: str, name: str, labels: dict[str, str], **members: object) -> N
     run("kubectl", "create", "--filename=-", input=json.dumps(body))
 
 
+def may_evict(pod: str) -> bool:
+    body = json.dumps({"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod}})
+    path = f"/api/v1/namespaces/{NAMESPACE}/pods/{pod}/eviction?dryRun=All"
+    result = attempt("kubectl", "create", "--raw", path, "--filename=-", input=body)
+    refusals = "disruption budget", "more than one PodDisruptionBudget"
+    assert result.returncode == 0 or any(it in result.stderr for it in refusals), result.stderr
+    return result.returncode == 0
+
+
 def add_machine(name: str, zone: str) -> None:
     """A machine for the scheduler to choose, and a volume for a claim."""
     room = {"cpu": "8", "memory": "32Gi", "pods": "10"}

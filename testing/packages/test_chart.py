@@ -5,7 +5,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from control_plane import NAMESPACE, add_machine, control_plane, create, get
+from control_plane import NAMESPACE, add_machine, control_plane, create, get, may_evict
 from pods import kubelet
 from shell import ROOT, attempt, run, running, until
 
@@ -45,14 +45,6 @@ def host(node):
 
 def await_healthy(count):
     until(f"{count} ready nodes", lambda: get("pdb", "pawl")["status"]["currentHealthy"] == count)
-
-
-def may_evict(pod):
-    body = json.dumps({"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod}})
-    path = f"/api/v1/namespaces/{NAMESPACE}/pods/{pod}/eviction?dryRun=All"
-    result = attempt("kubectl", "create", "--raw", path, "--filename=-", input=body)
-    assert result.returncode == 0 or "disruption budget" in result.stderr, result.stderr
-    return result.returncode == 0
 
 
 @pytest.fixture(scope="module")

@@ -270,6 +270,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Between distant nodes, racing writes of one key run out of time](bug-hot-key-starves-distant-writers.md), which is mended but for a sudden start.
 - [The chart missed an unlisted node, and an uninstall removed the budgets](bug-chart-misses-unlisted-nodes.md).
 - [A budget of the chart blocked upgrades on AKS](bug-budget-blocks-managed-upgrades.md).
+- [The guide understated what distant notaries cost](bug-guide-understates-distant-notaries.md).
 - [A catch-up over a narrow link gained nothing](bug-narrow-catch-up-gains-nothing.md).
 - [After an erasure, nodes delete the files that a redo needs](bug-erase-makes-redo-lose-mended-files.md), which is open.
 - [One unread file lifts the log's limit for a whole run](bug-failed-read-lifts-log-limit.md), which is open.

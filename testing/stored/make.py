@@ -8,12 +8,15 @@ import argparse
 import base64
 import json
 import shutil
+import socket
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -25,12 +28,16 @@ from launcher import PawlNodes  # noqa: E402
 HIGHEST_VERSION = 2**63 - 1
 # Once node 8 has replaced node 0.
 REPLICAS = [1, 2, 3, 4, 8]
+# So that even root cannot read a file whose mode is 0.
+UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+# A node forgets a tombstone in about a minute.
+PATIENCE_S = 150
 
 Register = tuple[bytes, int, bytes | None]
 
 
 def wait_for(what: str, holds: Callable[[], object], pause: float = 0.05) -> None:
-    deadline = time.monotonic() + 60
+    deadline = time.monotonic() + PATIENCE_S
     while not holds():
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(pause)
@@ -55,6 +62,10 @@ class Cluster(PawlNodes):
         self.registers: dict[bytes, dict[str, object]] = {}
         self.hashes: dict[str, dict[str, str]] = {}
         self.logins: list[dict[str, object]] = []
+        self.under: list[str] = []
+
+    def command(self, node: int) -> list[object]:
+        return [*self.under, *super().command(node)]
 
     def form(self) -> None:
         placement = self.folder / "placement.json"
@@ -199,12 +210,166 @@ class Cluster(PawlNodes):
         assert is_decided(), "the reset finished before it could be killed"
         self.expect(b"cut short", 7, b"right")
 
-    def archive(self, state: str, *more: str) -> None:
-        expected = {"registers": list(self.registers.values()), "hashes": self.hashes, "logins": self.logins}
+    def cut_a_salvage_short(self) -> None:
+        """Kills the command once the replicas have gathered, while it flushes the ledger that it must save before it vouches."""
+        self.start(*self.nodes)
+        time.sleep(2)
+        private = self.dir / "operator"
+
+        def is_gathering() -> bool:
+            return any(shard["unvouched"] for shard in json.loads((private / "ledgers.json").read_text())["shards"])
+
+        def log_sizes() -> dict[Path, int]:
+            sizes = {}
+            for path in self.dir.glob("node-*/state/*.seg"):
+                with suppress(FileNotFoundError):
+                    sizes[path] = 0 if "checkpoint" in path.name else len(path.read_bytes().rstrip(b"\0"))
+            return sizes
+
+        def have_lifted(before: dict[Path, int]) -> bool:
+            return len({path.parent for path, size in log_sizes().items() if size > before.get(path, 0) + 1000}) >= 4
+
+        slowly = ["strace", "-D", "-f", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_exit=800ms"]
+        with subprocess.Popen([*slowly, self.binary, "salvage", "--yes", "--accept-loss", "--dir", self.dir]) as command:
+            wait_for("the order to gather", is_gathering)
+            before = log_sizes()
+            wait_for("the lifted records", lambda: have_lifted(before))
+            command.kill()
+        assert is_gathering(), "the salvage has vouched"
+
+    def copy_disks(self, folder: Path, nodes: list[int]) -> None:
+        for node in nodes:
+            shutil.copytree(self.state(node), folder / str(node))
+
+    def put_back_disks(self, folder: Path) -> None:
+        for disk in folder.iterdir():
+            shutil.rmtree(self.state(int(disk.name)))
+            shutil.copytree(disk, self.state(int(disk.name)))
+
+    def await_forgetting(self) -> None:
+        """Until no replica has a plain tombstone."""
+        kept = sum(it["version"] != 0 or it["value"] is not None for it in self.registers.values()) + len(self.hashes)
+
+        def held(node: int) -> float:
+            with urllib.request.urlopen(f"http://{self.http(node)}/metrics") as page:
+                return sum(float(line.split()[1]) for line in page if line.startswith(b"pawl_registers "))
+
+        wait_for("the tombstones to go", lambda: all(held(node) == kept for node in REPLICAS), pause=1)
+
+    def fail_conditions(self, keys: list[bytes]) -> None:
+        """A write that changes nothing stores a copy of the record, if its replicas have restarted since that was written."""
+        for node in REPLICAS:
+            self.kill(node)
+            self.start(node)
+            wait_for("every member", self.is_whole)
+        path = self.folder / "proxy.sock"
+        self.launch("proxy", [self.binary, "proxy", "--dir", self.dir, "--listen", path], None)
+        wait_for("the proxy", path.exists)
+        time.sleep(1)
+        with socket.socket(socket.AF_UNIX) as client:
+            client.connect(str(path))
+            for key in keys * 2:
+                client.sendall(b"*4\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$5\r\nother\r\n$2\r\nNX\r\n" % (len(key), key))
+                assert (reply := client.recv(1000)) == b"$-1\r\n", reply
+        self.kill("proxy")
+        path.unlink()
+
+    def archive(self, state: str, *more: str, **notes: object) -> None:
+        expected = {"registers": list(self.registers.values()), "hashes": self.hashes, "logins": self.logins, **notes}
         (self.folder / "expected.json").write_text(json.dumps(expected, indent=1))
         with tarfile.open(HERE / f"{self.args.name}-{state}.tar.gz", "x:gz") as archive:
             for name in ["plan", "expected.json", *more]:
                 archive.add(self.folder / name, "." if name == "plan" else name, filter=without_owner)
+
+
+class Mistake:
+    """A salvage that misses some acknowledged writes, and the `--redo` that brings them back."""
+
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        self.cluster, self.name = cluster, name
+        # The tags put the keys in both shards.
+        self.prefixes = [f"{name}:{{{tag}}}:".encode() for tag in "ab"]
+        self.write((b"versioned", 1, b"retired"), (b"plain", 0, b"retired"), (b"deleted", 0, b"retired"), (b"deleted since", 0, b"retired"))
+        self.missed: dict[bytes, dict[str, object]] = {}
+        self.since: list[bytes] = []
+
+    def keys(self, name: bytes) -> list[bytes]:
+        return [prefix + name for prefix in self.prefixes]
+
+    def write(self, *registers: Register) -> list[bytes]:
+        written = [(key, version, value) for name, version, value in registers for key in self.keys(name)]
+        self.cluster.write(*written)
+        return [key for key, _, _ in written]
+
+    def write_what_will_be_missed(self) -> None:
+        for key in self.keys(b"new") + self.keys(b"new, versioned"):
+            self.cluster.expect(key, 0, None)
+        before = dict(self.cluster.registers)
+        keys = self.write((b"versioned", 2, b"right"), (b"plain", 0, b"right"), (b"deleted", 0, None))
+        keys += self.write((b"new", 0, b"right"), (b"new, versioned", 3, b"right"))
+        self.missed = {key: self.cluster.registers[key] for key in keys}
+        self.cluster.registers = before
+
+    def go_on(self) -> None:
+        """Leaves new records, sets of forgotten keys and copies on the disks."""
+        self.since = self.write((b"written since", 0, b"new"), (b"written since, versioned", 4, b"new"), (b"deleted since", 0, None))
+        self.cluster.await_forgetting()
+        self.cluster.fail_conditions(self.keys(b"plain"))
+
+    def archive(self, state: str, *more: str) -> None:
+        self.cluster.archive(state, *more, missed=list(self.missed.values()), written_since=[encoded(it) for it in self.since])
+
+    def redo(self) -> None:
+        self.cluster.come_back("salvage", "--yes", "--accept-loss", "--redo", "--revive-deleted")
+        self.cluster.registers |= self.missed
+        self.write((b"deleted since", 0, None))
+
+
+def salvage_despite_unread_files(cluster: Cluster) -> None:
+    """Four replicas cannot open their files, and the fifth was off for the last writes."""
+    *unread, laggard = REPLICAS
+    mistake = Mistake(cluster, "unread")
+    time.sleep(1)
+    cluster.kill(laggard)
+    mistake.write_what_will_be_missed()
+    cluster.kill(*cluster.processes)
+    files = [path for node in unread for path in cluster.state(node).glob("*.seg")]
+    for path in files:
+        path.chmod(0)
+    cluster.under = UNPRIVILEGED
+    cluster.come_back("salvage", "--yes", "--accept-loss", "--despite-unread-files")
+    mistake.go_on()
+    cluster.kill(*cluster.nodes)
+    cluster.under = []
+    for path in files:
+        path.chmod(0o600)
+    mistake.archive("unread-files")
+    mistake.redo()
+
+
+def salvage_from_wrong_disks(cluster: Cluster) -> None:
+    mistake = Mistake(cluster, "wrong")
+    wrong, right = cluster.folder / "wrong-disks", cluster.folder / "right-disks"
+    cluster.stop()
+    cluster.copy_disks(wrong, REPLICAS)
+    cluster.come_back("resume")
+    mistake.write_what_will_be_missed()
+    time.sleep(1)
+    cluster.kill(*cluster.nodes)
+    # They are in two racks, so they are enough for a salvage.
+    cluster.copy_disks(right, [3, 4])
+
+    cluster.put_back_disks(wrong)
+    cluster.cut_a_salvage_short()
+    cluster.kill(*cluster.nodes)
+    mistake.archive("salvaging", right.name)
+
+    cluster.come_back("salvage", "--yes", "--accept-loss")
+    mistake.go_on()
+    cluster.kill(*cluster.nodes)
+    mistake.archive("wrong-disks", right.name)
+    cluster.put_back_disks(right)
+    mistake.redo()
 
 
 def live(cluster: Cluster, args: argparse.Namespace) -> None:
@@ -236,6 +401,11 @@ def live(cluster: Cluster, args: argparse.Namespace) -> None:
     if args.erase_and_restore:
         cluster.erase("m:gone:")
         cluster.restore()
+    if args.mistakes:
+        salvage_despite_unread_files(cluster)
+        salvage_from_wrong_disks(cluster)
+        cluster.await_forgetting()
+        cluster.fail_conditions([b"last stage"])
     cluster.write_some(b"before the crash")
     cluster.kill(*cluster.nodes)
     cluster.archive("crashed")
@@ -264,6 +434,7 @@ def main() -> None:
     parser.add_argument("--old-ledger", action="store_true", help="after the first resume, have the first ledger catch up")
     parser.add_argument("--clone-safe", action="store_true")
     parser.add_argument("--cut-reset", action="store_true", help="also archive the cluster in the middle of a reset")
+    parser.add_argument("--mistakes", action="store_true", help="salvage wrongly twice, archive that, and redo each. It needs root")
     parser.add_argument("--base-port", type=int, default=7000)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), args) as cluster:

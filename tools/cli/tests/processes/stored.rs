@@ -52,6 +52,9 @@ releases! {
     by_0_4_1: "0.4.1",
     by_0_4_1_after_3fe51b93: "0.4.1-after-3fe51b93",
     by_0_5_0: "0.5.0",
+    by_d3928c8a: "d3928c8a",
+    by_d3928c8a_clone_safe: "d3928c8a-clone-safe",
+    by_d3928c8a_after_mistakes: "d3928c8a-mistakes",
 }
 
 /// Side by side, since each mostly waits for the next collection.
@@ -69,6 +72,70 @@ fn a_reset_that_was_cut_short_takes_effect() {
     opens_whole("3fe51b93-resetting", salvage);
     opens_whole("0.4.1-resetting", salvage);
     opens_whole("0.5.0-resetting", salvage);
+}
+
+#[test]
+fn a_reset_that_d3928c8a_cut_short_takes_effect() {
+    opens_whole("d3928c8a-resetting", salvage);
+    opens_whole("d3928c8a-clone-safe-resetting", salvage);
+}
+
+/// Each archive was left by a salvage that missed some acknowledged writes.
+mod after_a_mistaken_salvage {
+    use super::*;
+
+    #[test]
+    fn its_own_disks_open_whole() {
+        opens_whole("d3928c8a-mistakes-wrong-disks", salvage);
+    }
+
+    #[test]
+    fn the_right_disks_undo_it() {
+        let (cluster, expected) = install("d3928c8a-mistakes-wrong-disks");
+        put_in_the_right_disks(&cluster);
+        is_redone(&cluster, expected);
+    }
+
+    #[test]
+    fn mended_files_undo_it() {
+        let (cluster, expected) = install("d3928c8a-mistakes-unread-files");
+        is_redone(&cluster, expected);
+    }
+
+    #[test]
+    fn mended_files_can_be_given_up() {
+        opens_whole("d3928c8a-mistakes-unread-files", |cluster| {
+            await_halt(cluster);
+            succeeds(cluster, "salvage --yes --accept-loss --no-redo");
+        });
+    }
+
+    fn put_in_the_right_disks(cluster: &Cluster) {
+        for node in [3, 4] {
+            let right = cluster.dir().join(format!("right-disks/{node}"));
+            fs::remove_dir_all(cluster.state_dir(node)).unwrap();
+            fs::rename(right, cluster.state_dir(node)).unwrap();
+        }
+    }
+
+    fn is_redone(cluster: &Cluster, mut expected: Expected) {
+        start(cluster, &NODES);
+        await_halt(cluster);
+        assert_says(&fails(cluster, "salvage --yes --accept-loss"), "--redo");
+        let refusal = fails(cluster, "salvage --yes --accept-loss --redo");
+        succeeds(cluster, "salvage --yes --accept-loss --redo --revive-deleted");
+        cluster.wait_until_whole().unwrap();
+        let client = &mut log_in(cluster, 1, "writer");
+        let was_deleted =
+            |it: &&Register| it.value.is_none() && expected.written_since.contains(&it.key);
+        for register in expected.registers.iter().filter(was_deleted) {
+            let key = String::from_utf8(decode(&register.key)).unwrap();
+            assert_says(&refusal, &format!("LOST OR DELETED: {key}"));
+            redis::cmd("DEL").arg(key).exec(client).unwrap();
+        }
+        expected.take_in_missed();
+        expected.check_through_restarts(cluster);
+    }
 }
 
 #[test]
@@ -163,6 +230,12 @@ struct Expected {
     #[serde(default)]
     hashes: BTreeMap<String, BTreeMap<String, String>>,
     logins: Vec<Login>,
+    /// The acknowledged writes that a mistaken salvage missed. `registers` has what it served.
+    #[serde(default)]
+    missed: Vec<Register>,
+    /// The keys that were written or deleted after that salvage, in Base64.
+    #[serde(default)]
+    written_since: BTreeSet<String>,
 }
 
 /// The key and the value are in Base64.
@@ -187,21 +260,7 @@ fn opens_whole(archive: &str, bring_back: fn(&Cluster)) {
     let (cluster, mut expected) = install(archive);
     start(&cluster, &NODES);
     bring_back(&cluster);
-    expected.check(&cluster);
-    assert_eq!(cluster.active_nodes().unwrap(), NODES);
-
-    // What this build writes must outrank the old records, and both must outlast each kind of restart.
-    expected.rewrite_some(&mut log_in(&cluster, 1, "writer"));
-    cluster.kill(&NODES);
-    start(&cluster, &NODES);
-    salvage(&cluster);
-    expected.check(&cluster);
-
-    succeeds(&cluster, "stop");
-    NODES.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
-    start(&cluster, &NODES);
-    resume(&cluster);
-    expected.check(&cluster);
+    expected.check_through_restarts(&cluster);
 }
 
 /// The release's own disks then come back in a salvage.
@@ -244,7 +303,7 @@ fn imports_whole(archive: &str) {
 }
 
 fn resume(cluster: &Cluster) {
-    succeeds(cluster, "resume");
+    succeeds(cluster, "resume --accept-old-folder");
 }
 
 fn salvage(cluster: &Cluster) {
@@ -276,6 +335,32 @@ fn unpack(archive: &str, dir: &Path) -> Expected {
 }
 
 impl Expected {
+    fn take_in_missed(&mut self) {
+        assert!(!self.missed.is_empty());
+        for missed in self.missed.drain(..) {
+            let served = self.registers.iter_mut().find(|it| it.key == missed.key).unwrap();
+            *served = missed;
+        }
+    }
+
+    fn check_through_restarts(&mut self, cluster: &Cluster) {
+        self.check(cluster);
+        assert_eq!(cluster.active_nodes().unwrap(), NODES);
+
+        // What this build writes must outrank the old records, and both must outlast each kind of restart.
+        self.rewrite_some(&mut log_in(cluster, 1, "writer"));
+        cluster.kill(&NODES);
+        start(cluster, &NODES);
+        salvage(cluster);
+        self.check(cluster);
+
+        succeeds(cluster, "stop");
+        NODES.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+        start(cluster, &NODES);
+        resume(cluster);
+        self.check(cluster);
+    }
+
     fn check(&self, cluster: &Cluster) {
         cluster.wait_until_whole().unwrap();
         let lost = self.registers.iter().filter(|it| it.lost).count();

@@ -20,4 +20,4 @@ The command printed `LEFT OUT`, exited with 0, and the shard served the retired 
 ## A disk that hangs
 
 Independent testing lost the same write by making one read of node 3's disk take 12 s. The node stays up and says that its disk hangs, so the command reports it as left out and goes on.
-The other four disks agree, so the command sees just what it sees in [`salvage_waits_for_hung_disk`](../testing/bugs/mended/salvage_waits_for_hung_disk.py), where they are true and it must not wait. Only one disk that it uses is intact, so the assumption that it prints is false. A dry run shows that beforehand.
+The other four disks agree, so the command sees just what it sees in [`salvage_waits_for_hung_disk`](../testing/bugs/mended/salvage_waits_for_hung_disk.py), where they are true and it must not wait. Only one disk that it uses is intact, so the assumption that it prints is false. A dry run shows that beforehand. [One rule](consent-to-a-salvage.md) has since mended this, and replaced the fixes above.

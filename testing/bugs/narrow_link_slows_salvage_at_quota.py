@@ -16,7 +16,7 @@ def scenario(rig):
         rig.kill(*rig.nodes)
         rig.start(*rig.nodes, flags=["--max-memory", 1])
         rig.await_listening(*rig.nodes)
-        assert until(lambda: "  shard 19 " in rig.pawl("salvage", "--dry-run")[1], 60), "the shards did not halt"
+        assert until(lambda: "for shards 0-19," in rig.pawl("salvage", "--dry-run")[1], 60), "the shards did not halt"
         if not CONTROL:
             rig.narrow(7, 1)
         salvage = rig.begin("salvage", "--yes")

@@ -40,7 +40,7 @@ def scenario(rig):
     rig.kill(*rig.nodes)
     rig.start(*rig.nodes, flags=["--max-memory", DATA_MIB])
     rig.await_listening(*rig.nodes)
-    assert until(lambda: f"  shard {shards - 1} " in rig.pawl("salvage", "--dry-run")[1], 60), "the shards did not halt"
+    assert until(lambda: f"for shards 0-{shards - 1}," in rig.pawl("salvage", "--dry-run")[1], 60), "the shards did not halt"
 
     most = lambda: max(map(mib, rig.running.values()))
     before = peak = most()

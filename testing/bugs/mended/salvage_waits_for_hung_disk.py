@@ -1,7 +1,11 @@
 """One node whose disk hangs while it is read kept `salvage` waiting, though four true disks were up.
 
-In the control that node is off.
+That disk may be the only intact one, so `--yes` must not go on without it. But it must soon say so, and a yes that is
+typed after the report must go on. In the control that node is off, and `--yes` is enough.
 """
+
+import os
+import pty
 
 from rig import CONTROL, main, say, until
 
@@ -18,7 +22,15 @@ def scenario(rig):
     rig.await_listening(*rig.running)
     salvage = rig.begin("salvage", "--yes")
     until(lambda: salvage.poll() is not None, 25)
-    say(f"pawl salvage: exit {salvage.poll()}, having said {rig.log('salvage')[-300:]!r}")
+    say(f"pawl salvage --yes: exit {salvage.poll()}, having said {rig.log('salvage')[-300:]!r}")
+    if not CONTROL:
+        if salvage.poll() != 1 or "disk of node 4 is still being read" not in rig.log("salvage"):
+            return True
+        keyboard, terminal = pty.openpty()
+        os.write(keyboard, b"yes\n")
+        salvage = rig.begin("salvage", stdin=terminal)
+        until(lambda: salvage.poll() is not None, 25)
+        say(f"pawl salvage: exit {salvage.poll()}, having said {rig.log('salvage')[-900:]!r}")
     if salvage.poll() != 0:
         return True
     assert CONTROL or "node 4: has not read its disk, LEFT OUT" in rig.log("salvage"), "the report hid it"

@@ -17,8 +17,8 @@ pub(crate) struct Survey {
     pub accepts_unread_disks: bool,
     /// Indexed by node.
     contacts: Vec<Contact>,
-    /// The last report of each member that restarted or went away, from after it had read its disk if it ever had.
-    departed: BTreeMap<(ShardId, NodeId), Report>,
+    /// Each member that restarted or went away, with its last report of a disk that it had read in full.
+    departed: BTreeMap<(ShardId, NodeId), Option<Report>>,
 }
 
 #[derive(Clone)]
@@ -50,10 +50,11 @@ impl Survey {
         if let Contact::Answered(before) = before
             && !self.status(node).is_ok_and(|it| it.incarnation == before.incarnation)
         {
+            let has_read_all = !before.alarms.contains(&Alarm::DiskUnread(node));
             for report in &before.reports {
-                let last = self.departed.entry((report.shard, node)).or_insert(*report);
-                if report.standing != Standing::Loading {
-                    *last = *report;
+                let last = self.departed.entry((report.shard, node)).or_default();
+                if has_read_all && report.standing != Standing::Loading {
+                    *last = Some(*report);
                 }
             }
         }
@@ -65,9 +66,10 @@ impl Survey {
         self.departed.retain(|&(_, it), _| it != node);
     }
 
-    /// What this member held when it last restarted or went away, if it has done so during this command.
-    pub fn report_at_departure(&self, node: NodeId, shard: ShardId) -> Option<&Report> {
-        self.departed.get(&(shard, node))
+    /// `None` unless this member has restarted or gone away during this command. It then gives what the member
+    /// held, if it had read its whole disk.
+    pub fn report_at_departure(&self, node: NodeId, shard: ShardId) -> Option<Option<Report>> {
+        self.departed.get(&(shard, node)).copied()
     }
 
     pub fn retain_reports(&mut self, is_kept: impl Fn(NodeId, &Report) -> bool) {
@@ -213,7 +215,7 @@ impl Survey {
     }
 
     pub fn alarms(&self) -> BTreeSet<Alarm> {
-        self.present().flat_map(|(_, status)| status.alarms.iter().copied()).collect()
+        Alarm::shown(self.present().flat_map(|(_, status)| &status.alarms))
     }
 
     /// Those that say so themselves. A report shows it only while its replica serves.
@@ -237,7 +239,7 @@ impl Survey {
         self.present().map(|(node, _)| node).filter(|&node| self.is_unread(node)).collect()
     }
 
-    fn is_unread(&self, node: NodeId) -> bool {
+    pub fn is_unread(&self, node: NodeId) -> bool {
         self.raises(node, Alarm::DiskUnread(node))
     }
 

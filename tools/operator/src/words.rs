@@ -1,5 +1,6 @@
 //! Phrases that several commands print.
 
+use std::collections::BTreeSet;
 use std::env;
 use std::path::Path;
 use std::time::Duration;
@@ -27,6 +28,16 @@ pub(crate) fn list(noun: &str, numbers: impl IntoIterator<Item = u16>) -> String
     });
     let plural = if numbers.len() == 1 { "" } else { "s" };
     format!("{noun}{plural} {}", runs.collect::<Vec<_>>().join(", "))
+}
+
+/// As [`list`], but it fits a line however many there are: "shards 1, 3, 5, 7, 9, 11 and 94 more".
+pub(crate) fn some(noun: &str, numbers: impl IntoIterator<Item = u16>) -> String {
+    const MOST_RUNS: usize = 6;
+    let numbers = Vec::from_iter(BTreeSet::from_iter(numbers));
+    let runs = numbers.chunk_by(|low, high| low + 1 == *high).take(MOST_RUNS);
+    let (named, rest) = numbers.split_at(runs.map(<[u16]>::len).sum());
+    let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+    list(noun, named.iter().copied()) + &more
 }
 
 /// "3 racks: a (nodes 0, 3), b (nodes 1, 4), c (node 2)."
@@ -91,5 +102,7 @@ mod tests {
     fn lists_are_sorted_and_runs_are_joined() {
         assert_eq!(list("node", [4]), "node 4");
         assert_eq!(list("shard", [9, 2, 0, 1, 7, 6]), "shards 0-2, 6-7, 9");
+        assert_eq!(some("shard", [3, 1, 2, 2]), "shards 1-3");
+        assert_eq!(some("shard", (1..200).step_by(2)), "shards 1, 3, 5, 7, 9, 11 and 94 more");
     }
 }

@@ -1,5 +1,7 @@
 //! What a node says of itself, to its peers and to the operator.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Incarnation, LeaseReport, LeaseState, NodeId, Report, ShardId};
@@ -50,6 +52,17 @@ pub enum Alarm {
     OldKeys(NodeId),
     /// It has not taken up the keys and certificates in its folder, and may be unable to start from them.
     RefusedFiles(NodeId),
+}
+
+impl Alarm {
+    /// Each alarm once, as people are shown them. Only commands tell the two alarms of a disk apart.
+    pub fn shown<'a>(alarms: impl IntoIterator<Item = &'a Alarm>) -> BTreeSet<Alarm> {
+        let shown = |alarm: &Alarm| match *alarm {
+            Alarm::DiskUnread(node) => Alarm::DiskFailing(node),
+            other => other,
+        };
+        alarms.into_iter().map(shown).collect()
+    }
 }
 
 impl Status {

@@ -236,7 +236,7 @@ fn peers(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     out.counter("pawl_peer_restarts_total", "New incarnations of the peer that this node met.")?
         .by("peer", restarts)?;
     let mut alarms = out.gauge("pawl_alarm", "1 while this node raises the alarm about a node.")?;
-    for alarm in view.status(node.id).into_iter().flat_map(|status| &status.alarms) {
+    for alarm in &Alarm::shown(view.status(node.id).into_iter().flat_map(|status| &status.alarms)) {
         let Notice { alarm, node } = Notice::of(alarm);
         alarms.sample([("alarm", alarm), ("node", &node.to_string())], 1)?;
     }

@@ -1,6 +1,5 @@
 //! The cluster as this node sees it, in the terms of the status page and the metrics.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use pawl_core::{
@@ -92,7 +91,7 @@ impl Overview<'_> {
             shed_percent: advice.of(id).shed_percent(),
         };
         let statuses = manifest.node_ids().filter_map(|id| view.status(id));
-        let alarms: BTreeSet<_> = statuses.flat_map(|status| &status.alarms).collect();
+        let alarms = Alarm::shown(statuses.flat_map(|status| &status.alarms));
         Overview {
             node: node.id,
             version: env!("CARGO_PKG_VERSION"),
@@ -100,7 +99,7 @@ impl Overview<'_> {
             nodes: manifest.node_ids().filter(|&id| view.has_asked(id)).map(machine).collect(),
             shards: tiles(Shard::of_each(layout, &view, manifest.shard_ids()), &hot_shards),
             hot_shards,
-            alarms: alarms.into_iter().map(Notice::of).collect(),
+            alarms: alarms.iter().map(Notice::of).collect(),
         }
     }
 

@@ -164,22 +164,16 @@ impl Shards {
     /// Why the operator's commands may have to do without this disk for now. One that was not all loaded
     /// must not pass for a true one in a salvage, until all the replicas have served and the log has
     /// been written afresh from what they hold.
-    pub fn disk_alarm(&self) -> Option<Alarm> {
-        let failing = Alarm::DiskFailing(self.node);
-        if self.load_watch.get().is_some_and(|watch| watch.hangs()) {
-            return Some(failing);
-        }
-        let log = self.log.0.get()?;
-        if log.needs_help() {
-            return Some(failing);
-        }
-        // First, since it may demand a rebuild.
-        let is_unread = log.lacks_records(|| self.all_replicas_serve());
-        if log.is_whole() {
-            is_unread.then_some(Alarm::DiskUnread(self.node))
-        } else {
-            Some(failing)
-        }
+    pub fn disk_alarms(&self) -> impl Iterator<Item = Alarm> {
+        let hangs = self.load_watch.get().is_some_and(|watch| watch.hangs());
+        let log = self.log.0.get();
+        let is_stuck = hangs || log.is_some_and(|it| it.needs_help());
+        // First, since it may demand a rebuild. A disk that is also full must still say what it lacks.
+        let is_unread =
+            log.is_some_and(|it| it.lacks_records(|| !is_stuck && self.all_replicas_serve()));
+        let is_failing = is_stuck || log.is_some_and(|it| !it.is_whole());
+        let failing = is_failing.then_some(Alarm::DiskFailing(self.node));
+        failing.into_iter().chain(is_unread.then_some(Alarm::DiskUnread(self.node)))
     }
 
     /// See [`DiskLog::excuse`].

@@ -573,7 +573,7 @@ impl StatusLoop {
         if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
-        alarms.extend(node.shards.disk_alarm());
+        alarms.extend(node.shards.disk_alarms());
         let roster = &self.exchange.layout.roster;
         if roster.authority.operator != roster.obeyed.operator {
             alarms.push(Alarm::OldKeys(node.id));

@@ -1,7 +1,7 @@
 //! The operator's commands, when a member answers them but takes no fence, or keeps restarting.
 
 use pawl_core::{Record, Tag};
-use pawl_operator_core::{Goal, Obstacle, Procedure, SalvageChoices, Step};
+use pawl_operator_core::{Goal, Obstacle, Procedure, SalvageChoices, Step, missing_disks};
 use pawl_sim::script::*;
 
 use crate::value;
@@ -79,6 +79,25 @@ fn a_salvage_does_without_a_member_that_restarts_only_if_its_disk_adds_nothing()
         let end = (shard.carry_on(&mut salvage, &ALL), shard.read(&[A, B]));
         let refused = (Step::Blocked(Obstacle::Interrupted), None);
         assert_eq!(end, if is_last_copy { refused } else { (Step::Done, value("new")) });
+    }
+}
+
+#[test]
+fn an_early_yes_leaves_out_only_a_node_that_is_off_or_a_disk_that_adds_nothing() {
+    for is_last_copy in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        let old = shard.disks();
+        assert!(shard.write(1, "new", &ALL).is_success());
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(if is_last_copy { &STEADY } else { &[A, B, C] }, &old);
+        let missing = |whole: &[_], running: &[_]| {
+            missing_disks(shard.membership(), &shard.reports(whole), running)
+        };
+        let seen = Some(shard.reports(&[E])[0].1);
+        assert!(missing(&STEADY, &[]).is_empty(), "it is off");
+        assert_eq!(missing(&STEADY, &[(E, None)]), [E], "it runs, and has not shown its disk");
+        assert_eq!(missing(&STEADY, &[(E, seen)]) == [E], is_last_copy, "it has gone away");
+        assert!(missing(&ALL, &[(E, None)]).is_empty(), "it is back");
     }
 }
 

@@ -99,6 +99,27 @@ fn salvage_needs_a_yes_and_outweighs_three_old_disks() {
 }
 
 #[test]
+fn a_report_on_200_shards_fits_a_screen_and_one_on_a_single_shard_shows_each_copy() {
+    let cluster = Cluster::launch(&Plan { shards: 200, ..plan(&[]) }).unwrap();
+    let old = Disk::Old(cluster.snapshot(0).unwrap());
+    let mut client = connect(&cluster, 1);
+    (0..100).for_each(|key| heals(&mut client, &format!("SET key{key} new"), "OK"));
+    cluster.kill(&ALL);
+    cluster.restore(0, &old).unwrap();
+    cluster.restore(1, &Disk::Empty).unwrap();
+    start(&cluster, &ALL[..4]);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 200);
+
+    let report = succeeds(&cluster, "salvage --dry-run");
+    let rows: usize = report.lines().map(|it| it.len().div_ceil(80).max(1)).sum();
+    assert!(rows <= 24, "{report}");
+    assert_says(&report, "100 registers, and the copies differ");
+    assert_says(&report, "node 1: blank, in shards 0-199");
+    assert_says(&report, "node 4: unreachable, LEFT OUT, in shards 0-199");
+    assert_says(&succeeds(&cluster, "salvage --dry-run --shard 7"), "shard 7, node 1: 0 registers");
+}
+
+#[test]
 fn a_slow_salvage_that_succeeds_logs_no_error() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();
     cluster.kill(&ALL);

@@ -1,17 +1,16 @@
 //! A salvage's attempts. Each has a report and a yes of its own.
 //!
 //! Another follows if a node has restarted or a link has broken. A node that has once been shown must be
-//! shown again, and is done without only where its disk adds nothing. With `--yes`, so is any node that the
-//! command has seen, since nobody reads the report that would leave it out.
+//! shown again, and is done without only where its disk adds nothing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{anyhow, bail, ensure};
-use pawl_core::{NodeId, Report, ShardId, Standing};
+use anyhow::{anyhow, bail};
+use pawl_core::{NodeId, Report, ShardId};
 use pawl_operator_core::{Goal, Procedure, SalvageChoices};
 
-use super::{Args, OtherHistory, PATIENCE, report};
+use super::{Args, OtherHistory, PATIENCE, missing, report};
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};
 use crate::fleet::Fleet;
 use crate::inquiry::{self, Unanswered};
@@ -31,11 +30,18 @@ struct Attempts<'a> {
     args: &'a Args,
     choices: SalvageChoices,
     left: Vec<ShardId>,
-    withheld: Vec<ShardId>,
+    withheld: Withheld,
     /// As of the last report.
     shown: Survey,
     /// The nodes that have restarted since some report, the latest first.
     unsteady: Vec<NodeId>,
+}
+
+/// The shards that stay halted while the others are salvaged, since `--yes` does not cover what was found.
+#[derive(Default)]
+pub struct Withheld {
+    pub shards: BTreeSet<ShardId>,
+    pub reasons: Vec<String>,
 }
 
 enum Ending {
@@ -44,13 +50,13 @@ enum Ending {
     HeldUp(anyhow::Error),
 }
 
-/// Returns the shards that it has left halted for the writes of revoked passwords, or `None` after a dry run.
+/// Returns `None` after a dry run.
 pub fn run(
     fleet: &mut Fleet,
     ledgers: &mut Ledgers,
     args: &Args,
     left: Vec<ShardId>,
-) -> anyhow::Result<Option<Vec<ShardId>>> {
+) -> anyhow::Result<Option<Withheld>> {
     let choices = SalvageChoices {
         redo: (args.redo || args.no_redo).then_some(args.redo),
         despite_stop: args.despite_stop,
@@ -58,7 +64,7 @@ pub fn run(
         accept_loss: args.accept_loss || args.consent.only_reports(),
         revive_deleted: args.revive_deleted,
     };
-    let (shown, withheld, unsteady) = (fleet.survey.clone(), Vec::new(), Vec::new());
+    let (shown, withheld, unsteady) = (fleet.survey.clone(), Withheld::default(), Vec::new());
     let mut attempts = Attempts { fleet, ledgers, args, choices, left, withheld, shown, unsteady };
     let mut count = 0;
     loop {
@@ -80,10 +86,26 @@ pub fn run(
     }
 }
 
+impl Withheld {
+    fn take(
+        &mut self,
+        left: &mut Vec<ShardId>,
+        shards: impl Iterator<Item = ShardId>,
+        reason: String,
+    ) {
+        self.shards.extend(shards);
+        self.reasons.push(reason);
+        left.retain(|shard| !self.shards.contains(shard));
+    }
+}
+
 impl Attempts<'_> {
     fn make_one(&mut self) -> anyhow::Result<Ending> {
         let (copies, cuts) = self.choose_copies()?;
         let Attempts { fleet, ledgers, args, choices, left, withheld, shown, .. } = self;
+        if left.is_empty() {
+            return Ok(Ending::Done);
+        }
         report::show_copies(shown, left);
         // Nodes of two histories link up only once they have been handed one manifest.
         let lacks_manifest = shown.present().any(|it| shown.lacks_manifest(it.0));
@@ -103,14 +125,19 @@ impl Attempts<'_> {
         let revivals = Revivals::find(fleet, ledgers, left, *choices)?;
         revivals.show(fleet);
         // That yes was given before anybody had seen these.
-        if args.consent.is_given_already() && !args.revive_revoked {
-            withheld.extend(revivals.shards());
-            left.retain(|shard| !withheld.contains(shard));
+        let revives = revivals.shards().next().is_some();
+        if revives && args.consent.is_given_already() && !args.revive_revoked {
+            let reason = format!(
+                "nothing was salvaged in {}, since that could revive the writes of revoked passwords that are listed above.\n  \
+                 Leave them out as it says there, or accept them with --revive-revoked, and run this again.",
+                words::some("shard", revivals.shards())
+            );
+            withheld.take(left, revivals.shards(), reason);
             if left.is_empty() {
                 return Ok(Ending::Done);
             }
         }
-        let also = revivals.shards().next().map_or("", |_| ", and revive those writes");
+        let also = if revives { ", and revive those writes" } else { "" };
         if !args.consent.ask(&format!("salvage on that assumption{also}"))? {
             return Ok(Ending::OnlyReported);
         }
@@ -131,27 +158,28 @@ impl Attempts<'_> {
 
     /// Takes the survey that is to be shown. Also describes the cuts, if they keep those copies from gathering.
     fn choose_copies(&mut self) -> anyhow::Result<(Copies, Option<String>)> {
-        let Attempts { fleet, ledgers, args, choices, left, unsteady, .. } = self;
-        let all =
-            |survey: &Survey| Copies::from_iter(left.iter().map(|&it| (it, survey.copies(it))));
+        let Attempts { fleet, ledgers, args, choices, left, unsteady, withheld, .. } = self;
+        let all = |survey: &Survey, left: &[ShardId]| {
+            Copies::from_iter(left.iter().map(|&it| (it, survey.copies(it))))
+        };
         let is_steady = unsteady.is_empty();
-        let has_all =
-            |it: &Survey| !args.consent.is_given_already() || missing_disks(it, left).is_empty();
-        let is_ready = fleet.wait_until(LINK_PATIENCE, |it| {
-            has_all(it) && (!is_steady || can_gather(it, ledgers, &all(it)))
+        // A yes that is typed after the report agrees to all that it shows.
+        let is_unattended = args.consent.is_given_already();
+        if is_unattended {
+            fleet.await_loading(|_| left.clone());
+        }
+        fleet.wait_until(LINK_PATIENCE, |it| {
+            (!is_unattended || missing::find(it, left).is_empty())
+                && (!is_steady || can_gather(it, ledgers, &all(it, left)))
         });
-        ensure!(
-            has_all(&fleet.survey),
-            "{} restarted or went away since this command began, and may have the last copy of a write.\n  \
-             Run this again once every node is back. One that is still away will then be LEFT OUT.\n\
-             Nothing was salvaged in {}.",
-            words::list("node", missing_disks(&fleet.survey, left)),
-            words::list("shard", left.clone())
-        );
+        let missing = missing::find(&fleet.survey, left);
+        if is_unattended && !missing.is_empty() {
+            withheld.take(left, missing.keys().copied(), missing::refusal(&fleet.survey, &missing));
+        }
         self.shown = fleet.survey.clone();
         let shown = &self.shown;
-        if is_steady && is_ready {
-            return Ok((all(shown), None));
+        if left.is_empty() || (is_steady && can_gather(shown, ledgers, &all(shown, left))) {
+            return Ok((all(shown, left), None));
         }
         let unwanted = [unsteady.clone(), worst_connected(shown, left)].concat();
         let failing = shown.failing_disks();
@@ -190,26 +218,6 @@ impl Attempts<'_> {
         let has_new_cut = fleet.survey.broken_links(left) != shown.broken_links(left);
         are_back && !left.is_empty() && (has_new_cut || !gone.is_empty())
     }
-}
-
-/// The nodes that have left during this command and show no disk now, unless another is known to have the same records.
-fn missing_disks(survey: &Survey, shards: &[ShardId]) -> BTreeSet<NodeId> {
-    let mut missing = BTreeSet::new();
-    for &shard in shards {
-        let membership = survey.membership(shard);
-        for &node in membership.members() {
-            let Some(&last) = survey.report_at_departure(node, shard) else { continue };
-            let mut copies = survey.copies(shard);
-            if copies.iter().all(|it| it.0 != node) {
-                copies.push((node, last));
-                let salvage = Procedure::new(membership, shard, Goal::Salvage);
-                if last.standing == Standing::Loading || !salvage.adds_nothing(node, &copies) {
-                    missing.insert(node);
-                }
-            }
-        }
-    }
-    missing
 }
 
 /// Whether a write quorum of each shard can copy all that these members hold.

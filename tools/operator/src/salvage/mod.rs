@@ -1,6 +1,7 @@
 //! `pawl salvage`.
 
 mod attempts;
+mod missing;
 mod report;
 
 use std::path::PathBuf;
@@ -33,13 +34,13 @@ const SETTLING: Duration = Duration::from_micros(2 * pawl_core::TICK);
 /// if enough replicas have disks that are neither rolled back, damaged nor left out. By default that
 /// takes two, which under quorums by rack must be in different racks. With fewer, writes may be lost
 /// and old values served again. The command shows what it found and what it assumes, and changes
-/// nothing until you agree.
+/// nothing until you agree. --yes agrees to leave out only the disks of nodes that are off.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     pub dir: PathBuf,
-    /// Salvage this shard; may be repeated [default: every halted shard]
+    /// Salvage this shard; may be repeated. The report on a single shard shows each of its copies [default: every halted shard]
     #[arg(long = "shard", value_name = "K")]
     pub shards: Vec<ShardId>,
     /// Go on though some disks match a planned stop, and others differ from them
@@ -125,18 +126,14 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let Some(withheld) = attempts::run(&mut fleet, &mut ledgers, args, shards.clone())? else {
         return Ok(());
     };
-    let salvaged = Vec::from_iter(shards.into_iter().filter(|shard| !withheld.contains(shard)));
+    let salvaged =
+        Vec::from_iter(shards.into_iter().filter(|shard| !withheld.shards.contains(shard)));
     if !salvaged.is_empty() {
         history::conclude(&mut fleet, &ledgers);
-        println!("Salvaged, and serving: {}.", words::list("shard", salvaged));
+        println!("Salvaged, and serving: {}.", words::some("shard", salvaged));
         lost::mention(&fleet.survey);
     }
-    ensure!(
-        withheld.is_empty(),
-        "nothing was salvaged in {}, since that could revive the writes of revoked passwords that are listed above.\n  \
-         Leave them out as it says there, or accept them with --revive-revoked, and run this again.",
-        words::list("shard", withheld)
-    );
+    ensure!(withheld.reasons.is_empty(), withheld.reasons.join("\n"));
     kept_halted
 }
 

@@ -1,15 +1,18 @@
 //! What a salvage shows before it asks.
+//!
+//! It has a line for each kind of finding, and not for each shard, so that a warning is never scrolled away.
+
+use std::collections::BTreeMap;
 
 use pawl_core::{NodeId, Report, ShardId, Standing};
 use pawl_operator_core::{Loss, proof_of_loss};
 
 use super::OtherHistory;
+use super::missing::{self, Gap};
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
 use crate::{leases, words};
-
-const LEFT_OUT: &str = "unreachable, LEFT OUT";
 
 pub fn show_other_history(
     survey: &Survey,
@@ -22,13 +25,12 @@ pub fn show_other_history(
         reports.retain(|(_, it)| ledgers.shards()[usize::from(shard)].is_of_another_history(it));
         Vec::from_iter(reports.into_iter().map(|(node, _)| node))
     };
-    let found = shards.iter().map(|&shard| (shard, holders(shard))).filter(|it| !it.1.is_empty());
-    let groups = words::group(found);
-    for (nodes, shards) in groups.iter().cloned() {
-        let (nodes, shards) = (words::list("node", nodes), words::list("shard", shards));
+    let found = Vec::from_iter(
+        shards.iter().flat_map(|&it| holders(it).into_iter().map(move |node| (node, it))),
+    );
+    if !found.is_empty() {
+        let (nodes, shards) = name_both(&found);
         println!("  Of ANOTHER HISTORY, which a restore left behind: {shards} on {nodes}.");
-    }
-    if !groups.is_empty() {
         let fate = if choice == Some(OtherHistory::Keep) { "kept" } else { "erased" };
         println!("  What was written in that history will be {fate}.");
     }
@@ -36,62 +38,135 @@ pub fn show_other_history(
 
 /// Returns how many shards have one.
 fn show_proven_losses(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> usize {
-    let proofs = Vec::from_iter(shards.iter().filter_map(|&shard| {
+    let (mut stopped, mut too_few) = (Vec::new(), Vec::new());
+    for &shard in shards {
         let ledger = &ledgers.shards()[usize::from(shard)];
-        let proof = match proof_of_loss(ledger, survey.membership(shard), &survey.copies(shard))? {
-            Loss::NoDiskMatchesStop => format!(
-                "no copy matches {}.\n\
-                 Expect to lose acknowledged writes. One disk from that stop would let `{}` lose nothing,\n\
-                 but after a salvage such a disk is overwritten when its node starts.",
-                words::planned_stop(ledger.stopped_at()),
-                words::command("resume", &survey.roster.dir)
-            ),
-            Loss::TooFewIntact(nodes) => format!(
-                "the copies on {} are blank, damaged,\n\
-                 or older than an epoch that they opened. Expect to lose acknowledged writes.",
-                words::list("node", nodes)
-            ),
-        };
-        Some((shard, proof))
-    }));
-    for (proof, shards) in words::group(proofs.iter().cloned()) {
-        println!("That is KNOWN TO BE FALSE for {}: {proof}", words::list("shard", shards));
+        match proof_of_loss(ledger, survey.membership(shard), &survey.copies(shard)) {
+            Some(Loss::NoDiskMatchesStop) => {
+                stopped.push((shard, words::planned_stop(ledger.stopped_at())))
+            }
+            Some(Loss::TooFewIntact(nodes)) => too_few.push((shard, nodes)),
+            None => {}
+        }
     }
-    if !proofs.is_empty() {
+    let count = stopped.len() + too_few.len();
+    for (stop, shards) in words::group(stopped) {
+        println!(
+            "That is KNOWN TO BE FALSE for {}: no copy matches {stop}.\n\
+             Expect to lose acknowledged writes. One disk from that stop would let `{}` lose nothing,\n\
+             but after a salvage such a disk is overwritten when its node starts.",
+            words::some("shard", shards),
+            words::command("resume", &survey.roster.dir)
+        );
+    }
+    if !too_few.is_empty() {
+        println!(
+            "That is KNOWN TO BE FALSE for {}: the copies on {} are blank, damaged,\n\
+             or older than an epoch that they opened. Expect to lose acknowledged writes.",
+            words::some("shard", too_few.iter().map(|it| it.0)),
+            words::some("node", too_few.iter().flat_map(|it| it.1.clone()))
+        );
+    }
+    if count > 0 {
         println!("To salvage all the same takes --accept-loss.");
     }
-    proofs.len()
+    count
 }
 
 pub fn show_copies(survey: &Survey, shards: &[ShardId]) {
     println!("Found:");
-    for &shard in shards {
-        let describe = |members: &[NodeId], holdings: fn(Option<&Report>) -> String| {
-            let copies = members.iter().map(|&node| (node, holdings(survey.report(node, shard))));
-            let copies = words::group(copies)
-                .into_iter()
-                .map(|(holdings, nodes)| format!("{}: {holdings}", words::list("node", nodes)));
-            copies.collect::<Vec<_>>().join("; ")
-        };
-        let membership = survey.membership(shard);
-        let (replicas, notaries): (Vec<_>, Vec<_>) =
-            membership.members().iter().partition(|&&node| membership.is_replica(node));
-        println!("  shard {shard:<4} {}", describe(&replicas, replica_holdings));
-        let foreign = survey.foreign_disks(shard);
-        if !foreign.is_empty() {
-            println!(
-                "    LEFT OUT: the files that the keys of {} do not open.",
-                words::list("node", foreign)
-            );
-        }
-        if !notaries.is_empty() {
-            println!("    notaries {}", describe(&notaries, notary_holdings));
-        }
-        if membership.moving().is_some() {
-            let counted = words::list("node", membership.replicas().iter().copied());
-            println!("    It is moving, and what is assumed below is assumed of {counted}.");
-        }
+    match shards {
+        &[shard] => show_each_copy(survey, shard),
+        _ => show_summary(survey, shards),
     }
+    let moving = shards.iter().copied().filter(|&it| survey.membership(it).moving().is_some());
+    if moving.clone().next().is_some() {
+        let moving = words::some("shard", moving);
+        println!(
+            "  In the move of {moving}, what is assumed below is assumed of the old replicas."
+        );
+    }
+    let missing = missing::find(survey, shards);
+    if !missing.is_empty() {
+        println!(
+            "  What is left out of {} may be intact, so --yes would not salvage {}.",
+            words::some("node", missing.values().flatten().copied()),
+            words::some("shard", missing.into_keys())
+        );
+    }
+}
+
+fn show_summary(survey: &Survey, shards: &[ShardId]) {
+    let mut marked = BTreeMap::<_, Vec<(NodeId, ShardId)>>::new();
+    let agreement = Vec::from_iter(shards.iter().map(|&shard| {
+        let membership = survey.membership(shard);
+        for &node in membership.members() {
+            for mark in marks(survey, node, shard) {
+                marked.entry(mark).or_default().push((node, shard));
+            }
+        }
+        let mut copies = survey.copies(shard);
+        copies.retain(|it| membership.is_replica(it.0));
+        (shard, copies.windows(2).all(|pair| pair[0].1.digest == pair[1].1.digest))
+    }));
+    for (agree, shards) in words::group(agreement) {
+        let count = shards.iter().map(|&it| survey.shard_size(it).registers).sum();
+        let verb = if agree { "agree" } else { "differ" };
+        println!(
+            "  {}: {}, and the copies {verb}",
+            words::some("shard", shards),
+            words::registers(count)
+        );
+    }
+    for (mark, found) in marked {
+        let (nodes, shards) = name_both(&found);
+        println!("  {nodes}: {mark}, in {shards}");
+    }
+    println!(
+        "  `{}` shows each copy of a shard.",
+        words::command("salvage --dry-run --shard K", &survey.roster.dir)
+    );
+}
+
+fn show_each_copy(survey: &Survey, shard: ShardId) {
+    let membership = survey.membership(shard);
+    let describe = |&node: &NodeId| {
+        let holdings =
+            survey.report(node, shard).and_then(|report| match membership.is_notary(node) {
+                true => Some(notary_holdings(report)),
+                false => replica_holdings(report),
+            });
+        let marks = marks(survey, node, shard).into_iter().map(str::to_owned);
+        (node, Vec::from_iter(holdings.into_iter().chain(marks)).join(", "))
+    };
+    for (holdings, nodes) in words::group(membership.members().iter().map(describe)) {
+        println!("  shard {shard}, {}: {holdings}", words::list("node", nodes));
+    }
+}
+
+/// What is unusual about one member's copy.
+fn marks(survey: &Survey, node: NodeId, shard: ShardId) -> Vec<&'static str> {
+    let mut marks = Vec::from_iter(Gap::of(survey, node, shard).map(Gap::mark));
+    let mut disks = survey.copies(shard);
+    disks.retain(|it| survey.membership(shard).is_replica(it.0));
+    let Some((_, own)) = disks.iter().find(|it| it.0 == node) else { return marks };
+    marks.extend(match (own.standing.serving_epoch(), own.disk_epoch) {
+        (Some(_), _) => Some("never restarted"),
+        (None, 0) if own.usage.registers > 0 => Some("MAY BE INCOMPLETE"),
+        (None, 0) if survey.foreign_disks(shard).contains(&node) => {
+            Some("has files that its keys do not open, LEFT OUT")
+        }
+        (None, 0) => Some("blank"),
+        (None, epoch) => {
+            disks.iter().any(|it| it.1.disk_epoch > epoch).then_some("missed the latest epoch")
+        }
+    });
+    marks
+}
+
+fn name_both(found: &[(NodeId, ShardId)]) -> (String, String) {
+    let (nodes, shards) = (found.iter().map(|it| it.0), found.iter().map(|it| it.1));
+    (words::some("node", nodes), words::some("shard", shards))
 }
 
 pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
@@ -101,7 +176,7 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
         println!(
             "It ASSUMES, for {}, that at least {quorum} have true disks:\n\
              disks that are neither rolled back, damaged nor left out.",
-            words::list("shard", shards)
+            words::some("shard", shards)
         );
     }
     if show_proven_losses(survey, ledgers, shards) < shards.len() {
@@ -128,7 +203,7 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
         println!(
             "A notary still remembers {}. A write that it took part in is kept, even if it is\n\
              on no disk. One notary may have missed some writes.",
-            words::list("shard", guarded)
+            words::some("shard", guarded)
         );
     }
     let is_resetting = |&shard: &ShardId| ledgers.shards()[usize::from(shard)].is_resetting();
@@ -136,36 +211,24 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
     if !resetting.is_empty() {
         println!(
             "A reset or an erasure that was cut short will take effect in {}.",
-            words::list("shard", resetting)
+            words::some("shard", resetting)
         );
     }
 }
 
-fn replica_holdings(report: Option<&Report>) -> String {
-    let Some(Report { usage, highest_epoch, digest, standing, lost, disk_epoch, .. }) = report
-    else {
-        return LEFT_OUT.to_owned();
-    };
-    if *standing == Standing::Loading {
-        return "has not read its disk, LEFT OUT".to_owned();
-    }
-    let source = match (standing.serving_epoch(), disk_epoch) {
-        (Some(_), _) => ", never restarted",
-        (None, 0) if usage.registers > 0 => ", MAY BE INCOMPLETE",
-        (None, _) => "",
-    };
+fn replica_holdings(report: &Report) -> Option<String> {
+    let Report { usage, highest_epoch, digest, standing, lost, .. } = report;
     let lost = if *lost > 0 { format!(" ({lost} lost)") } else { String::new() };
     let (registers, digest) = (words::registers(usage.registers), *digest as u32);
-    format!("{registers}{lost}, epoch {highest_epoch}, digest {digest:08x}{source}")
+    (*standing != Standing::Loading)
+        .then(|| format!("{registers}{lost}, epoch {highest_epoch}, digest {digest:08x}"))
 }
 
-fn notary_holdings(report: Option<&Report>) -> String {
-    match report {
-        None => LEFT_OUT.to_owned(),
-        Some(report) if remembers(report) => {
-            format!("remembers {}", words::registers(report.usage.registers))
-        }
-        Some(_) => "nothing to rely on".to_owned(),
+fn notary_holdings(report: &Report) -> String {
+    if remembers(report) {
+        format!("a notary that remembers {}", words::registers(report.usage.registers))
+    } else {
+        "a notary with nothing to rely on".to_owned()
     }
 }
 

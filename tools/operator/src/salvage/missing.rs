@@ -1,0 +1,93 @@
+//! The disks that a salvage would leave out: telling the rule of [`missing_disks`] what the survey has seen.
+
+use std::collections::BTreeMap;
+
+use pawl_core::{NodeId, ShardId, Standing};
+use pawl_operator_core::missing_disks;
+
+use crate::survey::Survey;
+use crate::words;
+
+/// Why a member does not show all that is on its disk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Gap {
+    Unreachable,
+    Loading,
+    UnreadFiles,
+}
+
+impl Gap {
+    pub fn of(survey: &Survey, node: NodeId, shard: ShardId) -> Option<Gap> {
+        match survey.report(node, shard) {
+            None => Some(Gap::Unreachable),
+            Some(_) if survey.membership(shard).is_notary(node) => None,
+            Some(report) if report.standing == Standing::Loading => Some(Gap::Loading),
+            Some(_) => survey.is_unread(node).then_some(Gap::UnreadFiles),
+        }
+    }
+
+    pub fn mark(self) -> &'static str {
+        match self {
+            Gap::Unreachable => "unreachable, LEFT OUT",
+            Gap::Loading => "has not read its disk, LEFT OUT",
+            Gap::UnreadFiles => "has files that it could not read, LEFT OUT",
+        }
+    }
+}
+
+/// For each of these shards that `--yes` may not salvage, the members that it lacks.
+pub fn find(survey: &Survey, shards: &[ShardId]) -> BTreeMap<ShardId, Vec<NodeId>> {
+    let of_shard = |&shard: &ShardId| {
+        let mut whole = survey.reports(shard);
+        whole.retain(|it| match Gap::of(survey, it.0, shard) {
+            Some(Gap::UnreadFiles) => survey.accepts_unread_disks,
+            gap => gap.is_none(),
+        });
+        let membership = survey.membership(shard);
+        let running = membership.members().iter().filter_map(|&node| {
+            let last = survey.report_at_departure(node, shard);
+            Some((node, last.or_else(|| is_running(survey, node, shard).then_some(None))?))
+        });
+        (shard, missing_disks(membership, &whole, &Vec::from_iter(running)))
+    };
+    shards.iter().map(of_shard).filter(|it| !it.1.is_empty()).collect()
+}
+
+/// Only the operator may be cut off from it. A node with an old manifest may not watch it at all.
+fn is_running(survey: &Survey, node: NodeId, shard: ShardId) -> bool {
+    let reaches_it = |&peer: &NodeId| {
+        !survey.lacks_manifest(peer)
+            && survey.status(peer).is_ok_and(|it| !it.absent_peers.contains(&node))
+    };
+    survey.status(node).is_ok() || survey.membership(shard).members().iter().any(reaches_it)
+}
+
+pub fn refusal(survey: &Survey, missing: &BTreeMap<ShardId, Vec<NodeId>>) -> String {
+    let mut by_gap = BTreeMap::<Gap, Vec<NodeId>>::new();
+    for (&shard, nodes) in missing {
+        for (node, gap) in nodes.iter().filter_map(|&it| Some((it, Gap::of(survey, it, shard)?))) {
+            by_gap.entry(gap).or_default().push(node);
+        }
+    }
+    let advice = String::from_iter(by_gap.into_iter().map(|(gap, nodes)| {
+        let nodes = words::some("node", nodes);
+        match gap {
+            Gap::Unreachable => format!(
+                "  This command cannot reach {nodes}, which ran after it began. Mend that, and run this again.\n"
+            ),
+            Gap::Loading => format!(
+                "  The disk of {nodes} is still being read. Wait for it, or mend it if it hangs, and run this again.\n"
+            ),
+            Gap::UnreadFiles => format!(
+                "  Some files could not be read. Mend what the logs of {nodes} say of their disks, restart them, and \
+                 run this again. If those files are lost, add --despite-unread-files.\n"
+            ),
+        }
+    }));
+    format!(
+        "nothing was salvaged in {}, since a disk that may have the last copy of a write would be LEFT OUT, \
+         and --yes does not agree to that.\n{advice}  \
+         To do without a disk, stop its node first, or run this at a terminal without --yes.",
+        words::some("shard", missing.keys().copied())
+    )
+}

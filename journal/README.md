@@ -24,6 +24,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Offers](offers.md): one rule against late writes, with no clock in it.
 - [Inert bare tags](inert-bare-tags.md): why the record stays and the search for its value went.
 - [The dates of restores](dates-of-restores.md): outranking a lost history when an operator's clock is wrong.
+- [Receipts and histories](receipts-and-histories.md): a restore is asked for, and no clock ranks two histories.
 - [Tombstones](tombstones.md): giving back the memory of deleted keys, and what a salvage must then know.
 - [Watches](watches.md): how a watch knows that nothing has changed, and what a million cost.
 - [The protocol's corner cases](protocol-corner-cases.md): the longer arguments and timing details behind the rules.
@@ -257,7 +258,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A retired version that was lifted twice outranked the right disks](bug-mistake-lifted-twice.md).
 - [A node that is restarted with too low a quota exceeds it](bug-restart-exceeds-quota.md): no fix is possible.
 - [With one node at its quota and another down, a write was told only to try again](bug-quota-says-tryagain.md).
-- [An old ledger goes unnoticed when every disk in sight is as old](bug-old-ledger-with-old-disks.md): still open.
+- [An old ledger goes unnoticed when every disk in sight is as old](bug-old-ledger-with-old-disks.md).
 - [After a restore from backups, a node that returned served a value of the lost history](bug-restore-repeats-a-tag.md): still open unless the folder is accepted as an old one.
 - [A recovery stayed with its second slow witness](bug-recovery-stays-with-a-slow-witness.md): it now leaves for any witness that owes its node no page.
 - [A stop gave up on a gathering that copied only values](bug-stop-gives-up-on-values.md): values now count as progress.

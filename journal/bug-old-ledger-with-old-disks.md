@@ -1,5 +1,7 @@
 # An old ledger goes unnoticed when every disk in sight is as old
 
+[Receipts](receipts-and-histories.md) have since replaced the fix below, and ended the first two cases that it left.
+
 **Found by** independent testing. It is what remains open of [an old ledger that was believed](bug-old-ledger-believed.md).
 
 **How it shows.** The operator's folder is copied at a planned stop. The cluster resumes, takes a write, and loses power. Four nodes come back with their disks from that stop, and the fifth stays off.
@@ -23,4 +25,4 @@ The cost is that a script which stops on one machine and resumes on another need
 
 Only a witness that no host can roll back, and that every operator consults, could tell the runs of the first case apart. The design has none.
 
-**The tests.** [`old_copy_resumes_old_disks`](../testing/bugs/mended/old_copy_resumes_old_disks.py), and [`old_folder_taken_for_a_restore`](../testing/bugs/mended/old_folder_taken_for_a_restore.py) at a terminal. [`new_machine_resumes_old_folder`](../testing/bugs/mended/new_machine_resumes_old_folder.py) has a node off on another machine, and [`other_machine_resumes_unasked`](../testing/bugs/mended/other_machine_resumes_unasked.py) on the one that ran `init`. [`old_ledger_with_old_disks`](../testing/bugs/old_ledger_with_old_disks.py) is expected to show the first case.
+**The tests.** [`old_copy_resumes_old_disks`](../testing/bugs/mended/old_copy_resumes_old_disks.py), and [`old_folder_taken_for_a_restore`](../testing/bugs/mended/old_folder_taken_for_a_restore.py) at a terminal. [`new_machine_resumes_old_folder`](../testing/bugs/mended/new_machine_resumes_old_folder.py) has a node off on another machine, and [`other_machine_resumes_unasked`](../testing/bugs/mended/other_machine_resumes_unasked.py) on the one that ran `init`. [`old_ledger_with_old_disks`](../testing/bugs/mended/old_ledger_with_old_disks.py) has the first case.

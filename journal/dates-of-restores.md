@@ -1,5 +1,7 @@
 # The dates of a restore and of a signature
 
+[Histories now name their ancestors](receipts-and-histories.md), which has replaced the dates of restores and the rules for forks below.
+
 [Independent testing](testing-changes-and-one-history.md) left two bugs open. In each, a manifest that should have lost had the higher serial.
 
 ## A restore by a clock that is nearly right
@@ -43,7 +45,7 @@ A command hands no fork to a node that serves, and takes none from a node that d
 
 **What is left** takes the wrong clocks, another machine, and a lost history that still serves every shard, on nodes to which it had moved them. The guide's first step turns those off.
 A restored node that meets it during an outage sees a higher manifest, all of whose shards serve, and its own history down. That is all that a node which was not restored sees in the guide's sixth step, where it must give way. So any fix would have that step wait for the operator's word. Independent testing counts that as a cost and no proof.
-[`serving_history_outranks_a_restore`](../testing/bugs/serving_history_outranks_a_restore.py) is expected to show it.
+[`serving_history_outranks_a_restore`](../testing/bugs/mended/serving_history_outranks_a_restore.py) showed it.
 
 ### Waiting for the operator when two histories meet
 

@@ -152,7 +152,7 @@ def main() -> None:
         if not stopped.exists():
             cluster.fill(stopped)
         shutil.copytree(stopped, cluster.dir, copy_function=link_or_copy)
-        cluster.reopen("resume", "resume")
+        cluster.reopen("resume", "resume", "--accept-old-folder")
         for case in options.cases:
             cluster.cut_power()
             if case == "lifted":

@@ -53,7 +53,7 @@ pub use protocol::fields::{FIELD_OVERHEAD_BYTES, Fields};
 pub use protocol::forgotten::Forgotten;
 pub use protocol::known_epochs::KnownEpochs;
 pub use protocol::legacy;
-pub use protocol::lineage::{Lineage, fork_may_spread};
+pub use protocol::lineage::Lineage;
 pub use protocol::listing::{Listing, NO_BUCKET, Presence, Size};
 pub use protocol::log::{DiskStamp, Entry, Log, Position};
 pub use protocol::membership::{

@@ -113,7 +113,10 @@ impl NodeFolder {
         let load = |authority: &Authority| Manifest::load(&dir.join(MANIFEST), authority);
         let stand_in = || Some(enclave.stand_ins()?.in_place_of(load, &authority)?.0);
         let given = load(&authority).or_else(|error| stand_in().ok_or(error))?;
-        let later = saved.filter(|saved| saved.serial > given.serial);
+        // The disk and the saved list of users are of the saved manifest's history.
+        let later = saved.filter(|saved| {
+            saved.serial != given.serial && !given.lineage().follows(&saved.lineage())
+        });
         let manifest = later.as_ref().unwrap_or(&given);
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key);
         let keys = enclave.peer_keys();

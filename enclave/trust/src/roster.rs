@@ -172,9 +172,9 @@ impl Roster {
         roster
     }
 
-    /// `None` unless the offer is newer and genuine. Only a newer one costs a signature check.
+    /// `None` unless the offer follows this manifest and is genuine. Only one that follows costs a signature check.
     pub fn successor(&self, offered: Signed<Manifest>) -> Option<Roster> {
-        if offered.claimed_serial() <= self.manifest.serial {
+        if !offered.claimed_lineage().follows(&self.manifest.lineage()) {
             return None;
         }
         self.under(offered)

@@ -35,9 +35,6 @@ pub struct Outlook {
     pub lineage: pawl_core::Lineage,
     /// Of its manifest's leases.
     pub generation: Option<pawl_core::Epoch>,
-    /// Some shard, at least.
-    pub serves: bool,
-    pub sees_all_serve: bool,
     pub relocations: pawl_trust::Relocations,
 }
 
@@ -73,7 +70,7 @@ pub enum Error {
     #[error("it obeys an operator's key that a rotation has replaced; give it its newest files")]
     OldOperator,
     #[error(
-        "it is of another history. If a restore has left this node's behind, install this node afresh from the restored operator's folder"
+        "it is of another history, so a restore has left it or this node behind. `pawl status` says what to do"
     )]
     OtherHistory,
 }

@@ -4,8 +4,8 @@
 //! or that have forgotten as much as it has. It then refuses the key of everyone who could bring it
 //! up to date. So a node that is refused calls again without TLS, and hands over its manifest.
 //!
-//! Anyone who knows the knock may do that. The manifest counts only if the operator signed it and it is
-//! newer, and the host could as well have put it in the node's folder.
+//! Anyone who knows the knock may do that. The manifest counts only if the operator signed it and it follows
+//! the node's own, and the host could as well have put it in the node's folder.
 //!
 //! An operator whose manifest is from before a rotation knows no node's key, and fetches the manifest in the
 //! same way. It holds no secret, and every host has it.
@@ -31,14 +31,11 @@ static READING: Mutex<()> = Mutex::new(());
 
 /// In the place of a serial, since a plan's manifest is never sent.
 const REQUEST: u64 = 0;
-/// May follow the manifest.
-const MAY_FORK: u8 = 1;
 
-/// Hands this roster's manifest to a node. There is no reply. A node of another history takes it only if it `may_fork`.
-pub fn send(roster: &Roster, node: NodeId, may_fork: bool) -> io::Result<()> {
+/// Hands this roster's manifest to a node. There is no reply.
+pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
     let mut bytes = opening(roster, roster.manifest.serial);
     encode(roster.manifest.signed(), &mut bytes);
-    bytes.extend(may_fork.then_some(MAY_FORK));
     call(roster, node, &bytes).map(drop)
 }
 
@@ -80,11 +77,7 @@ pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<
         encode(roster.manifest.signed(), &mut bytes);
         return caller.write_all(&bytes).map(|()| None);
     }
-    let (manifest, mut last) = (read_manifest(&mut caller, roster)?, [0]);
-    Ok(manifest.filter(|it| {
-        !it.claims_to_fork_from(roster.manifest.lineage())
-            || (caller.read_exact(&mut last).is_ok() && last == [MAY_FORK])
-    }))
+    read_manifest(&mut caller, roster)
 }
 
 fn read_manifest(

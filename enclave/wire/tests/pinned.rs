@@ -97,10 +97,13 @@ fn hellos() -> [Hello; 5] {
             [6, 7, 8].map(|port| pawl_trust::Address { host: "h".into(), port });
         let moved = (4, (5, pawl_trust::NodeAddresses { client, peer, http }));
         let outlook = pawl_wire::Outlook {
-            lineage: pawl_core::Lineage { history: 9, last_epoch: 3 },
+            lineage: pawl_core::Lineage {
+                serial: 1,
+                history: 9,
+                ancestors: vec![0, 4],
+                last_epoch: 3,
+            },
             generation: Some(10),
-            serves: true,
-            sees_all_serve: false,
             relocations: pawl_trust::Relocations([moved].into()),
         };
         Hello { manifest_serial: 1, incarnation: 2, lane, access, outlook }
@@ -444,7 +447,7 @@ fn manifest(serial: u64) -> Manifest {
         "racks": [0, 1, 2, 3, 4, 5], "moving": {"stage": "joint", "other_side": other_side},
     });
     let manifest = json!({
-        "cluster": "cc".repeat(16), "serial": serial, "history": 1, "insecure_clients": true,
+        "cluster": "cc".repeat(16), "serial": serial, "history": 1, "ancestors": [0], "insecure_clients": true,
         "epochs": [{"first": 2, "last": serial, "cause": {"redo": {"of": 3}}, "shards": "0-4,6", "absent": [5]}],
         "lowest_peer_format": 9, "observer": "0b".repeat(32),
         "nodes": Vec::from_iter((0..8).map(node)), "shards": [shard],

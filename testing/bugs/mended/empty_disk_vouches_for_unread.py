@@ -17,12 +17,13 @@ def scenario(rig):
     rig.put(0, "key", 1, "retired")
     rig.must("stop")
     old = shutil.copytree(rig.dir, rig.root / "old")  # The backup that the runbook asks for.
+    unspent = shutil.copytree(os.environ["XDG_STATE_HOME"], rig.root / "unspent")
     rig.kill(*rig.nodes)
     rig.snapshot("stopped", 1)
     rig.start(1, 2, 3, 4)
     rig.must("resume")
     rig.put(1, "key", 2, "current")
-    shutil.rmtree(os.environ["XDG_STATE_HOME"])  # A machine that knew of the later folder would refuse for that.
+    os.environ["XDG_STATE_HOME"] = str(unspent)  # A machine without the stop's receipt would refuse for that.
     for disk in (None, "stopped"):
         rig.kill(*rig.nodes)
         if not CONTROL:

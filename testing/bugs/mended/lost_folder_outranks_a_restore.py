@@ -33,7 +33,7 @@ def scenario(rig):
     rig.restore("backup", *rig.nodes)
     rig.start(*rig.nodes, under=slow)
     rig.await_listening(*rig.nodes)
-    rig.must("salvage", "--yes")
+    rig.must("salvage", "--yes", "--accept-old-folder")
     rig.power_cut()
 
     def has_lost_list():

@@ -40,7 +40,7 @@ def scenario(rig):
     rig.start(*restored, under=slow)
     rig.await_listening(*restored)
     time.sleep(3)
-    operate("salvage", "--yes")
+    operate("salvage", "--yes", "--accept-old-folder")
     operate("user", "add", "wanted", "--role", "writer")
     rig.put(asked, "key", 2, "after the restore")
 

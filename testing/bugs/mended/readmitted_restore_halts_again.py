@@ -25,13 +25,13 @@ def scenario(rig, one_is_late=False):
     rig.start(*rig.nodes[:5])
     if one_is_late and not CONTROL:
         rig.await_listening(*rig.nodes[:5])
-        rig.tell("salvage", "--yes")
+        rig.tell("salvage", "--yes", "--accept-old-folder")
     rig.start(5)
     rig.await_listening(*rig.nodes[:6])
     if not one_is_late and not CONTROL:
         rig.tell("resume")
         rig.tell("readmit", "--yes")
-    assert until(lambda: rig.tell("salvage", "--yes") == 0 == rig.pawl("status")[0], 30)
+    assert until(lambda: rig.tell("salvage", "--yes", "--accept-old-folder") == 0 == rig.pawl("status")[0], 30)
     rig.put(0, "key", 2, "current")
 
     rig.start(6)

@@ -28,7 +28,7 @@ def scenario(rig):
         rig.restore("backup", *nodes)
         rig.start(*nodes)
         rig.await_listening(*nodes)
-        assert rig.begin("salvage", "--yes", on=by).wait() == 0, rig.log("salvage")
+        assert rig.begin("salvage", "--yes", "--accept-old-folder", on=by).wait() == 0, rig.log("salvage")
 
     restore(rig.nodes, first)
     added = [5, 6, 7]
@@ -47,7 +47,7 @@ def scenario(rig):
         rig.put(1, key, 2, "current")
 
     rig.wake(4, *added)
-    until(lambda: all("exits for good" in rig.log(f"node-{node}") for node in added), 15)
+    until(lambda: all("another history" in rig.log(f"node-{node}") for node in added), 15)
     say("the keys read", seen := {str(rig.ask(1, "GET", key, seconds=1))[:11] for key in KEYS})
     return seen != {"current"}
 

@@ -34,9 +34,9 @@ def scenario(rig):
     rig.start(0, under=[] if CONTROL else slow)
     rig.start(1, 2, 3)
     rig.await_listening(*restored)
-    if rig.begin("salvage", "--yes", on=slow).wait():
+    if rig.begin("salvage", "--yes", "--accept-old-folder", on=slow).wait():
         assert "Set whichever is wrong" in rig.log("salvage"), rig.log("salvage")
-        assert until(lambda: "Salvaged" in rig.pawl("salvage", "--yes")[1], 30)
+        assert until(lambda: "Salvaged" in rig.pawl("salvage", "--yes", "--accept-old-folder")[1], 30)
     for key in KEYS:
         rig.put(1, key, 2, "current")
 

@@ -32,7 +32,7 @@ def scenario(rig):
     rig.restore("backup", *restored)
     rig.start(*restored, under=slow)
     rig.await_listening(*restored)
-    rig.must("salvage", "--yes")
+    rig.must("salvage", "--yes", "--accept-old-folder")
 
     def serials():
         return [until(partial(rig.metrics, node), 30)["pawl_access_serial"] for node in restored]
@@ -48,14 +48,14 @@ def scenario(rig):
 
         count = heard()
         rig.start(4)
-        assert until(lambda: CONTROL or heard() > count or serials() != before[0], 30), rig.log("node-4")
+        assert until(lambda: heard() > count or serials() != before[0], 30), rig.log("node-4")
 
     meet()
     rig.tell("resume")
     rig.tell("resume", "--wait=1", dir=lost)
     if (serials(), statements()) != before:
         return True
-    assert CONTROL or until(lambda: "a restore has left behind" in rig.pawl("status")[1], 30)
+    assert until(lambda: "a restore has left behind" in rig.pawl("status")[1], 30)
 
     rig.kill(*rig.nodes)
     for node in restored:
@@ -63,21 +63,13 @@ def scenario(rig):
     rig.start(*restored, under=slow)
     rig.await_listening(*restored)
     meet()
-    if not CONTROL and (rig.tell("salvage", "--yes") == 0 or (serials(), statements()) != before):
+    if (serials(), statements()) != before:
         return True
-    if CONTROL:
-        rig.must("salvage", "--yes")
-    else:
-        rig.kill(4)
-        rig.must("salvage", "--yes")
-        before = serials(), statements()
-        meet()
-        if (serials(), statements()) != before or rig.ask(4, "GET", "key") == "unwanted" or rig.ask(0, "GET", "key") != "backed up":
-            return True
-        # As `pawl status` says to do.
-        rig.kill(4)
-        rig.restore(None, 4)
-        rig.start(4)
+    rig.must("salvage", "--yes")
+    if rig.ask(4, "GET", "key") == "unwanted" or rig.ask(0, "GET", "key") != "backed up":
+        return True
+    # As `pawl status` says to do.
+    rig.must("resume", "--accept-old-folder")
     return rig.ask(4, "GET", "key", seconds=20) != "backed up" or "unwanted" in rig.must("user", "list")
 
 

@@ -9,7 +9,7 @@ from rig import CONTROL, main, say, until
 
 
 def salvage(rig):
-    assert until(lambda: "Salvaged" in rig.pawl("salvage", "--yes")[1], 30)
+    assert until(lambda: "Salvaged" in rig.pawl("salvage", "--yes", "--accept-old-folder")[1], 30)
 
 
 def serves_lost_value(rig, is_accepted):

@@ -17,7 +17,7 @@ def salvage(rig, disks, folder):
     rig.restore(disks, *rig.nodes)
     rig.start(*rig.nodes)
     rig.await_listening(*rig.nodes)
-    assert until(lambda: rig.tell("salvage", "--yes", dir=folder) == 0, 30)
+    assert until(lambda: rig.tell("salvage", "--yes", "--accept-old-folder", dir=folder) == 0, 30)
 
 
 def undoes_reset(rig, key):

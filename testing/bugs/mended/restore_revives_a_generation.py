@@ -25,7 +25,7 @@ def scenario(rig):
     rig.dir = backup
     rig.start(*rig.nodes[:6])
     rig.await_listening(*rig.nodes[:6])
-    assert until(lambda: rig.tell("salvage", "--yes") == 0 == rig.pawl("status")[0], 30)
+    assert until(lambda: rig.tell("salvage", "--yes", "--accept-old-folder") == 0 == rig.pawl("status")[0], 30)
     rig.put(0, "key", 2, "current")
 
     rig.start(6)

@@ -24,7 +24,7 @@ def scenario(rig):
         rig.restore("backup", *nodes)
         rig.start(*nodes, under=under)
         rig.await_listening(*nodes)
-        assert "Salvaged" in rig.must("salvage", "--yes")
+        assert "Salvaged" in rig.must("salvage", "--yes", "--accept-old-folder")
 
     salvage(rig.nodes, [])
     rig.must("user", "add", "unwanted", "--role", "reader")

@@ -23,7 +23,7 @@ def restart(rig, disks=None):
 def salvage(rig, folder):
     """Returns whether the folder was believed."""
     deadline = time.monotonic() + 30
-    while "Salvaged" not in (text := rig.pawl("salvage", "--yes", dir=folder)[1]):
+    while "Salvaged" not in (text := rig.pawl("salvage", "--yes", "--accept-old-folder", dir=folder)[1]):
         if "is an old copy" in text:
             return False
         assert time.monotonic() < deadline, text

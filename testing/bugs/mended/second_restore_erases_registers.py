@@ -12,7 +12,7 @@ def scenario(rig):
         shutil.rmtree(rig.dir)
         shutil.copytree(rig.root / name, rig.dir)
         rig.power_cut(name, *rig.nodes)
-        rig.must("resume")
+        rig.must("resume", "--accept-old-folder")
 
     rig.form()
     for version, name in enumerate(["older", "newer"], 1):

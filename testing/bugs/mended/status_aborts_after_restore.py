@@ -23,7 +23,7 @@ def scenario(rig):
         shutil.rmtree(home)
         shutil.move(f"{home}.backup", home)
     rig.start(*rig.nodes)
-    rig.must("resume")
+    rig.must("resume", "--accept-old-folder")
     return any([rig.tell("status", dir=second / "observer"), rig.tell("status", dir=second), rig.tell("resume", dir=second)])
 
 

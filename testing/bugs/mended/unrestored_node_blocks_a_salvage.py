@@ -25,7 +25,7 @@ def scenario(rig):
     rig.restore("backup", 0, 1, 2, 3)
     rig.start(0, 1, 2, 3)
     rig.await_listening(0, 1, 2, 3)
-    rig.must("salvage", "--yes")
+    rig.must("salvage", "--yes", "--accept-old-folder")
     rig.put(0, "key", 2, "restored")
     if CONTROL:
         rig.start(4)

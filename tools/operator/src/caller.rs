@@ -15,10 +15,9 @@ use pawl_wire::{
 use crate::survey::Contact;
 use crate::turn::{Vote, unix_time};
 
-pub(crate) const LEFT_BEHIND: &str = "it runs, but in a history that a restore has left behind. Stop it, delete its state \
-     folder, and install it afresh from the restored operator's folder";
-const SERVES_ANOTHER_HISTORY: &str = "it serves another history than this folder's. Use a copy of the folder that made the last restore, or restart the node if this is that folder";
-const OF_ANOTHER_HISTORY: &str = "it is of another history than this folder's. Use a copy of the folder that made the last restore, or start the restored nodes if this is that folder";
+const OF_ANOTHER_HISTORY: &str = "it runs in another history, so a restore has left behind either it or this folder. \
+     Use a copy of the folder that made the last restore. From that, `pawl resume --accept-old-folder` takes the node back. \
+     If it does not, stop the node, delete its state folder, and install it afresh";
 const PASSED_OVER: &str =
     "another copy of the operator's folder has given it a manifest since this command began";
 
@@ -31,8 +30,6 @@ pub(crate) struct Credential {
     /// Whether the nodes are sent the folder's manifest and list of users. A command that only reports must not
     /// send them: the nodes may have been restored from a backup, and these would undo that.
     pub hands_out: bool,
-    /// Whether they also go to a node of another history that serves nothing.
-    pub replaces_forks: bool,
     /// The serial of the manifest that the command began with. No later one is sent to a node whose own it passes over.
     pub first_serial: u64,
 }
@@ -44,8 +41,16 @@ pub(crate) struct News {
     pub manifest: Option<Signed<Manifest>>,
     pub access: Option<SignedAccess>,
     pub vote: Option<Vote>,
-    /// From its hello, if the link is new.
-    pub outlook: Option<Outlook>,
+    /// If the link is new.
+    pub greeting: Option<Greeting>,
+}
+
+/// What a node has said in its hello.
+#[derive(Clone)]
+pub(crate) struct Greeting {
+    pub outlook: Outlook,
+    /// The serial of its list of users.
+    pub list: u64,
 }
 
 /// What a poll may bring a node, once it has been signed.
@@ -67,20 +72,14 @@ pub(crate) struct Caller {
     channel: Option<Channel>,
     /// The serial of a manifest that the process at the other end of the channel has.
     known_serial: u64,
-    /// From that process's hello, with its list's serial, until it has first been handed anything.
-    outlook: Option<(Outlook, u64)>,
+    /// That process's, until it has first been handed anything.
+    greeting: Option<Greeting>,
 }
 
 impl Credential {
     /// It hands out nothing.
     pub fn new(roster: Arc<Roster>) -> Credential {
-        Credential {
-            roster,
-            folder: None,
-            hands_out: false,
-            replaces_forks: false,
-            first_serial: 0,
-        }
+        Credential { roster, folder: None, hands_out: false, first_serial: 0 }
     }
 
     pub fn operator(folder: OperatorFolder) -> Credential {
@@ -91,28 +90,12 @@ impl Credential {
         Credential { roster: Arc::clone(&folder.roster), folder: Some(Arc::new(folder)), ..*self }
     }
 
-    /// See [`Lineage::has_lost_list`](pawl_core::Lineage::has_lost_list).
-    pub fn has_left_behind(&self, list: u64, outlook: &Outlook) -> bool {
-        let history = self.roster.manifest.history;
-        self.folder
-            .as_ref()
-            .is_some_and(|it| outlook.lineage.has_lost_list(list, history, it.access.serial))
-    }
-
-    /// Why a node that has said this in its hello must be handed nothing.
-    fn refusal(&self, serial: u64, list: u64, outlook: &Outlook) -> Option<&'static str> {
-        let own = &self.roster.manifest;
-        if self.has_left_behind(list, outlook) {
-            Some(LEFT_BEHIND)
-        } else if serial >= own.serial || !own.forks_from(outlook.lineage) {
-            let is_new = own.serial != self.first_serial;
-            (is_new && own.passes_over(serial, outlook.lineage)).then_some(PASSED_OVER)
-        } else if outlook.serves {
-            // If this is the restored history, its nodes will pass it on.
-            Some(SERVES_ANOTHER_HISTORY)
-        } else {
-            (!self.replaces_forks).then_some(OF_ANOTHER_HISTORY)
-        }
+    /// Such a node counts as absent. It is handed nothing, and nothing is taken from it.
+    pub fn is_apart_from(&self, Greeting { outlook, list }: &Greeting) -> bool {
+        let (own, theirs) = (self.roster.manifest.lineage(), &outlook.lineage);
+        let has_lost_list =
+            |it: &Arc<OperatorFolder>| own.is_outranked_by_list(it.access.serial, theirs, *list);
+        own.is_apart_from(theirs) || self.folder.as_ref().is_some_and(has_lost_list)
     }
 }
 
@@ -128,7 +111,7 @@ impl Caller {
             node,
             channel: None,
             known_serial: 0,
-            outlook: None,
+            greeting: None,
         }
     }
 
@@ -209,7 +192,7 @@ impl Caller {
             match introduction::fetch(roster, self.node).ok().flatten() {
                 Some(theirs) if theirs.claimed_serial() < roster.manifest.serial => {
                     if self.credential.hands_out {
-                        introduction::send(roster, self.node, self.credential.replaces_forks).ok();
+                        introduction::send(roster, self.node).ok();
                     }
                     return Contact::Failed("it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's".into());
                 }
@@ -252,7 +235,13 @@ impl Caller {
     fn receive(&mut self, channel: &mut Channel) -> io::Result<Frame> {
         loop {
             match channel.receive()? {
-                Frame::Manifest(manifest) => self.news.manifest = Some(*manifest),
+                Frame::Manifest(manifest) => {
+                    let own = self.credential.roster.manifest.lineage();
+                    if own.is_apart_from(&manifest.claimed_lineage()) {
+                        return Err(io::Error::other(OF_ANOTHER_HISTORY));
+                    }
+                    self.news.manifest = Some(*manifest)
+                }
                 Frame::Access(access) => self.news.access = Some(*access),
                 Frame::Turn { is_granted, latest, unix_time: theirs } => {
                     let clock_lead = i128::from(unix_time()) - i128::from(theirs);
@@ -283,18 +272,26 @@ impl Caller {
                     self.has_spoken.store(true, Relaxed);
                     hello
                 })?;
-                (self.known_serial, self.news.access) = (theirs.manifest_serial, theirs.access);
-                let list = self.news.access.as_ref().map_or(0, SignedAccess::claimed_serial);
-                self.outlook = Some((theirs.outlook.clone(), list));
-                self.news.outlook = Some(theirs.outlook);
+                let list = theirs.access.as_ref().map_or(0, SignedAccess::claimed_serial);
+                let greeting = Greeting { outlook: theirs.outlook, list };
+                if !self.credential.is_apart_from(&greeting) {
+                    self.news.access = theirs.access;
+                }
+                (self.known_serial, self.greeting) = (theirs.manifest_serial, Some(greeting));
+                self.news.greeting.clone_from(&self.greeting);
                 channel
             }
         };
+        if self.greeting.as_ref().is_some_and(|it| self.credential.is_apart_from(it)) {
+            return Err(io::Error::other(OF_ANOTHER_HISTORY).into());
+        }
         if let Some(folder) = folder
-            && let Some((outlook, list)) = self.outlook.take()
+            && let Some(Greeting { outlook, .. }) = self.greeting.take()
         {
-            if let Some(refusal) = self.credential.refusal(self.known_serial, list, &outlook) {
-                return Err(io::Error::other(refusal).into());
+            if roster.manifest.serial != self.credential.first_serial
+                && roster.manifest.passes_over(self.known_serial, outlook.lineage.history)
+            {
+                return Err(io::Error::other(PASSED_OVER).into());
             }
             channel.send(&Frame::Access(Box::new(folder.access.signed().clone())))?;
         }

@@ -1,23 +1,25 @@
 //! Keeps the copies of the operator's folder to one history.
 //!
 //! A copy that is behind learns from a cluster that serves. A copy that puts a whole cluster back into
-//! service from its disks may have been restored, so it begins a history that outranks every other.
+//! service from its disks may have been restored, so it begins a history of its own. See [`pawl_core::Lineage`].
 
-use std::cmp::Ordering;
-use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::ensure;
+use pawl_operator_core::Goal;
 use pawl_plan::CloneGuard;
 
 use crate::fleet::Fleet;
-use crate::last_signature::LastSignature;
 use crate::ledgers::Ledgers;
+use crate::machine::Seen;
 use crate::output::{eprintln, println};
 use crate::survey::Survey;
 use crate::{consent, words};
 
 const ADOPTION_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING / 2);
+
+pub(crate) const RESTORE: &str = "This folder and these disks are from before a stop, resume, salvage or reset that \
+     this machine has seen. To go on is a RESTORE, which loses every write since.";
 
 /// Brings the ledgers up to what the nodes serve. If some shard is down, the newest copy may have
 /// a stop or a reset on record that no node can tell of, so this one is refused.
@@ -35,6 +37,9 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
         );
     }
     ledgers.saved().refuse_if_old(survey)?;
+    if survey.has_all_witnesses() && ledgers.shards().iter().all(|it| it.stopped().is_none()) {
+        ledgers.take_as_newest()?;
+    }
     if manifest.fits_in_a_frame() || !fleet.credential().hands_out {
         Ok(())
     } else {
@@ -52,11 +57,10 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     if !is_down && ledgers.saved().history == last {
         return Ok(());
     }
-    fleet.outrank_lost_histories();
+    fleet.outrank_this_machine();
     if is_down {
-        ledgers.save_in(fleet.issuer().after(last), ledgers.shards().to_vec())?;
+        draw_id(fleet, ledgers)?;
     }
-    let history = ledgers.saved().history;
     // Those may have moved, and be serving elsewhere under a manifest that this one would replace.
     let unseen = fleet.survey.shards_out_of_sight();
     if !unseen.is_empty() {
@@ -67,10 +71,39 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
         );
         return Ok(());
     }
+    sign(fleet, ledgers, Vec::new())
+}
+
+/// The operator's order that the nodes of other histories are to give way to this folder's.
+/// [`confirm_if_restoring`] must come first.
+pub(crate) fn take_over(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
+    let others = fleet.outrank_nodes_apart();
+    if others.is_empty() || !fleet.survey.shards_out_of_sight().is_empty() {
+        return Ok(());
+    }
+    ledgers.saved().refuse_if_old(&fleet.survey)?;
+    fleet.outrank_this_machine();
+    draw_id(fleet, ledgers)?;
+    sign(fleet, ledgers, others)?;
+    fleet.poll_afresh();
+    println!("The nodes of another history have been handed this folder's.");
+    Ok(())
+}
+
+fn draw_id(fleet: &Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
+    ledgers.save_in(fleet.issuer().after(ledgers.saved().history), ledgers.shards().to_vec())
+}
+
+/// The ledgers' history takes the place of the manifest's, of those that this machine has seen, and of these `others`.
+fn sign(fleet: &mut Fleet, ledgers: &Ledgers, others: Vec<u64>) -> anyhow::Result<()> {
+    let history = ledgers.saved().history;
+    // An id that was saved and not signed may be older than some that the machine has seen since.
+    let seen = Seen::read(fleet.folder()).histories.into_iter().filter(|&it| it < history);
     let mut folder = fleet.dated_folder(true)?;
     folder.sign_access_again()?;
     let trusts_single_copies = folder.clone_guard()? == CloneGuard::SingleCopies;
     folder.change_manifest(|manifest| {
+        manifest.ancestors = manifest.lineage().ancestors_of_next(seen.chain(others));
         (manifest.history, manifest.trusts_single_copies) = (history, trusts_single_copies);
         ledgers.publish_in(manifest);
         Ok(())
@@ -97,67 +130,36 @@ pub(crate) fn refuse_if_revocations_are_lost(fleet: &mut Fleet) -> anyhow::Resul
     Ok(())
 }
 
-/// This folder's last epoch and stop, compared with those that this machine has recorded. If it is less, the folder is
-/// old. If it is greater, the folder was last used on another machine, which may have gone on with another copy.
-pub(crate) fn compare_with_machine(fleet: &Fleet, ledgers: &Ledgers) -> Ordering {
-    let (own, known) = (ledgers.saved(), LastSignature::read(fleet.folder()));
-    let by_stop = own.last_stop().cmp(&known.stop).max(Ordering::Equal);
-    Some(own.past.epochs.last_epoch()).cmp(&known.last_epoch()).then(by_stop)
-}
-
-/// If a stop from another machine has been resumed before, a node that is off may have the only disk that shows it.
-pub(crate) fn confirm_absences(fleet: &Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
-    let survey = &fleet.survey;
-    let is_from_elsewhere =
-        compare_with_machine(fleet, ledgers).is_gt() && !ledgers.saved().is_of_earlier_release;
-    if survey.is_complete() || !survey.is_down() || !is_from_elsewhere {
-        return Ok(());
-    }
-    let absent = words::list("node", survey.absent());
-    eprintln!(
-        "This machine has no record of this stop, and has not seen the disk of {absent}. If the stop has \
-         been resumed before, to go on is a RESTORE, which loses every write since."
-    );
-    ensure!(
-        consent::is_typed(&format!("resume without {absent}"))?,
-        "no shard was opened. Start {absent}, or use the machine that made the stop, and run this again.\n  \
-         If this is the newest copy of the operator's folder, or you mean to restore a backup, run `{}`.",
-        words::command("resume --accept-old-folder", &fleet.folder().dir)
-    );
-    Ok(())
-}
-
-/// An old folder with equally old disks may be a mistake. Without a terminal, it is how a script restores a backup.
-/// But a node that is off may have the later disk, and a script that means it has put the later folder aside.
+/// An old folder with equally old disks looks like a cluster that has just stopped. So without this machine's
+/// receipt, halted shards open only if the operator `has_asked` for a restore, or says so at a terminal.
 pub(crate) fn confirm_if_restoring(
     fleet: &Fleet,
-    ledgers: &Ledgers,
-    may_restore: bool,
+    ledgers: &mut Ledgers,
+    goal: Goal,
+    has_asked: bool,
 ) -> anyhow::Result<()> {
     ledgers.saved().refuse_if_old(&fleet.survey)?;
-    if !(fleet.survey.is_down() && compare_with_machine(fleet, ledgers).is_lt()) {
+    let receipt = ledgers.receipt.get();
+    if receipt.allows(goal, ledgers.shards(), !fleet.survey.is_down()) {
         return Ok(());
     }
-    let (known, own) =
-        (LastSignature::read(fleet.folder()), ledgers.saved().past.epochs.last_epoch());
-    eprintln!(
-        "This folder and these disks are from before a resume, salvage or reset that this machine has made. \
-         To go on is a RESTORE, which loses every write since."
-    );
-    let is_meant = match io::stdin().is_terminal() {
-        true => consent::is_typed("restore")?,
-        false => {
-            may_restore
-                || (fleet.survey.is_complete() && !known.has_later_folder(fleet.folder(), own))
+    let (doubt, remedy) = match receipt.knows_later_than(ledgers.shards()) {
+        true => {
+            (RESTORE, "Use the newest copy of the operator's folder, and the nodes' latest disks.")
         }
+        false => (
+            "This machine has no receipt for this folder's last stop, resume or salvage. If the cluster has gone \
+             on from there, and its disks have been put back, to go on is a RESTORE, which loses every write since.",
+            "Use the machine and the account that gave that command, or move its receipt here.",
+        ),
     };
+    eprintln!("{doubt}");
     ensure!(
-        is_meant,
-        "no shard was opened. Use the newest copy of the operator's folder, and the nodes' latest disks.\n  \
-         If you do mean to restore a backup, run `{}`.",
-        words::command("resume --accept-old-folder", &fleet.folder().dir)
+        has_asked || consent::is_typed("go on from this folder")?,
+        "no shard was opened. {remedy}\n  If this is the newest copy of the folder, or you mean to restore \
+         a backup, run this again with --accept-old-folder."
     );
-    Ok(())
+    ledgers.take_as_newest()
 }
 
 /// For a command that has opened epochs. The manifest tells the other copies of the folder of them. A failure

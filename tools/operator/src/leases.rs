@@ -163,7 +163,7 @@ pub(crate) fn readmit(
     named: &[NodeId],
 ) -> anyhow::Result<()> {
     if shown.has_all_restarted() {
-        fleet.outrank_lost_histories();
+        fleet.outrank_this_machine();
         return begin_generation(fleet, ledgers);
     }
     let twice = fleet.survey.with_lease(|state| state == LeaseState::Duplicate);

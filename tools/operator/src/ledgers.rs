@@ -5,15 +5,15 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Epoch, Report, ShardId};
+use pawl_core::{Report, ShardId};
 use pawl_operator_core::legacy;
-use pawl_operator_core::{Ledger, Past, Removals};
+use pawl_operator_core::{Ledger, Past, Removals, date_of};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_trust::files::{self, Header, Visibility};
 use serde::{Deserialize, Serialize};
 
-use crate::last_signature::LastSignature;
+use crate::machine::{ReceiptFile, Seen};
 use crate::survey::Survey;
 use crate::words;
 
@@ -35,6 +35,7 @@ pub(crate) fn old_folder_advice(survey: &Survey) -> String {
 pub(crate) struct Ledgers {
     folder: Arc<OperatorFolder>,
     saved: Stored,
+    pub receipt: ReceiptFile,
     _lock: File,
 }
 
@@ -53,9 +54,6 @@ pub(crate) struct Stored {
     #[serde(default)]
     pub past: Arc<Past>,
     shards: Vec<Ledger>,
-    /// As read, the file was last saved by a release that kept no [`LastSignature`].
-    #[serde(skip)]
-    pub is_of_earlier_release: bool,
 }
 
 /// What formats 1 and 2 have in place of the past.
@@ -87,17 +85,11 @@ impl Stored {
             stored.shards.len() == count,
             "{FILE} is from another plan: restore the operator's folder"
         );
-        let stored = Stored::new(stored.history, stored.past, stored.shards);
-        Ok(Stored { is_of_earlier_release: format <= 2, ..stored })
+        Ok(Stored::new(stored.history, stored.past, stored.shards))
     }
 
     fn new(history: u64, past: Arc<Past>, mut shards: Vec<Ledger>) -> Stored {
-        Stored { history, past: past.share(&mut shards), shards, is_of_earlier_release: false }
-    }
-
-    /// The ballot of the last planned stop that has not been resumed, or 0.
-    pub fn last_stop(&self) -> Epoch {
-        self.shards.iter().map(Ledger::stop_ballot).max().unwrap_or(0)
+        Stored { history, past: past.share(&mut shards), shards }
     }
 
     /// Whether another copy has opened an epoch or begun a history since this one did.
@@ -147,7 +139,20 @@ impl Ledgers {
         let saved = Stored::read(folder)?;
         // The command that saved them may have died before it flushed their name.
         files::flush(&folder.private_dir())?;
-        Ok(Ledgers { folder: Arc::clone(folder), saved, _lock: lock })
+        let (folder, receipt) = (Arc::clone(folder), ReceiptFile::open(folder));
+        let mut ledgers = Ledgers { folder, saved, receipt, _lock: lock };
+        let last_epoch = ledgers.saved.past.epochs.last_epoch();
+        if Seen::read(&ledgers.folder).epochs.into_values().max() == Some(last_epoch) {
+            ledgers.take_as_newest()?;
+        }
+        Ok(ledgers)
+    }
+
+    /// Gives these ledgers this machine's receipt, in place of any other copy.
+    pub fn take_as_newest(&mut self) -> anyhow::Result<()> {
+        self.receipt.change(|it| it.accept(&self.saved.shards))?;
+        Seen::change(&self.folder, |it| it.epochs.clear());
+        Ok(())
     }
 
     /// For display only, since it takes no lock. Indexed by shard.
@@ -197,18 +202,16 @@ impl Ledgers {
     }
 
     fn write(&mut self, history: u64, past: Arc<Past>, shards: Vec<Ledger>) -> anyhow::Result<()> {
-        let mut stored = Stored::new(history.max(self.saved.history), past, shards);
-        stored.is_of_earlier_release = self.saved.is_of_earlier_release;
+        let stored = Stored::new(history.max(self.saved.history), past, shards);
         if stored != self.saved {
+            let last_ballot = stored.shards.iter().map(Ledger::last_ballot).fold(0, u64::max);
+            Seen::note(&self.folder, date_of(last_ballot.max(stored.history)), stored.history);
+            self.receipt.change(|it| it.before_saving(&self.saved.shards, &stored.shards))?;
             let text = files::to_json_in(FORMAT, &stored);
             files::write(&self.folder.private_dir().join(FILE), &text, Visibility::Secret)?;
-            LastSignature::note_epoch(&self.folder, stored.past.epochs.last_epoch());
-            if stored.is_of_earlier_release || stored.last_stop() > self.saved.last_stop() {
-                LastSignature::note_stop(&self.folder, stored.last_stop());
-            }
             self.saved = stored;
         }
-        Ok(())
+        self.receipt.change(|it| it.after_saving(&self.saved.shards))
     }
 }
 

@@ -40,11 +40,14 @@ pub struct Args {
     /// From now on, take your word that no node ever runs twice, as `pawl plan --trust-single-copies` does
     #[arg(long, conflicts_with = "clone_safe")]
     pub trust_single_copies: bool,
-    /// If this is refused as an old copy of the operator's folder and the newest is lost, bring it up to what
-    /// the nodes show. It forgets its planned stop, so a shard that is halted then needs a salvage. If no node
-    /// shows it to be old, this resumes its stop, even if that is a restore or some node is off
+    /// Take this copy of the operator's folder for the newest, though this machine has no receipt for its stop.
+    /// If it is a backup, that is a restore. If the nodes show it to be old, it is brought up to what they show and
+    /// forgets its stop, so a shard that is halted then needs a salvage. Nodes that a restore has left behind give way to it
     #[arg(long)]
     pub accept_old_folder: bool,
+    /// The folder of `pawl dev` holds the disks too, and may come to a new container on each run.
+    #[arg(skip)]
+    pub needs_no_receipt: bool,
     /// Go on though the disks name a later list of users than the nodes or this folder have
     #[arg(long)]
     pub revive_revoked: bool,
@@ -67,16 +70,26 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "this cluster has never served: run `{}`",
         words::command("init", &fleet.folder().dir)
     );
+    let is_restore = ledgers.receipt.get().knows_later_than(ledgers.shards());
+    if accept_old_folder && is_restore {
+        eprintln!("{}", history::RESTORE);
+    }
+    if accept_old_folder || (args.needs_no_receipt && !is_restore) {
+        ledgers.take_as_newest()?;
+    }
+    if accept_old_folder {
+        history::take_over(&mut fleet, &mut ledgers)?;
+    }
     let deadline = Instant::now() + start.patience();
     // The defence against clones changes only while every shard is stopped. And a node that has yet to
     // start may show that a restore is a mistake.
     let is_plain = !has_chosen
         && !accept_old_folder
         && fleet.folder().clone_guard()? != CloneGuard::Undecided
-        && history::compare_with_machine(&fleet, &ledgers).is_eq();
+        && ledgers.receipt.get().allows(Goal::Resume, ledgers.shards(), false);
     while is_plain && let Some(shards) = await_some_shards(&mut fleet, &ledgers, deadline) {
         history::catch_up(&mut fleet, &mut ledgers)?;
-        refuse_mistakes(&mut fleet, &ledgers, args)?;
+        refuse_mistakes(&mut fleet, &mut ledgers, args)?;
         open(&mut fleet, &mut ledgers, args, shards.clone())?;
         history::conclude(&mut fleet, &ledgers);
         println!("Back in service: {}. Waiting for the rest ...", words::list("shard", shards));
@@ -87,7 +100,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     unread.apply(&mut fleet);
     history::catch_up(&mut fleet, &mut ledgers)?;
     let guard = choose_guard(&mut fleet, &ledgers, args)?;
-    refuse_mistakes(&mut fleet, &ledgers, args)?;
+    refuse_mistakes(&mut fleet, &mut ledgers, args)?;
     if let Some(guard) = guard {
         change_guard(&mut fleet, &ledgers, guard)?;
     }
@@ -147,13 +160,12 @@ fn await_some_shards(
 }
 
 /// Nodes may yet arrive, so this does not ask whether any shard could open now.
-fn refuse_mistakes(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Result<()> {
+fn refuse_mistakes(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyhow::Result<()> {
     if ledgers.shards().iter().all(|it| it.stopped().is_none()) {
         return Ok(());
     }
     refuse_lost_revocations(fleet, args)?;
-    history::confirm_if_restoring(fleet, ledgers, args.accept_old_folder)?;
-    if args.accept_old_folder { Ok(()) } else { history::confirm_absences(fleet, ledgers) }
+    history::confirm_if_restoring(fleet, ledgers, Goal::Resume, args.accept_old_folder)
 }
 
 fn refuse_lost_revocations(fleet: &mut Fleet, args: &Args) -> anyhow::Result<()> {

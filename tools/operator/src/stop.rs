@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, bail};
 use pawl_core::NodeId;
 use pawl_operator_core::{Goal, Ledger};
+use pawl_plan::OperatorFolder;
 use pawl_wire::Dismissal;
 
 use crate::caller::Errand;
 use crate::drive::{await_start, drive_procedures, procedures, reopen};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
+use crate::machine::ReceiptFile;
 use crate::output::println;
 use crate::survey::Survey;
 use crate::words;
@@ -39,6 +41,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     println!("Stopped, with every shard's digest on record.");
     if !left.is_empty() {
         println!("Not seen to exit, and safe to kill: {}.", words::list("node", left));
+    }
+    // It may only have found an earlier stop, and that may be a backup's.
+    let folder = OperatorFolder::open(&args.dir)?;
+    let (receipt, ledgers) = (ReceiptFile::open(&folder), Ledgers::read(&folder)?);
+    match receipt.path().filter(|_| receipt.get().allows(Goal::Resume, &ledgers, false)) {
+        Some(path) => println!("The receipt for one resume is {}.", path.display()),
+        None => println!("This machine has no receipt for that stop, so a resume here will ask."),
     }
     println!("To carry on, start the nodes and run `{}`.", words::command("resume", &args.dir));
     Ok(())

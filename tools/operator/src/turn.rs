@@ -68,8 +68,7 @@ impl Votes {
     pub fn earliest_date(&self) -> Micros {
         let dates = self.0.values().map(|vote| vote.latest.poll);
         let credible = unix_time() + 2 * MOST_CLOCK_ERROR;
-        let latest = dates.filter(|&date| date <= credible).max().unwrap_or(0);
-        self.last_allowed_date().min(latest + DATE_MARGIN)
+        dates.filter(|&date| date <= credible).max().unwrap_or(0) + DATE_MARGIN
     }
 
     /// What is signed under this date outranks all that other holders have told these nodes they would
@@ -79,21 +78,7 @@ impl Votes {
         if latest > own { latest + DATE_MARGIN } else { own }
     }
 
-    /// No command so far has had a later date, since [`Self::check_clock`] would have refused it.
-    pub fn last_allowed_date(&self) -> Micros {
-        unix_time() + self.allowed_lead()
-    }
-
-    /// By the median of the nodes' clocks. That is believed only as far as it may differ from this one.
-    fn allowed_lead(&self) -> Micros {
-        let mut leads = Vec::from_iter(self.0.values().map(|vote| vote.clock_lead));
-        leads.sort_unstable();
-        let median = leads.get(leads.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        let most = i128::from(MOST_CLOCK_ERROR);
-        (most - median.clamp(-most, most)) as Micros
-    }
-
-    /// A restore outranks the history before it only if neither had a clock that was far out. The hosts
+    /// Numbers that a clock far ahead has issued would outrank what other copies of the folder sign later. The hosts
     /// set the nodes' clocks, so it takes most of the `nodes` to call this one wrong. The rest cannot call it
     /// right, since one of them may be on this very machine.
     pub fn check_clock(&self, nodes: usize) -> anyhow::Result<()> {
@@ -123,13 +108,6 @@ mod tests {
             clock_lead: minutes * i128::from(MINUTE),
         };
         Votes((0..).zip(leads.iter().map(vote)).collect())
-    }
-
-    #[test]
-    fn the_last_allowed_date_follows_most_nodes_within_bounds() {
-        let lead = |leads: &[i128]| votes(leads).allowed_lead() / MINUTE;
-        assert_eq!([lead(&[-1, -1, -1, 0, 900]), lead(&[-900, 0, 29, 29, 29])], [31, 1]);
-        assert_eq!([lead(&[900]), lead(&[]), lead(&[-900])], [0, 30, 60]);
     }
 
     #[test]

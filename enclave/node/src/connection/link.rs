@@ -36,10 +36,8 @@ pub(crate) struct Link {
     later_keys: [Option<PublicKey>; 2],
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
-    /// Of that manifest.
-    known_lineage: Lineage,
-    /// This node's, when it was last found that the two may be linked.
-    history: u64,
+    /// The last that the peer has told of.
+    lineage: Lineage,
     /// Its manifest is to go ahead of the next frame.
     unannounced: Option<Arc<Layout>>,
     input: Vec<u8>,
@@ -53,8 +51,7 @@ impl Link {
         channel: Channel,
         lane: Lane,
         process: ProcessId,
-        (known_serial, known_lineage): (u64, Lineage),
-        history: u64,
+        lineage: Lineage,
         clearings: u64,
     ) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
@@ -73,9 +70,8 @@ impl Link {
             format: channel.format,
             own_key: channel.shown,
             later_keys: [None; 2],
-            known_serial,
-            known_lineage,
-            history,
+            known_serial: lineage.serial,
+            lineage,
             unannounced: None,
             input: Vec::new(),
             decoded_bytes: 0,
@@ -92,16 +88,21 @@ impl Link {
             && self.format >= Formats::under(layout.manifest()).oldest
     }
 
-    /// Whether this node has gone over to a history that forks from the peer's. Only a handshake may pass that on,
-    /// or a node with an old disk would carry it from one side to the other.
-    pub fn is_forked_by(&mut self, layout: &Layout) -> bool {
+    /// Either end may have gone over to another history since the handshake. Were the link kept, a node with an old
+    /// disk could carry requests and lists of users from one history to the other.
+    pub fn is_apart_from(&self, layout: &Layout) -> bool {
         let manifest = layout.manifest();
-        let is_forked = std::mem::replace(&mut self.history, manifest.history) != manifest.history
-            && manifest.forks_from(self.known_lineage);
-        if layout.serial() >= self.known_serial {
-            self.known_lineage = manifest.lineage();
-        }
-        is_forked && matches!(self.peer, Identity::Node(_))
+        manifest.history != self.lineage.history && manifest.lineage().is_apart_from(&self.lineage)
+    }
+
+    /// Says whether the frame brings a manifest.
+    pub fn note_lineage(&mut self, frame: &Frame) -> bool {
+        self.lineage = match frame {
+            Frame::Manifest(manifest) => manifest.claimed_lineage(),
+            Frame::Amendment(amendment) => amendment.lineage.clone(),
+            _ => return false,
+        };
+        true
     }
 
     /// Queues a proof of this node's newest key, if a peer has not had one. Says whether it did.
@@ -167,7 +168,7 @@ impl Link {
         self.limit_observer(self.decoded_frames, OBSERVER_FRAMES_AT_ONCE)?;
         self.known_serial = self.known_serial.max(match &frame {
             Frame::Manifest(manifest) => manifest.claimed_serial(),
-            Frame::Amendment(amendment) => amendment.serial,
+            Frame::Amendment(amendment) => amendment.lineage.serial,
             _ => 0,
         });
         if let (Frame::KeyProof(proof), Identity::Node(_)) = (&frame, self.peer) {

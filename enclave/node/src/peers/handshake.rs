@@ -5,10 +5,9 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::discriminant;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use pawl_core::{Clearable, NodeId, ProcessId, fork_may_spread};
+use pawl_core::{Clearable, Lineage, NodeId, ProcessId};
 use pawl_trust::{Address, Identity, Roster};
 use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Frame, Hello, Lane, Opening, introduction};
 use socket2::SockRef;
@@ -78,10 +77,6 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
         let receive = move || {
             caller.socket.set_nonblocking(false)?;
             let manifest = introduction::receive(&caller.socket, &layout.roster)?;
-            let may_spread =
-                || fork_may_spread(true, node.view.read().sees_all_serve(&layout.settings));
-            let manifest = manifest
-                .filter(|it| !it.claims_to_fork_from(layout.manifest().lineage()) || may_spread());
             manifest.into_iter().for_each(|manifest| node.offer_manifest(manifest));
             Ok(None)
         };
@@ -116,8 +111,7 @@ async fn call(node: &Node, peer: NodeId, lane: Lane, has_small_packets: bool) ->
         && layout.serial() > 0
     {
         let roster = Arc::clone(&layout.roster);
-        let may_fork = node.view.read().is_in_force(&layout.settings, node.now());
-        spawn_blocking(move || introduction::send(&roster, peer, may_fork)).await.ok();
+        spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
     }
     let link = opened.and_then(|(channel, hello)| admit(node, &layout, channel, hello, clearings));
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
@@ -219,26 +213,15 @@ fn admit(
     hello: Hello,
     clearings: u64,
 ) -> Result<Box<Link>, Error> {
-    let (mut lane, theirs) = (Lane::Status, &hello.outlook);
-    // Only the end with the higher manifest can tell a fork, so its list of users counts only once it has.
-    let (mut may_be_fork, is_ahead) = (false, layout.serial() > hello.manifest_serial);
+    let (mut lane, own, theirs) = (Lane::Status, layout.manifest().lineage(), &hello.outlook);
+    // Only the end that is ahead can tell whether the other's list of users is of a lost history. If it is not, that
+    // end's own list follows its manifest.
+    let (mut is_other_history, is_ahead) = (false, layout.serial() > hello.manifest_serial);
     if let Identity::Node(peer) = channel.peer {
-        let is_in_force = || node.view.read().is_in_force(&layout.settings, node.now());
-        let is_fork = layout.manifest().forks_from(theirs.lineage);
-        // A peer with an old disk is of both histories, and must go to the one that is in force.
-        let is_contested = layout.manifest().history != theirs.lineage.history
-            && node.now().abs_diff(node.met_fork_at.load(Relaxed)) < pawl_core::HEALING;
-        if is_ahead
-            && (is_fork || is_contested)
-            && !fork_may_spread(is_in_force(), theirs.sees_all_serve)
-        {
-            if is_fork {
-                node.met_fork_at.store(node.now(), Relaxed);
-            }
-            return Err(Error::OtherHistory);
-        }
         let list = hello.access.as_ref().map_or(0, |it| it.claimed_serial());
-        if theirs.lineage.has_lost_list(list, layout.manifest().history, node.access().serial) {
+        if own.is_apart_from(&theirs.lineage)
+            || own.is_outranked_by_list(node.access().serial, &theirs.lineage, list)
+        {
             return Err(Error::OtherHistory);
         }
         // Its lives would end all of these. Another link brings it the manifest.
@@ -247,19 +230,19 @@ fn admit(
         if is_ahead && is_later && hello.lane == Lane::Lease {
             return Err(io::Error::other("it has yet to hear of a restore").into());
         }
-        may_be_fork = layout.manifest().lineage().may_fork_from(theirs.lineage);
+        is_other_history = own.history != theirs.lineage.history;
         node.take_up_relocations(theirs);
         node.peer_restarts.lock().record(peer, hello.incarnation, node.now());
         lane = hello.lane;
     }
-    let counts = channel.peer != Identity::Observer && (is_ahead || !may_be_fork);
+    let counts = channel.peer != Identity::Observer && (is_ahead || !is_other_history);
     if let Some(access) = hello.access.filter(|_| counts) {
         node.offer_access(access);
     }
     let process = hello.incarnation as ProcessId;
-    let (known, history) = ((hello.manifest_serial, theirs.lineage), layout.manifest().history);
-    let mut link = Box::new(Link::new(channel, lane, process, known, history, clearings)?);
-    if is_ahead && may_be_fork {
+    let known = Lineage { serial: hello.manifest_serial, ..hello.outlook.lineage };
+    let mut link = Box::new(Link::new(channel, lane, process, known, clearings)?);
+    if is_ahead && is_other_history {
         link.queue(&Frame::Access(Box::new(node.access().signed().clone())));
     }
     Ok(link)

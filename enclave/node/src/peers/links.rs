@@ -460,6 +460,11 @@ impl Links {
             let route =
                 Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
             match link.next_frame() {
+                Ok(Some(frame))
+                    if link.note_lineage(&frame) && link.is_apart_from(&self.layout) =>
+                {
+                    self.close(slot, &"it is of another history")
+                }
                 Ok(Some(frame)) => {
                     if let Frame::Message(message) = &frame {
                         owed.on_received(message);
@@ -498,7 +503,7 @@ impl Links {
     /// A peer that the manifest shuts out is sent it too, so that it learns why its link ends.
     fn apply_manifest(&mut self, slot: usize) {
         let link = &mut self.open[slot].link;
-        if link.is_forked_by(&self.layout) {
+        if matches!(link.peer, Identity::Node(_)) && link.is_apart_from(&self.layout) {
             return self.close(slot, &"it is of another history");
         }
         if self.lane != Lane::Lease {

@@ -88,8 +88,6 @@ pub(crate) struct Node {
     clearings: AtomicU64,
     /// The operator sends its manifest ahead of its first survey.
     pub has_met_operator: AtomicBool,
-    /// When it last refused a peer whose manifest its own forks from.
-    pub met_fork_at: AtomicU64,
     /// It reads no more from its clients. A little later it is out of time to start what it has read.
     pub is_stopping: AtomicBool,
     pub is_out_of_time: AtomicBool,
@@ -181,7 +179,6 @@ impl Node {
             audit_log: None,
             clearings: AtomicU64::new(0),
             has_met_operator: AtomicBool::new(false),
-            met_fork_at: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             is_out_of_time: AtomicBool::new(false),
             errands: AtomicUsize::new(0),
@@ -242,12 +239,9 @@ impl Node {
         let may_be_later = self.layout().manifest().history != layout.manifest().history
             && access.version > self.folder.access.version;
         let access = (!may_be_later).then(|| access.signed().clone());
-        let view = self.view.read();
         let outlook = Outlook {
             lineage: layout.manifest().lineage(),
             generation: layout.manifest().generation(),
-            serves: view.serves(),
-            sees_all_serve: view.sees_all_serve(&layout.settings),
             relocations: layout.roster.relocations(),
         };
         Hello { manifest_serial, incarnation: self.incarnation, lane, access, outlook }
@@ -331,14 +325,14 @@ impl Node {
         self.mailboxes().chain([&self.lease_loop]).for_each(Mailbox::wake);
     }
 
-    /// Adopts the manifest if it is genuine and newer. It is published before any replica takes it
+    /// Adopts the manifest if it is genuine and follows the one in force. It is published before any replica takes it
     /// up, so a link can always send it ahead of what that replica says.
     pub fn offer_manifest(&self, offered: Signed<Manifest>) {
         self.adopt(offered.claimed_serial(), |_| Some(offered));
     }
 
     pub fn offer_amendment(&self, amendment: &Amendment) {
-        self.adopt(amendment.serial, |before| amendment.apply(before));
+        self.adopt(amendment.lineage.serial, |before| amendment.apply(before));
     }
 
     fn adopt(&self, serial: u64, offered: impl FnOnce(&Manifest) -> Option<Signed<Manifest>>) {

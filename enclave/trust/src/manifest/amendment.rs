@@ -5,7 +5,7 @@
 //! signature on that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, Epoch, EpochLog, NodeId, ShardId};
+use pawl_core::{Electorate, Epoch, EpochLog, Lineage, NodeId, ShardId};
 
 use super::written::Shard;
 use super::{ClientKey, Manifest, Member, positions_of};
@@ -14,9 +14,8 @@ use crate::{Sealed, Signed};
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Amendment {
     /// Of the manifest that it leads to. Unverified.
-    pub serial: u64,
+    pub lineage: Lineage,
     made_from: Option<u64>,
-    history: u64,
     rotation_step: u64,
     last_stop: Epoch,
     /// If it has changed.
@@ -47,9 +46,8 @@ impl Amendment {
             && after.client_keys.is_superset(&before.client_keys)
             && settings(after) == settings(before);
         fits.then(|| Amendment {
-            serial: after.serial,
+            lineage: after.lineage(),
             made_from: after.made_from,
-            history: after.history,
             rotation_step: after.rotation_step,
             last_stop: after.last_stop,
             epochs: (after.epochs != before.epochs).then(|| after.epochs.clone()),
@@ -64,9 +62,17 @@ impl Amendment {
 
     /// The result has yet to be verified, which fails if `before` was the wrong manifest.
     pub fn apply(&self, before: &Manifest) -> Option<Signed<Manifest>> {
-        let &Amendment { serial, made_from, history, rotation_step, last_stop, .. } = self;
-        let mut after =
-            Manifest { serial, made_from, history, rotation_step, last_stop, ..before.clone() };
+        let &Amendment { made_from, rotation_step, last_stop, .. } = self;
+        let Lineage { serial, history, ancestors, .. } = self.lineage.clone();
+        let mut after = Manifest {
+            serial,
+            made_from,
+            history,
+            ancestors,
+            rotation_step,
+            last_stop,
+            ..before.clone()
+        };
         after.client_keys.extend(self.client_keys.iter().cloned());
         if let Some(epochs) = &self.epochs {
             after.epochs.clone_from(epochs);

@@ -1,5 +1,5 @@
-//! Who is in the cluster, and who holds each shard. The operator issues them in series, and the
-//! highest serial wins.
+//! Who is in the cluster, and who holds each shard. The operator issues them in series, and
+//! [`Lineage`] says which may replace which.
 
 mod amendment;
 pub(crate) mod written;
@@ -45,6 +45,8 @@ pub struct Manifest {
     pub made_from: Option<u64>,
     /// Issued anew whenever the operator puts shards into service from their disks, which may be a restore.
     pub history: u64,
+    /// See [`Lineage::ancestors`].
+    pub ancestors: Vec<u64>,
     /// For copies of the operator's folder that have missed some.
     epochs: EpochLog,
     /// Format 3 had these in its place. They are kept because the signature covers them.
@@ -158,8 +160,8 @@ impl Signed<Manifest> {
     }
 
     /// Unverified. It serves only to refuse a manifest.
-    pub fn claims_to_fork_from(&self, other: Lineage) -> bool {
-        self.claimed().forks_from(other)
+    pub fn claimed_lineage(&self) -> Lineage {
+        self.claimed().lineage()
     }
 }
 
@@ -180,6 +182,7 @@ impl Manifest {
             serial: 0,
             made_from: None,
             history: 0,
+            ancestors: Vec::new(),
             epochs: EpochLog::default(),
             skipped_epochs: Vec::new(),
             removals: None,
@@ -212,16 +215,13 @@ impl Manifest {
 
     pub fn lineage(&self) -> Lineage {
         let last_epoch = self.skipped_epochs.last().map_or(self.epochs.last_epoch(), |it| it.end);
-        Lineage { history: self.history, last_epoch }
-    }
-
-    pub fn forks_from(&self, other: Lineage) -> bool {
-        self.lineage().may_fork_from(other) && self.lineage().forks_from(&self.epochs(), other)
+        let (serial, history, ancestors) = (self.serial, self.history, self.ancestors.clone());
+        Lineage { serial, history, ancestors, last_epoch }
     }
 
     /// Whether it outranks this other manifest of its history, which its signer had not seen.
-    pub fn passes_over(&self, serial: u64, other: Lineage) -> bool {
-        self.history == other.history
+    pub fn passes_over(&self, serial: u64, history: u64) -> bool {
+        self.history == history
             && self.made_from.is_some_and(|it| it < serial && serial < self.serial)
     }
 

@@ -39,6 +39,7 @@ pub(crate) struct Format4 {
 #[derive(Default, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Format5 {
+    ancestors: Vec<u64>,
     rotation_step: u64,
     last_stop: Epoch,
 }
@@ -160,6 +161,7 @@ impl From<Manifest> for Written {
                 relocations: manifest.relocations.into_iter().collect(),
             },
             format_5: Format5 {
+                ancestors: manifest.ancestors,
                 rotation_step: manifest.rotation_step,
                 last_stop: manifest.last_stop,
             },
@@ -191,6 +193,7 @@ impl TryFrom<Written> for Manifest {
             client_keys: written.format_4.client_keys,
             removals: written.format_4.removals,
             relocations: written.format_4.relocations.into_iter().collect(),
+            ancestors: written.format_5.ancestors,
             rotation_step: written.format_5.rotation_step,
             last_stop: written.format_5.last_stop,
             skipped_epochs: written.skipped_epochs,

@@ -55,6 +55,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             no_clone_safe: false,
             trust_single_copies: false,
             accept_old_folder: false,
+            needs_no_receipt: true,
             revive_revoked: false,
         })
     }) {

@@ -85,7 +85,8 @@ fn a_salvage_is_advised_once_a_fence_has_followed_a_vouch_that_was_never_deliver
     assert_says(&fails(&cluster, "resume"), "too few of its members remember");
     let advice = fails(&cluster, "status");
     assert!(advice.contains("pawl salvage") && !advice.contains("pawl resume"), "{advice}");
-    succeeds(&cluster, "salvage --yes");
+    // The commands that this test has played have left no receipt.
+    succeeds(&cluster, "salvage --yes --accept-old-folder");
     heals(&mut connect(&cluster, 0), "GET key", "value");
 }
 

@@ -83,7 +83,7 @@ fn a_stranger_that_stalls_in_a_manifest_holds_up_no_members() {
     let _stranger = say(cluster.peer_address(0), &[&b"K"[..], &[0xff; 40]].concat());
     // Time for the node to begin reading.
     sleep(Duration::from_millis(300));
-    pawl_wire::introduction::send(&later, 0, false).unwrap();
+    pawl_wire::introduction::send(&later, 0).unwrap();
     eventually("the manifest to be adopted", || {
         cluster.log(0).contains("adopted a newer manifest")
     });

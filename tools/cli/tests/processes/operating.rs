@@ -186,7 +186,9 @@ fn a_command_does_its_work_though_nobody_reads_its_output() {
         [&["salvage", "--yes", &dir][..], &["user", "list", &dir], &["completions", "bash"]]
     {
         let (_, closed) = io::pipe().unwrap();
-        let status = Command::new(PAWL).args(words).stdout(closed).status().unwrap();
+        let mut command = Command::new(PAWL);
+        command.env("XDG_STATE_HOME", cluster.dir().with_file_name("operator-state"));
+        let status = command.args(words).stdout(closed).status().unwrap();
         assert!(status.success(), "{words:?} ended with {status}");
     }
     heals(&mut connect(&cluster, 0), "GET key", "value");

@@ -106,7 +106,7 @@ mod after_a_mistaken_salvage {
     fn mended_files_can_be_given_up() {
         opens_whole("d3928c8a-mistakes-unread-files", |cluster| {
             await_halt(cluster);
-            succeeds(cluster, "salvage --yes --accept-loss --no-redo");
+            succeeds(cluster, "salvage --yes --accept-loss --no-redo --accept-old-folder");
         });
     }
 
@@ -123,7 +123,10 @@ mod after_a_mistaken_salvage {
         await_halt(cluster);
         assert_says(&fails(cluster, "salvage --yes --accept-loss"), "--redo");
         let refusal = fails(cluster, "salvage --yes --accept-loss --redo");
-        succeeds(cluster, "salvage --yes --accept-loss --redo --revive-deleted");
+        succeeds(
+            cluster,
+            "salvage --yes --accept-loss --redo --revive-deleted --accept-old-folder",
+        );
         cluster.wait_until_whole().unwrap();
         let client = &mut log_in(cluster, 1, "writer");
         let was_deleted =
@@ -302,13 +305,14 @@ fn imports_whole(archive: &str) {
     expected.check_hashes(client);
 }
 
+/// This machine has no receipt for what an archive holds.
 fn resume(cluster: &Cluster) {
     succeeds(cluster, "resume --accept-old-folder");
 }
 
 fn salvage(cluster: &Cluster) {
     await_halt(cluster);
-    succeeds(cluster, "salvage --yes");
+    succeeds(cluster, "salvage --yes --accept-old-folder");
 }
 
 fn await_halt(cluster: &Cluster) {

@@ -77,17 +77,32 @@ fn a_command_outranks_what_another_copy_has_signed_and_not_sent_though_shards_ar
 }
 
 #[test]
-fn a_restore_outranks_what_a_lost_copy_with_a_fast_clock_signed() {
+fn what_a_lost_copy_with_a_fast_clock_signed_replaces_no_restore_and_gives_way_on_an_order() {
     let cluster = launch();
     let (copy, old) = (copy_of(&cluster), snapshots(&cluster));
     let mut lost = OperatorFolder::open(copy.path()).unwrap().dated(minutes_from_now(29));
-    lost.sign_access_again().unwrap();
+    lost.add_user("unwanted", pawl_trust::Role::Reader, Vec::new()).unwrap();
     let lost = lost.change_manifest(|_| Ok(())).unwrap();
     halt_on(&cluster, &old);
     succeeds(&cluster, "salvage --yes");
-    let restored = OperatorFolder::open(&cluster.dir()).unwrap();
-    assert!(restored.manifest.serial > lost.manifest.serial);
-    assert!(restored.access.serial > lost.access.serial);
+    let restored = || OperatorFolder::open(&cluster.dir()).unwrap();
+    let serial = restored().manifest.serial;
+    assert!(serial < lost.manifest.serial);
+
+    cluster.kill(&[4]);
+    for name in ["manifest.json", "access.json"] {
+        fs::copy(copy.path().join(name), cluster.node_dir(4).join("state").join(name)).unwrap();
+    }
+    cluster.start(4).unwrap();
+    let status = || cluster.operate(&["status"]).unwrap().stdout;
+    eventually("a node that is kept apart", || status().contains("another history"));
+    succeeds(&cluster, "resume");
+    assert!(!attempt(copy.path(), "resume --accept-old-folder --wait 1").status.success());
+    assert_eq!(restored().manifest.serial, serial);
+
+    succeeds(&cluster, "resume --accept-old-folder");
+    cluster.wait_until_whole().unwrap();
+    assert!(!succeeds(&cluster, "user list").contains("unwanted"));
 
     // The next stop's ballot is as far ahead, but its time is true.
     let before = minutes_from_now(0);
@@ -96,6 +111,66 @@ fn a_restore_outranks_what_a_lost_copy_with_a_fast_clock_signed() {
     let ledger = &serde_json::from_slice::<serde_json::Value>(&ledgers).unwrap()["shards"][0];
     assert!(ledger["ballot"].as_u64().unwrap() > lost.manifest.serial);
     assert!((before..minutes_from_now(0)).contains(&ledger["stop_time"].as_u64().unwrap()));
+}
+
+#[test]
+fn a_receipt_that_is_handed_over_works_there_once_and_no_longer_here() {
+    let cluster = launch();
+    let stopped = succeeds(&cluster, "stop");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    let (backup, colleague) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    copy_tree(&cluster.dir(), backup.path());
+    let (_, receipt) = stopped.split_once("The receipt for one resume is ").unwrap();
+    let receipt = Path::new(receipt.split_once(".\n").unwrap().0);
+    let there = |words: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_pawl"));
+        command.args(words.split(' ')).arg("--dir").arg(cluster.dir());
+        command.env("XDG_STATE_HOME", colleague.path()).output().unwrap()
+    };
+    let refusal_there = |words| {
+        let output = there(words);
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    start(&cluster, &ALL);
+    await_halt(&cluster);
+    assert_says(&refusal_there("resume"), "has no receipt");
+    assert_says(&refusal_there("salvage --yes"), "has no receipt");
+    fs::rename(receipt, colleague.path().join("pawl").join(receipt.file_name().unwrap())).unwrap();
+    assert!(there("resume").status.success());
+
+    cluster.kill(&ALL);
+    fs::remove_dir_all(cluster.dir()).unwrap();
+    copy_tree(backup.path(), &cluster.dir());
+    start(&cluster, &ALL);
+    await_halt(&cluster);
+    // Nor does the old folder earn one by stopping again.
+    assert_says(&succeeds(&cluster, "stop"), "has no receipt");
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    await_halt(&cluster);
+    assert_says(&fails(&cluster, "resume"), "has no receipt");
+    assert_says(&refusal_there("resume"), "RESTORE");
+    assert_says(&refusal_there("salvage --yes"), "RESTORE");
+    assert!(there("resume --accept-old-folder").status.success());
+}
+
+#[test]
+fn the_record_of_the_release_before_receipts_stands_in_for_one_if_it_has_the_last_epoch() {
+    let cluster = launch();
+    stop_and_start(&cluster);
+    let name = OperatorFolder::open(&cluster.dir()).unwrap().manifest.cluster.to_string();
+    let record = cluster.dir().with_file_name("operator-state/pawl").join(name);
+    fs::remove_file(record.with_extension("receipt")).unwrap();
+    let note = |epoch: u64| {
+        let text = serde_json::json!({"format": 1, "date": 0, "epochs": {"/a": 1, "/b": epoch}});
+        fs::write(record.with_extension("json"), text.to_string()).unwrap();
+    };
+    note(9);
+    assert_says(&fails(&cluster, "resume"), "--accept-old-folder");
+    note(1);
+    succeeds(&cluster, "resume");
+    assert!(!fs::read_to_string(record.with_extension("json")).unwrap().contains("epochs"));
 }
 
 #[test]
@@ -156,7 +231,7 @@ fn a_salvage_asks_before_it_erases_what_may_be_the_true_history() {
         fs::write(dir.join("manifest.json"), &manifest).unwrap();
     }
     halt_on(&cluster, &old);
-    succeeds(&cluster, "salvage --yes");
+    succeeds(&cluster, "salvage --yes --accept-old-folder");
     // A copy that missed the restore learns of it from the nodes.
     fs::write(&ledgers, backup).unwrap();
     succeeds(&cluster, "resume");
@@ -199,7 +274,7 @@ fn a_colleague_who_only_looks_does_not_spoil_a_restore() {
             !String::from_utf8_lossy(&attempt(colleague.path(), command).stderr).contains("Usage")
         );
     }
-    succeeds(&cluster, "resume");
+    succeeds(&cluster, "resume --accept-old-folder");
     assert_eq!(OperatorFolder::open(&cluster.dir()).unwrap().access.users.len(), 2);
 }
 

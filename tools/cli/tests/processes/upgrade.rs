@@ -28,7 +28,7 @@ fn an_old_stop_is_resumed_with_its_data_and_counted_quorums() {
     let cluster = Cluster::plan(&Plan { shards: 2, insecure_clients: false, ..plan(&[]) }).unwrap();
     copy_over(Path::new(STOPPED), &cluster.dir());
     start(&cluster, &ALL);
-    assert_says(&succeeds(&cluster, "resume"), "Resumed");
+    assert_says(&succeeds(&cluster, "resume --accept-old-folder"), "Resumed");
     cluster.wait_until_whole().unwrap();
     assert!(cluster.status().unwrap().shards.iter().all(|shard| shard.notaries.is_empty()));
 

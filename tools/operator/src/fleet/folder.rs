@@ -11,10 +11,10 @@ use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_wire::Status;
 
-use super::{Fleet, Forks, PACE, QUIET};
+use super::{Fleet, PACE, QUIET};
 use crate::caller::{Credential, Errand};
-use crate::last_signature::LastSignature;
 use crate::ledgers::{Ledgers, Stored, is_initialised};
+use crate::machine::Seen;
 use crate::output::eprintln;
 use crate::survey::Survey;
 use crate::{Consent, command_log, history, moves, turn, words};
@@ -28,25 +28,17 @@ impl Fleet {
     /// Dials every node, takes the turn to give orders, and takes a first survey. The folder and the nodes
     /// that answer then have the same manifest and list of users, and none of them is ahead of the ledgers.
     pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, Some(Subject::Cluster), true, Forks::Undecided)
+        Fleet::connect_for(dir, Some(Subject::Cluster), true)
     }
 
     /// The same for a command that asks first. If it can only report, the nodes are left as they are.
     pub fn connect_to_ask(dir: &Path, consent: &Consent) -> anyhow::Result<Fleet> {
-        Fleet::connect_to_salvage(dir, consent, Forks::Undecided)
-    }
-
-    pub fn connect_to_salvage(
-        dir: &Path,
-        consent: &Consent,
-        forks: Forks,
-    ) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, Some(Subject::Cluster), !consent.only_reports(), forks)
+        Fleet::connect_for(dir, Some(Subject::Cluster), !consent.only_reports())
     }
 
     /// The same with no turn, for a command that only sees a change through.
     pub fn connect_to_confirm(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::connect_for(dir, None, true, Forks::Undecided)
+        Fleet::connect_for(dir, None, true)
     }
 
     /// For a command that is about to sign a list of users or a manifest. Whatever has been confirmed
@@ -61,7 +53,7 @@ impl Fleet {
     }
 
     fn connect_to_quorums(dir: &Path, subject: Subject, hands_out: bool) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::connect_for(dir, Some(subject), hands_out, Forks::Undecided)?;
+        let mut fleet = Fleet::connect_for(dir, Some(subject), hands_out)?;
         if is_initialised(fleet.folder())? {
             fleet.wait_until(QUIET, |survey| survey.shards_out_of_sight().is_empty());
             let unseen = fleet.survey.shards_out_of_sight();
@@ -80,7 +72,7 @@ impl Fleet {
 
     /// For the command that brings old ledgers up to date on the operator's word.
     pub fn connect_despite_ledgers(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::take_turn(dir, Some(Subject::Cluster), true, Forks::HighestWins)
+        Fleet::take_turn(dir, Some(Subject::Cluster), true)
     }
 
     /// Makes a change in the folder, and succeeds only once any later command is sure to learn of it.
@@ -177,9 +169,8 @@ impl Fleet {
     pub fn learn_from_nodes(&mut self) -> anyhow::Result<()> {
         self.check_turn()?;
         loop {
-            let shunned = self.shun_forks();
-            self.refuse_idle_forks(&shunned)?;
-            let offered = self.take_manifests(&shunned);
+            self.shun_disputed();
+            let offered = mem::take(&mut self.manifests).into_values();
             let Some(newer) = self.folder().adopt_manifest(offered)? else { break };
             if self.follow_manifest_of_nodes(newer)? {
                 break;
@@ -247,7 +238,7 @@ impl Fleet {
              Start or reconnect {}, and run this again.",
             words::list("node", heard.absent())
         );
-        LastSignature::note_date(&folder, self.dates.signature);
+        Seen::note(&folder, self.dates.signature, folder.manifest.history);
         self.hearers = heard.present().map(|(_, it)| it.incarnation).collect();
         Ok(self.current_folder()?.dated(self.dates.signature))
     }
@@ -276,13 +267,8 @@ impl Fleet {
         }
     }
 
-    fn connect_for(
-        dir: &Path,
-        subject: Option<Subject>,
-        hands_out: bool,
-        forks: Forks,
-    ) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::take_turn(dir, subject, hands_out, forks)?;
+    fn connect_for(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
+        let mut fleet = Fleet::take_turn(dir, subject, hands_out)?;
         fleet.catch_up()?;
         if fleet.gives_orders() {
             fleet.sign_outranked_relocations()?;
@@ -291,25 +277,18 @@ impl Fleet {
     }
 
     /// Two commands that each get some of the nodes both hang up, and try again at different times.
-    fn take_turn(
-        dir: &Path,
-        subject: Option<Subject>,
-        hands_out: bool,
-        forks: Forks,
-    ) -> anyhow::Result<Fleet> {
+    fn take_turn(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
         let mut refused_at = None;
         loop {
             let folder = OperatorFolder::open(dir)?;
             let claim = subject.map(|subject| turn::claim(&folder, subject)).transpose()?;
             let mut fleet = Fleet::open(Credential::operator(folder), false, claim)?;
             if fleet.votes.may_begin() {
-                fleet.forks = forks;
                 fleet.withdraw_unsent_manifest()?;
                 fleet.learn_from_nodes()?;
                 fleet.credential.first_serial = fleet.folder().manifest.serial;
-                fleet.credential.replaces_forks = fleet.may_replace_forks();
+                fleet.refuse_if_left_behind()?;
                 if hands_out {
-                    fleet.refuse_if_left_behind()?;
                     fleet.credential.hands_out = true;
                     fleet.poll();
                     fleet.learn_from_nodes()?;
@@ -351,8 +330,7 @@ impl Fleet {
 
     fn open_with_latest_users(&mut self) -> anyhow::Result<OperatorFolder> {
         let mut folder = OperatorFolder::open(&self.folder().dir)?;
-        let shunned = self.shun_forks();
-        self.refuse_idle_forks(&shunned)?;
+        self.shun_disputed();
         if !self.access_lists.is_empty()
             && folder.take_up_access(mem::take(&mut self.access_lists).into_values())?
         {

@@ -14,12 +14,11 @@ use pawl_core::{Claim, Dates, Incarnation, Micros, NodeId, ShardId, Standing};
 use pawl_operator_core::Issuer;
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Address, Manifest, Roster, Signed, SignedAccess, files};
-use pawl_wire::{Orders, Outlook};
+use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub(crate) use self::rivals::Forks;
-use crate::caller::{Caller, Credential, Errand, News};
-use crate::last_signature::LastSignature;
+use crate::caller::{Caller, Credential, Errand, Greeting, News};
+use crate::machine::Seen;
 use crate::output::eprintln;
 use crate::survey::{Contact, Survey};
 use crate::turn::{self, Votes};
@@ -48,9 +47,8 @@ pub(crate) struct Fleet {
     /// What each node has offered since the folder last learnt from them. Unverified.
     manifests: BTreeMap<NodeId, Signed<Manifest>>,
     access_lists: BTreeMap<NodeId, SignedAccess>,
-    /// From each node's last hello.
-    outlooks: BTreeMap<NodeId, Outlook>,
-    forks: Forks,
+    /// The last of each node.
+    greetings: BTreeMap<NodeId, Greeting>,
     /// Indexed by node.
     lines: Vec<Line>,
     answer: mpsc::Sender<Answer>,
@@ -105,8 +103,7 @@ impl Fleet {
             date_lead: 0,
             manifests: BTreeMap::new(),
             access_lists: BTreeMap::new(),
-            outlooks: BTreeMap::new(),
-            forks: Forks::Undecided,
+            greetings: BTreeMap::new(),
             lines: Vec::new(),
             answer,
             answers,
@@ -199,10 +196,9 @@ impl Fleet {
         Issuer::new(turn::unix_time(), rand::random()).ahead_by(self.date_lead)
     }
 
-    /// From now on, this command's numbers outrank even those of which no node in sight has heard.
-    pub fn outrank_lost_histories(&mut self) {
-        let signed = LastSignature::read(self.folder()).date + turn::DATE_MARGIN;
-        self.advance_date_to(self.votes.last_allowed_date().max(signed));
+    /// From now on, this command's numbers are above all that this machine has issued, even if its clock has gone back.
+    pub fn outrank_this_machine(&mut self) {
+        self.advance_date_to(Seen::read(self.folder()).date + turn::DATE_MARGIN);
     }
 
     fn advance_date_to(&mut self, date: Micros) {
@@ -334,8 +330,8 @@ impl Fleet {
             self.survey.record(node, contact);
             self.votes.record(node, news.vote);
         }
-        if let Some(outlook) = news.outlook {
-            self.outlooks.insert(node, outlook);
+        if let Some(greeting) = news.greeting {
+            self.greetings.insert(node, greeting);
             self.manifests.remove(&node);
         }
         self.manifests.extend(news.manifest.map(|it| (node, it)));
@@ -345,14 +341,12 @@ impl Fleet {
 
     /// A command that only looks follows the newest manifest at once.
     fn review_offers(&mut self) {
-        let shunned = self.shun_forks();
+        self.shun_disputed();
         if !self.is_looking {
-            self.credential.replaces_forks =
-                self.credential.replaces_forks || self.may_replace_forks();
             return;
         }
         let before = Arc::clone(&self.credential.roster);
-        for offered in self.take_manifests(&shunned) {
+        for offered in std::mem::take(&mut self.manifests).into_values() {
             if let Some(newer) = self.credential.roster.successor(offered) {
                 if self.credential.folder.is_none() {
                     // The folder may be read-only, and looking must still work.
@@ -368,9 +362,5 @@ impl Fleet {
             // A node that gets no line is shown as one that does not answer.
             self.open_lines().ok();
         }
-    }
-
-    fn take_manifests(&mut self, except: &BTreeSet<NodeId>) -> Vec<Signed<Manifest>> {
-        self.manifests.extract_if(.., |node, _| !except.contains(node)).map(|it| it.1).collect()
     }
 }

@@ -5,56 +5,66 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use pawl_core::{NodeId, Report};
+use pawl_core::NodeId;
+use pawl_operator_core::date_of;
 use pawl_trust::Roster;
-use pawl_wire::{Status, introduction};
+use pawl_wire::introduction;
 
 use super::Fleet;
-use crate::caller::LEFT_BEHIND;
-use crate::ledgers::old_folder_advice;
+use crate::caller::Greeting;
 use crate::output::eprintln;
-use crate::words;
+use crate::{turn, words};
 
-/// What the operator has said of nodes whose history is not this folder's.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Forks {
-    Undecided,
-    /// This folder's manifest may replace theirs.
-    Replace,
-    /// The same, and theirs may replace this folder's.
-    HighestWins,
-}
+const IN_DISPUTE: &str = "it is ahead of this folder, but so is a node of another history, and a restore has left \
+     one of them behind. Use a copy of the folder that made the last restore, or stop the nodes that were not restored";
 
 impl Fleet {
-    /// A restore gives its manifest to a write quorum of every shard. So unless their disks have been put back
-    /// since, a folder that it left behind finds no read quorum of its own history, and no write quorum without a fork.
-    pub(super) fn may_replace_forks(&self) -> bool {
-        let forked = self.lower_forks();
-        let (own, survey) = (self.survey.roster.manifest.history, &self.survey);
-        let is_ours = |it| {
-            survey.status(it).is_ok()
-                && self.outlooks.get(&it).is_some_and(|it| it.lineage.history == own)
-        };
-        let shards = || survey.roster.manifest.memberships().iter();
-        self.forks != Forks::Undecided
-            || (shards().all(|it| !it.is_read_quorum(|node| forked.contains(&node)))
-                && shards().all(|it| it.is_read_quorum(is_ours)))
-            || self.has_a_write_quorum(|it| self.survey.status(it).is_ok() && !forked.contains(&it))
-    }
-
-    /// Fails if no such quorum can turn up.
+    /// Fails if so many nodes are of another history that no shard could do without them.
     pub(super) fn refuse_if_left_behind(&self) -> anyhow::Result<()> {
-        let (forked, dir) = (self.lower_forks(), &self.folder().dir);
+        let apart = BTreeSet::from_iter(self.nodes_apart().map(|it| it.0));
+        let mut shards = self.survey.roster.manifest.memberships().iter();
         ensure!(
-            self.credential.replaces_forks || self.has_a_write_quorum(|it| !forked.contains(&it)),
+            shards.any(|it| it.is_read_quorum(|node| !apart.contains(&node))),
             "a restore has left behind either this folder or {}, which are of ANOTHER HISTORY. Nothing was changed.\n  \
-             Use a copy of the folder that made the last restore. If this is one, run `{}` to stay \
-             with the restore, or add --other-history=keep --redo instead if that was a mistake. For a planned stop, run `{}`.",
-            words::list("node", forked),
-            words::command("salvage --other-history=drop", dir),
-            words::command("resume --accept-old-folder", dir),
+             Use a copy of the folder that made the last restore. If this is one, put back the nodes' folders \
+             that go with it.",
+            words::list("node", apart),
         );
         Ok(())
+    }
+
+    /// Gives the histories of the nodes that are apart, and dates this command's numbers above theirs. It leaves out
+    /// any whose disks have later epochs, which the ledgers would take for their own.
+    pub fn outrank_nodes_apart(&mut self) -> Vec<u64> {
+        let last_epoch = self.folder().manifest.lineage().last_epoch;
+        let apart = self.nodes_apart().map(|(_, it)| (it.outlook.lineage.clone(), it.list));
+        let apart = Vec::from_iter(apart.filter(|it| it.0.last_epoch <= last_epoch));
+        for (lineage, list) in &apart {
+            self.advance_date_to(date_of(lineage.serial.max(*list)) + turn::DATE_MARGIN);
+        }
+        apart.into_iter().map(|it| it.0.history).collect()
+    }
+
+    fn nodes_apart(&self) -> impl Iterator<Item = (NodeId, &Greeting)> {
+        let all = self.greetings.iter().map(|(&node, it)| (node, it));
+        all.filter(|&(node, it)| {
+            self.survey.status(node).is_err() && self.credential.is_apart_from(it)
+        })
+    }
+
+    /// A folder from before two histories could follow either. Only the operator knows which, so it follows neither.
+    pub(super) fn shun_disputed(&mut self) {
+        let own = self.credential.roster.manifest.lineage();
+        let lineages = self.greetings.iter().map(|(&node, it)| (node, &it.outlook.lineage));
+        let ahead = Vec::from_iter(lineages.filter(|it| it.1.follows(&own)));
+        let Some(&(_, highest)) = ahead.iter().max_by_key(|it| it.1.serial) else { return };
+        if ahead.iter().any(|it| it.1.is_apart_from(highest)) {
+            for (node, _) in ahead {
+                self.manifests.remove(&node);
+                self.access_lists.remove(&node);
+                self.survey.disregard(node, IN_DISPUTE);
+            }
+        }
     }
 
     /// A command may have saved the folder's manifest and died. A colleague's then outranks it only if some node
@@ -63,8 +73,8 @@ impl Fleet {
         let (folder, own) = (self.folder(), &self.folder().manifest);
         let highest = self.survey.present().max_by_key(|it| it.1.manifest_serial);
         let Some((node, _)) = highest.filter(|(node, status)| {
-            let outlook = self.outlooks.get(node);
-            outlook.is_some_and(|it| own.passes_over(status.manifest_serial, it.lineage))
+            let history = self.greetings.get(node).map(|it| it.outlook.lineage.history);
+            history.is_some_and(|it| own.passes_over(status.manifest_serial, it))
         }) else {
             return Ok(());
         };
@@ -90,68 +100,9 @@ impl Fleet {
         Ok(())
     }
 
-    /// The nodes that answer, and have a lower manifest from which this folder's forks.
-    fn lower_forks(&self) -> BTreeSet<NodeId> {
-        let own = &self.survey.roster.manifest;
-        let lower = self.survey.present().filter(|it| it.1.manifest_serial < own.serial);
-        let forks =
-            |node: &NodeId| self.outlooks.get(node).is_some_and(|it| own.forks_from(it.lineage));
-        lower.map(|it| it.0).filter(forks).collect()
-    }
-
-    fn has_a_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> bool {
-        self.survey.roster.manifest.memberships().iter().any(|it| it.is_write_quorum(&counts))
-    }
-
-    /// A node counts as absent, and its offers are not taken up, while its peers would refuse its manifest.
-    pub(super) fn shun_forks(&mut self) -> BTreeSet<NodeId> {
-        let present = self.survey.present().filter_map(|it| self.outlooks.get(&it.0));
-        let serving =
-            BTreeSet::from_iter(present.filter(|it| it.sees_all_serve).map(|it| it.lineage));
-        let forks = self
-            .manifests
-            .iter()
-            .filter(|(_, it)| serving.iter().any(|&of| it.claims_to_fork_from(of)));
-        let has_lost_list = |(node, status): &(NodeId, &Status)| {
-            let outlook = self.outlooks.get(node).filter(|_| self.survey.lacks_manifest(*node));
-            outlook.is_some_and(|it| self.credential.has_left_behind(status.access_serial, it))
-        };
-        let with_lost_lists = self.survey.present().filter(has_lost_list).map(|it| it.0);
-        let forks = BTreeSet::from_iter(forks.map(|it| *it.0).chain(with_lost_lists));
-        for node in &forks {
-            self.access_lists.remove(node);
-            self.survey.disregard(*node, LEFT_BEHIND);
-        }
-        forks
-    }
-
-    /// If nobody serves under a fork, only the operator knows whether it or this folder was left behind.
-    pub(super) fn refuse_idle_forks(&self, shunned: &BTreeSet<NodeId>) -> anyhow::Result<()> {
-        let history = |node| self.outlooks.get(&node).map(|it| it.lineage.history);
-        let serves = |it: &Report| it.standing.serving_epoch().is_some();
-        let serving = self.survey.present().filter(|it| it.1.reports.iter().any(serves));
-        let serving = BTreeSet::from_iter(serving.map(|it| history(it.0)));
-        let own = &self.folder().manifest;
-        let idle = self.manifests.iter().filter(|(node, it)| {
-            !(shunned.contains(node) || serving.contains(&history(**node)))
-                && it.claimed_serial() > own.serial
-                && it.claims_to_fork_from(own.lineage())
-        });
-        let idle = Vec::from_iter(idle.map(|it| *it.0));
-        ensure!(
-            idle.is_empty() || self.forks == Forks::HighestWins,
-            "{} is an old copy of the operator's folder, unless a restore has left {nodes} behind.\n  {}\n  \
-             If this folder made the last restore, stop {nodes} instead, and run this again.",
-            self.folder().dir.display(),
-            old_folder_advice(&self.survey),
-            nodes = words::list("node", idle),
-        );
-        Ok(())
-    }
-
     /// With the addresses that the nodes know of and its manifest lacks, if there are any.
     pub(super) fn relocated_roster(&self) -> Option<Roster> {
-        self.outlooks.values().fold(None, |later: Option<Roster>, it| {
+        self.greetings.values().map(|it| &it.outlook).fold(None, |later: Option<Roster>, it| {
             let roster = later.as_ref().unwrap_or(&self.credential.roster);
             roster.with_relocations(it.lineage.history, &it.relocations).or(later)
         })

@@ -144,9 +144,8 @@ impl Attempts<'_> {
         fleet.poll_afresh();
         let mut told = ledgers.shards().to_vec();
         left.iter().for_each(|&it| choices.tell(&mut told[usize::from(it)], &shown.copies(it)));
-        ledgers.saved().refuse_if_old(&fleet.survey)?;
+        history::confirm_if_restoring(fleet, ledgers, Goal::Salvage, args.accept_old_folder)?;
         ledgers.save(told)?;
-        history::confirm_if_restoring(fleet, ledgers, true)?;
         history::begin(fleet, ledgers)?;
         fleet.survey.retain_reports(|node, report| was_agreed_to(shown, node, report));
         let procedure =

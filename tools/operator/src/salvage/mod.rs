@@ -12,7 +12,7 @@ use pawl_core::{ShardId, ShardState};
 use pawl_operator_core::Goal;
 
 use crate::drive::await_disks;
-use crate::fleet::{Fleet, Forks};
+use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
@@ -65,6 +65,10 @@ pub struct Args {
     /// Also open the shards of which no disk has anything, and give up all that they held
     #[arg(long)]
     pub accept_empty: bool,
+    /// Go on though this machine has no receipt for this folder's last resume or salvage. If the folder and the
+    /// disks are backups, that is a restore
+    #[arg(long)]
+    pub accept_old_folder: bool,
     /// What to do with writes from a history that a restore left behind [default: drop them, unless the
     /// disks that have them are a read quorum]
     #[arg(long, value_name = "CHOICE")]
@@ -88,11 +92,14 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         !(args.no_redo && args.other_history == Some(OtherHistory::Keep)),
         "--other-history=keep brings back the keys that --no-redo would drop: leave one of them out"
     );
-    let forks = args.other_history.map_or(Forks::Undecided, |_| Forks::Replace);
-    let mut fleet = Fleet::connect_to_salvage(&args.dir, &args.consent, forks)?;
+    let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
     history::catch_up(&mut fleet, &mut ledgers)?;
+    if args.other_history.is_some() && !args.consent.only_reports() {
+        history::confirm_if_restoring(&fleet, &mut ledgers, Goal::Salvage, args.accept_old_folder)?;
+        history::take_over(&mut fleet, &mut ledgers)?;
+    }
     await_disks(&mut fleet, &ledgers, Goal::Salvage);
     args.unread.apply(&mut fleet);
     fleet.wait_until(SETTLING, |survey| {

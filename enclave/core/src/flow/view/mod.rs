@@ -9,8 +9,8 @@ use self::changes::{Brief, Revisions};
 pub use self::changes::{Changes, Outline, Revision, StatusPoll};
 pub use self::polls::Polls;
 use crate::{
-    Alarm, Epochs, Era, Membership, Micros, NodeId, Report, Settings, ShardId, ShardState,
-    Standing, Status, Usage, serving_peers,
+    Alarm, Epochs, Era, Membership, Micros, NodeId, Report, Settings, ShardId, Standing, Status,
+    Usage, serving_peers,
 };
 
 #[derive(Clone)]
@@ -100,32 +100,6 @@ impl View {
             self.status(node).is_some_and(|it| it.alarms.contains(&Alarm::DiskFailing(node)))
         };
         membership.replicas().iter().copied().filter(says_so).collect()
-    }
-
-    pub fn serves(&self) -> bool {
-        self.reachable(self.me).is_some_and(|it| it.outline.serves())
-    }
-
-    /// Whether a read quorum of every shard serves in this node's history. One must have said so just now, since a
-    /// node that wakes from a pause remembers them all serving.
-    pub fn is_in_force(&self, settings: &Settings, now: Micros) -> bool {
-        let has_witnesses = |shard, within| {
-            let (_, serving) = serving_peers(&self.brief_reports(shard, settings));
-            let age = |node| now.abs_diff(self.nodes[usize::from(node)].answered_at);
-            settings.membership(shard).is_read_quorum(|node| {
-                serving.contains(&node) && (node == self.me || age(node) <= within)
-            })
-        };
-        let mut shards = (0..).take(settings.memberships.len());
-        shards.clone().all(|it| has_witnesses(it, Micros::MAX))
-            && shards.any(|it| has_witnesses(it, crate::flow::timing::DEADLINE))
-    }
-
-    pub fn sees_all_serve(&self, settings: &Settings) -> bool {
-        let mut shards = (0..).zip(&settings.memberships);
-        shards.all(|(shard, it)| {
-            ShardState::of(it, &self.brief_reports(shard, settings)) == ShardState::Serving
-        })
     }
 
     /// The newest manifest of any node on which something serves.

@@ -1,4 +1,4 @@
-"""After a restore by slow clocks and a power cut, the lost history wins if it had moved to nodes that were never turned off.
+"""After a restore by slow clocks and a power cut, the lost history won if it had moved to nodes that were never turned off.
 
 In the control they are turned off, as the guide says.
 """
@@ -34,7 +34,7 @@ def scenario(rig):
     rig.restore("backup", *rig.nodes)
     rig.start(*rig.nodes, under=slow)
     rig.await_listening(*rig.nodes)
-    rig.must("salvage", "--yes")
+    rig.must("salvage", "--yes", "--accept-old-folder")
     rig.put(0, "key", 1, "after the restore")
     rig.power_cut()
     rig.mend()

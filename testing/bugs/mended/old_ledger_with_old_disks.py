@@ -1,4 +1,4 @@
-"""On a machine that has seen no later folder, `resume` with an old ledger and equally old disks serves a retired value.
+"""On a machine that has seen no later folder, `resume` with an old ledger and equally old disks served a retired value.
 
 The control keeps the newest folder.
 """

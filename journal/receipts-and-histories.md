@@ -1,0 +1,44 @@
+# Receipts, and histories that name their ancestors
+
+Two known wrong answers came from guessing. [An old folder with equally old disks](bug-old-ledger-with-old-disks.md) was taken for a restore wherever the machine knew nothing later. And [dates ranked two histories](dates-of-restores.md), so a restore by a slow clock could lose. Each had been patched several times, with rules about terminals, absent nodes, where the later folder lay, and which side served.
+
+## A restore is asked for
+
+The old rule took missing evidence as permission. The new one needs evidence: a receipt outside the folder, with the last epoch and the stop of each shard.
+
+| Option | Outcome |
+|---|---|
+| A token for each stop, and a separate record for salvages | Two files and two rules. Not built |
+| One digest of the whole ledger | A resume that has opened some shards could not be told from another copy's. Not built |
+| Each shard's position, compared for equality | Chosen. A stop and a salvage have one rule, and no number is ranked |
+| Allow a salvage from a folder that is *ahead* of the machine | That is the old bug: the machine knows nothing later. Refused |
+| Keep the stop in the cluster | It must outlive a rollback of every node |
+
+The ledger and the receipt are two files, so a crash can come between them. The receipt is written before the ledger with both positions, and after it with only the new one, and only then does an order leave. So no crash needs the flag, and no vouch leaves with its stop unspent. Each step that moves a ledger on costs two more flushed files.
+
+To hand a receipt over is to move its file, so there is no command for it. `pawl dev` keeps its disks in the folder, and may get a new container each time, so it needs none. It still refuses a folder that this machine knows to be old.
+
+**The cost.** Every script that restores now needs `--accept-old-folder`, as does the resume after a stop by 0.4.1. A refusal of the first kind had been built once before, and taken out because three scripts of independent testing then failed. This time the scripts were changed.
+
+**What is left.** A colleague who resumes with the flag leaves the first machine's receipt unspent. If the folder and every disk in sight then go back, that machine sees exactly an ordinary resume. Only a witness that no host can roll back could tell.
+
+## No clock ranks two histories
+
+A manifest lists the histories that it replaces, and a node takes no other. An id is drawn after those that it lists, so the relation has no cycle.
+
+[An earlier trial](dates-of-restores.md#waiting-for-the-operator-when-two-histories-meet) of "no fork spreads" was dropped, because nodes that were not restored stayed out for good. Two things differ now.
+
+- The machine remembers the ids that it has seen, and a restore lists them. So on the usual machine, those nodes rejoin by themselves, as before.
+- Elsewhere, `resume --accept-old-folder` draws one more id, which lists the histories of the nodes in sight. The order is an ordinary manifest, so nodes have no second rule for it, and pass it on.
+
+Serials, epochs and lists of users are still compared by size within a history. So a node also stays out if its numbers are above the new history's. A clock thus decides only whether a node waits, and never which side wins. The order signs above a node's serial and list. It leaves out a node with later epochs, which the ledger would take for its own, and that node must be emptied.
+
+A folder never adopts a manifest that does not descend from its own, even with the flag. It did before, if that had the higher serial. A folder from before two histories that are both in sight follows neither.
+
+This removed the test for forks by the log of epochs, the rules on who serves and who has just met a fork, the mark on introductions, the three policies of a command toward forks, and the date that was 30 minutes ahead of the nodes' median.
+
+**What is left.**
+
+- Nodes of a lost history that were never turned off go on serving it to whoever asks them, until they are stopped or handed a history that lists theirs. The earlier trial showed this as nil reads at a paused node. Dates used to end it when the clocks were right and the network was whole. The only rule that ends it without them halts every restore to which one node returns.
+- A proxy that outlives a restore keeps a lost membership if that has the higher number, and its reads of that shard fail until it restarts. That takes another machine, whose clock is behind the lost history's last resume, salvage or move. We found this by reading.
+- [A half-sent step](dates-of-restores.md#a-step-that-was-never-sent) is a fork *within* one history, and stays open. An abandonment could begin a history of its own. But an old copy that sees only rolled-back nodes could then replace a step that a shard has relied on, which turns a halt into a loss.

@@ -110,6 +110,17 @@ mod after_a_mistaken_salvage {
         });
     }
 
+    /// The wrong disks have lifted their retired versions into an epoch that never opened.
+    #[test]
+    fn one_that_was_cut_short_hides_no_write() {
+        let (cluster, mut expected) = install("d3928c8a-mistakes-salvaging");
+        put_in_the_right_disks(&cluster);
+        start(&cluster, &NODES);
+        salvage(&cluster);
+        expected.take_in_missed();
+        expected.check_through_restarts(&cluster);
+    }
+
     fn put_in_the_right_disks(cluster: &Cluster) {
         for node in [3, 4] {
             let right = cluster.dir().join(format!("right-disks/{node}"));

@@ -94,6 +94,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Whole exports](whole-exports.md): where the proof goes, and how a restore outranks a delete.
 - [Hang-ups, IPv6 and core dumps](hosts-signals-and-names.md).
 - [Packages and the Helm chart](packages.md): a static resolver, and a StatefulSet for each node.
+- [The rig's relays and races](rig-timing.md): Python keeps time well enough, and a write is caught by force.
 - [Replacing keys](keys.md): a rotation while the cluster serves, a company's own authority, and encrypted keys.
 - [The audit log and the operator's history](audit-trail.md): when a write is logged, what that costs, and where the history is kept.
 

@@ -15,7 +15,8 @@ def is_late(rig, name):
     time.sleep(2)
     began = time.monotonic()
     client.send("PAWL.WATCH", 1000, key, cursor)
-    time.sleep(0.98)
+    # The pause must come in about the last 0.2 s of the timeout. This is the middle of that, so a late wake-up does not miss it.
+    time.sleep(0.9)
     rig.pause(*([] if CONTROL else [0, 1]))
     reply, late = client.reply(), time.monotonic() - began - 1
     rig.wake(0, 1)

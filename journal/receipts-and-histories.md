@@ -16,6 +16,8 @@ The old rule took missing evidence as permission. The new one needs evidence: a 
 
 The ledger and the receipt are two files, so a crash can come between them. The receipt is written before the ledger with both positions, and after it with only the new one, and only then does an order leave. So no crash needs the flag, and no vouch leaves with its stop unspent. Each step that moves a ledger on costs two more flushed files.
 
+A command that sees too few members of some shard signs no new history, since they may be serving elsewhere under a later manifest. A restore used to go on then, with a warning, and a node of the lost history could bring its manifest to the shards that had opened. Now the flag counts only with every shard in sight.
+
 To hand a receipt over is to move its file, so there is no command for it. `pawl dev` keeps its disks in the folder, and may get a new container each time, so it needs none. It still refuses a folder that this machine knows to be old.
 
 **The cost.** Every script that restores now needs `--accept-old-folder`, as does the resume after a stop by 0.4.1. A refusal of the first kind had been built once before, and taken out because three scripts of independent testing then failed. This time the scripts were changed.

@@ -154,6 +154,15 @@ pub(crate) fn confirm_if_restoring(
         ),
     };
     eprintln!("{doubt}");
+    // No history could be signed, so a node of the lost one could bring its manifest to the shards that had opened.
+    let unseen = fleet.survey.shards_out_of_sight();
+    ensure!(
+        unseen.is_empty(),
+        "no shard was opened. {remedy}\n  Otherwise this needs --accept-old-folder and a read quorum of {}, \
+         so start {}.",
+        words::list("shard", unseen),
+        words::list("node", fleet.survey.absent())
+    );
     ensure!(
         has_asked || consent::is_typed("go on from this folder")?,
         "no shard was opened. {remedy}\n  If this is the newest copy of the folder, or you mean to restore \

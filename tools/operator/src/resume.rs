@@ -71,10 +71,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         words::command("init", &fleet.folder().dir)
     );
     let is_restore = ledgers.receipt.get().knows_later_than(ledgers.shards());
-    if accept_old_folder && is_restore {
+    if accept_old_folder && is_restore && fleet.survey.is_down() {
         eprintln!("{}", history::RESTORE);
     }
-    if accept_old_folder || (args.needs_no_receipt && !is_restore) {
+    let sees_all = fleet.survey.shards_out_of_sight().is_empty();
+    if (accept_old_folder && sees_all) || (args.needs_no_receipt && !is_restore) {
         ledgers.take_as_newest()?;
     }
     if accept_old_folder {

@@ -96,6 +96,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Packages and the Helm chart](packages.md): a static resolver, and a StatefulSet for each node.
 - [The rig's relays and races](rig-timing.md): Python keeps time well enough, and a write is caught by force.
 - [Replacing keys](keys.md): a rotation while the cluster serves, a company's own authority, and encrypted keys.
+- [Which copy hands out keys](copies-and-keys.md): one refusal and one takeover, in place of a remedy for each thing that a copy can miss.
 - [The audit log and the operator's history](audit-trail.md): when a write is logged, what that costs, and where the history is kept.
 
 ## Looking for bugs

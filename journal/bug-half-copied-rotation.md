@@ -19,7 +19,7 @@ Independent testing found that `--finish` took such a node for done. It now wait
 
 **Tests.** `a_node_starts_while_the_last_files_of_a_rotation_are_half_copied`, and the two after it. `old_keys_stay_shut_out_after_a_rollback` demanded that a node with these very files should not start. It now demands that its manifest is one that the new key has signed.
 
-## What is still open
+## The certificate
 
-Independent testing found that under a company's authority a node cannot start if the last `enclave.json` has come, and `certificate.pem` has not. No earlier step copies the new key's certificate to it. The manual's `rsync` and a Secret are safe, and the node starts once the copy is complete.
-A fix needs the certificate in `enclave.json`, or one more exit with code 3. [`half_copied_company_rotation`](../testing/bugs/half_copied_company_rotation.py) is expected to fail.
+Independent testing found that under a company's authority a node could not start if the last `enclave.json` has come, and `certificate.pem` has not. No earlier step copies the new key's certificate to it. The manual's `rsync` and a Secret are safe, and the node starts once the copy is complete.
+The certificate is now among the stand-ins too. A node shows it only while `certificate.pem` is another key's, and still raises `refused-files`. [`half_copied_company_rotation`](../testing/bugs/mended/half_copied_company_rotation.py) tests that.

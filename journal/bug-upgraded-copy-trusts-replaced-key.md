@@ -10,8 +10,8 @@
 
 **The cost.** 71 bytes of manifest for each such node, as `add` now takes.
 
-**The test.** `a_copy_bans_the_replaced_key_of_a_node_that_an_earlier_release_added_in_the_rotation` in `stale_keys.rs`.
+**The test.** `a_backup_bans_the_replaced_key_of_a_node_that_an_earlier_release_added_in_the_rotation` in `stale_keys.rs`.
 
 ## What is still open
 
-If release 0.4.1 also ran `--finish`, only the copy that did so has the old key. Another cannot tell that node from one that was added after the rotation. Use the copy that finished, or change the authority. `even_if_that_release_has_finished_the_rotation` in `stale_keys.rs` is expected to fail.
+If release 0.4.1 also ran `--finish`, only the copy that did so has the old key. Another cannot tell that node from one that was added after the rotation. Such a copy is now [refused](copies-and-keys.md), so this is left only where the copy that finished is lost and a backup takes over. Then change the authority. `even_if_that_release_has_finished_the_rotation` in `stale_keys.rs` is expected to fail.

@@ -84,6 +84,5 @@ None of these is traced.
 - On nine nodes 70 ms apart, with no `--round-trip-ms`, about 4% of the writes and a few reads failed in rolling restarts and a rack's loss. On overloaded cores most requests failed in moves, and healing took up to 27 s.
 - One `HMSET` got `TRYAGAIN` in a rolling restart of five nodes. Some replies came after 2.4 s, and deletes were still listed after 114 s in storms with salvages.
 - A node that returns on an older disk during `salvage --yes` is accepted, though the command has seen its better one.
-- An old copy of the operator's folder that follows its remedy, and then renews, put back a name that another copy had taken off. With a later certificate it lost an added name. Each was seen once.
 - node-redis's offline queue may send a write after the caller's own deadline.
 - `PawlWrongPasswords` may count a good password at a node that is cut off, and the 64 KB that a node reads ahead are outside the budget of slow clients.

@@ -95,7 +95,9 @@ impl NodeFolder {
         // No stand-in is enough here, since the operator is told that the files have all come.
         let enclave: Arc<dyn Enclave> = Arc::new(enclave);
         let (authority, digest_keys) = (enclave.authority(), || Ok(enclave.digest_keys()));
-        Manifest::load(&self.dir.join(MANIFEST), &authority)?;
+        if !Manifest::load(&self.dir.join(MANIFEST), &authority)?.insecure_clients {
+            tls::ShownCertificate::load(&self.dir, &enclave.client_keys(), None)?;
+        }
         VerifiedAccess::load_saved(&self.dir.join(ACCESS), &authority, digest_keys)?;
         NodeFolder::read(enclave, &self.dir, Arc::clone(&self.provider))
     }
@@ -140,8 +142,10 @@ impl NodeFolder {
 
         let Addresses { listen, nodes } = Addresses::load(dir)?;
         let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
-        let certificate = (!manifest.insecure_clients)
-            .then(|| tls::ShownCertificate::load(dir, &enclave.client_keys()).map(Arc::new));
+        let stand_in = enclave.stand_ins().and_then(|it| it.certificate.as_deref());
+        let certificate = (!manifest.insecure_clients).then(|| {
+            tls::ShownCertificate::load(dir, &enclave.client_keys(), stand_in).map(Arc::new)
+        });
         let certificate = certificate.transpose()?;
         let client_tls =
             certificate.clone().map(|it| tls::clients::server_config(it, provider.clone()));

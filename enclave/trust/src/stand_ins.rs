@@ -1,7 +1,8 @@
 //! What a node starts from while the last files of a rotation are only half copied.
 //!
 //! Its new keys refuse the manifest and the list of users that the old operator's key signed, and it may
-//! have no state folder with later ones. So the file of keys brings one of each along.
+//! have no state folder with later ones. So the file of keys brings one of each along,
+//! and the certificate for its new key, which a company's authority may have issued only just now.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,9 @@ pub struct StandIns {
     /// As on the wire, which takes a fraction of the bytes that their own files do.
     #[serde(with = "hex")]
     encoded: Vec<u8>,
+    /// In PEM.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) certificate: Option<String>,
 }
 
 impl StandIns {
@@ -23,9 +27,10 @@ impl StandIns {
         replaced_operator: PublicKey,
         manifest: &Signed<Manifest>,
         access: &SignedAccess,
+        certificate: Option<String>,
     ) -> StandIns {
         let encoded = borsh::to_vec(&(manifest, access)).expect("plain data serialises");
-        StandIns { replaced_operator, encoded }
+        StandIns { replaced_operator, encoded, certificate }
     }
 
     /// `None` unless `load` accepts its file under the replaced key.

@@ -1,10 +1,8 @@
 """`rotate-keys --finish` hands out a certificate that lacks a name which another copy added in mid-rotation.
 
 Ann runs the whole rotation. Meanwhile Bob, from the copy that step 2 gave him, adds a name to node 2's certificate.
-Ann's --finish refuses, she does what it says, and it then takes the name away. With --control Ann adds the name.
+Ann's --finish refuses, she takes over, and it then takes the name away. With --control Ann adds the name.
 """
-
-import shutil
 
 from keyrig import await_certificate, copy, deliver, is_trusted, through
 from rig import CONTROL, ip, main, say
@@ -20,9 +18,8 @@ def scenario(rig):
     assert is_trusted(rig, 2, "db2.example.net")
     code, text = rig.pawl("rotate-keys", "--finish", "--yes")
     say(f"exit {code}:", text[-330:])
-    if "first copy certificate.pem" in text:
-        for name in ["certificate.pem"] + ["next-certificate.pem"] * ("next-certificate.pem" in text):
-            shutil.copy(rig.root / "node-2" / name, rig.dir / "node-2")
+    if "is behind" in text:
+        through(rig, "--accept-old-folder")
     through(rig, "--finish")
     await_certificate(rig.dir, 2)
     return not is_trusted(rig, 2, "db2.example.net")

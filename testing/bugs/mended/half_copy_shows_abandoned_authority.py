@@ -4,8 +4,6 @@ The authority is changed in mid-rotation. Node 2 gets the last files but for cer
 authority's next-certificate.pem. With --control it gets them all.
 """
 
-import shutil
-
 from keyrig import deliver, is_trusted, root, sign, through
 from rig import CONTROL, ip, main, say, until
 
@@ -22,8 +20,6 @@ def scenario(rig):
     assert CONTROL or until(lambda: not is_trusted(rig, 2, ip(2)), 20, 0.5)
     code, text = rig.pawl("rotate-keys", "--finish", "--yes")
     say(f"exit {code}:", text[-420:])
-    if "first copy certificate.pem" in text:
-        shutil.copy(rig.root / "node-2/certificate.pem", rig.dir / "node-2")
     through(rig, "--finish")
     return not is_trusted(rig, 2, ip(2))
 

@@ -27,9 +27,11 @@ def scenario(rig):
     if not renew(rig, bob, 92):
         return True
     # The remedy works, and a folder that knows the name may drop it.
-    for names in (["--host", "db2.example.net"], []):
-        rig.must("certificate", "--node", 2, "--host", ip(2), *names, dir=bob)
-        rig.must("certificate", "--install", sign(rig, bob, "certificate.csr", 93)[2], dir=bob)
+    through(rig, "--accept-old-folder", dir=bob)
+    if not renew(rig, bob, 93):
+        return True
+    rig.must("certificate", "--node", 2, "--drop-name", "db2.example.net", dir=bob)
+    assert not renew(rig, bob, 94)
     return False
 
 

@@ -1,7 +1,7 @@
-"""A copy that catches up on a rotation writes a cluster.json that trusts a key which that rotation replaced.
+"""A copy that takes over a rotation writes a cluster.json that trusts a key which that rotation replaced.
 
-The authority is a company's. Node 5 is added in mid-rotation, after step 2 gave Bob his copy. Ann finishes. Bob does what
-his refusals say. A server of this script then shows node 5's replaced key, and gets the password from `pawl get`.
+The authority is a company's. Node 5 is added in mid-rotation, after step 2 gave Bob his copy. Ann finishes. Her copy is lost,
+and Bob does what his refusals say. A server of this script then shows node 5's replaced key, and gets the password from `pawl get`.
 With --control Bob's copy is made after the `add`.
 """
 
@@ -49,7 +49,9 @@ def scenario(rig):
     (rig.root / "replaced.pem").write_text(f"-----BEGIN PRIVATE KEY-----\n{key}-----END PRIVATE KEY-----\n{chain}")
     through(rig, "--finish")
     if rig.tell("rotate-keys", "--finish", "--yes", dir=bob):
-        shutil.copytree(rig.root / "node-5", bob / "node-5", ignore=shutil.ignore_patterns("state"))
+        through(rig, "--accept-old-folder", dir=bob)
+        own = shutil.ignore_patterns("state")
+        shutil.copytree(rig.root / "node-5", bob / "node-5", ignore=own, dirs_exist_ok=True)
         rig.must("rotate-keys", "--finish", "--yes", dir=bob)
     rig.kill(*rig.nodes)
     results = []

@@ -1,6 +1,6 @@
 """An old copy's --finish succeeds though a later rotation has begun, and the next remedy brings back forgotten disk keys.
 
-The old copy's operator does whatever each refusal says, until `pawl observer` succeeds.
+The old copy's operator takes over, as its refusal says to if the newest is lost.
 In the control no later rotation has begun. With --late the copy is made after the first --finish.
 """
 
@@ -35,15 +35,13 @@ def scenario(rig):
     if not CONTROL:
         assert rig.pawl("rotate-keys", "--yes")[0] == 3
         assert hand_over(rig, rig.dir)
-    for _ in range(4):
-        code, text = rig.pawl("observer", dir=second)
-        say(code, text)
-        if "first give those nodes the files" in text and not hand_over(rig, second):
-            break
-        for step in ("--finish", "--forget-disk-keys"):
-            if f"rotate-keys {step}" in text and rig.tell("rotate-keys", step, "--yes", dir=second) == 0 and not CONTROL:
-                say("it is told to replace the newer copy")
-                return True
+    if rig.tell("rotate-keys", "--finish", "--yes", dir=second) == 0:
+        say("it is told to replace the newer copy")
+        return True
+    through(rig, "--accept-old-folder", dir=second)
+    through(rig, "--finish", dir=second)
+    code = rig.tell("observer", dir=second)
+    deliver(rig, second)
     assert restarts(rig, 0)
     say("forgotten disk keys at node 0:", len(former_keys(rig)))
     return bool(former_keys(rig)) or code != 0

@@ -1,6 +1,6 @@
 """In mid-rotation, the only copy of the operator's folder is told that it is behind on a name that it has taken off.
 
-The authority is a company's. `certificate --host` asks for two certificates, and the second to be installed is refused.
+The authority is a company's. `certificate --drop-name` asks for two certificates, and the second to be installed is refused.
 With --control both are installed at once.
 """
 
@@ -18,7 +18,7 @@ def scenario(rig):
     rig.must("certificate", "--install", *sign(rig, rig.dir, "next-certificate.csr", 90))
     through(rig, "--finish")
     through(rig)
-    rig.must("certificate", "--node", 2, "--host", ip(2))
+    rig.must("certificate", "--node", 2, "--drop-name", "db2.example.net")
     time.sleep(1)  # Certificates are dated to the second.
     present = shutil.copy(sign(rig, rig.dir, "certificate.csr", 90)[2], rig.root / "present.pem")
     later = sign(rig, rig.dir, "next-certificate.csr", 90)[2]

@@ -32,11 +32,9 @@ def scenario(rig):
     code, text = rig.pawl("rotate-keys", "--finish", "--yes")
     say(f"exit {code}:", text[-420:])
     if code:
-        assert "under another authority" in text, text
-        rig.must("rotate-keys", "--yes", *company)
-        if "first copy certificate.pem" in rig.pawl("rotate-keys", "--finish", "--yes")[1]:
-            for n in rig.nodes:
-                shutil.copy(rig.root / f"node-{n}/certificate.pem", rig.dir / f"node-{n}")
+        assert "is behind" in text, text
+        if rig.tell("rotate-keys", "--accept-old-folder", "--yes"):
+            through(rig, "--accept-old-folder", *company)
         rig.must("rotate-keys", "--finish", "--yes")
     return not all(is_trusted(rig, n, ip(n)) for n in rig.nodes)
 

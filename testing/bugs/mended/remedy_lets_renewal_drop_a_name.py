@@ -1,11 +1,10 @@
 """A second copy of the folder that has done what its refusal said then renews a certificate without a name.
 
-The authority is a company's. Ann adds a name to node 2. Bob's `rotate-keys --forget-disk-keys` refuses, and tells him to copy
-certificate.pem from node 2. He does, and later renews from his certificate.csr, to which he had added a name of his own.
+The authority is a company's. Ann adds a name to node 2. Bob's `rotate-keys --forget-disk-keys` refuses, and he takes over.
+He later renews from his certificate.csr, to which he had added a name of his own.
 With --control his copy is made after her change.
 """
 
-import shutil
 import time
 
 from keyrig import await_certificate, copy, deliver, is_trusted, root, sign, through
@@ -25,14 +24,17 @@ def scenario(rig):
     rig.must("certificate", "--install", *sign(rig, rig.dir, "next-certificate.csr", 90))
     through(rig, "--finish")
     bob = None if CONTROL else copy(rig)
-    rig.must("certificate", "--node", 2, "--host", ip(2), "--host", "ann.example.net")
+    if bob:
+        rig.must("certificate", "--node", 2, "--name", "bob.example.net", dir=bob)
+    rig.must("certificate", "--node", 2, "--name", "ann.example.net")
     renew(rig, rig.dir)
-    bob = bob or copy(rig)
-    rig.must("certificate", "--node", 2, "--host", ip(2), "--host", "bob.example.net", *["--host", "ann.example.net"] * CONTROL, dir=bob)
-    if not CONTROL:
+    if CONTROL:
+        bob = copy(rig)
+        rig.must("certificate", "--node", 2, "--name", "bob.example.net", dir=bob)
+    else:
         say(text := rig.pawl("rotate-keys", "--forget-disk-keys", "--yes", dir=bob)[1])
-        assert "first copy certificate.pem" in text
-        shutil.copy(rig.root / "node-2/certificate.pem", bob / "node-2")
+        assert "is behind" in text
+        through(rig, "--accept-old-folder", dir=bob)
     renew(rig, bob)
     return not all(is_trusted(rig, 2, name) for name in (ip(2), "ann.example.net", "bob.example.net"))
 

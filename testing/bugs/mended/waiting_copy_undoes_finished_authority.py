@@ -1,6 +1,6 @@
 """After a rotation has ended under a company's authority, another copy's --finish has the first one's certificates handed out.
 
-Bob's copy is from before Ann changed the authority. His --finish stops with exit 3, and he delivers nothing. Ann finishes.
+Bob's copy is from before Ann changed the authority. His --finish must not go on. Ann finishes.
 Bob runs his command again, and does what it says. With --control he runs it only after she has finished.
 """
 
@@ -14,7 +14,7 @@ def scenario(rig):
     bob = copy(rig)
     through(rig, "--authority", root(rig))
     rig.must("certificate", "--install", *sign(rig, rig.dir, "next-certificate.csr", 90))
-    assert CONTROL or rig.tell("rotate-keys", "--finish", "--yes", dir=bob) == 3
+    assert CONTROL or rig.tell("rotate-keys", "--finish", "--yes", dir=bob) == 1
     through(rig, "--finish")
     assert is_trusted(rig, 2, ip(2))
     code, text = rig.pawl("rotate-keys", "--finish", "--yes", dir=bob)

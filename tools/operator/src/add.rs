@@ -8,7 +8,7 @@ use pawl_plan::{NEXT_REQUEST, NewNode, REQUEST, node_dir};
 use crate::certificate::how_to_install;
 use crate::fleet::Fleet;
 use crate::output::println;
-use crate::{key_reports, words};
+use crate::{behind, words};
 
 /// Make the keys and the folder of one more node
 ///
@@ -26,8 +26,10 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
-    key_reports::check_rotations(&fleet)?;
-    let folder = fleet.sign(|it| it.add_node(&args.node))?;
+    let reports = behind::refuse_old_keys(&fleet, &[])?;
+    let new = NewNode { aliases: fleet.folder().shared_names(&reports), ..args.node.clone() };
+    behind::claim_any_rotation(&mut fleet)?;
+    let folder = fleet.sign(|it| it.add_node(&new))?;
     let node = folder.manifest.nodes.len() - 1;
     let dir = node_dir(&args.dir, node as NodeId);
     println!(

@@ -7,18 +7,16 @@ use pawl_core::NodeId;
 use pawl_plan::OperatorFolder;
 
 use crate::output::println;
-use crate::{key_reports, words};
+use crate::{behind, words};
 
 /// Release 0.2 wrote nothing there at a retirement, and an old copy of the folder has missed some.
 pub(crate) fn renew(folder: &OperatorFolder) -> anyhow::Result<()> {
     let manifest = &folder.manifest;
     let retired = Vec::from_iter(manifest.node_ids().filter(|&node| manifest.is_retired(node)));
-    if !retired.is_empty() {
-        let reports = key_reports::of_running_nodes(&folder.dir);
-        if let Err(behind) = reports.and_then(|it| key_reports::check_rotations_by(folder, &it)) {
-            println!("Do not hand out this folder's clients/ca.pem, since {behind}");
-            return Ok(());
-        }
+    let fleet = behind::look_with_keys(&folder.dir);
+    if let Err(behind) = fleet.and_then(|it| behind::refuse_old_keys(&it, &[])) {
+        println!("Do not hand out this folder's clients/ca.pem, since {behind}");
+    } else if !retired.is_empty() {
         folder.publish_addresses()?;
         explain(folder, &words::list("node", retired), &BTreeSet::new())?;
     }

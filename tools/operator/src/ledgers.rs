@@ -5,7 +5,7 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Report, ShardId};
+use pawl_core::{Epoch, Report, ShardId};
 use pawl_operator_core::legacy;
 use pawl_operator_core::{Ledger, Past, Removals, date_of};
 use pawl_plan::OperatorFolder;
@@ -54,6 +54,9 @@ pub(crate) struct Stored {
     #[serde(default)]
     pub past: Arc<Past>,
     shards: Vec<Ledger>,
+    /// The [`Manifest::last_stop`] when this copy last caught up.
+    #[serde(default)]
+    passed_stop: Epoch,
 }
 
 /// What formats 1 and 2 have in place of the past.
@@ -85,17 +88,24 @@ impl Stored {
             stored.shards.len() == count,
             "{FILE} is from another plan: restore the operator's folder"
         );
-        Ok(Stored::new(stored.history, stored.past, stored.shards))
+        let passed_stop = stored.passed_stop;
+        Ok(Stored { passed_stop, ..Stored::new(stored.history, stored.past, stored.shards) })
     }
 
     fn new(history: u64, past: Arc<Past>, mut shards: Vec<Ledger>) -> Stored {
-        Stored { history, past: past.share(&mut shards), shards }
+        Stored { history, past: past.share(&mut shards), shards, passed_stop: 0 }
     }
 
     /// Whether another copy has opened an epoch or begun a history since this one did.
     fn is_behind_manifest(&self, manifest: &Manifest) -> bool {
         manifest.history > self.history
             || manifest.epochs().last_epoch() > self.past.epochs.last_epoch()
+    }
+
+    /// Whether another copy has made a planned stop, and this one would take the nodes to have crashed.
+    fn has_missed_stop(&self, manifest: &Manifest) -> bool {
+        let known = self.shards.iter().map(Ledger::last_ballot).fold(self.passed_stop, Epoch::max);
+        manifest.last_stop > known
     }
 
     /// One shard that shows the folder to be old speaks for all of them, since the others may have had
@@ -107,6 +117,7 @@ impl Stored {
                 .is_some_and(|ledger| ledger.is_behind(report))
         };
         self.is_behind_manifest(&survey.roster.manifest)
+            || self.has_missed_stop(&survey.roster.manifest)
             || survey.present().any(|(_, status)| status.reports.iter().any(is_ahead))
     }
 
@@ -175,7 +186,7 @@ impl Ledgers {
     }
 
     pub fn save_in(&mut self, history: u64, shards: Vec<Ledger>) -> anyhow::Result<()> {
-        self.write(history, Arc::clone(&self.saved.past), shards)
+        self.write(history, self.saved.passed_stop, Arc::clone(&self.saved.past), shards)
     }
 
     /// Takes the manifest's log of epochs if that is the later, has `follow` bring each shard's ledger up to
@@ -192,7 +203,7 @@ impl Ledgers {
             past = folder.removals().unwrap_or_default().add_to(past, &mut shards);
         }
         (0..).zip(&mut shards).for_each(|(shard, ledger)| follow(shard, ledger));
-        self.write(manifest.history, past, shards)
+        self.write(manifest.history, manifest.last_stop, past, shards)
     }
 
     /// Gives the manifest what other copies of the folder need in order to catch up.
@@ -201,8 +212,15 @@ impl Ledgers {
         manifest.removals = self.folder.seal(&Removals::of(&self.saved.past, self.shards()));
     }
 
-    fn write(&mut self, history: u64, past: Arc<Past>, shards: Vec<Ledger>) -> anyhow::Result<()> {
-        let stored = Stored::new(history.max(self.saved.history), past, shards);
+    fn write(
+        &mut self,
+        history: u64,
+        passed_stop: Epoch,
+        past: Arc<Past>,
+        shards: Vec<Ledger>,
+    ) -> anyhow::Result<()> {
+        let stored =
+            Stored { passed_stop, ..Stored::new(history.max(self.saved.history), past, shards) };
         if stored != self.saved {
             let last_ballot = stored.shards.iter().map(Ledger::last_ballot).fold(0, u64::max);
             Seen::note(&self.folder, date_of(last_ballot.max(stored.history)), stored.history);

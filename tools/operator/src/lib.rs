@@ -6,6 +6,7 @@
 //! Each public module but `output` is one command.
 
 pub mod add;
+mod behind;
 mod blank_disks;
 mod caller;
 pub mod certificate;

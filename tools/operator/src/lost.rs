@@ -11,7 +11,7 @@ use crate::caller::Caller;
 use crate::fleet::Fleet;
 use crate::output::println;
 use crate::survey::{Contact, Survey};
-use crate::words;
+use crate::{behind, words};
 
 /// Print the keys of the registers whose current value is on no serving replica
 ///
@@ -26,6 +26,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let fleet = Fleet::look(&args.dir)?;
+    behind::mention(&fleet)?;
     let mut survey = fleet.survey.clone();
     let nodes = survey.roster.manifest.node_ids();
     let mut callers = Vec::from_iter(nodes.map(|node| Caller::new(fleet.credential(), node)));

@@ -8,7 +8,7 @@ use pawl_plan::OBSERVER;
 use crate::fleet::Fleet;
 use crate::output::println;
 use crate::revocation::confirm_manifest;
-use crate::{key_reports, words};
+use crate::{behind, words};
 
 /// Make a new read-only folder for the people on call, and shut out all copies of the last one
 ///
@@ -24,7 +24,7 @@ pub struct Args {
 
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect_to_sign(dir, Subject::Cluster)?;
-    key_reports::check_rotations(&fleet)?;
+    behind::refuse_old_keys(&fleet, &[])?;
     let folder = fleet.sign_unconfirmed(|it| it.replace_observer())?;
     drop(fleet);
     let unconfirmed = confirm_manifest(&folder, "the old folder may still work")?;

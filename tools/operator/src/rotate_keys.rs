@@ -4,19 +4,19 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use pawl_core::{NodeId, Subject};
+use anyhow::{bail, ensure};
+use pawl_core::NodeId;
 use pawl_operator_core::{KeyHolder, Ledger, RotationStep};
-use pawl_plan::{Certifier, Missed, NEXT_REQUEST, OperatorFolder, read_authority};
+use pawl_plan::{Certifier, KeyReports as Reports, NEXT_REQUEST, OperatorFolder, read_authority};
 use pawl_trust::KeyReport;
 
 use crate::fleet::{Fleet, PACE};
-use crate::key_reports::{self, KeyCallers, Reports, refuse_if_behind};
+use crate::key_reports::{self, KeyCallers};
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
 use crate::user::Unconcluded;
-use crate::{Consent, words};
+use crate::{Consent, behind, words};
 
 /// For a node to answer, or to see files that are in its folder.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Run it once to bring in the new keys. Give every client the new clients/ca.pem. Then run it with
 /// --finish, which shuts the old keys out. Where a node runs from a copy of its folder, each of the two
 /// stops with exit code 3 until you have copied the new files. If it is cut short, run it again.
+///
+/// Each step leaves the other copies of the operator's folder behind, and they then hand out no keys.
 /// See docs/keys.md.
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,6 +48,10 @@ pub struct Args {
     /// After a rotation, drop the keys that open the state folders from before it
     #[arg(long, group = "step")]
     forget_disk_keys: bool,
+    /// If this copy of the operator's folder is refused as behind and the newest is lost, make this the newest.
+    /// It takes the nodes' certificates, and drops the keys that they have dropped
+    #[arg(long, conflicts_with_all = ["finish", "forget_disk_keys"])]
+    accept_old_folder: bool,
     #[command(flatten)]
     consent: Consent,
 }
@@ -57,16 +63,6 @@ struct Command {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let folder = OperatorFolder::open(&args.dir)?;
-    if args.forget_disk_keys {
-        forget_disk_keys(args, &folder)
-    } else if args.finish {
-        finish(args, &folder)
-    } else {
-        begin(args, &folder)
-    }
-}
-
-fn begin(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
     let certifier = match &args.authority {
         Some(_) if folder.manifest.insecure_clients => {
             bail!("this cluster was planned with --insecure-clients, so it shows no certificates")
@@ -75,29 +71,53 @@ fn begin(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
         None if args.cluster_authority => Certifier::Cluster,
         None => Certifier::AsBefore,
     };
-    folder.check_node_keys()?;
-    println!(
-        "This {} new keys for the operator, {} nodes and their disks, the observer and the clients' \
-         authority.\nCopies of the observer's folder stop working now. The other old keys work until --finish.",
-        if folder.rotation().is_some() { "goes on bringing in the" } else { "brings in" },
-        folder.manifest.active_node_ids().count()
-    );
-    if !args.consent.ask("replace the keys")? {
-        return Ok(());
+    if args.accept_old_folder {
+        take_over(args, &certifier)
+    } else if args.forget_disk_keys {
+        forget_disk_keys(args)
+    } else if !args.finish {
+        begin(args, &certifier)
+    } else if folder.rotation().is_none() && folder.has_rotated() {
+        confirm_finish(args)
+    } else {
+        finish(args)
     }
-    if folder.rotation().is_some() && !matches!(certifier, Certifier::AsBefore) {
-        // This needs only the nodes that run, so that a copy which was behind can then replace a dead one.
-        let reports = key_reports::of_running_nodes(&args.dir)?;
-        if !folder.witnesses_of(Missed::ChangeOfAuthority, &reports).is_empty() {
-            folder.learn_authority(certifier, &reports)?;
-            println!(
-                "Another copy had changed the authority, and this one now has too.\n\nNext:\n  {}",
-                words::command("rotate-keys --finish", &args.dir)
-            );
-            return Ok(());
+}
+
+/// `prepare` makes every refusal that can be foreseen, so that a dry run meets them too. It gives the command and
+/// what it will do. Any other command may run while the question is open, so it is then called again.
+fn agree(
+    args: &Args,
+    purpose: &str,
+    prepare: impl Fn() -> anyhow::Result<(Command, String)>,
+) -> anyhow::Result<Option<Command>> {
+    let (command, effect) = prepare()?;
+    println!("{effect}");
+    if args.consent.is_given_already() {
+        return Ok(Some(command));
+    }
+    drop(command);
+    args.consent.ask(purpose)?.then(|| Ok(prepare()?.0)).transpose()
+}
+
+fn begin(args: &Args, certifier: &Certifier) -> anyhow::Result<()> {
+    let prepare = || {
+        let mut command = Command::connect(args)?;
+        let folder = command.fleet.folder().clone();
+        folder.check_certifier(certifier)?;
+        if !folder.has_switched_keys() {
+            command.rule_out_a_stop()?;
         }
-    }
-    let mut command = Command::connect(args)?;
+        let effect = format!(
+            "This {} new keys for the operator, {} nodes and their disks, the observer and the clients' \
+             authority.\nCopies of the observer's folder stop working now. The other old keys work until --finish.",
+            if folder.rotation().is_some() { "goes on bringing in the" } else { "brings in" },
+            folder.manifest.active_node_ids().count()
+        );
+        Ok((command, effect))
+    };
+    let Some(mut command) = agree(args, "replace the keys", prepare)? else { return Ok(()) };
+    command.fleet.sign(|it| it.claim_rotation())?;
     command.fleet.folder().begin_rotation(certifier)?;
     let folder = command.drive(false)?;
 
@@ -111,48 +131,54 @@ fn begin(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
              a stock client may."
         );
     }
-    if !folder.uncertified_nodes()?.is_empty() {
+    if !folder.uncertified_nodes().is_empty() {
         println!("  {}", how_to_certify(&folder));
     }
     println!("  {}", words::command("rotate-keys --finish", &args.dir));
     Ok(())
 }
 
-fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
-    if folder.rotation().is_none() && folder.has_rotated() {
-        // The last run may have been cut short before this.
-        if args.consent.without_asking() {
-            folder.publish_addresses()?;
+fn confirm_finish(args: &Args) -> anyhow::Result<()> {
+    let mut command = Command::connect_to_running(args)?;
+    command.check_with_every_node()?;
+    // The last run may have been cut short before this.
+    if args.consent.without_asking() {
+        command.fleet.folder().publish_addresses()?;
+    }
+    // A node may have been given its earlier files again.
+    command.confirm_end()?;
+    println!("The last rotation has finished, and no other has begun.");
+    Ok(())
+}
+
+fn finish(args: &Args) -> anyhow::Result<()> {
+    let prepare = || {
+        let command = Command::connect(args)?;
+        let folder = command.fleet.folder();
+        ensure!(
+            folder.has_switched_keys(),
+            "the new keys are not in use yet: first run this without --finish"
+        );
+        let uncertified = folder.uncertified_nodes();
+        ensure!(
+            uncertified.is_empty(),
+            "there is no valid certificate for the new key of {}. Nothing was changed.\n  {}",
+            words::list("node", uncertified),
+            how_to_certify(folder)
+        );
+        let mut effect =
+            "This shuts out the old keys for good. No backup of this folder from before the \
+                          rotation can then command the cluster."
+                .to_owned();
+        if !folder.manifest.insecure_clients {
+            effect += "\nA client that lacks the new clients/ca.pem can then open no connection.";
         }
-        // This copy of the folder may be behind, and a node may have been given its earlier files again.
-        Command::connect(args)?.confirm_end()?;
-        println!("The last rotation has finished, and no other has begun.");
-        return Ok(());
-    }
-    ensure!(
-        folder.has_switched_keys(),
-        "the new keys are not in use yet: first run this without --finish"
-    );
-    let uncertified = folder.uncertified_nodes()?;
-    ensure!(
-        uncertified.is_empty(),
-        "there is no valid certificate for the new key of {}. Nothing was changed.\n  {}",
-        words::list("node", uncertified),
-        how_to_certify(folder)
-    );
-    println!(
-        "This shuts out the old keys for good. No backup of this folder from before the rotation can then command the cluster."
-    );
-    if !folder.manifest.insecure_clients {
-        println!("A client that lacks the new clients/ca.pem can then open no connection.");
-    }
-    if !args.consent.ask("shut out the old keys")? {
-        return Ok(());
-    }
-    let folder = Command::connect(args)?.drive(true)?;
+        Ok((command, effect))
+    };
+    let Some(mut command) = agree(args, "shut out the old keys", prepare)? else { return Ok(()) };
+    command.fleet.sign(|it| it.claim_rotation())?;
+    let folder = command.drive(true)?;
     folder.end_rotation()?;
-    // Another copy may have finished first, and gone on. This one must then replace no other.
-    Command::connect(args).context("the rotation has finished in this folder too")?;
     println!(
         "Every node has shut out the old keys. Back up this folder, and replace its other copies."
     );
@@ -172,16 +198,28 @@ fn finish(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> {
-    ensure!(folder.rotation().is_none(), "a rotation is under way: first run this with --finish");
-    folder.check_node_keys()?;
+fn forget_disk_keys(args: &Args) -> anyhow::Result<()> {
+    let prepare = || {
+        let mut command = Command::connect(args)?;
+        await_resealing(args, &mut command)?;
+        let effect = "After this, a state folder from before the last rotation opens only with the \
+                      enclave.json of its time.";
+        Ok((command, effect.to_owned()))
+    };
+    let Some(mut command) = agree(args, "drop the old disk keys", prepare)? else { return Ok(()) };
+    command.fleet.folder().forget_disk_keys()?;
+    command.await_delivery(|_, it| !it.has_former_disk_keys())?;
     println!(
-        "After this, a state folder from before the last rotation opens only with the enclave.json of its time."
+        "Every node has dropped its old disk keys. Back up this folder and the nodes' disks, and replace the folder's other copies."
     );
-    if !args.consent.ask("drop the old disk keys")? {
-        return Ok(());
-    }
-    let mut command = Command::connect(args)?;
+    Ok(())
+}
+
+fn await_resealing(args: &Args, command: &mut Command) -> anyhow::Result<()> {
+    ensure!(
+        command.fleet.folder().rotation().is_none(),
+        "a rotation is under way: first run this with --finish"
+    );
     // A node with files from the middle of a rotation seals its disk with the old key.
     command.confirm_end()?;
     let busy =
@@ -195,49 +233,81 @@ fn forget_disk_keys(args: &Args, folder: &OperatorFolder) -> anyhow::Result<()> 
             words::command("status", &args.dir)
         )));
     }
-    command.fleet.folder().forget_disk_keys()?;
-    command.await_delivery(|_, it| !it.has_former_disk_keys())?;
-    println!(
-        "Every node has dropped its old disk keys. Back up this folder and the nodes' disks, and replace the folder's other copies."
-    );
+    Ok(())
+}
+
+fn take_over(args: &Args, certifier: &Certifier) -> anyhow::Result<()> {
+    let prepare = || {
+        let command = Command::connect_to_running(args)?;
+        let reports = key_reports::of_present_nodes(&command.fleet);
+        command.fleet.folder().check_takeover(certifier, &reports)?;
+        let effect = "This makes this copy of the operator's folder the newest. No other will hand out keys, and \
+                      what another has not yet given to the nodes is lost.";
+        Ok((command, effect.to_owned()))
+    };
+    let Some(Command { mut fleet, .. }) = agree(args, "take over the keys", prepare)? else {
+        return Ok(());
+    };
+    fleet.folder().take_over(certifier, &key_reports::of_present_nodes(&fleet))?;
+    fleet.reread_folder()?;
+    // Those of a rotation that only the lost copy could have gone on with.
+    let (folder, deadline) = (fleet.folder().clone(), Instant::now() + PATIENCE);
+    loop {
+        let mut foreign = key_reports::of_present_nodes(&fleet);
+        foreign.retain(|&node, it| {
+            folder.has_missed_keys(node, it) || folder.lacks_certificate(node, it)
+        });
+        if foreign.is_empty() {
+            break;
+        }
+        ensure!(Instant::now() < deadline, undelivered(&folder, &foreign));
+        thread::sleep(4 * PACE);
+        fleet.poll();
+    }
+    fleet.sign(|it| it.claim_rotation())?;
+    folder.publish_addresses()?;
+    println!("This copy is now the newest. Back it up, and replace the others.");
+    if folder.rotation().is_some() {
+        println!("\nIts rotation is still under way. Next:");
+        if !folder.is_finishing_rotation() {
+            println!("  {}", words::command("rotate-keys", &args.dir));
+        }
+        if !folder.manifest.insecure_clients {
+            println!(
+                "  Give every client this copy's clients/ca.pem. The lost one may have had another authority."
+            );
+        }
+        if !folder.uncertified_nodes().is_empty() {
+            println!("  {}", how_to_certify(&folder));
+        }
+        println!("  {}", words::command("rotate-keys --finish", &args.dir));
+    }
     Ok(())
 }
 
 impl Command {
     /// Every step hands out the nodes' whole folders, so none is taken with one that is behind its node.
     fn connect(args: &Args) -> anyhow::Result<Command> {
-        let mut fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
-        fleet.wait_until(PATIENCE, |survey| survey.absent().next().is_none());
-        let (folder, reports) = (fleet.folder().clone(), key_reports::of_present_nodes(&fleet));
-        // Once this copy has ended the rotation, nothing can correct its authority.
-        refuse_if_behind(&folder, &reports, &[Missed::ChangeOfAuthority])?;
-        let finished = folder.witnesses_of(Missed::EndOfRotation, &reports);
-        let mut command = Command { fleet, callers: KeyCallers::default() };
-        if args.finish && !finished.is_empty() {
-            // This much needs no other node, so that a copy which was behind can then replace a dead one.
-            folder.drop_old_keys()?;
-            if finished.into_iter().eq(folder.manifest.active_node_ids()) {
-                // Nothing is left to hand out.
-                return Ok(command);
-            }
-        }
-        // The same, so that it can rebuild one. No node dropped them until every disk was sealed afresh.
-        let forgetful = folder.witnesses_of(Missed::ForgottenDiskKeys, &reports);
-        if args.forget_disk_keys && forgetful.iter().any(|it| !reports[it].has_former_disk_keys()) {
-            folder.forget_disk_keys()?;
-            println!("Another copy had dropped the old disk keys, and this one now has too.");
-        }
-        let mut changes = vec![Missed::BeginningOfRotation];
-        changes.extend((!args.finish).then_some(Missed::EndOfRotation));
-        changes.extend((!args.forget_disk_keys).then_some(Missed::ForgottenDiskKeys));
-        changes.push(Missed::NewCertificate);
-        // A node may have been given this folder's files only just now.
-        let deadline = Instant::now() + PATIENCE;
-        while let Err(refusal) = refuse_if_behind(&folder, &command.reports()?, &changes) {
-            ensure!(Instant::now() < deadline, refusal);
-            thread::sleep(4 * PACE);
-        }
+        let mut command = Command::connect_to_running(args)?;
+        command.check_with_every_node()?;
+        command.fleet.folder().check_node_keys()?;
         Ok(command)
+    }
+
+    fn connect_to_running(args: &Args) -> anyhow::Result<Command> {
+        let mut fleet = Fleet::connect_to_ask_and_sign(&args.dir, &args.consent)?;
+        fleet.wait_until(PATIENCE, Survey::is_complete);
+        Ok(Command { fleet, callers: KeyCallers::default() })
+    }
+
+    fn check_with_every_node(&mut self) -> anyhow::Result<()> {
+        let nodes = Vec::from_iter(self.fleet.folder().manifest.active_node_ids());
+        // A copy that is behind is told so first, since it could not replace the node that is away.
+        if !self.fleet.survey.is_complete() {
+            behind::refuse_old_keys(&self.fleet, &nodes)?;
+        }
+        let reports = self.reports()?;
+        behind::refuse_by(&self.fleet, &reports, &nodes)
     }
 
     /// Returns the folder as it then is.
@@ -330,25 +400,8 @@ impl Command {
         has_them: impl Fn(NodeId, &KeyReport) -> bool,
     ) -> anyhow::Result<()> {
         let lacking = self.await_reports(has_them)?;
-        if lacking.is_empty() {
-            return Ok(());
-        }
-        let mut text = format!(
-            "Waiting for the new files to reach {}.\n  Copy the files in {} into each node's own folder, \
-             all but addresses.toml and state. Restart nothing.\n  Then run this again. The cluster serves \
-             meanwhile, for as long as that takes.",
-            words::list("node", lacking.keys().copied()),
-            self.fleet.folder().dir.join("node-I").display()
-        );
-        for (node, refusal) in
-            lacking.iter().filter_map(|(node, it)| Some((node, it.refusal.as_ref()?)))
-        {
-            text += &format!(
-                "\n  Node {node} cannot use the files that it has: {}",
-                refusal.escape_debug()
-            );
-        }
-        bail!(Unconcluded(text))
+        ensure!(lacking.is_empty(), undelivered(self.fleet.folder(), &lacking));
+        Ok(())
     }
 
     /// Returns the reports that are still not as wanted when the time is up.
@@ -384,6 +437,25 @@ impl Command {
             thread::sleep(PACE);
         }
     }
+}
+
+fn undelivered(folder: &OperatorFolder, lacking: &Reports) -> Unconcluded {
+    let mut text = format!(
+        "Waiting for the new files to reach {}.\n  Copy the files in {} into each node's own folder, \
+         all but addresses.toml and state. Restart nothing.\n  Then run this again. The cluster serves \
+         meanwhile, for as long as that takes.",
+        words::list("node", lacking.keys().copied()),
+        folder.dir.join("node-I").display()
+    );
+    for (node, refusal) in
+        lacking.iter().filter_map(|(node, it)| Some((node, it.refusal.as_ref()?)))
+    {
+        text += &format!(
+            "\n  Node {node} cannot use the files that it has: {}",
+            refusal.escape_debug()
+        );
+    }
+    Unconcluded(text)
 }
 
 fn needs_every_node(folder: &OperatorFolder, nodes: impl Iterator<Item = NodeId>) -> String {

@@ -16,7 +16,7 @@ use crate::drive::{await_start, drive_procedures, procedures, reopen};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
 use crate::machine::ReceiptFile;
-use crate::output::println;
+use crate::output::{eprintln, println};
 use crate::survey::Survey;
 use crate::words;
 
@@ -94,9 +94,32 @@ fn stop(dir: &Path, is_last_chance: bool) -> anyhow::Result<Vec<NodeId>> {
         bail!("{failure}\nShards may be frozen. `{resume}` puts them back into service.");
     }
 
+    if let Err(error) = publish(&mut fleet, &ledgers) {
+        eprintln!("Warning: the other copies of this folder will not learn of the stop: {error:#}");
+    }
+
     let mut left: Vec<_> = fleet.survey.absent().collect();
     left.extend(dismiss(&mut fleet, &ledgers));
     Ok(left)
+}
+
+/// A node that starts again cannot tell a planned stop from a crash. Without this, another copy of the folder
+/// would salvage the shards, and so throw away the proof that nothing was lost.
+fn publish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    let stop = ledgers.shards().iter().map(Ledger::last_ballot).fold(0, u64::max);
+    if fleet.folder().manifest.last_stop != stop {
+        fleet.change_manifest(|manifest| {
+            manifest.last_stop = stop;
+            Ok(())
+        })?;
+    }
+    let serial = fleet.folder().manifest.serial;
+    fleet.wait_until(GRACE, |survey| {
+        survey.present().all(|(node, it)| {
+            (it.manifest_serial >= serial && it.has_saved_both) || survey.is_unwritable(node)
+        })
+    });
+    Ok(())
 }
 
 /// Orders the running processes to exit, and returns the nodes of those that were not seen to.

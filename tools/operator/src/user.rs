@@ -12,10 +12,10 @@ use pawl_trust::Role;
 use crate::clearing::{self, Cause, Holdup};
 use crate::fleet::{Fleet, QUIET};
 use crate::ledgers::is_initialised;
-use crate::output::println;
+use crate::output::{eprintln, println};
 use crate::revocation::{self, Confirmation};
 use crate::survey::Survey;
-use crate::words;
+use crate::{behind, words};
 
 /// Add, rotate, remove and list the users that clients log in as
 ///
@@ -46,6 +46,9 @@ pub enum Command {
     /// Remove a user, and log out its connections
     Remove(Named),
     /// Show the users and what each may do
+    ///
+    /// It asks the nodes, since another copy of the operator's folder may have changed the users. If too few
+    /// answer, it shows the last list that it knows of, and fails.
     List {
         /// The operator's folder, from `pawl plan` or `pawl dev`
         #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
@@ -251,7 +254,11 @@ fn explain(folder: &OperatorFolder, Holdup { cause, nodes }: Holdup, again: &str
 }
 
 fn list(dir: &Path) -> anyhow::Result<()> {
-    for user in &OperatorFolder::open(dir)?.access.users {
+    let mut fleet = behind::look_with_keys(dir)?;
+    let has_served = is_initialised(fleet.folder())?;
+    fleet.wait_until(QUIET, |survey| !has_served || survey.shards_out_of_sight().is_empty());
+    let access = behind::newest_users(&fleet, &OperatorFolder::open(dir)?);
+    for user in &access.users {
         let role = match user.role {
             Role::Reader => "reads",
             Role::Writer => "reads and writes",
@@ -264,5 +271,18 @@ fn list(dir: &Path) -> anyhow::Result<()> {
         let rotation = if user.is_rotating() { "; its old password still works" } else { "" };
         println!("{:<16} {role} {keys}{rotation}", user.name);
     }
+    behind::mention(&fleet)?;
+    let (survey, unseen) = (&fleet.survey, fleet.survey.shards_out_of_sight());
+    let doubt = if !unseen.is_empty() {
+        format!("too few members of {} answer", words::list("shard", unseen))
+    } else if survey.present().any(|(_, it)| it.logged_access_version > access.version) {
+        "the disks name a later one".to_owned()
+    } else if survey.present().all(|(_, it)| it.access_serial != access.serial) {
+        "no node has it".to_owned()
+    } else {
+        return Ok(());
+    };
+    ensure!(!has_served, "this list may not be the one in force: {doubt}");
+    eprintln!("This list may not be the one in force: {doubt}.");
     Ok(())
 }

@@ -3,26 +3,35 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use pawl_client::folder::is_own_authority;
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility::Public};
 use pawl_trust::tls::{PROVIDER, expiry_of, parse_certificates, read_certificates};
-use pawl_trust::{EnclaveFile, Error, PrivateKey};
+use pawl_trust::{EnclaveFile, Error, KeyReport, PrivateKey};
 use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, RootCertStore};
+use serde::{Deserialize, Serialize};
 use x509_cert::{Certificate, der::Decode};
 
 use crate::certificates::{self, SubjectKey};
 use crate::folder::{CERTIFICATE, NEXT_CERTIFICATE, node_dir};
+use crate::names::is_local;
 use crate::operator_keys::KeySet;
+use crate::staleness::shown_chain;
 use crate::{OperatorFolder, chains};
 
 pub const REQUEST: &str = "certificate.csr";
 pub const NEXT_REQUEST: &str = "next-certificate.csr";
+const KNOWN: &str = "known-certificates.json";
+
+/// Those that this copy has installed or replaced. A node that shows one has at most yet to be given its successor.
+#[derive(Default, Serialize, Deserialize)]
+struct Known {
+    digests: BTreeSet<String>,
+}
 
 /// One of a node's keys for clients, with its authority and the names of its files.
 struct Slot<'a> {
@@ -38,9 +47,7 @@ pub struct Checked {
     pub path: PathBuf,
     /// In seconds of Unix time.
     pub expiry: u64,
-    /// Whether its key is one that this folder's rotation replaces.
-    pub is_outgoing: bool,
-    pub hosts: BTreeSet<String>,
+    own: CertificateDer<'static>,
     text: String,
 }
 
@@ -55,8 +62,8 @@ pub fn read_authority(path: &Path) -> Result<String, Error> {
 }
 
 impl Checked {
-    pub fn install(&self) -> Result<(), Error> {
-        files::write(&self.path, &self.text, Public)
+    pub fn is_shown_in(&self, report: &KeyReport) -> bool {
+        shown_chain(report).first() == Some(&self.own)
     }
 }
 
@@ -64,6 +71,18 @@ impl OperatorFolder {
     /// Whether a company certifies the nodes' newest keys.
     pub fn has_company_authority(&self) -> bool {
         self.keys.sets().last().is_some_and(|it| it.company.is_some())
+    }
+
+    pub fn install_certificate(&self, checked: &Checked) -> Result<(), Error> {
+        self.replace_certificate(&checked.path, &checked.text)?;
+        // A person or a tool may overwrite it with the next.
+        self.note_certificate(&checked.path)
+    }
+
+    /// Whether clients will accept the node's certificate once they trust only this folder's newest authority.
+    pub fn shows_newest_authority(&self, report: &KeyReport) -> bool {
+        let shown = shown_chain(report);
+        shown.is_empty() || self.keys.sets().last().is_some_and(|it| self.has_issued(it, &shown))
     }
 
     /// The content of `clients/ca.pem`.
@@ -85,48 +104,89 @@ impl OperatorFolder {
     /// The same for its next key alone, with the names that it has now, unless that has been done.
     pub(crate) fn certify_next_key(&self, enclave: &EnclaveFile) -> Result<(), Error> {
         let slots = self.slots(enclave);
-        let [current, next] = &slots[..] else { return Ok(()) };
+        let [_, next] = &slots[..] else { return Ok(()) };
         if self.is_certified(enclave.node, next) {
             return Ok(());
         }
-        let mut names =
-            chains::hosts_of(&read_certificates(&current.certificate).unwrap_or_default());
-        // The cluster's own authority adds these by itself, and a company's would refuse them.
-        let is_local =
-            |it: &str| it == "localhost" || it.parse().is_ok_and(|it: IpAddr| it.is_loopback());
-        names.retain(|it| !is_local(it) || is_local(self.host_of(enclave.node)));
-        names.insert(self.host_of(enclave.node).into());
+        let names = self.names_of(enclave.node);
         self.fill(enclave.node, next, &Vec::from_iter(names.iter().map(String::as_str))).map(drop)
     }
 
-    /// Adds the hosts to those of the node's requests that lack any. Returns these files.
-    pub(crate) fn request_too(
+    /// Puts a node's certificate in its folder, if that is here and the authority is right. The requests and the
+    /// next certificate get its names, which a renewal or the end of a rotation would otherwise take away.
+    pub(crate) fn adopt_certificate(
         &self,
-        enclave: &EnclaveFile,
-        hosts: &BTreeSet<String>,
-    ) -> Result<Vec<PathBuf>, Error> {
-        let mut written = Vec::new();
-        for slot in self.slots(enclave).iter().filter(|it| it.set.company.is_some()) {
-            let request = fs::read_to_string(&slot.request).unwrap_or_default();
-            if let Some(asked) = chains::hosts_requested_by(&request)
-                && !asked.is_superset(hosts)
-            {
-                let all = Vec::from_iter(asked.union(hosts).map(String::as_str));
-                written.push(self.fill(enclave.node, slot, &all)?);
+        node: NodeId,
+        chain: &[CertificateDer],
+    ) -> Result<(), Error> {
+        let Ok(enclave) = self.enclave_of(node) else { return Ok(()) };
+        let slots = self.slots(&enclave);
+        let is_its = |it: &Slot| is_for(&chain[0], it.key) && self.has_issued(it.set, chain);
+        let Some(place) = slots.iter().position(is_its) else { return Ok(()) };
+        self.replace_certificate(&slots[place].certificate, &to_pem(chain))?;
+        let mut names = chains::hosts_of(chain);
+        names.retain(|it| !is_local(it));
+        for slot in &slots[place..] {
+            let here = read_certificates(&slot.certificate).unwrap_or_default();
+            let lacks_one = names.iter().any(|it| !chains::is_good_for(&here, it));
+            if lacks_one && !here.is_empty() {
+                self.note_certificate(&slot.certificate)?;
+                fs::remove_file(&slot.certificate).map_err(files::failure_at(&slot.certificate))?;
+            }
+            if lacks_one || slot.set.company.is_some() {
+                let all = &names | &self.names_of(node);
+                self.fill(node, slot, &Vec::from_iter(all.iter().map(String::as_str)))?;
             }
         }
-        Ok(written)
+        Ok(())
     }
 
-    /// The nodes whose next keys have no certificate that their clients would accept.
-    pub fn uncertified_nodes(&self) -> Result<Vec<NodeId>, Error> {
-        let mut nodes = Vec::new();
-        for node in self.manifest.active_node_ids() {
-            let enclave = self.enclave_of(node)?;
-            let is_bare = |next: &Slot| !self.is_certified(node, next);
-            nodes.extend(self.slots(&enclave).get(1).is_some_and(is_bare).then_some(node));
-        }
-        Ok(nodes)
+    /// The nodes whose folders are here, and whose next keys have no certificate that their clients would accept.
+    pub fn uncertified_nodes(&self) -> Vec<NodeId> {
+        let is_bare = |&node: &NodeId| {
+            self.enclave_of(node).is_ok_and(|enclave| {
+                self.slots(&enclave).get(1).is_some_and(|next| !self.is_certified(node, next))
+            })
+        };
+        self.manifest.active_node_ids().filter(is_bare).collect()
+    }
+
+    /// The one in the node's folder here, without its issuers.
+    pub(crate) fn certificate_for(
+        &self,
+        node: NodeId,
+        key: &SubjectKey,
+    ) -> Option<CertificateDer<'static>> {
+        let dir = node_dir(&self.dir, node);
+        let chains = [CERTIFICATE, NEXT_CERTIFICATE].map(|it| read_certificates(&dir.join(it)));
+        let mut own = chains.into_iter().flatten().filter_map(|it| it.into_iter().next());
+        own.find(|it| SubjectKey::certified_by(it).as_ref() == Some(key))
+    }
+
+    /// The file of the request for its present key, if a company certifies that.
+    pub(crate) fn request_of(&self, node: NodeId) -> Option<PathBuf> {
+        let enclave = self.enclave_of(node).ok()?;
+        let slot = self.slots(&enclave).into_iter().next()?;
+        slot.set.company.is_some().then_some(slot.request)
+    }
+
+    pub(crate) fn replace_certificate(&self, path: &Path, text: &str) -> Result<(), Error> {
+        self.note_certificate(path)?;
+        files::write(path, text, Public)
+    }
+
+    pub(crate) fn has_had(&self, certificate: &CertificateDer) -> bool {
+        let record = self.read_record::<Known>(KNOWN).ok().flatten();
+        record.is_some_and(|it| it.digests.contains(&digest(certificate)))
+    }
+
+    fn note_certificate(&self, path: &Path) -> Result<(), Error> {
+        let Ok(chain) = read_certificates(path) else { return Ok(()) };
+        // The caller may have the folder's turn, and a rotation certifies many nodes at once.
+        let _lock = self.lock_record(KNOWN)?;
+        let mut record: Known = self.read_record(KNOWN)?.unwrap_or_default();
+        record.digests.insert(digest(&chain[0]));
+        self.write_record(KNOWN, &record)
     }
 
     /// Finds the node that a company's certificate is for, and checks it as a client would.
@@ -138,22 +198,43 @@ impl OperatorFolder {
                 let Some(own) = chain.iter().position(|it| is_for(it, slot.key)) else { continue };
                 chain[..=own].rotate_right(1);
                 self.verify(enclave.node, slot.set, &chain).map_err(refuse)?;
+                self.check_names(enclave.node, &slot, &chain).map_err(refuse)?;
                 // The node's metric then tells of the authority's expiry too.
                 let roots = self.authorities_of(slot.set)?;
                 let last_root = roots.into_iter().max_by_key(expiry_of);
                 let expiry = |chain: &[_]| chain.iter().filter_map(expiry_of).min();
                 chain.extend(last_root.filter(|root| expiry_of(root) < expiry(&chain)));
                 let (expiry, text) = (expiry(&chain).unwrap_or(0), to_pem(&chain));
-                let is_outgoing = enclave.next.is_some() && is_for(&chain[0], &enclave.client_key);
-                let (node, path) = (enclave.node, slot.certificate);
-                let hosts = chains::hosts_of(&chain);
-                return Ok(Checked { node, path, expiry, is_outgoing, hosts, text });
+                let (node, path, own) = (enclave.node, slot.certificate, chain.swap_remove(0));
+                return Ok(Checked { node, path, expiry, own, text });
             }
         }
         Err(refuse(format!(
             "it is for no key of a node whose folder is here. Have node-I/{REQUEST} signed, or \
              during a rotation node-I/{NEXT_REQUEST}"
         )))
+    }
+
+    /// An authority may leave out a name that it was asked for, or sign an earlier request.
+    fn check_names(
+        &self,
+        node: NodeId,
+        slot: &Slot,
+        chain: &[CertificateDer],
+    ) -> Result<(), String> {
+        let present = read_certificates(&node_dir(&self.dir, node).join(CERTIFICATE));
+        let (present, request) = (present.unwrap_or_default(), fs::read_to_string(&slot.request));
+        let asked = request.ok().and_then(|it| chains::hosts_requested_by(&it)).unwrap_or_default();
+        let is_lost = |it: &&String| {
+            !is_local(it) && chains::is_good_for(&present, it) && !chains::is_good_for(chain, it)
+        };
+        asked.iter().find(is_lost).map_or(Ok(()), |name| {
+            Err(format!(
+                "it lacks {name}, by which clients may know node {node}. Have {} signed with all its \
+                 names, or first run `pawl certificate --drop-name {name}`",
+                slot.request.display()
+            ))
+        })
     }
 
     fn slots<'a>(&'a self, enclave: &'a EnclaveFile) -> Vec<Slot<'a>> {
@@ -171,18 +252,24 @@ impl OperatorFolder {
     }
 
     fn fill(&self, node: NodeId, slot: &Slot, hosts: &[&str]) -> Result<PathBuf, Error> {
-        let (path, text) = if slot.set.company.is_some() {
-            (&slot.request, certificates::request(slot.key, hosts)?)
-        } else {
-            let key = SubjectKey::of(slot.key).unwrap_or_default();
-            (&slot.certificate, slot.set.issuer(self.keys.cluster)?.issue(node, &key, hosts)?)
-        };
-        files::write(path, &text, Public).map(|()| path.clone())
+        if slot.set.company.is_some() {
+            files::write(&slot.request, &certificates::request(slot.key, hosts)?, Public)?;
+            return Ok(slot.request.clone());
+        }
+        let key = SubjectKey::of(slot.key).unwrap_or_default();
+        let text = slot.set.issuer(self.keys.cluster)?.issue(node, &key, hosts)?;
+        self.replace_certificate(&slot.certificate, &text).map(|()| slot.certificate.clone())
+    }
+
+    pub(crate) fn has_issued(&self, set: &KeySet, chain: &[CertificateDer]) -> bool {
+        self.authorities_of(set).is_ok_and(|it| chains::leads_to(chain, &it))
     }
 
     fn is_certified(&self, node: NodeId, slot: &Slot) -> bool {
         read_certificates(&slot.certificate).is_ok_and(|chain| {
-            is_for(&chain[0], slot.key) && self.verify(node, slot.set, &chain).is_ok()
+            is_for(&chain[0], slot.key)
+                && self.verify(node, slot.set, &chain).is_ok()
+                && self.check_names(node, slot, &chain).is_ok()
         })
     }
 
@@ -217,19 +304,12 @@ impl OperatorFolder {
         }
     }
 
-    pub(crate) fn authorities_of(
-        &self,
-        set: &KeySet,
-    ) -> Result<Vec<CertificateDer<'static>>, Error> {
+    fn authorities_of(&self, set: &KeySet) -> Result<Vec<CertificateDer<'static>>, Error> {
         parse_certificates(&self.dir, &self.root_of(set, &[])?)
     }
 
     fn root_of(&self, set: &KeySet, retired: &[NodeId]) -> Result<String, Error> {
         set.company.clone().map_or_else(|| set.issuer(self.keys.cluster)?.root(retired), Ok)
-    }
-
-    fn host_of(&self, node: NodeId) -> &str {
-        &self.addresses[usize::from(node)].client.host
     }
 }
 
@@ -242,6 +322,10 @@ fn read_given(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     // PEM is ASCII, so this is all that it takes to read the UTF-16 that PowerShell saves.
     let text = String::from_utf8_lossy(&bytes).replace('\0', "");
     parse_certificates(path, &text)
+}
+
+fn digest(certificate: &CertificateDer) -> String {
+    blake3::hash(certificate).to_hex()[..32].into()
 }
 
 fn is_for(certificate: &CertificateDer, key: &PrivateKey) -> bool {

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::time::Duration;
 
-use pawl_trust::tls::expiry_of;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::client::verify_server_name;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::der::oid::AssociatedOid;
@@ -69,18 +69,12 @@ pub fn leads_to(chain: &[CertificateDer], authorities: &[CertificateDer]) -> boo
     chain.iter().any(|link| authorities.iter().any(|it| has_issued(it, link)))
 }
 
-/// Whether `later` is no older than `earlier`, lasts as long, and is good for all the same hosts.
-pub fn supersedes(later: &[CertificateDer], earlier: &[CertificateDer]) -> bool {
-    let end = |chain: &[CertificateDer]| chain.iter().filter_map(expiry_of).min();
-    start_of(later) >= start_of(earlier)
-        && end(later) >= end(earlier)
-        && hosts_of(later).is_superset(&hosts_of(earlier))
-}
-
-/// When the node's own certificate became valid. All those from one of the cluster's authorities have the same.
-pub fn start_of(chain: &[CertificateDer]) -> Option<Duration> {
-    let parsed = Certificate::from_der(chain.first()?).ok()?;
-    Some(parsed.tbs_certificate().validity().not_before.to_unix_duration())
+/// Whether a client that knows a node by this name accepts the certificate, perhaps by a wildcard.
+pub fn is_good_for(chain: &[CertificateDer], name: &str) -> bool {
+    let parsed = chain.first().and_then(|it| ParsedCertificate::try_from(it).ok());
+    let asked = parsed.zip(ServerName::try_from(name).ok());
+    hosts_of(chain).contains(name)
+        || asked.is_some_and(|(parsed, name)| verify_server_name(&parsed, &name).is_ok())
 }
 
 /// The hosts that a chain is good for.

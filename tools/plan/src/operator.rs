@@ -141,6 +141,11 @@ impl OperatorFolder {
         self.signer.sign(body)
     }
 
+    /// Whether [`Self::open`] would have to ask for one.
+    pub fn asks_for_passphrase(dir: &Path) -> bool {
+        vault::must_ask(&dir.join(OPERATOR_KEYS))
+    }
+
     pub fn has_passphrase(&self) -> bool {
         self.keys.passphrase.is_some()
     }
@@ -426,25 +431,43 @@ impl OperatorFolder {
     /// it does so for both keys. Returns the files.
     pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<Vec<PathBuf>, Error> {
         check_hosts(hosts)?;
-        if (self.rotation().is_some() || self.has_company_authority())
-            && !self.manifest.is_retired(node)
-        {
+        if self.needs_enclave_to_certify(node) {
             return self.certify(&self.enclave_of(node)?, hosts);
         }
-        let subject = self.certified_key(node)?;
-        let subject = subject.ok_or_else(|| {
-            Error::Request(if usize::from(node) < self.manifest.nodes.len() {
-                format!("this folder is older than node {node}, and lacks its key: put back node-{node}/{ENCLAVE}")
-            } else {
-                format!("there is no node {node}")
-            })
-        })?;
+        let subject = self.subject_of(node)?;
         let dir = node_dir(&self.dir, node);
         files::create_dir(&dir, Visibility::Public)?;
         let path = dir.join(CERTIFICATE);
         let issuer = self.keys.current.issuer(self.keys.cluster)?;
-        files::write(&path, &issuer.issue(node, &subject, hosts)?, Visibility::Public)?;
+        self.replace_certificate(&path, &issuer.issue(node, &subject, hosts)?)?;
         Ok(vec![path])
+    }
+
+    /// Refuses a node whose keys this folder lacks.
+    pub fn check_can_certify(&self, node: NodeId) -> Result<(), Error> {
+        if self.needs_enclave_to_certify(node) {
+            self.enclave_of(node).map(drop)
+        } else {
+            self.subject_of(node).map(drop)
+        }
+    }
+
+    fn needs_enclave_to_certify(&self, node: NodeId) -> bool {
+        (self.rotation().is_some() || self.has_company_authority())
+            && self.manifest.active_node_ids().any(|it| it == node)
+    }
+
+    fn subject_of(&self, node: NodeId) -> Result<SubjectKey, Error> {
+        if usize::from(node) >= self.manifest.nodes.len() {
+            return Err(Error::Request(format!(
+                "there is no node {node} in this folder's manifest"
+            )));
+        }
+        self.certified_key(node)?.ok_or_else(|| {
+            Error::Request(format!(
+                "this folder is older than node {node}, and lacks its key: put back node-{node}/{ENCLAVE}"
+            ))
+        })
     }
 
     /// Brings the `clients` folder up to the manifest, and lists the added nodes in each
@@ -459,10 +482,15 @@ impl OperatorFolder {
             listed.nodes.extend(self.addresses.iter().skip(known).cloned());
             if listed.nodes.len() > known { listed.save(dir) } else { Ok(()) }
         })?;
-        // Another command may have retired a node since this one began.
-        let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority)?;
+        // Another command may have retired a node since this one began, or taken a step of a rotation.
+        let now = OperatorFolder::open(&self.dir)?;
+        let latest = &now.manifest;
+        if now.has_missed_step(latest) {
+            // It would trust keys that have been replaced, and may have been given a newer `clients`.
+            return Ok(());
+        }
         let retired = Vec::from_iter(latest.node_ids().filter(|&it| latest.is_retired(it)));
-        let replaced = self.keys.replaced_client_keys.iter();
+        let replaced = now.keys.replaced_client_keys.iter();
         let mut retired_keys = BTreeSet::from_iter(replaced.map(SubjectKey::to_string));
         let known = &latest.client_keys | &self.client_keys_of(retired.iter().copied())?;
         let known = known.into_iter().filter(|it| latest.is_retired(it.node));
@@ -470,8 +498,6 @@ impl OperatorFolder {
         retired_keys.extend(self.record_later_keys(&retired)?.iter().map(SubjectKey::to_string));
         // A backup may have been made without it.
         files::create_dir(&self.dir.join(CLIENTS), Visibility::Public)?;
-        // Or have taken a step of a rotation.
-        let now = OperatorFolder::open(&self.dir)?;
         if !retired.is_empty() || now.rotation().is_some() || now.has_rotated() {
             files::write(&self.dir.join(CLIENT_CA), &now.roots(&retired)?, Visibility::Public)?;
         }
@@ -632,9 +658,13 @@ impl OperatorFolder {
     /// Two changes at once would each lack the other.
     pub(crate) fn take_turn(&self) -> Result<File, Error> {
         let dir = self.private_dir();
-        let turn = File::open(&dir).map_err(files::failure_at(&dir))?;
-        turn.lock().map_err(files::failure_at(&dir))?;
-        Ok(turn)
+        File::open(&dir).and_then(locked).map_err(files::failure_at(&dir))
+    }
+
+    /// The same for one record.
+    pub(crate) fn lock_record(&self, name: &str) -> Result<File, Error> {
+        let path = self.private_dir().join(name).with_extension("lock");
+        File::create(&path).and_then(locked).map_err(files::failure_at(&path))
     }
 
     /// Replaces the file in those folders of the nodes and the observer that are here and have it.
@@ -674,6 +704,10 @@ impl OperatorFolder {
         files::write(&self.password_file(name), &password, Visibility::Secret)?;
         Ok(password)
     }
+}
+
+fn locked(file: File) -> std::io::Result<File> {
+    file.lock().map(|()| file)
 }
 
 pub(crate) fn check_hosts(hosts: &[&str]) -> Result<(), Error> {

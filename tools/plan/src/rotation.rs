@@ -35,11 +35,11 @@ pub enum Certifier {
 }
 
 impl Certifier {
-    pub(crate) fn company(self, before: Option<String>) -> Option<String> {
+    pub(crate) fn company(&self, before: Option<String>) -> Option<String> {
         match self {
             Certifier::AsBefore => before,
             Certifier::Cluster => None,
-            Certifier::Company(roots) => Some(roots),
+            Certifier::Company(roots) => Some(roots.clone()),
         }
     }
 }
@@ -72,35 +72,41 @@ impl OperatorFolder {
         self.manifest.active_node_ids().map(key_of).collect()
     }
 
+    /// Some node may show its new certificate by then.
+    pub fn check_certifier(&self, certifier: &Certifier) -> Result<(), Error> {
+        let before = self.keys.sets().last().and_then(|it| it.company.clone());
+        if self.is_finishing_rotation() && certifier.company(before.clone()) != before {
+            let reason = "the last rotation is partly finished, so its authority is fixed: \
+                          first run this with --finish alone";
+            return Err(Error::Request(reason.into()));
+        }
+        Ok(())
+    }
+
     /// Makes the operator's next keys, unless it has them, and has clients trust both authorities.
-    pub fn begin_rotation(&self, certifier: Certifier) -> Result<(), Error> {
-        let turn = self.take_turn()?;
-        let mut keys = OperatorKeys::load(&self.dir)?;
+    pub fn begin_rotation(&self, certifier: &Certifier) -> Result<(), Error> {
+        self.check_certifier(certifier)?;
+        self.save_next_keys(certifier)?;
+        let begun = OperatorFolder::open(&self.dir)?;
+        begun.publish_addresses()?;
+        begun.add_next_keys()
+    }
+
+    pub(crate) fn save_next_keys(&self, certifier: &Certifier) -> Result<(), Error> {
+        let (_turn, mut keys) = (self.take_turn()?, OperatorKeys::load(&self.dir)?);
         let before = keys.sets().last().and_then(|it| it.company.clone());
         let company = certifier.company(before.clone());
         match &mut keys.next {
-            Some(_) if company == before => {}
-            Some(_) if self.is_finishing_rotation() => {
-                let reason = "the last rotation is partly finished, so its authority is fixed: \
-                              first run this with --finish alone";
-                return Err(Error::Request(reason.into()));
-            }
-            Some(next) => {
-                next.keys.company = company;
-                keys.save(&self.dir)?;
-            }
+            Some(_) if company == before => return Ok(()),
+            Some(next) => next.keys.company = company,
             None => {
                 let (observer_key, observer) = keys::generate_ed25519();
                 let set = KeySet::generate(keys.current.terms.rotations + 1, company)?;
                 keys.next = Some(NextSet { keys: set, observer_key, observer });
                 keys.digest_key = Some(Secret(self.first_digest_key()?));
-                keys.save(&self.dir)?;
             }
         }
-        drop(turn);
-        let begun = OperatorFolder::open(&self.dir)?;
-        begun.publish_addresses()?;
-        begun.add_next_keys()
+        keys.save(&self.dir)
     }
 
     /// Gives each node's folder its next keys, beside those that it has.
@@ -157,7 +163,7 @@ impl OperatorFolder {
     }
 
     /// Release 0.4.1 listed no key of a node that it added. The last files of this rotation no longer have the
-    /// old one, so a copy from before the addition could not tell clients to refuse it.
+    /// old one, so a backup from before the addition could not tell clients to refuse it.
     fn list_added_client_keys(&self, manifest: &mut Manifest) -> Result<(), Error> {
         let is_added = |&node: &NodeId| usize::from(node) >= self.keys.certified_keys.len();
         for node in self.manifest.active_node_ids().filter(is_added) {
@@ -200,6 +206,13 @@ impl OperatorFolder {
 
     /// Takes the old keys out of each node's folder. The node could start after any one write.
     pub fn drop_old_keys(&self) -> Result<(), Error> {
+        self.drop_old_keys_of(|_| true)
+    }
+
+    pub(crate) fn drop_old_keys_of(
+        &self,
+        is_due: impl Fn(NodeId) -> bool + Sync,
+    ) -> Result<(), Error> {
         let _turn = self.take_turn()?;
         let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority.after_rotation())?;
         let access = self.access_for_hosts(&self.read_access()?);
@@ -207,13 +220,16 @@ impl OperatorFolder {
         // A node learns the true list from its state folder, its peers or the operator.
         let no_users = self.signer.sign_access(Access::default());
         // If another copy added a node, only its folder may have the key that clients are to refuse.
-        for node in self.manifest.active_node_ids() {
+        for node in self.nodes_here() {
             let enclave = self.enclave_of(node)?;
             if let Some(key) = enclave.next.and(SubjectKey::of(&enclave.client_key)) {
                 self.remember_certified_key(node, key)?;
             }
         }
         self.for_each_enclave(|mut enclave| {
+            if !is_due(enclave.node) {
+                return Ok(());
+            }
             let dir = node_dir(&self.dir, enclave.node);
             if let Some(NextKeys { peer_key, client_key, sealing_key, digest_key }) =
                 enclave.next.take()
@@ -221,8 +237,9 @@ impl OperatorFolder {
                 files::write(&dir.join(MANIFEST), &manifest, Public)?;
                 files::write(&dir.join(ACCESS), &access, Public)?;
                 let replaced = enclave.authority.operator;
+                let certificate = files::read(&dir.join(NEXT_CERTIFICATE)).ok();
                 enclave.stand_ins =
-                    Some(StandIns::new(replaced, latest.signed(), no_users.signed()));
+                    Some(StandIns::new(replaced, latest.signed(), no_users.signed(), certificate));
                 enclave.former_sealing_keys.push(Secret(enclave.sealing_key));
                 enclave.former_digest_keys.extend(digest_key.and(Some(Secret(enclave.digest_key))));
                 enclave.replace_digest_key(digest_key);
@@ -303,8 +320,9 @@ impl OperatorFolder {
             )),
             other => other,
         })?;
-        let listed = self.manifest.nodes[usize::from(node)].key;
-        let is_listed = [public(&enclave.peer_key)?, newest_peer_key(&enclave)?].contains(&listed);
+        let own = [public(&enclave.peer_key)?, newest_peer_key(&enclave)?];
+        let listed = self.manifest.nodes.get(usize::from(node));
+        let is_listed = listed.is_some_and(|it| own.contains(&it.key));
         if !is_listed || !self.authority.trusted().trusts(enclave.authority.operator) {
             return Err(Error::malformed(
                 path,
@@ -324,8 +342,13 @@ impl OperatorFolder {
         &self,
         change: impl Fn(EnclaveFile) -> Result<(), Error> + Sync,
     ) -> Result<(), Error> {
-        let nodes = Vec::from_iter(self.manifest.active_node_ids());
-        nodes.into_par_iter().try_for_each(|node| change(self.enclave_of(node)?))
+        self.nodes_here().into_par_iter().try_for_each(|node| change(self.enclave_of(node)?))
+    }
+
+    /// See [`Self::check_node_keys`] for a step that needs them all.
+    fn nodes_here(&self) -> Vec<NodeId> {
+        let is_here = |&node: &NodeId| node_dir(&self.dir, node).join(ENCLAVE).exists();
+        self.manifest.active_node_ids().filter(is_here).collect()
     }
 }
 

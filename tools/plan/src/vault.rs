@@ -58,6 +58,11 @@ impl Passphrase {
     }
 }
 
+pub(crate) fn must_ask(path: &Path) -> bool {
+    files::read(path).is_ok_and(|it| it.trim_start().starts_with(ARMOR))
+        && matches!(from_environment(CURRENT), Ok(None))
+}
+
 /// The file's content, and its passphrase if it has one.
 pub(crate) fn read(path: &Path) -> Result<(String, Option<Passphrase>), Error> {
     let text = files::read(path)?;

@@ -25,16 +25,24 @@ pub struct ShownCertificate(RwLock<Arc<CertifiedKey>>);
 
 impl ShownCertificate {
     /// The first of the keys for which the folder has a certificate. A rotation's files may arrive in
-    /// any order, so either file will do for either key.
-    pub(crate) fn load(dir: &Path, keys: &[Arc<dyn SigningKey>]) -> Result<Self, Error> {
-        let chains = [CERTIFICATE, NEXT_CERTIFICATE].map(|it| read_certificates(&dir.join(it)));
+    /// any order, so either file will do for either key. The `stand_in` does only while the usual file is another key's.
+    pub(crate) fn load(
+        dir: &Path,
+        keys: &[Arc<dyn SigningKey>],
+        stand_in: Option<&str>,
+    ) -> Result<Self, Error> {
+        let [usual, next] =
+            [CERTIFICATE, NEXT_CERTIFICATE].map(|it| read_certificates(&dir.join(it)));
+        let stand_in =
+            parse_certificates(dir, stand_in.filter(|_| usual.is_ok()).unwrap_or_default());
+        let chains = [usual, next, stand_in];
         let pairs = keys.iter().flat_map(|key| {
             chains.iter().flatten().map(|chain| CertifiedKey::new(chain.clone(), key.clone()))
         });
         if let Some(found) = pairs.into_iter().find(|it| it.keys_match().is_ok()) {
             return Ok(ShownCertificate(RwLock::new(Arc::new(found))));
         }
-        let [usual, _] = chains;
+        let [usual, ..] = chains;
         usual?;
         Err(Error::malformed(dir.join(CERTIFICATE), "it is not this node's"))
     }

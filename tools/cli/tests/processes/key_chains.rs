@@ -1,5 +1,6 @@
 //! Seeded chains of the manual's procedures. Two operators each have a copy of the folder. They replace the
-//! other's at most once in a rotation, and otherwise do just what a command that refuses tells them to.
+//! other's at most once in a rotation, and otherwise do just what a command that refuses tells them to:
+//! fetch the other's copy, or, in the chain where that is never to be had, take over.
 //!
 //! `PAWL_SEED=N` gives other chains than CI's.
 
@@ -43,6 +44,9 @@ struct Chain {
     copies: [TempDir; 2],
     has_company: bool,
     handover: Handover,
+    takes_over: bool,
+    /// During the present procedure.
+    has_fetched: bool,
 }
 
 #[test]
@@ -70,7 +74,9 @@ fn run(has_company: bool, [handover, next_handover]: [Handover; 2]) {
     }
     succeeds(&cluster, "set key value --version 1");
     let copies = [(); 2].map(|()| copy_of(&cluster.dir()));
-    let mut chain = Chain { cluster, company, copies, has_company, handover };
+    let (takes_over, has_fetched) = (handover == Handover::Midway, false);
+    let mut chain =
+        Chain { cluster, company, copies, has_company, handover, takes_over, has_fetched };
     let [first, second] = [(); 2].map(|()| Rotate { to_company: random.random() });
     let mut procedures = [
         first,
@@ -116,6 +122,7 @@ impl Chain {
         step: u32,
     ) {
         let mut refusals = BTreeSet::new();
+        self.has_fetched = false;
         while let Err(refusal) = self.follow(procedure, who, node, step) {
             println!("{refusal}");
             self.apply_remedy(&refusal, who, nodes);
@@ -186,20 +193,21 @@ impl Chain {
 
     fn apply_remedy(&mut self, refusal: &str, who: usize, nodes: &[usize]) {
         let (machines, dir) = (self.cluster.dir(), self.copies[who].path());
-        if refusal.contains("is shut out") {
-            self.copies[who] = copy_of(self.copies[1 - who].path());
+        let is_behind = refusal.contains("is behind");
+        if is_behind && self.takes_over {
+            see_through(&self.cluster, dir, TAKE_OVER).unwrap();
+        } else if is_behind || refusal.contains("is shut out") {
+            let other = self.copies[1 - who].path();
+            // Each may have changed what the other lacks. They then have to choose.
+            if self.has_fetched {
+                see_through(&self.cluster, other, TAKE_OVER).unwrap();
+            }
+            (self.copies[who], self.has_fetched) = (copy_of(other), true);
         } else if refusal.contains("--finish") {
             if let Err(next) = see_through(&self.cluster, dir, FINISH) {
                 assert_ne!(next, refusal, "its remedy has not helped");
                 self.apply_remedy(&next, who, nodes);
                 self.apply_remedy(refusal, who, nodes);
-            }
-        } else if refusal.contains("rotate-keys --forget-disk-keys") {
-            self.follow_with_remedies(Procedure::ForgetDiskKeys, who, nodes, 0, 0);
-        } else if refusal.contains("first copy certificate.pem") {
-            for &node in nodes {
-                fs::create_dir_all(dir.join(format!("node-{node}"))).unwrap();
-                copy_node_files(&machines, dir, node, Some("certificate.pem"));
             }
         } else {
             let is_named = |node: &&usize| refusal.contains(&format!("node-{node}/enclave.json"));

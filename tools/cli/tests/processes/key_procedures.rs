@@ -16,6 +16,8 @@ use crate::support::*;
 
 pub const FORGET: &str = "rotate-keys --forget-disk-keys --yes";
 
+pub const TAKE_OVER: &str = "rotate-keys --accept-old-folder --yes";
+
 pub struct Company(TempDir);
 
 impl Company {
@@ -27,6 +29,10 @@ impl Company {
             &format!("req -x509 {NEW_KEY} {SIGNS} -days 900 -subj /CN=root {files}"),
         );
         Company(office)
+    }
+
+    pub fn flag(&self) -> String {
+        format!("--authority {}/root.pem", self.0.path().display())
     }
 
     pub fn sign(&self, dir: &Path, node: usize, request: &str, days: u32) -> String {
@@ -51,11 +57,7 @@ impl Company {
     }
 
     pub fn begin_rotation(&self, cluster: &Cluster, dir: &Path) -> Result<(), String> {
-        see_through(
-            cluster,
-            dir,
-            &format!("{BEGIN} --authority {}/root.pem", self.0.path().display()),
-        )?;
+        see_through(cluster, dir, &format!("{BEGIN} {}", self.flag()))?;
         active_nodes(dir)
             .into_iter()
             .for_each(|node| self.install(dir, node, "next-certificate.csr", 90));

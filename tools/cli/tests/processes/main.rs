@@ -3,6 +3,7 @@
 mod advice;
 mod audit_log;
 mod backups;
+mod behind;
 mod bench;
 mod clearings;
 mod clone_safe;
@@ -31,6 +32,7 @@ mod logins;
 mod lost;
 mod manifests;
 mod moves;
+mod names;
 mod notaries;
 mod observer;
 mod old_folders;

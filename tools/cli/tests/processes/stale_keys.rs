@@ -3,7 +3,7 @@
 use std::fs;
 
 use pawl_chaos::cluster::{Cluster, Disk};
-use pawl_plan::OperatorFolder;
+use pawl_plan::{Certifier, OperatorFolder};
 use pawl_trust::{NodeFolder, PrivateKey, Roster};
 use tempfile::TempDir;
 
@@ -13,22 +13,63 @@ use crate::rotation::{BEGIN, FINISH, copy_node_files, copy_of, operate_in};
 use crate::support::*;
 
 #[test]
-fn a_copy_from_the_middle_of_a_rotation_hands_out_nothing_until_it_has_finished_too() {
+fn a_copy_from_the_middle_of_a_rotation_hands_out_nothing_until_it_has_taken_over() {
     let cluster = launch_secure();
     succeeds(&cluster, BEGIN);
     let second = copy_of(&cluster.dir());
     succeeds(&cluster, FINISH);
     let reissue = "certificate --node 0 --host 127.0.0.1";
     for command in ["add", "retire --node 0 --yes", "observer", reissue] {
-        assert_says(&exits(1, second.path(), command), "rotate-keys --finish");
+        assert_says(&exits(1, second.path(), command), "is behind");
     }
 
     // A dead node keeps it from finishing, but not from making that node's successor.
     cluster.kill(&[4]);
+    assert_says(&exits(1, second.path(), FINISH), "is behind");
+    exits(0, second.path(), TAKE_OVER);
     assert_says(&exits(1, second.path(), FINISH), "has not heard from node 4");
     exits(0, second.path(), "add");
-    let added = NodeFolder::open(&second.path().join("node-5")).unwrap();
-    assert_eq!(added.authority, OperatorFolder::open(&cluster.dir()).unwrap().authority);
+    let newest = OperatorFolder::open(&cluster.dir()).unwrap().authority;
+    for node in ["node-4", "node-5"] {
+        assert_eq!(NodeFolder::open(&second.path().join(node)).unwrap().authority, newest);
+    }
+    assert_says(&fails(&cluster, "add"), "is behind");
+}
+
+#[test]
+fn of_two_equal_copies_only_the_first_to_take_a_step_goes_on() {
+    let cluster = launch_secure();
+    succeeds(&cluster, BEGIN);
+    for step in [BEGIN, "certificate --name pawl.example", "add"] {
+        let second = copy_of(&cluster.dir());
+        succeeds(&cluster, step);
+        assert_says(&exits(1, second.path(), FINISH), "a later step of a rotation");
+    }
+}
+
+#[test]
+fn a_backup_from_before_a_rotation_takes_over_if_the_new_keys_are_not_yet_in_use() {
+    let cluster = launch_secure();
+    let [lost, backup] = [(); 2].map(|()| copy_of(&cluster.dir()));
+    exits(3, lost.path(), BEGIN);
+    copy_node_files(lost.path(), &cluster.dir(), 0, None);
+    eventually("the next keys", || cluster.log(0).contains("took up new keys"));
+    assert_says(&exits(1, backup.path(), BEGIN), "is behind");
+    for command in [TAKE_OVER, BEGIN, FINISH] {
+        see_through(&cluster, backup.path(), command).unwrap();
+    }
+    ALL.iter().for_each(|&node| drop(shown_by(backup.path(), node)));
+}
+
+#[test]
+fn a_rotation_that_an_earlier_release_began_goes_on_only_when_a_copy_is_said_to_be_the_newest() {
+    let cluster = launch_secure();
+    OperatorFolder::open(&cluster.dir()).unwrap().begin_rotation(&Certifier::AsBefore).unwrap();
+    let second = copy_of(&cluster.dir());
+    assert_says(&fails(&cluster, BEGIN), "may be behind");
+    [TAKE_OVER, BEGIN].iter().for_each(|it| drop(succeeds(&cluster, it)));
+    assert_says(&exits(1, second.path(), BEGIN), "is behind");
+    succeeds(&cluster, FINISH);
 }
 
 #[test]
@@ -52,8 +93,11 @@ fn a_copy_that_has_missed_the_end_of_a_rotation_installs_certificates_only_for_t
     let second = copy_of(&cluster.dir());
     succeeds(&cluster, FINISH);
     let dropped = company.sign(second.path(), 0, "certificate.csr", 200);
-    assert_says(&exits(1, second.path(), &format!("certificate --install {dropped}")), "--finish");
-    company.install(second.path(), 0, "next-certificate.csr", 200);
+    let install = format!("certificate --install {dropped}");
+    assert_says(&exits(1, second.path(), &install), "is behind");
+    exits(0, second.path(), TAKE_OVER);
+    assert_says(&exits(1, second.path(), &install), "it is for no key");
+    company.install(second.path(), 0, "certificate.csr", 200);
 }
 
 #[test]
@@ -63,8 +107,11 @@ fn a_copy_from_the_middle_of_a_rotation_does_not_offer_its_clients_folder() {
     [&retire, BEGIN].iter().for_each(|it| drop(succeeds(&cluster, it)));
     let second = copy_of(&cluster.dir());
     succeeds(&cluster, FINISH);
+    let newest = read(&cluster.dir(), "clients/ca.pem");
+    fs::write(second.path().join("clients/ca.pem"), &newest).unwrap();
     let said = operate_in(second.path(), "resume --accept-old-folder").stdout;
-    assert_says(&String::from_utf8(said).unwrap(), "rotate-keys --finish");
+    assert_eq!(read(second.path(), "clients/ca.pem"), newest);
+    assert_says(&String::from_utf8(said).unwrap(), "Do not hand out");
 }
 
 #[test]
@@ -73,10 +120,10 @@ fn a_forgotten_disk_key_is_neither_handed_out_nor_taken_back() {
     [BEGIN, FINISH].iter().for_each(|it| drop(succeeds(&cluster, it)));
     let second = copy_of(&cluster.dir());
     see_through(&cluster, &cluster.dir(), FORGET).unwrap();
-    assert_says(&exits(1, second.path(), BEGIN), "rotate-keys --forget-disk-keys");
+    assert_says(&exits(1, second.path(), BEGIN), "is behind");
     copy_node_files(second.path(), &cluster.dir(), 0, None);
     eventually("a refusal", || cluster.log(0).contains("a disk key that this node has dropped"));
-    exits(0, second.path(), FORGET);
+    exits(0, second.path(), TAKE_OVER);
     see_through(&cluster, second.path(), BEGIN).unwrap();
 }
 
@@ -88,8 +135,8 @@ fn a_copy_that_has_forgotten_disk_keys_can_drop_them_while_a_node_is_dead() {
     see_through(&cluster, &cluster.dir(), FORGET).unwrap();
     cluster.kill(&[4]);
     let rebuild = "certificate --node 4 --host 127.0.0.1";
-    assert_says(&exits(1, second.path(), rebuild), "rotate-keys --forget-disk-keys");
-    assert_says(&exits(1, second.path(), FORGET), "has not heard from node 4");
+    assert_says(&exits(1, second.path(), rebuild), "is behind");
+    exits(0, second.path(), TAKE_OVER);
     exits(0, second.path(), rebuild);
     assert!(!read(second.path(), "node-4/enclave.json").contains("former_sealing_keys"));
 }
@@ -148,7 +195,7 @@ fn a_renewal_is_undone_neither_by_another_copy_nor_by_an_expired_file() {
     company.rotate(&cluster, &cluster.dir()).unwrap();
     let second = copy_of(&cluster.dir());
     company.renew(&cluster, &cluster.dir(), 0, 200);
-    assert_says(&exits(1, second.path(), BEGIN), "first copy certificate.pem");
+    assert_says(&exits(1, second.path(), BEGIN), "never had the certificate of node 0");
 
     let expired = company.sign(&cluster.dir(), 0, "certificate.csr", 0);
     std::thread::sleep(std::time::Duration::from_secs(1));
@@ -211,18 +258,18 @@ fn even_if_no_manifest_has_them() {
 }
 
 #[test]
-fn a_copy_bans_the_replaced_key_of_a_node_that_an_earlier_release_added_in_the_rotation() {
-    catch_up_on_an_unlisted_node(false);
+fn a_backup_bans_the_replaced_key_of_a_node_that_an_earlier_release_added_in_the_rotation() {
+    take_over_an_unlisted_node(false);
 }
 
 /// An open bug. No manifest and no node then has the key.
 #[test]
 #[should_panic(expected = "the replaced key is trusted")]
 fn even_if_that_release_has_finished_the_rotation() {
-    catch_up_on_an_unlisted_node(true);
+    take_over_an_unlisted_node(true);
 }
 
-fn catch_up_on_an_unlisted_node(has_earlier_release_finished: bool) {
+fn take_over_an_unlisted_node(has_earlier_release_finished: bool) {
     let (cluster, company) = (launch_secure(), Company::new());
     company.rotate(&cluster, &cluster.dir()).unwrap();
     company.begin_rotation(&cluster, &cluster.dir()).unwrap();
@@ -240,6 +287,8 @@ fn catch_up_on_an_unlisted_node(has_earlier_release_finished: bool) {
     }
     fs::create_dir_all(second.path().join(format!("node-{added}"))).unwrap();
     copy_node_files(&cluster.dir(), second.path(), added, None);
+    assert_says(&exits(1, second.path(), FINISH), "is behind");
+    exits(0, second.path(), TAKE_OVER);
     exits(0, second.path(), FINISH);
     let banned = banned_keys(second.path());
     assert!(!banned.contains(&client_key(&cluster, added)));

@@ -13,13 +13,15 @@ use pawl_trust::files::failure_at;
 use serde::Serialize;
 
 use super::{Beginning, Invocation, Line, Outcome, folder_in, parse};
+use crate::fleet::Fleet;
 use crate::output::{eprintln, println};
-use crate::words;
+use crate::{behind, words};
 
 /// List the commands that the operator has run on this cluster, oldest first
 ///
 /// It shows when each began, who ran it, the shards that it gave orders to, and how it ended. Commands
-/// that only look, such as `status`, are left out. It needs no node.
+/// that only look, such as `status`, are left out. It needs no node, but says if those that run show
+/// the folder to be behind.
 ///
 /// The record is kept in the operator's folder, so it has the commands that were run from that copy, and from
 /// the original until the copy was made. Give --dir once for each copy to see them all in one list.
@@ -59,6 +61,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             }
         }
     }
+    let lag = |dir: &PathBuf| {
+        let fleet =
+            (!OperatorFolder::asks_for_passphrase(dir)).then(|| Fleet::look(dir).ok())??;
+        behind::describe(&fleet).ok()?
+    };
+    if let Some(lags) = args.dirs.iter().map(lag).collect::<Option<Vec<_>>>() {
+        eprintln!("{}\n  The commands that did so are missing here.", lags[0]);
+    }
+    eprintln!("A command that was run from any other copy of the folder is listed only there.");
     if args.json {
         println!("{}", serde_json::to_string_pretty(&Vec::from_iter(entries.values()))?);
         return Ok(());
@@ -67,7 +78,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if !entries.values().any(|entry| entry.began.invocation.command == "plan") {
         eprintln!("The record does not go back to this cluster's plan.");
     }
-    eprintln!("A command that was run from any other copy of the folder is listed only there.");
     Ok(())
 }
 

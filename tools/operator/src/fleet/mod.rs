@@ -134,6 +134,11 @@ impl Fleet {
         Ok(Fleet::open(credential, false, None)?.survey)
     }
 
+    /// The lists of users that the nodes have offered, and that the folder has not taken up. Unverified.
+    pub fn offered_users(&self) -> impl Iterator<Item = &SignedAccess> {
+        self.access_lists.values()
+    }
+
     pub fn credential(&self) -> &Credential {
         &self.credential
     }

@@ -22,9 +22,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planner::Scope;
 use self::planner::{Plan, Request, Site, Tenure};
+use crate::behind;
 use crate::distrust;
 use crate::fleet::Fleet;
-use crate::key_reports;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revocation::confirm_manifest;
@@ -121,7 +121,7 @@ impl Operation<'_> {
     /// Returns whether it went ahead.
     pub fn carry_out(mut self, scope: Scope) -> anyhow::Result<bool> {
         if !self.intent.leaving.is_empty() {
-            key_reports::check_rotations(&self.fleet)?;
+            behind::refuse_old_keys(&self.fleet, &[])?;
         }
         let plan = self.plan(scope).map_err(|why| anyhow!("{why}.\nNothing was changed."))?;
         let is_renaming = self.manifest != *self.fleet.folder().manifest;

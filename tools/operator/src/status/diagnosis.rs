@@ -17,8 +17,13 @@ pub(super) struct Diagnosis {
     pub remedy: String,
 }
 
-/// `None` for a shard that serves reads and writes.
-pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Option<Diagnosis> {
+/// `None` for a shard that serves reads and writes. If the folder `is_old`, its ledger explains nothing.
+pub(super) fn of(
+    survey: &Survey,
+    shard: ShardId,
+    ledger: Option<&Ledger>,
+    is_old: bool,
+) -> Option<Diagnosis> {
     let (membership, serving) = (survey.membership(shard), survey.serving(shard));
     // A member that has missed the fence remembers as much as one that is frozen, if it is the same epoch.
     let remembered = |node| survey.report(node, shard).and_then(Report::remembered_epoch);
@@ -85,8 +90,6 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             )
         }
     };
-    let is_old = ledger
-        .is_some_and(|it| survey.reports(shard).iter().any(|(_, report)| it.is_behind(report)));
     let waiting = survey.unadmitted(shard);
     // A salvage, or the resume of a stopped cluster, admits the processes by itself.
     let lacks_majority = !survey.is_quorate()

@@ -10,9 +10,9 @@ use serde::Serialize;
 
 use super::diagnosis::{self, Diagnosis};
 use crate::fleet::Fleet;
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, Stored};
 use crate::survey::Survey;
-use crate::{reach, words};
+use crate::{behind, reach, words};
 
 #[derive(Serialize)]
 pub struct Health {
@@ -21,6 +21,9 @@ pub struct Health {
     pub(super) alarms: Vec<Raised>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) votes: Option<Votes>,
+    /// What another copy of the operator's folder has done, and this one lacks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) folder_is_behind: Option<String>,
     /// An earlier release planned it, and it has not been resumed since.
     #[serde(skip)]
     pub(super) awaits_guard: bool,
@@ -154,15 +157,18 @@ impl Health {
             }),
             error: survey.status(node).err().map(str::to_owned),
         };
-        let ledgers = fleet.credential().folder.as_deref().map(Ledgers::read).transpose()?;
+        let operator = fleet.credential().folder.as_deref();
+        let is_old = operator.map(Stored::read).transpose()?.is_some_and(|it| it.is_behind(survey));
+        let ledgers = operator.map(Ledgers::read).transpose()?;
         let ledger = |shard| ledgers.as_ref().map(|all| &all[usize::from(shard)]);
-        let shard = |shard: ShardId| Shard::of(survey, shard, ledger(shard));
+        let shard = |shard: ShardId| Shard::of(survey, shard, ledger(shard), is_old);
         let can_stop = |shard| {
             let is_stopped = ledger(shard).is_some_and(|it| it.stopped().is_some());
             survey.is_remembered(shard) || (is_stopped && survey.has_write_quorum(shard))
         };
         let guard = fleet.credential().folder.as_ref().map(|it| it.clone_guard()).transpose()?;
         Ok(Health {
+            folder_is_behind: behind::describe(fleet)?,
             votes: survey.electorate().map(|_| Votes {
                 total: votes(&|_| true),
                 needed: votes(&|_| true) / 2 + 1,
@@ -202,7 +208,7 @@ impl Health {
 }
 
 impl Shard {
-    fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Shard {
+    fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>, is_old: bool) -> Shard {
         let (membership, serving) = (survey.membership(shard), survey.serving(shard));
         let member = |&node: &NodeId| {
             let (state, percent) = match survey.report(node, shard) {
@@ -246,7 +252,7 @@ impl Shard {
             unadmitted: survey.unadmitted(shard),
             disks_behind: survey.disks_behind(shard),
             moving,
-            diagnosis: diagnosis::of(survey, shard, ledger),
+            diagnosis: diagnosis::of(survey, shard, ledger, is_old),
         }
     }
 }

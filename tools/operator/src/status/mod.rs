@@ -16,7 +16,7 @@ use pawl_core::{NodeId, ShardState};
 pub use self::health::Health;
 use crate::fleet::Fleet;
 use crate::output::println;
-use crate::words;
+use crate::{behind, words};
 
 const WATCH_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK);
 /// A node that has just started counts as absent to its peers until they have dialled it again.
@@ -96,6 +96,7 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
     let nodes = manifest.nodes.len();
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
 
+    behind::mention(fleet)?;
     let stays = |other| survey.status(other).is_ok_and(|it| !it.is_stopping);
     let (mut without_quorum, mut behind) = (Vec::new(), std::collections::BTreeSet::new());
     let (full, mut without_room) = (survey.at_quota(), Vec::new());

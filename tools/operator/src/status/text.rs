@@ -23,6 +23,9 @@ impl Display for Health {
         if self.shards.iter().any(|shard| shard.clone_safe) {
             write!(f, "\nThe cluster is clone-safe.")?;
         }
+        if let Some(lag) = &self.folder_is_behind {
+            write!(f, "\n{lag}")?;
+        }
         self.write_leases(f)?;
         for Raised { node, message, .. } in &self.alarms {
             write!(f, "\nALARM, node {node}: {message}.")?;

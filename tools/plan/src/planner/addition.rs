@@ -25,6 +25,9 @@ pub struct NewNode {
     /// Make a node that is a notary only: it holds no replicas, and has no state folder
     #[arg(long)]
     pub notary: bool,
+    /// For its certificate, beside its host.
+    #[arg(skip)]
+    pub aliases: BTreeSet<String>,
 }
 
 impl OperatorFolder {
@@ -102,7 +105,8 @@ impl OperatorFolder {
                 .flat_map(certificates::SubjectKey::of);
             manifest.client_keys.extend(keys.map(|it| it.of_node(node)));
             check_hosts(&[&site.host])?;
-            self.certify(&enclave, &[&site.host])?;
+            let names = [&site.host].into_iter().chain(&new.aliases).map(String::as_str);
+            self.certify(&enclave, &Vec::from_iter(names))?;
 
             // The addresses are brought up to date below.
             self.write_lists(node, site.listen())?;

@@ -106,6 +106,7 @@ pub(super) fn write(
         next: None,
         planned_operator: None,
         replaced_client_keys: Vec::new(),
+        rotation_steps: Vec::new(),
         passphrase,
     };
     keys.save(dir)?;

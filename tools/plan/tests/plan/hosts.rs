@@ -116,7 +116,8 @@ fn the_racks_of_a_trial_are_checked_too() {
 fn a_node_that_is_added_must_agree_with_the_others() {
     let cluster = Cluster::planned_with(|args| use_hosts(args, CLEAN));
     let add = |host: &str, rack: Option<&str>| {
-        let new = NewNode { host: Some(host.into()), rack: rack.map(Into::into), notary: false };
+        let new =
+            NewNode { host: Some(host.into()), rack: rack.map(Into::into), ..NewNode::default() };
         let added = cluster.operator().add_node(&new).map_err(|error| error.to_string());
         added.map(|it| (it.manifest.nodes.len(), it.manifest.nodes.last().unwrap().rack.clone()))
     };

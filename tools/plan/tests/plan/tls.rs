@@ -467,7 +467,7 @@ fn the_library_refuses_both_keys_of_a_node_that_is_retired_during_a_rotation() {
     for has_dropped_old_keys in [false, true] {
         let cluster = Cluster::new();
         cluster.operator().add_node(&NewNode::default()).unwrap();
-        cluster.operator().begin_rotation(pawl_plan::Certifier::AsBefore).unwrap();
+        cluster.operator().begin_rotation(&pawl_plan::Certifier::AsBefore).unwrap();
         let pawl_operator_core::Rotation { old, new } = cluster.operator().rotation().unwrap();
         for (in_use, spare) in [(old, Some(new)), (new, Some(old)), (new, None)] {
             cluster.operator().list_keys(pawl_core::ListedKeys { in_use, spare }).unwrap();
@@ -518,6 +518,6 @@ fn a_rotation_writes_linked_keys_where_the_link_leads() {
     let (link, keys) = (cluster.dir().join("operator/keys.json"), volume.path().join("keys.json"));
     std::fs::rename(&link, &keys).unwrap();
     std::os::unix::fs::symlink(&keys, &link).unwrap();
-    cluster.operator().begin_rotation(pawl_plan::Certifier::AsBefore).unwrap();
+    cluster.operator().begin_rotation(&pawl_plan::Certifier::AsBefore).unwrap();
     assert!(link.is_symlink() && cluster.operator().rotation().is_some());
 }

@@ -28,6 +28,6 @@ With `SCHED_FIFO` the relays took 0.04 to 0.08 of a core more, which the nodes t
 | `caught_write_unreadable` | A kill that fell within a confirm round of one of eight writers | Packet filters hold one write in that round |
 | `empty_watch_reply_comes_late` | A pause 20 ms before a timeout | The pause comes 0.1 s before it. Those from 0.2 s before to the timeout itself made the reply 0.41 to 0.49 s late, and one at 0.3 s before only 0.19 s |
 | `farthest_leases_fail_in_a_restart` | A write that meets a recovery, which about one in 1,000 does | **It is not forced.** It showed within 36 s in each run, and has 60 restarts to do so |
-| `sudden_hot_key_fails_distant_writes`, `hot_key_stays_with_lossy_replica` | Many racing writers | The same. The first failed 15 to 34 writes in a run, and needs one |
+| `sudden_hot_key_fails_distant_writes`, `hot_key_stays_with_lossy_replica` | Many racing writers | The same. The first failed 15 to 44 writes in a run, and needs one |
 
 The first two keep their repeats, in case a machine stalls.

@@ -12,7 +12,7 @@ from pathlib import Path
 from launcher import PawlNodes
 
 ROOT = Path(__file__).parents[2]
-BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
+BUILD = Path(os.environ.get("PAWL_BUILD") or Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug")
 EXAMPLES = {
     "python": [sys.executable, ROOT / "examples" / "rotate_key.py"],
     "rust": [BUILD / "examples" / "rotate_key"],

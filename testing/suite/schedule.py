@@ -1,80 +1,164 @@
-"""Runs jobs side by side, within a budget of cores.
+"""Runs jobs side by side, each on cores and in namespaces of its own.
 
 The nodes' deadlines are compiled in, so a test that has to compete for its cores fails by chance.
 """
 
 import os
+import re
+import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 
-# Far longer than any job takes. One that hangs then fails by itself, and shows its output.
-LIMIT_S = 1200
+from usage import Usage
+
+ROOT = Path(__file__).resolve().parents[2]
+TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
+LOGS = TARGET / "suite-logs"
 
 
 @dataclass(frozen=True)
 class Job:
     name: str
     command: list[str]
-    cores: int
-    folder: Path
+    folder: Path = ROOT
     environment: dict[str, str] = field(default_factory=dict)
-    # For a job that would take every core that it sees. Nodes are not confined, since they would then start fewer threads.
-    is_confined: bool = False
+    # What must be installed or built first.
+    needs: tuple["Job", ...] = ()
+    # The others have their $TMPDIR in memory.
+    is_on_disk: bool = False
+
+    @property
+    def logs(self) -> Path:
+        return LOGS / re.sub(r"[^\w.=]+", "-", self.name)
+
+
+@dataclass(frozen=True)
+class Budget:
+    cores: int
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Result:
+    job: Job
+    passed: bool
+    cores: int
+    seconds: float
+    usage: Usage
+
+    def output(self) -> str:
+        return (self.job.logs / "output.log").read_text(errors="replace")
 
 
 class Running:
-    def __init__(self, job: Job, cores: list[int]) -> None:
+    def __init__(self, job: Job, cores: list[int], is_timed: bool) -> None:
         self.job, self.cores, self.began = job, cores, time.monotonic()
-        self.output = tempfile.TemporaryFile("w+", errors="replace")  # noqa: SIM115 (`report` closes it)
-        confinement = ["taskset", "-c", ",".join(map(str, cores))] if job.is_confined else []
-        self.process = subprocess.Popen(
-            [*confinement, "timeout", "--verbose", "--kill-after=10", str(LIMIT_S), *job.command],
-            cwd=job.folder,
-            env={**os.environ, **job.environment},
-            stdin=subprocess.DEVNULL,
-            stdout=self.output,
-            stderr=subprocess.STDOUT,
-            start_new_session=True,
-        )
+        shutil.rmtree(job.logs, ignore_errors=True)
+        job.logs.mkdir(parents=True)
+        # Its path is short, since tests put sockets there, and open, since some of them change their user.
+        self.scratch = tempfile.mkdtemp(prefix="pawl-")
+        os.chmod(self.scratch, 0o1777)
+        pinned = ["taskset", "-c", ",".join(map(str, cores))]
+        isolated = isolation(job.is_on_disk) if is_timed and can_isolate() else []
+        watched = [sys.executable, "-B", str(Path(__file__).with_name("watch.py")), str(job.logs)]
+        with open(job.logs / "output.log", "w") as output:
+            self.process = subprocess.Popen(
+                [*pinned, *isolated, *watched, *job.command],
+                cwd=job.folder,
+                env={**os.environ, "TMPDIR": self.scratch, **job.environment},
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=subprocess.STDOUT,
+                start_new_session=True,
+            )
 
     def end(self) -> None:
         """Ends the job, with any server that it has left behind."""
         with suppress(ProcessLookupError):
             os.killpg(self.process.pid, signal.SIGKILL)
-
-    def report(self, cpu_s: float) -> None:
-        verdict = "FAILED" if self.process.returncode else "ok"
-        print(f"{verdict:6} {time.monotonic() - self.began:5.1f} s {cpu_s:5.1f} s of CPU  {self.job.name}", flush=True)
-        with self.output:
-            if self.process.returncode:
-                self.output.seek(0)
-                print(self.output.read(), flush=True)
+        shutil.rmtree(self.scratch, ignore_errors=True)
 
 
-def run_all(jobs: list[Job]) -> list[Job]:
-    """Begins them in order, each as soon as it can have its cores. Returns those that failed."""
+def isolation(is_on_disk: bool) -> list[str]:
+    """The words that give a command its own ports, process ids, /dev/shm and $TMPDIR.
+
+    On one file system, each job's flushes would wait for all the others' writes.
+    """
+    setup = "ip link set lo up && mount -t tmpfs tmpfs /dev/shm" + ("" if is_on_disk else ' && mount -t tmpfs tmpfs "$TMPDIR"')
+    unshare = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    if os.geteuid() == 0:
+        return [*unshare, "sh", "-c", f'{setup} && exec "$@"', "-"]
+    return [*unshare, "--map-current-user", "--keep-caps", "sh", "-c", f'{setup} && exec setpriv --inh-caps=-all "$@"', "-"]
+
+
+@cache
+def can_isolate() -> bool:
+    tried = subprocess.run([*isolation(is_on_disk=True), "true"], stderr=subprocess.PIPE, text=True, check=False)
+    if tried.returncode:
+        print(f"The jobs share their ports and their disk, since they cannot have namespaces: {tried.stderr.strip()}")
+    return tried.returncode == 0
+
+
+def run_together(jobs: list[Job]) -> Iterator[Result]:
+    """For builds and the like, which meet no deadline and may need the network. They share all the cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    running: list[Running] = []
+    try:
+        running.extend(Running(job, cores, is_timed=False) for job in jobs)
+        while running:
+            yield next_to_end(running)[0]
+    finally:
+        for left in running:
+            left.end()
+
+
+def run_pinned(jobs: list[Job], budgets: dict[str, Budget]) -> Iterator[Result]:
+    """Whenever cores are free, the first job that fits in them begins."""
     free = sorted(os.sched_getaffinity(0))
-    most, waiting, failed = len(free), list(jobs), []
-    running: dict[int, Running] = {}
+    waiting = in_order(jobs, budgets, len(free))
+    cores = {job.name: min(budgets[job.name].cores, len(free)) for job in jobs}
+    running: list[Running] = []
     try:
         while waiting or running:
-            while waiting and len(free) >= (count := min(waiting[0].cores, most)):
-                begun, free = Running(waiting.pop(0), free[:count]), free[count:]
-                running[begun.process.pid] = begun
-            pid, status, usage = os.wait3(0)
-            ended = running.pop(pid)
-            ended.process.returncode = os.waitstatus_to_exitcode(status)
-            ended.end()
-            ended.report(usage.ru_utime + usage.ru_stime)
-            free = sorted(free + ended.cores)
-            if ended.process.returncode:
-                failed.append(ended.job)
+            for job in list(waiting):
+                if (count := cores[job.name]) <= len(free):
+                    running.append(Running(job, free[:count], is_timed=True))
+                    waiting.remove(job)
+                    free = free[count:]
+            result, freed = next_to_end(running)
+            free = sorted(free + freed)
+            yield result
     finally:
-        for left in running.values():
+        for left in running:
             left.end()
-    return failed
+
+
+def in_order(jobs: list[Job], budgets: dict[str, Budget], cores: int) -> list[Job]:
+    """Wide jobs come before narrow ones, which would never leave them enough cores at once, and which fill the gaps.
+
+    A job that takes much of the whole run comes before both, or the run would end with it alone.
+    """
+    whole_s = sum(budgets[job.name].seconds * min(budgets[job.name].cores, cores) for job in jobs) / cores
+
+    def place(job: Job) -> tuple[bool, int, float]:
+        budget = budgets[job.name]
+        return budget.seconds < whole_s / 4, -budget.cores, -budget.seconds
+
+    return sorted(jobs, key=place)
+
+
+def next_to_end(running: list[Running]) -> tuple[Result, list[int]]:
+    pid, status = os.wait()
+    ended = next(it for it in running if it.process.pid == pid)
+    running.remove(ended)
+    ended.process.returncode = status
+    ended.end()
+    return Result(ended.job, status == 0, len(ended.cores), time.monotonic() - ended.began, Usage(ended.job.logs)), ended.cores

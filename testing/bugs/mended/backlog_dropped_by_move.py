@@ -20,15 +20,17 @@ def scenario(rig):
     rig.give_small_disk(0)
     if CONTROL:
         rig.fill_disk(0)
-    if flag("hang"):
-        rig.spoil_flushes(0, "delay_enter=600s")
-    else:
+    # A disk that kept up with the burst might fill with little waiting.
+    slowness = rig.spoil_flushes(0, "delay_enter=600s" if flag("hang") else "delay_exit=400ms")
+    if not flag("hang"):
         rig.pause(0)  # It takes the writes in a burst when it wakes.
     rig.load(6000, 4000)
     rig.wake(0)
     time.sleep(8)
+    if not flag("hang"):
+        slowness.kill()
     say(f"node 0 is ready: {rig.ready(0)}, and {backlog(rig)} bytes wait in its log")
-    assert rig.ready(0) and (CONTROL or backlog(rig) > 512 << 10), "the trigger was missed: run this again"
+    assert rig.ready(0) and (CONTROL or backlog(rig) > 512 << 10), "the trigger was missed"
 
     rig.nodes.append(5)
     rig.must("add", ip(5), "--rack", "f")

@@ -89,6 +89,12 @@ def test_so_does_only_a_cluster_client_at_a_proxy_although_it_is_the_first_to_fe
         assert ("TRYAGAIN\t" in refusal) == (mode == "cluster"), refusal
 
 
+def test_a_plain_client_of_a_proxy_gets_its_typed_error_whoever_has_fetched_the_map(fresh, tmp_path, key):
+    with Proxy(fresh, tmp_path) as proxy, redis.RedisCluster("127.0.0.1", proxy.ports[0]):
+        fresh.kill(*fresh.nodes)
+        pytest.raises(redis.exceptions.TryAgainError, redis.Redis(port=proxy.ports[0]).get, key)
+
+
 @pytest.mark.xfail(strict=True, raises=redis.exceptions.TryAgainError, reason="see journal/bug-lone-refusal-sent-again.md")
 def test_and_so_does_redis_pys_after_the_proxy_has_restarted(fresh, tmp_path, key):
     """It connects again, and fetches no map. Its connection is used directly, to see the refusal that it would act on."""

@@ -1,7 +1,6 @@
 """SCAN and DBSIZE through redis-py, as a plain and as a cluster client."""
 
 import socket
-from contextlib import suppress
 
 import pytest
 import redis
@@ -25,21 +24,21 @@ def test_a_scan_gives_the_live_keys_that_match(server, kind, key):
 def test_a_cluster_client_gets_no_multiple_of_the_count(fresh):
     with client_of(fresh) as plain:
         assert all(plain.set(number, "on") for number in range(200)) and plain.unlink(*range(30)) == 30
-        assert plain.dbsize() == 170
+        assert len(set(plain.scan_iter())) == 170
+        pytest.raises(redis.ResponseError, plain.dbsize).match("Ask a proxy")
     with client_of(fresh, redis.RedisCluster) as client, pytest.raises(redis.ResponseError, match="Ask a proxy"):
         client.dbsize(target_nodes=client.PRIMARIES)
     with Driver("redis-rs", fresh, "cluster") as send, pytest.raises(Refused, match="Ask a proxy"):
         send("DBSIZE")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-cluster-client-sums-dbsize.md")
 def test_nor_does_one_whose_map_came_through_a_load_balancer(tmp_path):
     with Cluster(tmp_path, secure=False) as cluster:
         with socket.create_connection(("127.0.0.1", cluster.ports[0]), source_address=("127.0.0.2", 0)) as balancer:
             balancer.sendall(b"SET key value\r\nCLUSTER SLOTS\r\nQUIT\r\n")
             balancer.makefile("rb").read()
-        with suppress(redis.ResponseError):
-            assert sum(redis.Redis(port=port).dbsize() for port in cluster.ports) == 1
+        for port in cluster.ports:
+            pytest.raises(redis.ResponseError, redis.Redis(port=port).dbsize).match("Ask a proxy")
 
 
 @pytest.mark.parametrize("kind", [redis.Redis, redis.RedisCluster])

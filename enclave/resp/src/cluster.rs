@@ -14,7 +14,7 @@ use crate::reply::Replies;
 use crate::slot::slots_of;
 use crate::{Identity, Isolation, SLOTS, Server, Topology, shard_of, slot};
 
-pub fn asks_for_map(arguments: &[&[u8]]) -> bool {
+fn asks_for_map(arguments: &[&[u8]]) -> bool {
     matches!(arguments, [name] if ["SLOTS", "SHARDS", "NODES"].iter().any(|it| is(name, it)))
 }
 

@@ -277,7 +277,7 @@ static COMMANDS: &[Command] = &{
         keyed("ttl", Ttl, 2, "Gives -1 for a value, since none expires, and -2 for no value."),
         keyed("pttl", Ttl, 2, "The same as TTL."),
         Command { name: "scan", verb: Verb::Scan(Listed::Scan), arity: -2, summary: "cursor [MATCH pattern] [COUNT keys] [TYPE type]: lists the whole cluster's keys." },
-        Command { name: "dbsize", verb: Verb::Scan(Listed::Dbsize), arity: 1, summary: "Counts the whole cluster's keys." },
+        Command { name: "dbsize", verb: Verb::Scan(Listed::Dbsize), arity: 1, summary: "Counts the whole cluster's keys, at a proxy." },
         Command { name: "pawl.scan", verb: Verb::Scan(Listed::PawlScan), arity: -2, summary: "cursor [MATCH prefix*] [COUNT buckets]: lists keys, deleted ones too." },
         Command { name: "pawl.direct", verb: Verb::Direct, arity: -2, summary: "format [digest]: for Pawl's own client library." },
         local("ping", Local::Ping, -1, "Checks the connection."),

@@ -51,11 +51,6 @@ impl Connection {
         Replies { out, protocol: self.protocol, forbids_resending, rounds_integers }
     }
 
-    pub fn may_have_the_map(&self, server: &impl Server) -> bool {
-        let known = server.map_readers().zip(self.labels.address);
-        known.is_some_and(|(readers, client)| readers.may_own(client, self.connected_at))
-    }
-
     pub fn answer(
         &mut self,
         command: Local,
@@ -98,14 +93,7 @@ impl Connection {
             (Local::Role, _) => _ = replies.array(3).bulk("master").integer(0).array(0),
             (Local::Acl, [word]) if is(word, "WHOAMI") => _ = replies.bulk(self.login.user()),
             (Local::Acl, _) => return Err(Refusal::unknown_subcommand(arguments[0])),
-            (Local::Cluster, _) => {
-                cluster::answer(arguments, server, replies)?;
-                if let Some((readers, client)) = server.map_readers().zip(self.labels.address)
-                    && cluster::asks_for_map(arguments)
-                {
-                    readers.note(client, server.now());
-                }
-            }
+            (Local::Cluster, _) => cluster::answer(arguments, server, replies)?,
             (Local::Command, _) => command::describe(arguments, replies)?,
         }
         Ok(())
@@ -165,8 +153,9 @@ impl Connection {
                 replies.ok();
             }
             (b"SETINFO", [field, value]) if is(field, "LIB-NAME") => {
-                // A cluster client of the nodes may have its map from another node.
-                self.library.on_name(value, !server.is_proxy() || self.may_have_the_map(server));
+                // A cluster client's connection to a node may show no sign of it. A proxy's redis-py is taken for a
+                // plain one until it does, since its program would otherwise lose `TryAgainError`.
+                self.library.on_name(value, !server.is_proxy());
                 self.labels.library = checked_name(value)?;
                 replies.ok();
             }

@@ -143,8 +143,8 @@ pub enum Refusal {
     #[error("ERR DB index is out of range: there is only 0")]
     Database,
     #[error(
-        "ERR this address has fetched the slot map, and a cluster client would add up counts that are \
-         each of the whole cluster. Ask a proxy for DBSIZE, or add up the keys in every node's INFO keyspace"
+        "ERR a node gives no DBSIZE, since a cluster client would add up counts that are each of the whole \
+         cluster. Ask a proxy for DBSIZE, or add up the keys in every node's INFO keyspace"
     )]
     CountMayBeSummed,
 

@@ -3,7 +3,7 @@
 use pawl_core::{Membership, Micros, NodeId, Operation, Period, ShardId};
 use pawl_trust::Access;
 
-use crate::{Binding, MapReaders, Refusal, Replicas, WatchRequest};
+use crate::{Binding, Refusal, Replicas, WatchRequest};
 
 /// From how many shards a node is cut off, when its clients would do better at any node that is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,10 +90,6 @@ pub trait Server {
 
     fn isolation(&self) -> Isolation {
         Isolation::None
-    }
-
-    fn map_readers(&self) -> Option<&MapReaders> {
-        None
     }
 
     fn shard_count(&self) -> usize;

@@ -579,9 +579,7 @@ impl Session {
                 return Err(NotRun::Yet);
             }
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
-            Verb::Scan(Listed::Dbsize)
-                if !server.is_proxy() && self.connection.may_have_the_map(server) =>
-            {
+            Verb::Scan(Listed::Dbsize) if !server.is_proxy() => {
                 return Err(Refusal::CountMayBeSummed.into());
             }
             Verb::Scan(verb) => {

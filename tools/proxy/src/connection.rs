@@ -436,10 +436,6 @@ impl Server for Operations {
         self.worker.stats().connected == 0
     }
 
-    fn map_readers(&self) -> Option<&pawl_resp::MapReaders> {
-        Some(&self.proxy.map_readers)
-    }
-
     fn shard_count(&self) -> usize {
         self.worker.client().map_or(0, Client::shard_count)
     }

@@ -71,8 +71,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let listener = Listener::bind(&args.listen, args.allow_remote)?;
         let threads = start_threads(args.threads.get())?;
         let workers = threads.iter().map(|_| Arc::default()).collect();
-        let (client_limit, map_readers) = (ClientLimit::default(), Default::default());
-        let proxy = Arc::new(Proxy { workers, client_limit, map_readers });
+        let proxy = Arc::new(Proxy { workers, client_limit: ClientLimit::default() });
         let workers = &proxy.workers;
         for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));

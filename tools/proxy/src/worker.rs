@@ -27,7 +27,6 @@ const FIRST_ATTEMPT_WAIT: Duration = Duration::from_micros(pawl_core::CONNECT_WA
 pub(crate) struct Proxy {
     pub workers: Vec<Arc<Worker>>,
     pub client_limit: ClientLimit,
-    pub map_readers: pawl_resp::MapReaders,
 }
 
 #[derive(Default)]

@@ -497,10 +497,6 @@ impl pawl_resp::Server for Serving<'_> {
             && !is_readable(shard, &view, &self.exchange.layout.settings)
     }
 
-    fn map_readers(&self) -> Option<&pawl_resp::MapReaders> {
-        Some(&self.requests.node.map_readers)
-    }
-
     fn isolation(&self) -> Isolation {
         self.requests.node.isolation()
     }

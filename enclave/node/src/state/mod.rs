@@ -79,7 +79,6 @@ pub(crate) struct Node {
     pub flushes: Durations,
     pub clients: AtomicUsize,
     pub client_limit: ClientLimit,
-    pub map_readers: pawl_resp::MapReaders,
     /// What `--max-memory` allows its registers.
     pub quota_bytes: Option<u64>,
     pub audit_log: Option<Arc<AuditLog>>,
@@ -173,7 +172,6 @@ impl Node {
             peer_restarts: Mutex::default(),
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),
-            map_readers: Default::default(),
             client_limit: ClientLimit::default(),
             quota_bytes: None,
             audit_log: None,

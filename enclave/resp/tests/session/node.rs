@@ -27,7 +27,6 @@ pub struct Node {
     pub is_shedding: bool,
     pub is_out_of_time: bool,
     pub is_proxy: bool,
-    pub map_readers: pawl_resp::MapReaders,
     pub epochs: Epochs,
     pub clock: Micros,
     pub advice: Arc<Advice>,
@@ -62,7 +61,6 @@ impl Client {
             is_shedding: false,
             is_out_of_time: false,
             is_proxy: false,
-            map_readers: Default::default(),
             epochs: Epochs::default(),
             clock: 0,
             advice: Arc::default(),
@@ -73,11 +71,6 @@ impl Client {
             watches: Vec::new(),
         };
         Client { node, session: Session::new(7), out: Vec::new(), now: 0 }
-    }
-
-    pub fn reconnect_from(&mut self, host: u8) {
-        self.session = Session::new(7).at(Some(([192, 0, 2, host], 1).into()));
-        self.session.on_connected(self.node.clock);
     }
 
     pub fn send(&mut self, bytes: impl AsRef<[u8]>) {
@@ -263,10 +256,6 @@ impl Server for Node {
 
     fn isolation(&self) -> Isolation {
         self.isolation
-    }
-
-    fn map_readers(&self) -> Option<&pawl_resp::MapReaders> {
-        Some(&self.map_readers)
     }
 
     fn shard_count(&self) -> usize {

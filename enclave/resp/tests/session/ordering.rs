@@ -198,16 +198,18 @@ fn the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again()
 }
 
 #[test]
-fn redis_py_may_be_a_cluster_client_at_any_node_and_at_a_proxy_that_gave_its_address_the_map() {
-    for (is_proxy, host, expected) in
-        [(false, 2, "-TRYAGAIN"), (true, 1, "-TRYAGAIN"), (true, 2, "")]
-    {
+fn redis_py_may_be_a_cluster_client_at_any_node_and_at_a_proxy_once_it_has_acted_as_one() {
+    for (is_proxy, first, expected) in [
+        (false, "PING", "-TRYAGAIN"),
+        (true, "CLUSTER SLOTS", "-TRYAGAIN"),
+        (true, "COMMAND", "-TRYAGAIN"),
+        (true, "PING", ""),
+    ] {
         let mut client = Client::new();
         client.node.is_proxy = is_proxy;
-        client.reconnect_from(1);
         client.ask("CLUSTER SLOTS");
-        client.reconnect_from(host);
-        client.ask("CLIENT SETINFO LIB-NAME redis-py");
+        client.session = pawl_resp::Session::new(8);
+        client.ask(&format!("CLIENT SETINFO LIB-NAME redis-py;{first}"));
         assert_eq!(refuse_a_lone_write(&mut client), expected);
     }
 }

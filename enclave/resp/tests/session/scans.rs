@@ -126,6 +126,7 @@ fn scan_reads_the_keys_of_which_a_listing_is_unsure() {
 fn dbsize_counts_the_live_keys_of_every_shard_or_fails() {
     let mut client = Client::new();
     client.node.memberships = vec![client.node.memberships[0].clone(); 200];
+    client.node.is_proxy = true;
     store(&mut client, "key");
     client.expect(&[("DEL key100;DBSIZE", ":1\r\n:299\r\n")]);
     client.send(encode("DBSIZE"));

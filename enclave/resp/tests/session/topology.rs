@@ -121,21 +121,10 @@ fn items(reply: Reply) -> Items {
 }
 
 #[test]
-fn a_node_gives_no_count_to_an_address_that_has_lately_fetched_its_map() {
-    for (is_proxy, count) in [(false, "-ERR this address"), (true, ":0")] {
-        for fetch in ["CLUSTER SLOTS", "cluster shards", "CLUSTER NODES"] {
-            let mut client = Client::new();
-            client.node.is_proxy = is_proxy;
-            client.reconnect_from(1);
-            client.expect(&[("CLUSTER KEYSLOT a", ":"), ("DBSIZE", ":0")]);
-            client.ask(fetch);
-            client.reconnect_from(2);
-            client.expect(&[("DBSIZE", ":0")]);
-            client.reconnect_from(1);
-            client.node.clock += 60 * pawl_core::MINUTE;
-            client.expect(&[("RESET", "+"), ("DBSIZE", count)]);
-            client.reconnect_from(1);
-            client.expect(&[("DBSIZE", ":0")]);
-        }
+fn only_a_proxy_gives_a_count() {
+    for (is_proxy, count) in [(false, "-ERR a node gives no DBSIZE"), (true, ":0")] {
+        let mut client = Client::new();
+        client.node.is_proxy = is_proxy;
+        client.expect(&[("DBSIZE", count), ("CLUSTER SLOTS", "*"), ("DBSIZE", count)]);
     }
 }

@@ -12,6 +12,12 @@
 
 **The test.** [`probed_pipeline_loses_replies`](../testing/bugs/mended/probed_pipeline_loses_replies.py), in all four forms.
 
-## What is still open
+## Input for a closed socket
 
-Independent testing found that a slow reader still loses replies if it sends after the close, or has unread input at a SIGTERM. Linux resets such a socket. No test shows it.
+Independent testing found that a slow reader still lost replies if it sent after the close, or had unread input at a SIGTERM. Linux resets such a socket, and drops what it has not sent.
+
+**The fix.** A server closes no socket until its replies have left, or its client has taken none for 10 s. It discards the input meanwhile, since redis-py reads nothing until it has sent all. This one step, [`Linger`](../enclave/trust/src/tcp.rs), now comes before every close, and also puts the limit back.
+
+To discard the input and close at once would do for unread input, but not for a client that sends again, as one that pings does.
+
+**The cost.** A client that does not read can hold up a server's exit for 10 s, where it was 2 s at a node and 3 s at a proxy. **The test** is [`close_resets_slow_reader`](../testing/bugs/mended/close_resets_slow_reader.py).

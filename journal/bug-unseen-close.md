@@ -16,9 +16,18 @@ Both need slow flushes, and a pipeline of `SET`s of one key. The client gives up
 
 **The cause.** The hang-up waits in the client's kernel, behind the unsent commands. The server learns of it from the reset that answers its next reply, and the next write begins with that reply. A proxy looked 5 ms later, when it had accepted the write's offer. That showed in three of three tries. A node saw the reset in time in all three.
 
-**The fix.** The proxy also looks for a hang-up after it has sent its replies, before the library runs. A local client's reset is there by then.
+**The fix.** On a connection that has been busy for a second and has unread input, no write begins with a reply. It waits until that reply has been acknowledged, or two round trips have brought no reset. A reset can be lost, so the second counts only if the client has been heard within 0.1 s. The same holds after an early half close, since the full close then sends nothing. Nodes and the proxy share the rule, in [`hang_up.rs`](../enclave/resp/src/hang_up.rs).
 
-**The cost.** One more system call in such a turn. **The test** is [`write_begins_after_close`](../testing/bugs/mended/write_begins_after_close.py).
+| Option | Verdict |
+|---|---|
+| Look for the reset just after sending | Built first, at the proxy. It comes in time only from a local client |
+| Refuse the writes of a busy connection whose socket is full | Refuses `redis-cli --pipe` with no fault |
+| Read all the input, to see its end | Takes memory without limit |
+| Wait until the client has taken every reply | redis-py reads nothing until it has sent all, so its pipeline would never end |
+| Wait for the acknowledgement of what has left | Linux puts that off for 40 ms or more, for each write of one key |
+| The same, but stop waiting once a reset would have come | Chosen. A client that has left replies unread needs no wait, since its close is a reset |
+
+**The cost.** After its first second, such a pipeline waits for each batch of writes: two round trips to its client, and at least a timer's millisecond. **The tests** are [`write_begins_after_close`](../testing/bugs/mended/write_begins_after_close.py), [`late_reset_hides_a_close`](../testing/bugs/mended/late_reset_hides_a_close.py) and [`hang_ups.rs`](../enclave/resp/tests/session/hang_ups.rs).
 
 ## A client that goes on sending
 
@@ -28,11 +37,7 @@ Independent testing found that a local proxy ran the rest of a pipeline of 300 `
 
 **The remedy** is [a connection class](../examples/pawl_asyncio.py) that aborts the transport. [`test_resending.py`](../testing/clients/test_resending.py) holds with it, and is expected to fail without it.
 
-## What is still open
+## What no server can mend
 
-The reset comes too late from a client that is further from the server than the replicas are. [`late_reset_hides_a_close`](../testing/bugs/late_reset_hides_a_close.py) drops it, and is expected to fail. An end of TLS behind over 64 KB is not seen in time either.
-
-| Option, not built | Why not |
-|---|---|
-| Begin no write until the last reply is acknowledged | redis-py reads nothing until it has sent all, so its pipeline would never end |
-| Refuse the writes of a busy connection whose socket is full | Refuses `redis-cli --pipe` with no fault |
+A client whose socket stays open goes on acknowledging replies. If it has only queued the end of TLS, behind over 64 KB, it is the client above, and has the same remedy.
+A write that had begun before a hidden close is not called off. It is one whose reply was lost, and may take effect until its deadline.

@@ -255,7 +255,9 @@ fn drain(node: &Node) {
     idle.recv_timeout(Duration::from_micros(BRIEF_WAIT)).ok();
     node.is_out_of_time.store(true, SeqCst);
     let began = Instant::now();
-    let is_drained = idle.recv_timeout(DRAIN_TIMEOUT) == Err(mpsc::RecvTimeoutError::Disconnected);
+    // As long as a client may leave its replies unread. The exit would lose them.
+    let is_drained = idle.recv_timeout(Duration::from_micros(pawl_core::HEALING))
+        == Err(mpsc::RecvTimeoutError::Disconnected);
     if node.has_deputised.load(SeqCst) {
         while node.errands.load(SeqCst) > 0 && began.elapsed() < DRAIN_TIMEOUT {
             thread::sleep(Duration::from_micros(BEAT));

@@ -4,14 +4,23 @@
 //! writes that it has left must not go on to replace what it writes next. If either method here says so, the
 //! server calls [`crate::Session::on_held_up`] when it sees the hang-up. A hang-up does not cross a partition, so
 //! a busy client that has stopped acknowledging its replies is taken to have hung up.
+//!
+//! A hang-up also waits in the client's kernel, behind the commands that the server has not read. Only the reset that
+//! answers a reply shows it then. So while input is unread, a client that may have given up has its writes paused
+//! after each reply, until that reply has drawn no reset.
 
-use pawl_core::{INTERVAL, LONGEST_UNREAD, Micros};
+use pawl_core::{INTERVAL, LONGEST_UNREAD, Micros, TARGET};
+use pawl_trust::Delivery;
+
+use crate::Session;
 
 #[derive(Default)]
 pub struct Activity {
     busy_since: Option<Micros>,
     read_at: Option<Micros>,
     next_check_at: Micros,
+    /// When the first reply left since its writes were paused.
+    replied_at: Option<Micros>,
 }
 
 impl Activity {
@@ -45,6 +54,56 @@ impl Activity {
             self.next_check_at = now + INTERVAL;
         }
         is_due
+    }
+
+    /// Comes before an outcome is given to the session, since the next write would begin with it. A client that
+    /// `has_hung_up` early may still be reading, and sends nothing more when it closes.
+    pub fn pause_writes_if_unsure(
+        &self,
+        session: &mut Session,
+        has_hung_up: bool,
+        in_socket: impl FnOnce() -> usize,
+        now: Micros,
+    ) {
+        let may_hide_a_close = self.has_long_been_busy(now)
+            && !(session.are_writes_paused() || session.is_held_up())
+            && (has_hung_up || (!session.wants_input() && in_socket() > 0));
+        if may_hide_a_close {
+            session.set_writes_paused(true);
+        }
+    }
+
+    /// Comes after each attempt to send, while its writes are paused. Gives a time at which to come again, or else
+    /// the next outcome will do. If it ends the pause, [`Session::resume`] must follow at once.
+    pub fn review_pause(
+        &mut self,
+        session: &mut Session,
+        has_sent: bool,
+        delivery: Delivery,
+        now: Micros,
+    ) -> Option<Micros> {
+        // With nothing under way, there will be no later reply to go by.
+        if has_sent || session.under_way() == 0 {
+            self.replied_at.get_or_insert(now);
+        }
+        let reset_due_at = self.replied_at? + 2 * delivery.least_round_trip;
+        // An acknowledgement can be put off for 40 ms, and a reset never is. But a reset can be lost, so its absence
+        // counts only for a client that has just been heard. One that has left replies unread resets as it closes.
+        let is_open =
+            delivery.segments == 0 || (now >= reset_due_at && delivery.unheard_for < INTERVAL);
+        if delivery.is_reset {
+            session.on_held_up();
+        }
+        if !(is_open || session.is_held_up()) {
+            return Some(
+                Some(reset_due_at)
+                    .filter(|&it| now < it)
+                    .unwrap_or((now + 1).next_multiple_of(TARGET)),
+            );
+        }
+        self.replied_at = None;
+        session.set_writes_paused(false);
+        None
     }
 
     /// Whether the network may have held what comes now, until its client gave up.

@@ -46,6 +46,8 @@ pub struct Session {
     rights: Option<Result<(), Box<Refusal>>>,
     /// A `PAWL.WATCH` has no reply yet. The pipeline is empty meanwhile.
     is_watching: bool,
+    /// See [`crate::hang_up`].
+    are_writes_paused: bool,
     hold_up: HoldUp,
 }
 
@@ -113,6 +115,7 @@ impl Session {
             place: 0,
             rights: None,
             is_watching: false,
+            are_writes_paused: false,
             hold_up: HoldUp::NONE,
         }
     }
@@ -346,6 +349,19 @@ impl Session {
         self.pipeline.holds_writes()
     }
 
+    pub fn are_writes_paused(&self) -> bool {
+        self.are_writes_paused
+    }
+
+    pub(crate) fn set_writes_paused(&mut self, are_paused: bool) {
+        self.are_writes_paused = are_paused;
+    }
+
+    /// How many operations the server owes it an outcome for.
+    pub(crate) fn under_way(&self) -> usize {
+        self.pipeline.step_count()
+    }
+
     /// To be asked each time before `out` is sent. If it gives a time, ask again then, even if `out` is
     /// empty, and go on reading.
     pub fn withholds_until(&mut self, unread: impl Fn() -> Unread, now: Micros) -> Option<Micros> {
@@ -575,7 +591,9 @@ impl Session {
                 return Err(Refusal::Stopping.into());
             }
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
-            Verb::Keyed(verb) if verb.writes() && server.is_learning_eras() => {
+            Verb::Keyed(verb)
+                if verb.writes() && (self.are_writes_paused || server.is_learning_eras()) =>
+            {
                 return Err(NotRun::Yet);
             }
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,

@@ -43,8 +43,5 @@ pub use sealed::Sealed;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use signed_access::{SignedAccess, UserList, VerifiedAccess};
 pub use stand_ins::StandIns;
-pub use tcp::{
-    Delivery, connection_age, has_gone_silent, is_delivering, prepare_connection,
-    stop_frequent_probes,
-};
+pub use tcp::{Delivery, Linger, connection_age, has_gone_silent, prepare_connection};
 pub use tls::{Identity, PeerTls};

@@ -1,10 +1,11 @@
 //! What the kernel is asked to do for a TCP connection, and what only it knows of one.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use pawl_core::{BRIEF_WAIT, DEADLINE, Micros};
+use pawl_core::{BRIEF_WAIT, DEADLINE, HEALING, Micros};
 use socket2::{SockRef, TcpKeepalive};
 
 /// For each connection of a node or a proxy. Replies leave at once, and the connection is freed if the
@@ -29,11 +30,41 @@ pub fn connection_age(socket: &impl AsFd) -> Micros {
     Micros::from(info.tcpi_rtt) + 1_000 * Micros::from(info.tcpi_last_data_sent)
 }
 
+/// Keeps a connection whose commands have ended open, until its replies have left. Linux resets a closed socket that
+/// has input or is sent any, and drops what it has not delivered.
+#[derive(Default)]
+pub struct Linger {
+    /// How many bytes its client had taken, and since when.
+    progress: Option<(u64, Micros)>,
+}
+
+impl Linger {
+    /// Whether to ask again in a moment, and not to close the socket yet. No event says that a reply has left.
+    /// It discards the input, since a client may read nothing until it has sent all.
+    pub fn goes_on(&mut self, socket: &impl AsFd, now: Micros) -> bool {
+        // The exit may be what closes it.
+        stop_frequent_probes(socket);
+        let scratch = &mut [MaybeUninit::uninit(); 64 << 10];
+        for _ in 0..16 {
+            if !SockRef::from(socket)
+                .recv_with_flags(scratch, libc::MSG_DONTWAIT)
+                .is_ok_and(|it| it > 0)
+            {
+                break;
+            }
+        }
+        let taken = tcp_info(socket).tcpi_bytes_acked;
+        self.progress.take_if(|(before, _)| *before != taken);
+        let (_, since) = *self.progress.get_or_insert((taken, now));
+        is_delivering(socket) && now < since + HEALING
+    }
+}
+
 /// Whether some bytes that were written have yet to be sent, or may have to be sent again. The kernel drops
 /// them if the socket is closed and the other end sends anything that is not read. Those that have left
 /// on a link that is losing nothing do not count, since their acknowledgement may be 40 ms late.
 /// Nor do those for a machine that owes an acknowledgement, and has gone silent.
-pub fn is_delivering(socket: &impl AsFd) -> bool {
+fn is_delivering(socket: &impl AsFd) -> bool {
     const ESTABLISHED: u8 = 1;
     const CLOSE_WAIT: u8 = 8;
     const UNTROUBLED: u8 = 0;
@@ -46,7 +77,7 @@ pub fn is_delivering(socket: &impl AsFd) -> bool {
 }
 
 /// Whether the other end has stopped acknowledging what is sent to it. One that does not read is heard only
-/// when it sends, or answers a probe of its full window. Call [`stop_frequent_probes`] before closing the socket.
+/// when it sends, or answers a probe of its full window. The socket must [`Linger`] before it is closed.
 pub fn has_gone_silent(socket: &impl AsFd) -> bool {
     let info = tcp_info(socket);
     let unheard_for = 1_000 * Micros::from(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
@@ -61,7 +92,7 @@ pub fn has_gone_silent(socket: &impl AsFd) -> bool {
 
 /// Undoes what [`has_gone_silent`] has set. Linux resets a closed socket once its probes have slowed to their limit,
 /// which at a second would lose the replies of a client that is only busy.
-pub fn stop_frequent_probes(socket: &impl AsFd) {
+fn stop_frequent_probes(socket: &impl AsFd) {
     const KERNELS_DEFAULT_MS: libc::c_int = 120_000;
     limit_probe_interval(socket, KERNELS_DEFAULT_MS);
 }
@@ -77,23 +108,29 @@ fn limit_probe_interval(socket: &impl AsFd, most_ms: libc::c_int) {
 }
 
 /// How far the bytes that were written to a socket have got.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Delivery {
     pub bytes_acked: u64,
     /// Those that have left, and are not acknowledged.
     pub segments: u32,
     pub has_unsent: bool,
     pub least_round_trip: Micros,
+    /// The time since the last acknowledgement.
+    pub unheard_for: Micros,
+    pub is_reset: bool,
 }
 
 impl Delivery {
     pub fn of(socket: &impl AsFd) -> Delivery {
+        const CLOSE: u8 = 7;
         let info = tcp_info(socket);
         Delivery {
             bytes_acked: info.tcpi_bytes_acked,
             segments: info.tcpi_unacked,
             has_unsent: info.tcpi_notsent_bytes > 0,
             least_round_trip: info.tcpi_min_rtt.into(),
+            unheard_for: 1_000 * Micros::from(info.tcpi_last_ack_recv),
+            is_reset: info.tcpi_state == CLOSE,
         }
     }
 }

@@ -15,7 +15,7 @@ use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGE
 use pawl_resp::{
     Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
 };
-use pawl_trust::{Address, has_gone_silent, is_delivering, stop_frequent_probes};
+use pawl_trust::{Address, Delivery, Linger, has_gone_silent};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
@@ -37,6 +37,9 @@ pub(crate) struct Connection {
     operations: Operations,
     output: Vec<u8>,
     withheld_until: Option<Micros>,
+    /// When to look at the socket again, for what no event tells.
+    look_at: Option<Micros>,
+    linger: Linger,
     lag: Option<Lag>,
     /// Of the values that wait behind a slow key.
     wait: Option<Lag>,
@@ -87,6 +90,8 @@ impl Connection {
             },
             output: Vec::new(),
             withheld_until: None,
+            look_at: None,
+            linger: Linger::default(),
             lag: None,
             wait: None,
             is_finished: false,
@@ -110,7 +115,9 @@ impl Connection {
             let mut stream = socket.register()?;
             let (mut stop, mut eras) = (pin!(worker.stop.wait()), pin!(worker.learn_eras()));
             poll_fn(|context| {
-                let is_stopping = worker.is_stopping() || stop.as_mut().poll(context).is_ready();
+                if !worker.is_stopping() && stop.as_mut().poll(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
                 let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
                 let mut connection = connection.ok_or_else(dropped)?;
                 if !connection.operations.knows_eras && eras.as_mut().poll(context).is_ready() {
@@ -121,10 +128,9 @@ impl Connection {
                 let review_at = lag.map(|lag| {
                     Some(lag.settles_at()).filter(|&at| now() < at).unwrap_or(lag.deadline())
                 });
-                // No event says that a reply has left.
-                let look_at = (is_stopping && connection.activity.is_busy()).then(|| now() + BEAT);
-                let due = connection.withheld_until.or(look_at).or(review_at);
-                if let Some(due) = due.into_iter().chain(connection.next_look_for_hang_up()).min() {
+                let due = connection.withheld_until.or(review_at);
+                let due = [due, connection.look_at, connection.next_look_for_hang_up()];
+                if let Some(due) = due.into_iter().flatten().min() {
                     timer.as_mut().reset(instant(due));
                     if timer.as_mut().poll(context).is_ready() {
                         context.waker().wake_by_ref();
@@ -152,7 +158,7 @@ impl Connection {
             self.look_for_hang_up(stream);
         }
         // Nothing else starts a command unless the client sends or reads.
-        if !self.operations.running.is_empty()
+        if (!self.operations.running.is_empty() || self.session.are_writes_paused())
             && self.activity.take_silence_check(self.looked_at)
             && has_gone_silent(&stream.as_fd())
         {
@@ -164,6 +170,13 @@ impl Connection {
         let mut passed = 0;
         loop {
             while let Some((ticket, outcome)) = self.operations.next_outcome(&mut passed, context) {
+                let (session, unread) = (&mut self.session, || in_socket(stream));
+                self.activity.pause_writes_if_unsure(
+                    session,
+                    self.has_hung_up,
+                    unread,
+                    self.looked_at,
+                );
                 self.session.complete(ticket, outcome, &mut self.operations, &mut self.output);
             }
             if self.end_watch(context) {
@@ -182,28 +195,38 @@ impl Connection {
         self.look_for_stall();
         let unread = || Unread { in_socket: in_socket(stream), undecrypted: 0 };
         self.withheld_until = self.session.withholds_until(unread, now());
+        let unsent = self.output.len();
         self.send_and_review(stream, context)?;
-        // A close waits behind what the client has yet to send. It shows only in the reset that answers a reply, and
-        // the next write has just begun.
-        if self.may_outlive_its_client() {
-            self.look_for_hang_up(stream);
+        self.look_at = None;
+        if self.session.are_writes_paused() {
+            self.review_pause(stream, self.output.len() < unsent, context);
         }
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
         let is_stopping = self.operations.worker.is_stopping();
         let is_over = is_stopping || self.is_finished || self.session.should_close();
-        if is_over && self.session.is_idle() {
-            stop_frequent_probes(&stream.as_fd());
+        let lingers =
+            is_over && self.session.is_idle() && self.linger.goes_on(&stream.as_fd(), now());
+        if lingers {
+            self.look_at = Some(now() + BEAT);
         }
-        let holds_up_exit = is_stopping && is_delivering(&stream.as_fd());
-        self.set_busy(holds_up_exit || !(self.session.is_idle() && self.output.is_empty()));
+        self.set_busy(lingers || !(self.session.is_idle() && self.output.is_empty()));
         if self.activity.is_busy() {
             return Poll::Pending;
         }
         self.output.shrink_to(IDLE_OUTPUT_BYTES);
         self.operations.running.shrink_to(IDLE_OPERATIONS);
         if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn review_pause(&mut self, stream: &Stream, has_sent: bool, context: &mut Context) {
+        let delivery = Delivery::of(&stream.as_fd());
+        self.look_at = self.activity.review_pause(&mut self.session, has_sent, delivery, now());
+        if !self.session.are_writes_paused() {
+            self.session.resume(&mut self.operations, &mut self.output);
+            context.waker().wake_by_ref();
+        }
     }
 
     fn on_eras_known(&mut self) {
@@ -256,14 +279,10 @@ impl Connection {
         }
     }
 
-    /// Whether an operation is running for a client that has waited long enough to give up.
-    fn may_outlive_its_client(&self) -> bool {
-        !self.operations.running.is_empty() && self.activity.has_long_been_busy(self.looked_at)
-    }
-
     /// No event tells of a hang-up while the next command waits.
     fn next_look_for_hang_up(&self) -> Option<Micros> {
-        let is_urgent = self.may_outlive_its_client();
+        let is_urgent =
+            !self.operations.running.is_empty() && self.activity.has_long_been_busy(self.looked_at);
         (!self.session.wants_input() && !self.has_hung_up)
             .then_some(self.looked_at + if is_urgent { TARGET } else { LONGEST_UNREAD })
     }

@@ -23,8 +23,8 @@ use crate::listener::Listener;
 use crate::pulse::{EVENTS_AT_ONCE, next_beat};
 use crate::worker::{Proxy, Worker};
 
-/// Longer than the client library lets any operation take.
-const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT + pawl_core::MEMORY);
+/// As long as a client may leave its replies unread. The exit would lose them.
+const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING);
 const DRAIN_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TARGET);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TARGET);
 

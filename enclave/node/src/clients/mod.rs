@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{INTERVAL, Micros, Outcome, Ticket};
+use pawl_core::{BEAT, INTERVAL, Micros, Outcome, Ticket};
 use pawl_resp::SlowClients;
 use slab::Slab;
 
@@ -62,7 +62,7 @@ pub(crate) struct Clients {
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
     touched: Vec<usize>,
-    /// Those whose replies are held back or have filled their sockets, each after the time to look at it again.
+    /// Those whose replies are held back or on their way, each after the time to look at it again.
     withheld: BTreeSet<(Micros, usize)>,
     /// The replies that have been built since the last flush.
     unflushed_bytes: usize,
@@ -146,15 +146,12 @@ impl Clients {
     pub fn close_answered(&mut self) -> bool {
         let mut are_all_closed = true;
         for (slot, client) in &mut self.all {
-            // The exit may be what closes it.
-            if let Some(stream) = client.stream.as_ref().filter(|_| client.session.is_idle()) {
-                stream.stop_frequent_probes();
-            }
+            let now = self.node.now();
             if client.session.is_idle()
-                && client.output.is_empty()
                 && !self.requests.any_peeks(|it| it.has_any_for(slot))
-                && !client.session.has_a_write_under_way(self.node.now())
-                && !client.stream.as_ref().is_some_and(|it| it.is_delivering())
+                && !client.session.has_a_write_under_way(now)
+                && !client.lingers(now)
+                && client.output.is_empty()
             {
                 client.close();
             } else {
@@ -184,6 +181,7 @@ impl Clients {
             let coordinated = self.requests.coordinated;
             self.buffers.lend(&mut client.output);
             if client.can_resume() {
+                client.is_unpaused = false;
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
                 client.session.resume(server, &mut client.output);
             } else if client.can_read()
@@ -265,7 +263,7 @@ impl Clients {
             };
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
-            client.look_for_silence(exchange.links.now);
+            client.look_for_giving_up(exchange.links.now);
             self.requests.call_off_if_given_up(slot, client, exchange);
             self.requests.shedder.on_outcome(&client.backlog, &outcome, exchange.links.now);
             let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
@@ -363,6 +361,8 @@ impl Clients {
                     answered = Some(slot);
                 }
             }
+            let again_at = client.review_pause(client.output.len() < unsent, || self.node.now());
+            self.withheld.extend(again_at.map(|at| (at, slot)));
             let keeps_up = is_sent || gathers_until.is_some();
             let lag = client.lag(needs_login, keeps_up, client.output.len() < unsent, now);
             let filled = lag.filter(|lag| !keeps_up && lag.since == now);
@@ -375,8 +375,12 @@ impl Clients {
             let can_leave = is_sent
                 && client.session.is_idle()
                 && !self.requests.any_peeks(|it| it.has_any_for(slot));
-            let is_gone = is_over && can_leave;
-            let destination = client.moving_to.filter(|_| can_leave);
+            let lingers = is_over && client.session.is_idle() && client.lingers(now);
+            if lingers {
+                self.withheld.insert(((now + 1).next_multiple_of(BEAT), slot));
+            }
+            let is_gone = is_over && can_leave && !lingers;
+            let destination = client.moving_to.filter(|_| can_leave && !lingers);
             let is_staying = !is_gone && destination.is_none();
             self.slow_clients.update(slot, &mut client.lag, lag.filter(|_| is_staying));
             if !is_staying {

@@ -103,6 +103,7 @@ mod tests {
                     segments: (acks[slot].len() - acked) as u32,
                     has_unsent: false,
                     least_round_trip: distance,
+                    ..Delivery::default()
                 })
             };
             wait.on_reply(client as usize, delivery, now);

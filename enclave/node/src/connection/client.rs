@@ -6,6 +6,7 @@ use mio::Registry;
 use mio::event::Event;
 use pawl_core::{LONGEST_UNREAD, Micros};
 use pawl_resp::{Activity, Lag, Session, Transport};
+use pawl_trust::{Delivery, Linger};
 
 use super::gathering::Gathering;
 use super::shedder::Backlog;
@@ -35,6 +36,10 @@ pub(crate) struct Client {
     pub placed_among: usize,
     /// The worker that it goes to, once its requests under way have been answered.
     pub moving_to: Option<usize>,
+    /// Set once its commands have ended. Its input is discarded from then on.
+    linger: Option<Linger>,
+    /// The pause of its writes has ended, and its session has yet to go on.
+    pub is_unpaused: bool,
     pub is_ready: bool,
     pub is_touched: bool,
 }
@@ -56,6 +61,8 @@ impl Client {
             unread_since: None,
             placed_among,
             moving_to: None,
+            linger: None,
+            is_unpaused: false,
             is_ready: false,
             is_touched: false,
         }
@@ -97,7 +104,8 @@ impl Client {
 
     /// A client that gives up may end TLS and keep its socket open. Nothing reads that while a command waits.
     fn look_for_end_of_tls(&mut self) {
-        if self.has_hung_up || self.is_finished || self.session.is_direct() {
+        if self.has_hung_up || self.is_finished || self.linger.is_some() || self.session.is_direct()
+        {
             return;
         }
         if let Some(Err(end)) = self.stream.as_mut().map(Stream::read_ahead) {
@@ -122,8 +130,32 @@ impl Client {
         self.has_given_up |= !(self.is_finished || self.session.is_direct());
     }
 
+    /// Comes before its session is given an outcome.
+    pub fn look_for_giving_up(&mut self, now: Micros) {
+        self.look_for_silence(now);
+        if !self.session.is_direct() {
+            let in_socket = || self.stream.as_ref().map_or(0, |it| it.unread().in_socket);
+            let has_hung_up = self.has_hung_up || self.is_finished;
+            self.activity.pause_writes_if_unsure(&mut self.session, has_hung_up, in_socket, now);
+        }
+    }
+
+    /// See [`Activity::review_pause`].
+    pub fn review_pause(&mut self, has_sent: bool, now: impl FnOnce() -> Micros) -> Option<Micros> {
+        if !self.session.are_writes_paused() {
+            return None;
+        }
+        let now = now();
+        self.look_for_silence(now);
+        let failed = Delivery { is_reset: true, ..Delivery::default() };
+        let delivery = self.stream.as_ref().map_or(failed, Stream::delivery);
+        let again_at = self.activity.review_pause(&mut self.session, has_sent, delivery, now);
+        self.is_unpaused = !self.session.are_writes_paused();
+        again_at
+    }
+
     /// A direct client's calls do not wait for one another.
-    pub fn look_for_silence(&mut self, now: Micros) {
+    fn look_for_silence(&mut self, now: Micros) {
         if !self.session.is_direct()
             && self.activity.take_silence_check(now)
             && self.stream.as_ref().is_some_and(Stream::has_gone_silent)
@@ -139,7 +171,12 @@ impl Client {
         }
     }
 
-    /// Once all its replies have been sent.
+    /// For one that is to start no more commands, and has none left. See [`Linger::goes_on`].
+    pub fn lingers(&mut self, now: Micros) -> bool {
+        self.stream.as_mut().is_some_and(|it| it.lingers(self.linger.get_or_insert_default(), now))
+    }
+
+    /// Once it no longer [lingers](Self::lingers).
     pub fn close(&mut self) {
         if let Some(stream) = self.stream.take() {
             stream.close();
@@ -163,12 +200,13 @@ impl Client {
     }
 
     pub fn can_resume(&self) -> bool {
-        self.session.waits_for_output() && self.output.is_empty()
+        self.is_unpaused || (self.session.waits_for_output() && self.output.is_empty())
     }
 
     pub fn can_read(&self) -> bool {
         self.stream.as_ref().is_some_and(Stream::is_readable)
             && !self.is_finished
+            && self.linger.is_none()
             && self.moving_to.is_none()
             && self.session.wants_input()
     }

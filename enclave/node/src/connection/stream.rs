@@ -8,7 +8,9 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use pawl_core::Micros;
 use pawl_resp::Unread;
+use pawl_trust::Linger;
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
@@ -112,17 +114,14 @@ impl Stream {
         if self.tls().is_some_and(|tls| tls.wants_write()) { TLS_CHUNK_BYTES } else { 0 }
     }
 
-    /// Whether some of what [`Stream::write`] has taken has yet to be sent.
-    pub fn is_delivering(&self) -> bool {
-        self.unsent_bytes() > 0 || pawl_trust::is_delivering(&self.socket)
+    /// See [`Linger::goes_on`]. Nothing can be read afterwards.
+    pub fn lingers(&mut self, linger: &mut Linger, now: Micros) -> bool {
+        (self.readable, self.ahead) = (false, Vec::new());
+        linger.goes_on(&self.socket, now) || self.unsent_bytes() > 0
     }
 
     pub fn has_gone_silent(&self) -> bool {
         pawl_trust::has_gone_silent(&self.socket)
-    }
-
-    pub fn stop_frequent_probes(&self) {
-        pawl_trust::stop_frequent_probes(&self.socket);
     }
 
     pub fn delivery(&self) -> pawl_trust::Delivery {
@@ -140,7 +139,6 @@ impl Stream {
 
     /// Closes it in a way that tells the other end that nothing is missing. So all must have been sent.
     pub fn close(mut self) {
-        self.stop_frequent_probes();
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
             self.write(&mut Vec::new()).ok();

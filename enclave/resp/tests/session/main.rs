@@ -3,6 +3,7 @@
 mod changes;
 mod commands;
 mod direct;
+mod hang_ups;
 mod hostile;
 mod logins;
 mod node;

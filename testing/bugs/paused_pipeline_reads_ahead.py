@@ -2,6 +2,7 @@
 
 The client then repeats the write, as a cluster client does, and has OK followed by the retired version.
 The pause follows the first command, and it shows for a client that gives no sign of being a library. It must not for redis-py.
+This is a limit of the model: the read is sent after the refusal has left, and the repeat is the client's own doing.
 In the control the pipeline is sent in one piece.
 """
 

@@ -10,9 +10,10 @@
 
 use std::collections::HashMap;
 
-use pawl_core::{DEAD_CONNECTION, Micros, TARGET};
+use pawl_core::{DEAD_CONNECTION, Failure, Micros, Outcome, TARGET};
 
 use crate::key_filter::KeyFilter;
+use crate::pipeline::Step;
 use crate::refusal::Refusal;
 
 /// Past this many, the keys share one bar.
@@ -85,6 +86,32 @@ pub struct Cause {
     pub is_in_doubt: bool,
     /// The key's shard is halted.
     pub is_halted: bool,
+}
+
+impl Cause {
+    /// One for each step of a command that has ended, if it may yet take effect, by itself or because it is sent again.
+    pub fn of<'a>(steps: impl Iterator<Item = &'a Step> + Clone) -> Option<Vec<Cause>> {
+        let is_open =
+            |step: &Step| Refusal::of(step.outcome(), step.shard).is_some_and(|it| it.is_open());
+        if !steps.clone().any(is_open) {
+            return None;
+        }
+        let is_in_doubt = steps.clone().map(Step::outcome).any(|outcome| {
+            matches!(outcome, Outcome::Written { .. } | Outcome::Failed(Failure::Uncertain))
+        });
+        let is_halted = |step: &Step| *step.outcome() == Outcome::Failed(Failure::Halted);
+        Some(steps.map(|step| Cause { is_in_doubt, is_halted: is_halted(step) }).collect())
+    }
+
+    /// A client sends refused commands again in their order. That does not help a read or a condition behind a
+    /// write that is in doubt, so it is refused in words that no client takes as a reason to try again.
+    pub fn refusal(causes: impl Iterator<Item = Cause>, is_read: bool) -> Option<Refusal> {
+        Some(match causes.map(|it| (is_read && it.is_in_doubt, it.is_halted)).max()? {
+            (true, _) => Refusal::OutOfOrder,
+            (false, true) => Refusal::BehindHalt,
+            (false, false) => Refusal::BehindRefusal,
+        })
+    }
 }
 
 impl Bars {
@@ -169,17 +196,8 @@ impl Bars {
         until
     }
 
-    /// A client sends refused commands again in their order. That does not help a read or a condition behind a
-    /// write that is in doubt, so it is refused in words that no client takes as a reason to try again.
     pub fn refusal(&self, key_hashes: impl Iterator<Item = u64>, is_read: bool) -> Option<Refusal> {
-        let bars = key_hashes.flat_map(|hash| self.on_key(hash));
-        Some(
-            match bars.map(|bar| (is_read && bar.cause.is_in_doubt, bar.cause.is_halted)).max()? {
-                (true, _) => Refusal::OutOfOrder,
-                (false, true) => Refusal::BehindHalt,
-                (false, false) => Refusal::BehindRefusal,
-            },
-        )
+        Cause::refusal(key_hashes.flat_map(|hash| self.on_key(hash)).map(|bar| bar.cause), is_read)
     }
 
     /// Lifts those that do not reach a command at this place in the input. Says whether any is left.

@@ -40,16 +40,12 @@ pub fn parse(
         writes::check_names(&arguments[1..])?;
         asked.names = borsh::to_vec(&arguments[1..]).expect("it is plain data").into();
     }
-    if command.writes() && !login.may_write() {
-        return Err(Refusal::MayNotWrite);
-    }
     let mut keys: SmallVec<[&[u8]; 4]> = command.keys(arguments).into();
     for key in &keys {
         if key.len() > MAX_KEY_BYTES {
             return Err(Refusal::KeyTooLarge(key.len()));
-        } else if !login.covers(key) {
-            return Err(Refusal::OutsidePrefixes);
         }
+        check_access(login, command.writes(), key)?;
     }
     if command == Keyed::Del {
         // A key named twice counts once.
@@ -68,6 +64,16 @@ pub fn parse(
         (shard_of(slot(key), server.shard_count()), operation)
     });
     Ok((asked, operations.collect()))
+}
+
+pub fn check_access(login: &Login, writes: bool, key: &[u8]) -> Result<(), Refusal> {
+    if writes && !login.may_write() {
+        Err(Refusal::MayNotWrite)
+    } else if !login.covers(key) {
+        Err(Refusal::OutsidePrefixes)
+    } else {
+        Ok(())
+    }
 }
 
 /// A command fails if any step does. It may say that nothing was written only if no step wrote.

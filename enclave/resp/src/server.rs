@@ -1,6 +1,6 @@
 //! What a session needs from the node or the proxy that runs it.
 
-use pawl_core::{Membership, Micros, NodeId, Operation, Period, ShardId};
+use pawl_core::{Membership, Micros, NodeId, Operation, Outcome, Period, ShardId};
 use pawl_trust::Access;
 
 use crate::{Binding, Refusal, Replicas, WatchRequest};
@@ -80,8 +80,19 @@ pub trait Server {
     /// Counts a command that has been taken, whatever becomes of it.
     fn on_command(&mut self) {}
 
-    /// A read has been taken on that needs no operation of its own.
-    fn on_shared_read(&mut self) {}
+    /// Operations have been taken on that wait for earlier ones on their keys. Each is later given to
+    /// [`Server::submit_queued`], or shares an outcome, or is refused.
+    fn on_queued(&mut self, _operations: usize) {}
+
+    fn submit_queued(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
+        self.submit(ticket, shard, operation);
+    }
+
+    /// The outcome that the session is being given does for another read too.
+    fn on_shared_outcome(&mut self, _outcome: &Outcome) {}
+
+    /// The latest `operations` are of a command that `began` with others, and must end by that command's deadline.
+    fn date_back(&mut self, _operations: usize, _began: Micros) {}
 
     /// Whether it knows that no read of `shard` can be answered. This is only ever reported.
     fn is_down(&self, _shard: ShardId) -> bool {

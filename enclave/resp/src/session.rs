@@ -1,19 +1,21 @@
 //! One client's connection, from the bytes that it sends to the bytes that it is sent.
 //!
-//! Commands start in the order they came. One that must wait stays unread in the input, and so do
-//! all behind it. One that this node answers alone, an error included, waits for the pipeline to
-//! empty. So no reply is ever queued, and the protocol never changes under a running command. Only
-//! a command that is put off with `TRYAGAIN` does not wait, since an overloaded node must get through
-//! its input.
+//! Commands enter the pipeline in the order they came, and those on one key take turns there. One for which it has
+//! no room stays unread in the input, and so do all behind it. One that this node answers alone, an error included,
+//! waits for the pipeline to empty. So no reply is ever queued, and the protocol never changes under a running
+//! command. A command that is put off with `TRYAGAIN` does not wait, since an overloaded node must get through its
+//! input. Nor does a bare `PING`, which libraries send among their callers' commands.
 
+use std::mem;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::{iter, mem};
 
 use pawl_core::{
     CallId, CallReply, Failure, Key, LONGEST_UNREAD, LastAnswer, Micros, Operation, Outcome,
     Peeked, ShardId, WatchAnswer, Write,
 };
+
+use smallvec::smallvec;
 
 use crate::answer::answer;
 use crate::bars::{Arrival, Hold};
@@ -21,7 +23,8 @@ use crate::command::{Command, Keyed, Listed, Local, Verb, is};
 use crate::connection::Connection;
 use crate::direct::Direct;
 use crate::hold_up::HoldUp;
-use crate::pipeline::Pipeline;
+use crate::keyed::Operations;
+use crate::pipeline::{Pipeline, Shape, Verdict};
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
 use crate::{Binding, DIRECT_FORMAT, Isolation, Server, denial, encode_frame, keyed, scan, watch};
@@ -42,14 +45,19 @@ pub struct Session {
     stride: scan::Stride,
     /// How many bytes of input have been dealt with.
     place: u64,
-    /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
-    rights: Option<Result<(), Box<Refusal>>>,
+    /// Until the command that it is for is taken up again.
+    rights: Option<Box<Rights>>,
     /// A `PAWL.WATCH` has no reply yet. The pipeline is empty meanwhile.
     is_watching: bool,
     /// See [`crate::hang_up`].
     are_writes_paused: bool,
+    /// A read's turn has come while `out` was long.
+    has_reads_to_resume: bool,
     hold_up: HoldUp,
 }
+
+/// What the reads of a [`Running::Rights`] have found. If all is well, it is when they began.
+type Rights = Result<Micros, Refusal>;
 
 /// The input that has reached this machine, and that a session has not been given.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -77,6 +85,7 @@ enum Running {
         began: Micros,
     },
     PutOff(Refusal),
+    Ping,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,6 +125,7 @@ impl Session {
             rights: None,
             is_watching: false,
             are_writes_paused: false,
+            has_reads_to_resume: false,
             hold_up: HoldUp::NONE,
         }
     }
@@ -145,7 +155,7 @@ impl Session {
         } else {
             self.leftover.drain(..mem::take(&mut self.leftover_start));
             self.leftover.extend_from_slice(bytes);
-            self.resume(server, out);
+            self.resume_input(server, out);
         }
     }
 
@@ -165,11 +175,52 @@ impl Session {
         let outcome =
             self.pipeline.check_for_halt(ticket, outcome, self.connection.connected_at, server);
         let Some(outcome) = outcome else { return };
+        self.pipeline.finish(ticket, outcome, server);
+        self.advance(server, out);
+        if self.awaiting == Awaiting::Pipeline {
+            self.resume_input(server, out);
+        }
+        self.close_if_turned_away();
+        if self.pipeline.is_empty() {
+            self.pipeline.shrink();
+        }
+    }
+
+    /// Answers the commands that can be, and begins those whose turn has come.
+    fn advance(&mut self, server: &mut impl Server, out: &mut Vec<u8>) {
+        self.answer_ended(server, out);
+        while self.release(server, out) {
+            self.answer_ended(server, out);
+        }
+    }
+
+    /// A command was judged when it came. This is for what can have changed since.
+    fn release(&mut self, server: &mut impl Server, out: &[u8]) -> bool {
+        self.has_reads_to_resume = false;
+        let login = &self.connection.login;
+        self.pipeline.release(server, |shape, operations, server| {
+            let mut keys = operations.iter().filter_map(|(_, operation)| operation.key());
+            if server.is_out_of_time() {
+                Verdict::Refuse(Refusal::Stopping)
+            } else if let Err(refusal) = login.require().and_then(|()| {
+                keys.try_for_each(|key| keyed::check_access(login, shape.writes, key))
+            }) {
+                Verdict::Refuse(refusal)
+            } else if shape.writes && self.are_writes_paused {
+                Verdict::Wait
+            } else if !shape.writes && out.len() >= MAX_UNSENT_BYTES {
+                self.has_reads_to_resume = true;
+                Verdict::Wait
+            } else {
+                Verdict::Begin
+            }
+        })
+    }
+
+    fn answer_ended(&mut self, server: &mut impl Server, out: &mut Vec<u8>) {
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
-        let (mut answered, mut is_held_up, mut unfinished) = (false, false, None);
-        self.pipeline.finish(ticket, outcome, |running, steps| {
-            answered = true;
-            let is_keyed = matches!(running, Running::Keyed(_));
+        let (mut is_held_up, mut unfinished) = (false, None);
+        self.pipeline.answer(|running, steps| {
             let mut is_a_wait =
                 matches!(running, Running::Scan(_)) && self.hold_up.is_long(server.now());
             let result = match running {
@@ -205,13 +256,14 @@ impl Session {
                 Running::Rights { began } => {
                     // Writes that began any later could be ranked after their client had given up.
                     let is_late = server.now() > began + LONGEST_UNREAD;
-                    let in_time = if is_late { Err(Refusal::HeldUp) } else { Ok(()) };
+                    let in_time = if is_late { Err(Refusal::HeldUp) } else { Ok(began) };
                     let rights = keyed::check_rights(steps).and(in_time);
                     is_a_wait = rights.as_ref().is_err_and(Refusal::is_open);
-                    self.rights = Some(rights.map_err(Box::new));
+                    self.rights = Some(Box::new(rights));
                     Ok(())
                 }
                 Running::PutOff(refusal) => Err(refusal),
+                Running::Ping => login.require().map(|()| replies.status("PONG")),
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
             if unfinished.is_none() {
@@ -221,25 +273,13 @@ impl Session {
                 denial::report(&refusal, &[], login, server);
                 replies.error(refusal)
             });
-            is_keyed && is_open
         });
         if is_held_up {
             self.pipeline.hold_writes(Hold::Sent);
         }
         if let Some(scan) = unfinished {
             self.start_batch(scan, server);
-        } else if answered && self.awaiting == Awaiting::Pipeline {
-            self.resume(server, out);
         }
-        self.close_if_turned_away();
-        if self.pipeline.is_empty() {
-            self.pipeline.shrink();
-        }
-    }
-
-    /// How many later reads will be given the outcome of this operation too.
-    pub fn followers_of(&self, ticket: u32) -> u16 {
-        self.pipeline.followers_of(ticket)
     }
 
     /// Ends a watch that this session asked for, with the replica's second reply if there is one.
@@ -315,11 +355,17 @@ impl Session {
     /// Whether commands are held back because `out` grew long. Once it has been sent, the caller
     /// must call [`Self::resume`].
     pub fn waits_for_output(&self) -> bool {
-        self.awaiting == Awaiting::Output
+        self.awaiting == Awaiting::Output || self.has_reads_to_resume
     }
 
     /// Goes on with the input that has been received already.
     pub fn resume(&mut self, server: &mut impl Server, out: &mut Vec<u8>) {
+        self.connection.login.refresh(server.access());
+        self.advance(server, out);
+        self.resume_input(server, out);
+    }
+
+    fn resume_input(&mut self, server: &mut impl Server, out: &mut Vec<u8>) {
         let leftover = mem::take(&mut self.leftover);
         self.leftover_start += self.run(&leftover[self.leftover_start..], server, out);
         if self.leftover_start > LONG_BYTES {
@@ -359,7 +405,7 @@ impl Session {
 
     /// How many operations the server owes it an outcome for.
     pub(crate) fn under_way(&self) -> usize {
-        self.pipeline.step_count()
+        self.pipeline.under_way()
     }
 
     /// To be asked each time before `out` is sent. If it gives a time, ask again then, even if `out` is
@@ -568,7 +614,7 @@ impl Session {
         out: &mut Vec<u8>,
     ) -> Result<(), NotRun> {
         let [name, arguments @ ..] = words else { return Ok(()) };
-        let rights = self.rights.take();
+        let rights = self.rights.take().map(|it| *it);
         let Some(command) = Command::named(name) else {
             self.await_empty_pipeline()?;
             return Err(self.refuse_unknown(name).into());
@@ -590,7 +636,7 @@ impl Session {
             Verb::Scan(_) | Verb::Watch if server.is_out_of_time() => {
                 return Err(Refusal::Stopping.into());
             }
-            Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
+            Verb::Keyed(_) if self.pipeline.is_full(server) => return Err(NotRun::Yet),
             Verb::Keyed(verb)
                 if verb.writes() && (self.are_writes_paused || server.is_learning_eras()) =>
             {
@@ -629,8 +675,14 @@ impl Session {
                 } else {
                     // A new client is told now of a revocation or a halt that only a quorum can show.
                     let read = (replicas.readable_shard(), replicas.check_of_logins());
-                    self.pipeline.start(Running::Welcome, iter::once(read), server);
+                    self.pipeline.start(Running::Welcome, smallvec![read], server);
                 }
+            }
+            Verb::Local(Local::Ping)
+                if arguments.is_empty()
+                    && !(self.pipeline.is_empty() || self.pipeline.is_full(server)) =>
+            {
+                self.pipeline.start(Running::Ping, Operations::new(), server)
             }
             Verb::Local(verb) => {
                 self.await_empty_pipeline()?;
@@ -646,20 +698,16 @@ impl Session {
 
     /// A node that has only just been cut off does not know it. So it calls a password wrong only after a read,
     /// whose quorum brings it their list of users. The login is tried again with what that read has `found`.
-    fn refuse_password(
-        &mut self,
-        found: Option<Result<(), Box<Refusal>>>,
-        server: &mut impl Server,
-    ) -> NotRun {
+    fn refuse_password(&mut self, found: Option<Rights>, server: &mut impl Server) -> NotRun {
         let is_in_doubt = if server.may_lack_users() {
             true
         } else if let (None, Some(replicas)) = (&found, server.replicas()) {
             let read = (replicas.readable_shard(), replicas.check_of_logins());
-            self.pipeline.start(Running::Rights { began: server.now() }, iter::once(read), server);
+            self.pipeline.start(Running::Rights { began: server.now() }, smallvec![read], server);
             return NotRun::Yet;
         } else {
             // Slow members have answered too. Those of a halted shard may all have been given old lists.
-            matches!(&found, Some(Err(it)) if !matches!(**it, Refusal::HeldUp))
+            matches!(&found, Some(Err(it)) if !matches!(it, Refusal::HeldUp))
         };
         server.on_wrong_password();
         NotRun::Refused(if is_in_doubt { Refusal::UnknownPassword } else { Refusal::WrongPassword })
@@ -668,20 +716,22 @@ impl Session {
     /// Nothing else is in the pipeline until a scan has been answered.
     fn start_batch(&mut self, scan: scan::Scan, server: &mut impl Server) {
         let operations = scan.operations(self.stride);
-        self.pipeline.start(Running::Scan(Box::new(scan)), operations.into_iter(), server);
+        self.pipeline.start(Running::Scan(Box::new(scan)), operations.into(), server);
     }
 
     fn start_keyed(
         &mut self,
         verb: Keyed,
         arguments: &[&[u8]],
-        rights: Option<Result<(), Box<Refusal>>>,
+        rights: Option<Rights>,
         server: &mut impl Server,
     ) -> Result<(), NotRun> {
-        let (keys, is_checked) = (verb.keys(arguments), rights.is_some());
+        let (keys, checked_at) = (verb.keys(arguments), rights.clone().and_then(Result::ok));
+        let argument_bytes = arguments.iter().map(|it| it.len()).sum();
+        let shape = Shape { writes: verb.writes(), reads: verb.reads(arguments), argument_bytes };
         let refusal = match rights {
-            Some(Err(refusal)) if !refusal.is_open() => return Err((*refusal).into()),
-            Some(Err(refusal)) => Some(*refusal),
+            Some(Err(refusal)) if !refusal.is_open() => return Err(refusal.into()),
+            Some(Err(refusal)) => Some(refusal),
             _ => self.reason_to_put_off(verb, arguments, server),
         };
         if let Some(refusal) = refusal {
@@ -693,18 +743,11 @@ impl Session {
                 self.pipeline.bar(keys, was_barred);
                 return Err(refusal.into());
             }
-            self.pipeline.start(Running::PutOff(refusal), iter::empty(), server);
+            self.pipeline.start(Running::PutOff(refusal), Operations::new(), server);
             self.pipeline.bar(keys, was_barred);
             return Ok(());
-        } else if !self.pipeline.admits(keys) {
-            // A proxy's reads are of two kinds, and its library does the sharing and counting.
-            let is_plain_read = !verb.writes() && !server.is_proxy();
-            let read =
-                self.pipeline.read_to_share(keys).filter(|_| is_plain_read).ok_or(NotRun::Yet)?;
-            let (asked, _) = keyed::parse(verb, arguments, &self.connection.login, server)?;
-            self.pipeline.share(Running::Keyed(asked), read);
-            server.on_shared_read();
-            return Ok(());
+        } else if !self.pipeline.admits(keys, shape, server) {
+            return Err(NotRun::Yet);
         }
         let login = &self.connection.login;
         let (asked, mut operations) = keyed::parse(verb, arguments, login, server)?;
@@ -716,19 +759,27 @@ impl Session {
                 Binding::Outdated => {
                     // A command gets the refusal of its first step.
                     operations.swap(0, index);
-                    self.pipeline.start_halt_checks(Running::Keyed(asked), &operations, server);
+                    let read = |(shard, write): &(ShardId, Operation)| {
+                        Some((*shard, Operation::Read { key: write.key()?.clone() }))
+                    };
+                    let halt_checks = operations.iter().filter_map(read).collect();
+                    self.pipeline.queue(Running::Keyed(asked), shape, halt_checks, true, server);
                     return Ok(());
                 }
             }
         }
         // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
-        if verb.writes() && keys.len() > 1 && !is_checked && server.is_proxy() {
+        if verb.writes() && keys.len() > 1 && checked_at.is_none() && server.is_proxy() {
             self.await_empty_pipeline()?;
-            let reads = keyed::parse(Keyed::Exists, arguments, login, server)?.1.into_iter();
+            let reads = keyed::parse(Keyed::Exists, arguments, login, server)?.1;
             self.pipeline.start(Running::Rights { began: server.now() }, reads, server);
             return Err(NotRun::Yet);
         }
-        self.pipeline.start(Running::Keyed(asked), operations.into_iter(), server);
+        let count = operations.len();
+        self.pipeline.queue(Running::Keyed(asked), shape, operations, false, server);
+        if let Some(began) = checked_at {
+            server.date_back(count, began);
+        }
         Ok(())
     }
 
@@ -804,6 +855,12 @@ impl Session {
             return Err(Refusal::InsideMulti);
         }
         Ok(())
+    }
+}
+
+impl From<Refusal> for Running {
+    fn from(refusal: Refusal) -> Running {
+        Running::PutOff(refusal)
     }
 }
 

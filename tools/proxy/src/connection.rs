@@ -11,7 +11,9 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending, Watcher};
-use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGET};
+use pawl_core::{
+    BEAT, Failure, INTERVAL, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGET,
+};
 use pawl_resp::{
     Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
 };
@@ -60,11 +62,22 @@ struct Operations {
     proxy: Arc<Proxy>,
     /// Where the client reaches the proxy.
     address: Address,
-    /// Oldest first, each with the session's ticket and when it began. All are waited for, since a
-    /// value that has been read is counted only once the session has it.
-    running: VecDeque<(u32, Instant, Pending)>,
+    /// Oldest first. All are waited for, since a value that has been read is counted only once the session has it.
+    running: VecDeque<Running>,
+    /// How long the operation took that has just ended.
+    last_took: Duration,
+    /// When to give up on all that is [dated back](Server::date_back).
+    cut_off_at: Option<Micros>,
     watcher: Option<Watcher>,
     knows_eras: bool,
+}
+
+struct Running {
+    /// The session's.
+    ticket: u32,
+    began: Instant,
+    pending: Pending,
+    is_dated_back: bool,
 }
 
 impl Connection {
@@ -85,6 +98,8 @@ impl Connection {
                 proxy,
                 address,
                 running: VecDeque::new(),
+                last_took: Duration::ZERO,
+                cut_off_at: None,
                 watcher: None,
                 knows_eras: false,
             },
@@ -129,7 +144,12 @@ impl Connection {
                     Some(lag.settles_at()).filter(|&at| now() < at).unwrap_or(lag.deadline())
                 });
                 let due = connection.withheld_until.or(review_at);
-                let due = [due, connection.look_at, connection.next_look_for_hang_up()];
+                let due = [
+                    due,
+                    connection.look_at,
+                    connection.operations.cut_off_at,
+                    connection.next_look_for_hang_up(),
+                ];
                 if let Some(due) = due.into_iter().flatten().min() {
                     timer.as_mut().reset(instant(due));
                     if timer.as_mut().poll(context).is_ready() {
@@ -382,7 +402,7 @@ impl Drop for Connection {
 
 impl Operations {
     fn call_off(&self) {
-        self.running.iter().for_each(|(.., pending)| pending.call_off());
+        self.running.iter().for_each(|it| it.pending.call_off());
     }
 
     /// `passed` counts those at the front that this turn has found to be still running.
@@ -392,15 +412,23 @@ impl Operations {
         context: &mut Context,
     ) -> Option<(u32, Outcome)> {
         let outcome = loop {
-            let (.., pending) = self.running.get_mut(*passed)?;
-            match Pin::new(pending).poll(context) {
+            let Some(Running { pending, is_dated_back, .. }) = self.running.get_mut(*passed) else {
+                self.cut_off_at.take_if(|_| !self.running.iter().any(|it| it.is_dated_back));
+                return None;
+            };
+            match Pin::new(&mut *pending).poll(context) {
                 Poll::Ready(outcome) => break outcome,
+                Poll::Pending if *is_dated_back && self.cut_off_at <= Some(now()) => {
+                    pending.call_off();
+                    break Outcome::Failed(Failure::Uncertain);
+                }
                 Poll::Pending => *passed += 1,
             }
         };
-        let (ticket, began, _) = self.running.remove(*passed)?;
+        let Running { ticket, began, .. } = self.running.remove(*passed)?;
+        self.last_took = began.elapsed();
         self.worker.readiness.on_outcome(&outcome);
-        self.worker.meter.count_outcome(&outcome, began.elapsed());
+        self.worker.meter.count_outcome(&outcome, self.last_took);
         Some((ticket, outcome))
     }
 }
@@ -409,7 +437,22 @@ impl Server for Operations {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
         self.worker.meter.count_operation(&operation);
-        self.running.push_back((ticket, Instant::now(), client.begin(shard, operation)));
+        let (began, pending) = (Instant::now(), client.begin(shard, operation));
+        self.running.push_back(Running { ticket, began, pending, is_dated_back: false });
+    }
+
+    /// Such a command begins in an empty pipeline, so there is one at a time.
+    fn date_back(&mut self, operations: usize, began: Micros) {
+        let client = self.worker.client().expect("it has just submitted them");
+        self.cut_off_at = Some(began + client.deadline().as_micros() as Micros + INTERVAL);
+        self.running.iter_mut().rev().take(operations).for_each(|it| it.is_dated_back = true);
+    }
+
+    fn on_shared_outcome(&mut self, outcome: &Outcome) {
+        let meter = &self.worker.meter;
+        meter.reads.add(1);
+        meter.shared_reads.add(1);
+        meter.count_outcome(outcome, self.last_took);
     }
 
     fn begin_watch(

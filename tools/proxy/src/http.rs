@@ -14,7 +14,8 @@ pub(crate) fn serve(listener: TcpListener, proxy: Arc<Proxy>) -> io::Result<()> 
     let source = Arc::clone(&proxy);
     let metrics = Metrics::new(move |out| {
         let stats = Vec::from_iter(source.workers.iter().map(|worker| worker.stats()));
-        requests(&source, out).and_then(|()| library(&stats, out))
+        let shared_reads = source.workers.iter().map(|it| it.meter.shared_reads.get()).sum();
+        requests(&source, out).and_then(|()| library(&stats, shared_reads, out))
     });
     pawl_metrics::serve(listener, move |path| match path {
         "/metrics" => metrics.to_page(),
@@ -69,7 +70,7 @@ fn requests(proxy: &Proxy, out: &mut Exposition) -> fmt::Result {
     out.histogram("pawl_proxy_write_duration_seconds", "Writes that succeeded.", writes)
 }
 
-fn library(stats: &[Stats], out: &mut Exposition) -> fmt::Result {
+fn library(stats: &[Stats], shared_reads: u64, out: &mut Exposition) -> fmt::Result {
     let sum = |count: fn(&Stats) -> u64| stats.iter().map(count).sum::<u64>();
     out.gauge("pawl_proxy_nodes", "Nodes that the proxy means to be connected to.")?.is(stats
         .iter()
@@ -84,7 +85,7 @@ fn library(stats: &[Stats], out: &mut Exposition) -> fmt::Result {
             ("direct", sum(|it| it.counts.peeked)),
             ("relayed", sum(|it| it.counts.relayed)),
             ("diverted", sum(|it| it.counts.diverted)),
-            ("shared", sum(|it| it.counts.shared)),
+            ("shared", sum(|it| it.counts.shared) + shared_reads),
         ],
     )?;
     out.counter("pawl_proxy_shed_total", "Requests held back, because the nodes asked for that.")?

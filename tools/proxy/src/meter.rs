@@ -9,6 +9,8 @@ use pawl_metrics::{Count, Durations};
 #[derive(Default)]
 pub(crate) struct Meter {
     pub reads: Count,
+    /// Those that took the outcome of an earlier read on their connection, and never reached the library.
+    pub shared_reads: Count,
     pub writes: Count,
     pub listings: Count,
     pub read_durations: Durations,

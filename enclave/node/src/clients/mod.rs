@@ -24,7 +24,6 @@ use slab::Slab;
 
 use self::address_round::AddressRound;
 use self::buffers::Buffers;
-use self::follow_ups::Caller;
 pub(crate) use self::listener::Listener;
 use self::reply_wait::ReplyWait;
 use self::requests::{Purpose, Requests};
@@ -251,8 +250,7 @@ impl Clients {
         }
         for (ticket, outcome) in outcomes.drain(..) {
             let outcome = self.requests.qualify(ticket, outcome, exchange);
-            let followers = |(slot, ticket): Caller| self.all[slot].session.followers_of(ticket);
-            let purpose = self.requests.finish(ticket, &outcome, exchange.links.now, followers);
+            let purpose = self.requests.finish(ticket, &outcome, exchange.links.now);
             let (slot, ticket) = match purpose {
                 Purpose::Client(caller) => caller,
                 Purpose::Watches(ticket) => {

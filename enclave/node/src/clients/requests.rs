@@ -32,6 +32,8 @@ pub(super) struct Requests {
     pub taken_on: u64,
     /// Counts operations, but only one for each run of a client's that are of one shard, as those of a fetch are.
     pub coordinated: u64,
+    /// How long the operation took that has just ended.
+    last_took: Micros,
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
     pub held_peeks: HeldPeeks,
@@ -87,6 +89,7 @@ impl Requests {
             pending: Slab::new(),
             taken_on: 0,
             coordinated: 0,
+            last_took: 0,
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
             held_peeks: HeldPeeks::default(),
@@ -151,14 +154,8 @@ impl Requests {
         Outcome::Failed(if has_room { Failure::NoQuorum } else { Failure::OutOfMemory })
     }
 
-    /// Counts an outcome, once more for each read that `followers` says has shared it, and says whose it is.
-    pub fn finish(
-        &mut self,
-        ticket: Ticket,
-        outcome: &Outcome,
-        now: Micros,
-        followers: impl FnOnce(Caller) -> u16,
-    ) -> Purpose {
+    /// Counts an outcome, and says whose it is.
+    pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Purpose {
         let Pending { purpose, began, login, .. } = self.pending.remove(ticket as usize);
         if let Some(audit) = &mut self.audit {
             audit.on_outcome(ticket as u32, outcome);
@@ -167,12 +164,9 @@ impl Requests {
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);
         }
-        if let Purpose::Client(caller) = purpose {
-            self.meter().count_outcome(outcome, now - began);
-            for _ in 0..followers(caller) {
-                self.meter().count_outcome(outcome, now - began);
-                self.meter().shared.add(matches!(outcome, Outcome::Read(_)).into());
-            }
+        if let Purpose::Client(_) = purpose {
+            self.last_took = now - began;
+            self.meter().count_outcome(outcome, self.last_took);
         }
         purpose
     }
@@ -255,11 +249,19 @@ impl Requests {
 }
 
 impl Serving<'_> {
-    /// Gives the coordinator's ticket for one of the session's.
     fn take_on(&mut self, ticket: u32, shard: ShardId) -> u32 {
-        let now = self.exchange.links.now;
-        self.requests.shedder.on_operation(self.backlog, now);
+        self.count_operation();
+        self.ticket_for(ticket, shard)
+    }
+
+    fn count_operation(&mut self) {
+        self.requests.shedder.on_operation(self.backlog, self.exchange.links.now);
         self.requests.taken_on += 1;
+    }
+
+    /// Gives the coordinator's ticket for one of the session's.
+    fn ticket_for(&mut self, ticket: u32, shard: ShardId) -> u32 {
+        let now = self.exchange.links.now;
         self.requests.coordinated += u64::from(self.last_shard.replace(shard) != Some(shard));
         self.requests.begin(Purpose::Client((self.slot, ticket)), shard, now)
     }
@@ -449,9 +451,18 @@ impl pawl_resp::Server for Serving<'_> {
         is_shed
     }
 
-    fn on_shared_read(&mut self) {
-        self.requests.shedder.on_operation(self.backlog, self.exchange.links.now);
-        self.requests.taken_on += 1;
+    fn on_queued(&mut self, operations: usize) {
+        (0..operations).for_each(|_| self.count_operation());
+    }
+
+    fn submit_queued(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
+        let ticket = self.ticket_for(ticket, shard);
+        self.hand_over(Some(ticket), None, shard, operation);
+    }
+
+    fn on_shared_outcome(&mut self, outcome: &Outcome) {
+        self.requests.meter().count_outcome(outcome, self.requests.last_took);
+        self.requests.meter().shared.add(matches!(outcome, Outcome::Read(_)).into());
     }
 
     fn is_out_of_time(&self) -> bool {

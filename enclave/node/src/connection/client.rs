@@ -97,7 +97,7 @@ impl Client {
         }
         if event.is_error() || event.is_read_closed() {
             self.on_hang_up(now);
-        } else if self.activity.has_long_been_busy(now) && !self.session.wants_input() {
+        } else if self.activity.has_long_been_busy(now) && !self.can_read() {
             self.look_for_end_of_tls();
         }
     }

@@ -114,3 +114,15 @@ fn a_revocation_withholds_a_read_under_way_but_not_the_news_of_a_write() {
     client.node.access = Some((*operator.access).clone());
     assert_eq!(client.settle(), "-NOAUTH Authentication required.\r\n+OK\r\n");
 }
+
+#[test]
+fn a_write_that_waits_for_its_turn_is_refused_once_its_password_is_revoked() {
+    let (mut client, password, mut operator, _folder) = secured(Role::Writer);
+    client.ask(&format!("AUTH {password}"));
+    client.send(encode("SET m:1 first;SET m:1 second"));
+    operator.remove_user("app").unwrap();
+    client.node.access = Some((*operator.access).clone());
+    client.apply(0);
+    assert!(client.node.running.is_empty());
+    assert!(client.settle().starts_with("+OK\r\n-NOAUTH"));
+}

@@ -10,3 +10,4 @@ mod node;
 mod ordering;
 mod scans;
 mod topology;
+mod turns;

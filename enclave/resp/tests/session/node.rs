@@ -27,6 +27,7 @@ pub struct Node {
     pub is_shedding: bool,
     pub is_out_of_time: bool,
     pub is_proxy: bool,
+    pub dated_back: Vec<(usize, Micros)>,
     pub epochs: Epochs,
     pub clock: Micros,
     pub advice: Arc<Advice>,
@@ -61,6 +62,7 @@ impl Client {
             is_shedding: false,
             is_out_of_time: false,
             is_proxy: false,
+            dated_back: Vec::new(),
             epochs: Epochs::default(),
             clock: 0,
             advice: Arc::default(),
@@ -236,6 +238,10 @@ impl Server for Node {
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         self.running.push((ticket, shard, operation));
+    }
+
+    fn date_back(&mut self, operations: usize, began: Micros) {
+        self.dated_back.push((operations, began));
     }
 
     fn begin_watch(&mut self, _: WatchRequest) -> Result<(), Refusal> {

@@ -22,7 +22,6 @@ fn a_read_waits_even_for_a_read_of_its_key() {
     let mut client = Client::new();
     client.send(encode("GET a;MGET b a"));
     assert_eq!(client.node.running.len(), 1);
-    assert!(!client.session.wants_input());
     client.apply(0);
     assert_eq!(client.node.running.len(), 2);
 }
@@ -32,8 +31,9 @@ fn reads_of_one_key_that_came_together_share_an_operation() {
     let mut client = Client::new();
     client.ask("SET a 1");
     client.send(encode("GET a;GET b;GET a;EXISTS a"));
-    assert_eq!((client.node.running.len(), client.session.followers_of(1)), (2, 2));
     assert!(client.session.wants_input());
+    client.apply(0);
+    assert_eq!(client.node.running.len(), 1);
     assert_eq!(client.settle(), "$1\r\n1\r\n$-1\r\n$1\r\n1\r\n:1\r\n");
 }
 
@@ -100,7 +100,7 @@ fn shed_commands_do_nothing_keep_their_places_and_are_bounded() {
 }
 
 /// The first word of each reply's first line.
-fn words(client: &mut Client) -> String {
+pub fn words(client: &mut Client) -> String {
     let replies = client.settle();
     Vec::from_iter(replies.lines().filter_map(|line| line.split([' ', '\t']).next())).join(" ")
 }
@@ -441,7 +441,7 @@ fn failures_cost_a_load_on_a_unix_socket_only_what_it_had_sent() {
         (Client::new(), true, "-TRYAGAIN"),
         (client_of("ioredis"), false, "-TRYAGAIN"),
     ] {
-        client.send(encode("SET a 1;PING"));
+        client.send(encode("SET a 1;SELECT 0"));
         client.node.clock += 2 * LONGEST_UNREAD;
         if has_stalled {
             client.session.on_held_up();
@@ -449,7 +449,7 @@ fn failures_cost_a_load_on_a_unix_socket_only_what_it_had_sent() {
         client.end(0, Outcome::Failed(Failure::NoQuorum));
         client.session.on_nothing_in_transit(sent.len());
         client.send([&sent[..], &later].concat());
-        assert_eq!(words(&mut client), format!("-TRYAGAIN +PONG -TRYAGAIN {last}"));
+        assert_eq!(words(&mut client), format!("-TRYAGAIN +OK -TRYAGAIN {last}"));
     }
 }
 
@@ -537,7 +537,7 @@ fn a_write_waits_only_so_long_behind_all_the_watches_before_it() {
 fn a_write_waits_only_so_long_behind_failures_but_a_bulk_load_may_take_its_time() {
     for (is_failing, last) in [(true, "-TRYAGAIN"), (false, "+OK")] {
         let mut client = Client::new();
-        client.send(encode("SET a 1;PING;SET b 1;PING;SET c 1"));
+        client.send(encode("SET a 1;SELECT 0;SET b 1;SELECT 0;SET c 1"));
         for _ in 0..2 {
             client.node.clock += 600_000;
             if is_failing {
@@ -546,7 +546,7 @@ fn a_write_waits_only_so_long_behind_failures_but_a_bulk_load_may_take_its_time(
                 client.apply(0)
             }
         }
-        assert!(words(&mut client).ends_with(&format!("+PONG {last}")));
+        assert!(words(&mut client).ends_with(&format!("+OK {last}")));
     }
 }
 
@@ -615,9 +615,19 @@ fn a_proxy_deletes_nothing_once_its_reads_of_the_keys_have_taken_long() {
 }
 
 #[test]
+fn a_proxys_deletes_have_only_the_time_that_its_reads_of_the_keys_have_left() {
+    let mut client = Client::new();
+    (client.node.is_proxy, client.node.clock) = (true, 7);
+    client.send(encode("DEL a b;DEL c"));
+    client.node.clock += LONGEST_UNREAD;
+    assert_eq!(words(&mut client), ":0 :0");
+    assert_eq!(client.node.dated_back, [(2, 7)]);
+}
+
+#[test]
 fn a_server_that_is_out_of_time_answers_what_has_not_started_at_once() {
     let mut client = Client::new();
-    client.send(encode("SET a 1;SET a 2;GET b;PAWL.SCAN 0"));
+    client.send(encode("SET a 1;SET a 2;GET a;PAWL.SCAN 0"));
     client.node.is_out_of_time = true;
     client.apply(0);
     assert!(client.session.is_idle());

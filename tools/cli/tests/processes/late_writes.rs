@@ -88,7 +88,7 @@ fn a_write_is_refused_if_it_comes_after_a_silence_from_a_client_that_has_hung_up
     assert_says(&reply, "TRYAGAIN");
 }
 
-/// With two members paused each write takes at least a slow round, and a `PING` makes the next wait for it. So the
+/// With two members paused each write takes at least a slow round, and a `SELECT` makes the next wait for it. So the
 /// last is still far off at the hang-up. This client only half closes, so that it can wait for the end.
 #[test]
 fn the_rest_of_a_pipeline_writes_nothing_once_its_client_has_given_up() {
@@ -99,7 +99,8 @@ fn the_rest_of_a_pipeline_writes_nothing_once_its_client_has_given_up() {
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         [3, 4].into_iter().for_each(|node| cluster.pause(node));
         let count = 10 * LONG.as_micros() as u64 / SLOW_ROUND;
-        let slow = String::from_iter((0..count).map(|key| format!("SET {key} slow\r\nPING\r\n")));
+        let slow =
+            String::from_iter((0..count).map(|key| format!("SET {key} slow\r\nSELECT 0\r\n")));
         socket.write_all(format!("{slow}SET key held\r\n").as_bytes()).unwrap();
         // The first reply shows that the server has begun.
         let mut replies = BufReader::new(socket.try_clone().unwrap());

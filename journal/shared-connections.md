@@ -1,0 +1,32 @@
+# One key held up a connection that many callers share
+
+**The problem.** ioredis, fred and Envoy put all their callers on one connection. With flushes of 10 ms, 600 reads a second of one key and 300 writes of others, independent testing found a median of 6 to 7 s at a proxy. A pipeline of 100 pairs of `SET` and `GET` took over a second, at a node too.
+
+**The cause.** A command stayed in the input, with all behind it, until the earlier one on its key had been *answered*. That answer waits for every write before it. So each read of the popular key drained the pipeline, and each write took a flush of its own.
+
+| Option | Verdict |
+|---|---|
+| Share reads at the proxy, as nodes did | Not built. It helps only reads that come in one packet, and no pair of `SET` and `GET` |
+| Begin a command once the earlier one has its outcome, but leave it in the input until then | Not built. A slow key would still stop all the others |
+| Let reads of one key overlap | The second could return an older value than the first |
+| A command waits inside the pipeline, for the outcomes on its own keys | Chosen: [`turns.rs`](../enclave/resp/src/pipeline/turns.rs) |
+
+Sharing now follows from that. When a read ends, the next on its key takes its outcome if it had come before that read began. So the proxy shares too, and the lists of leaders and followers are gone.
+
+A command is judged when it comes. Its login, a hang-up, a stall and a failure on its key can change while it waits, so those are checked again at its turn. A failure is handed down the key's own line, since [a bar](bug-pipeline-runs-ahead.md) may end first.
+
+A bare `PING` now only keeps its place among the replies. node-redis sends one each second, and behind a sick shard it stopped the input for long enough to have healthy writes refused.
+
+**The bounds.** A connection still has room for 256 operations, and a value that waits for its reply counts by its size. A waiting read takes none of that room, or a sick shard's popular key would fill it. Past 1,024 commands at a node or 4,096 at a proxy, the input waits as before.
+
+**What is left.** RESP answers in order, so a slow command still delays the replies behind it. A `DEL` of several keys at a proxy still waits for the pipeline to empty.
+
+**The tests** are in [`turns.rs`](../enclave/resp/tests/session/turns.rs), at a node and at a proxy.
+
+## A proxy's `DEL` of several keys took up to 3 s
+
+A proxy does not know its user's prefixes, so it reads the keys first, for up to a second. The deletes then had a whole deadline. The proxy now calls them off one deadline after the reads began, and answers `UNCERTAIN`.
+
+To allow the reads only the 0.2 s that a deadline leaves would refuse a distant proxy's deletes with no fault. To tell the proxy its prefixes would remove the reads, but takes a change of the library's protocol, and was not tried.
+
+The tests are [`proxy_del_outlasts_two_seconds`](../testing/bugs/mended/proxy_del_outlasts_two_seconds.py), and one in [`ordering.rs`](../enclave/resp/tests/session/ordering.rs).

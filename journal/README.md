@@ -88,6 +88,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Planning moves](planning-moves.md): choosing where shards go, and spacing notaries when no rack is named.
 - [A second copy of a node](clones.md): the choices behind clone-safe clusters, the faults on the way, and what they cost.
 - [Hashes and conditions](hash-commands.md): their replies, limits and form in an export.
+- [Shared connections](shared-connections.md): commands wait for their own keys alone.
 - [Unknown clients](unknown-clients.md): replies that any library can take, and scans of the whole cluster.
 - [A slot map with one primary, and a tab for every client](one-primary.md): two fixes for cluster clients that were not kept.
 - [Hosts files](hosts-files.md): which slips can be refused, and which cannot.

@@ -12,5 +12,5 @@ So the first cluster client of each address passed for a plain one. redis-py's t
 
 **The cost.** A pool that pings its new connections gets the tab from a proxy too.
 
-**The test.** `test_so_does_only_a_cluster_client_at_a_proxy_although_it_is_the_first_to_fetch_the_map` in [test_pipelines.py](../testing/clients/test_pipelines.py) runs the blocking cluster client, which greets in the same way.
+**The test.** `test_so_does_only_its_cluster_client_at_a_proxy` in [test_pipelines.py](../testing/clients/test_pipelines.py) runs the blocking cluster client, which greets in the same way.
 `the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again` in [ordering.rs](../enclave/resp/tests/session/ordering.rs) now has a proxy too.

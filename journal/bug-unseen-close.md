@@ -27,7 +27,7 @@ Both need slow flushes, and a pipeline of `SET`s of one key. The client gives up
 | Wait for the acknowledgement of what has left | Linux puts that off for 40 ms or more, for each write of one key |
 | The same, but stop waiting once a reset would have come | Chosen. A client that has left replies unread needs no wait, since its close is a reset |
 
-**The cost.** After its first second, such a pipeline waits for each batch of writes: two round trips to its client, and at least a timer's millisecond. **The tests** are [`write_begins_after_close`](../testing/bugs/mended/write_begins_after_close.py), [`late_reset_hides_a_close`](../testing/bugs/mended/late_reset_hides_a_close.py) and [`hang_ups.rs`](../enclave/resp/tests/session/hang_ups.rs).
+**The cost.** After its first second, such a pipeline waits two round trips to its client for each batch of writes. A wait under 0.3 ms is polled for. With a timer, 3,000 writes of one key from a local client took 6 to 12 s in place of 3.5 to 5 s, in a debug build. **The tests** are [`write_begins_after_close`](../testing/bugs/mended/write_begins_after_close.py), [`late_reset_hides_a_close`](../testing/bugs/mended/late_reset_hides_a_close.py) and [`hang_ups.rs`](../enclave/resp/tests/session/hang_ups.rs).
 
 ## A client that goes on sending
 

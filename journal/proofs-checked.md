@@ -14,7 +14,7 @@ The trials were on paper unless a run is named. For the operator's commands and 
 | ioredis's read overtakes `PAWL.SET` | No proof. The same map mends it | `test_ioredis_keeps_a_read_behind_a_versioned_write` |
 | A new map splits a pipeline | No proof, but the fixes that we found keep a fault from healing | `test_redis_py_keeps_a_pipeline_in_order_while_a_node_returns_to_the_map` |
 | A client with no sign of a library resends | No proof. A tab for all would mend it, at a cost in format | `paused_pipeline_reads_ahead` |
-| redis-py resends at a restarted proxy | The same | `test_and_so_does_redis_pys_after_the_proxy_has_restarted` |
+| redis-py resends at a restarted proxy | The same | `test_and_so_does_a_command_of_redis_pys_cluster_client_that_comes_alone` |
 | `SCAN` gives a key once for each node | No wrong answer, since Redis allows repeats | |
 
 ### A map with one primary

@@ -80,13 +80,19 @@ def test_only_the_redis_crates_cluster_client_gets_the_refusal_that_is_not_sent_
         assert refusal.startswith(f"CLUSTERDOWN{gap}")
 
 
-@pytest.mark.parametrize("library", ["redis-rs", "redis-py"])
 @pytest.mark.parametrize("mode", ["plain", "cluster"])
-def test_so_does_only_a_cluster_client_at_a_proxy_although_it_is_the_first_to_fetch_the_map(fresh, tmp_path, key, library, mode):
-    with Proxy(fresh, tmp_path) as proxy, Driver(library, proxy, mode) as send:
+def test_so_does_only_its_cluster_client_at_a_proxy(fresh, tmp_path, key, mode):
+    with Proxy(fresh, tmp_path) as proxy, Driver("redis-rs", proxy, mode) as send:
         fresh.kill(*fresh.nodes)
         refusal = str(pytest.raises(Refused, send, "GET", key).value)
         assert ("TRYAGAIN\t" in refusal) == (mode == "cluster"), refusal
+
+
+def test_and_so_does_a_pipeline_of_redis_pys(fresh, tmp_path, key):
+    with Proxy(fresh, tmp_path) as proxy, redis.RedisCluster("127.0.0.1", proxy.ports[0]) as client:
+        fresh.kill(*fresh.nodes)
+        refusals = client.pipeline(transaction=False).get(key).get(key).execute(raise_on_error=False)
+        assert all("TRYAGAIN\t" in str(it) for it in refusals), refusals
 
 
 def test_a_plain_client_of_a_proxy_gets_its_typed_error_whoever_has_fetched_the_map(fresh, tmp_path, key):
@@ -96,11 +102,10 @@ def test_a_plain_client_of_a_proxy_gets_its_typed_error_whoever_has_fetched_the_
 
 
 @pytest.mark.xfail(strict=True, raises=redis.exceptions.TryAgainError, reason="see journal/bug-lone-refusal-sent-again.md")
-def test_and_so_does_redis_pys_after_the_proxy_has_restarted(fresh, tmp_path, key):
-    """It connects again, and fetches no map. Its connection is used directly, to see the refusal that it would act on."""
-    with Proxy(fresh, tmp_path) as proxy:
+def test_and_so_does_a_command_of_redis_pys_cluster_client_that_comes_alone(fresh, tmp_path, key):
+    """A limit: its connection is just like a plain client's. That is used directly, to see the refusal that it would act on."""
+    with Proxy(fresh, tmp_path) as proxy, pytest.raises(redis.ResponseError) as refusal:
         client = redis.RedisCluster("127.0.0.1", proxy.ports[0])
-    with proxy, pytest.raises(redis.ResponseError) as refusal:
         fresh.kill(*fresh.nodes)
         client.get_default_node().redis_connection.get(key)
     if not str(refusal.value).startswith("TRYAGAIN\t"):

@@ -153,8 +153,8 @@ impl Connection {
                 replies.ok();
             }
             (b"SETINFO", [field, value]) if is(field, "LIB-NAME") => {
-                // A cluster client's connection to a node may show no sign of it. A proxy's redis-py is taken for a
-                // plain one until it does, since its program would otherwise lose `TryAgainError`.
+                // redis-py's cluster client shows no sign on its connections. A proxy is for plain clients, whose
+                // programs would lose `TryAgainError`.
                 self.library.on_name(value, !server.is_proxy());
                 self.labels.library = checked_name(value)?;
                 replies.ok();

@@ -14,6 +14,9 @@ use pawl_trust::Delivery;
 
 use crate::Session;
 
+/// A timer takes a millisecond or two, which would slow a near client's writes of one key several times over.
+const SHORTER_THAN_A_TIMER: Micros = 300;
+
 #[derive(Default)]
 pub struct Activity {
     busy_since: Option<Micros>,
@@ -95,6 +98,9 @@ impl Activity {
             session.on_held_up();
         }
         if !(is_open || session.is_held_up()) {
+            if (now..now + SHORTER_THAN_A_TIMER).contains(&reset_due_at) {
+                return Some(now);
+            }
             return Some(
                 Some(reset_due_at)
                     .filter(|&it| now < it)

@@ -16,7 +16,7 @@ pub enum Library {
     /// Any library but those below, whether or not it gives a name.
     Other,
     /// Its cluster client sends a refused command again after the rest of its pipeline. The first of a
-    /// pipeline may arrive by itself. That client asks for `COMMAND` on the first connection that it keeps.
+    /// pipeline may arrive by itself.
     RedisPy { may_be_cluster: bool },
     /// If a pipeline's first command is refused, it sends all of them again, even those that have run. That
     /// command may arrive by itself, and then looks like no pipeline.
@@ -51,9 +51,6 @@ impl Library {
                 Library::Other
             }
             (Library::Undecided, Verb::Keyed(_)) => Library::Absent,
-            (Library::RedisPy { .. }, Verb::Local(Cluster | Command)) => {
-                Library::RedisPy { may_be_cluster: true }
-            }
             (Library::RedisRs(Mode::Undecided), Verb::Local(Ping | ReplicaReads)) => {
                 Library::RedisRs(Mode::Cluster)
             }

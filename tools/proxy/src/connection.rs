@@ -245,6 +245,8 @@ impl Connection {
         self.look_at = self.activity.review_pause(&mut self.session, has_sent, delivery, now());
         if !self.session.are_writes_paused() {
             self.session.resume(&mut self.operations, &mut self.output);
+        }
+        if !self.session.are_writes_paused() || self.look_at.is_some_and(|at| at <= now()) {
             context.waker().wake_by_ref();
         }
     }

@@ -179,11 +179,14 @@ impl Clients {
             let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
             let coordinated = self.requests.coordinated;
             self.buffers.lend(&mut client.output);
+            let is_read_due = !client.session.waits_for_output();
             if client.can_resume() {
                 client.is_unpaused = false;
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
                 client.session.resume(server, &mut client.output);
-            } else if client.can_read()
+            }
+            if is_read_due
+                && client.can_read()
                 && (!self.node.is_stopping.load(Relaxed)
                     || client.session.has_a_write_under_way(since))
                 && let Client { stream: Some(stream), session, output, backlog, activity, .. } =

@@ -198,18 +198,13 @@ fn the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again()
 }
 
 #[test]
-fn redis_py_may_be_a_cluster_client_at_any_node_and_at_a_proxy_once_it_has_acted_as_one() {
-    for (is_proxy, first, expected) in [
-        (false, "PING", "-TRYAGAIN"),
-        (true, "CLUSTER SLOTS", "-TRYAGAIN"),
-        (true, "COMMAND", "-TRYAGAIN"),
-        (true, "PING", ""),
-    ] {
+fn redis_py_may_be_a_cluster_client_at_any_node_but_not_at_a_proxy() {
+    for (is_proxy, expected) in [(false, "-TRYAGAIN"), (true, "")] {
         let mut client = Client::new();
         client.node.is_proxy = is_proxy;
         client.ask("CLUSTER SLOTS");
         client.session = pawl_resp::Session::new(8);
-        client.ask(&format!("CLIENT SETINFO LIB-NAME redis-py;{first}"));
+        client.ask("CLIENT SETINFO LIB-NAME redis-py");
         assert_eq!(refuse_a_lone_write(&mut client), expected);
     }
 }

@@ -21,6 +21,8 @@ Letting a full socket go last of all had younger clients dropped in its place, i
 `a_client_whose_socket_has_just_filled_is_not_dropped_for_others_waiting_values` in [exhaustion.rs](../tools/cli/tests/processes/exhaustion.rs), and the scripts
 [`prompt_client_dropped`](../testing/bugs/mended/prompt_client_dropped.py) and [`deaf_clients_refuse_prompt_reads`](../testing/bugs/mended/deaf_clients_refuse_prompt_reads.py), which is for the first attempt.
 
+**A later find.** A client whose replies were being withheld counted as slow even when it had none, and was dropped if it was the oldest. [A change to pipelines](shared-connections.md) made the script show that in five runs of eight. Empty output now counts as sent.
+
 ## What is still open
 
 If the replies behind full sockets pass the budget by themselves, somebody must go at once, and nothing yet tells a client that is about to read from one that never will. A proxy does not look again at all.

@@ -364,7 +364,8 @@ impl Clients {
             }
             let again_at = client.review_pause(client.output.len() < unsent, || self.node.now());
             self.withheld.extend(again_at.map(|at| (at, slot)));
-            let keeps_up = is_sent || gathers_until.is_some();
+            // Replies may be withheld when there are none, and the client would then be dropped for not reading them.
+            let keeps_up = is_sent || gathers_until.is_some() || !client.has_unsent();
             let lag = client.lag(needs_login, keeps_up, client.output.len() < unsent, now);
             let filled = lag.filter(|lag| !keeps_up && lag.since == now);
             self.withheld.extend(filled.map(|lag| (lag.settles_at(), slot)));

@@ -110,7 +110,7 @@ impl Command {
         for node in nodes {
             folder.check_can_certify(node)?;
             let journey = self.journey(node, &args.hosts, &reports)?;
-            drafts.push((node, names(&folder, node, args)?, journey));
+            drafts.push((node, names(&folder, node, args, &reports)?, journey));
         }
         self.claim_any_rotation()?;
         for (node, mut names, journey) in drafts {
@@ -195,7 +195,12 @@ impl Command {
 }
 
 /// The hosts that were given come first, since a request takes its common name from the first.
-fn names(folder: &OperatorFolder, node: NodeId, args: &Args) -> anyhow::Result<Vec<String>> {
+fn names(
+    folder: &OperatorFolder,
+    node: NodeId,
+    args: &Args,
+    reports: &KeyReports,
+) -> anyhow::Result<Vec<String>> {
     let own = &folder.addresses[usize::from(node)].client.host;
     let needed = [Some(own.clone()), folder.published_host(node)];
     let needed = Vec::from_iter(args.hosts.iter().cloned().chain(needed.into_iter().flatten()));
@@ -206,7 +211,10 @@ fn names(folder: &OperatorFolder, node: NodeId, args: &Args) -> anyhow::Result<V
             "{name} cannot be dropped: clients dial node {node} there. Nothing was changed"
         );
     }
-    let all = needed.into_iter().chain(args.names.iter().cloned()).chain(folder.names_of(node));
+    // A node that is away cannot show the names that another copy of the folder has given it.
+    let shared = (!reports.contains_key(&node)).then(|| folder.shared_names(reports));
+    let kept = &folder.names_of(node) | &shared.unwrap_or_default();
+    let all = needed.into_iter().chain(args.names.iter().cloned()).chain(kept);
     let mut seen = BTreeSet::from_iter(args.dropped.iter().cloned());
     Ok(all.filter(|it| seen.insert(it.clone())).collect())
 }

@@ -328,7 +328,7 @@ fn digest(certificate: &CertificateDer) -> String {
     blake3::hash(certificate).to_hex()[..32].into()
 }
 
-fn is_for(certificate: &CertificateDer, key: &PrivateKey) -> bool {
+pub(crate) fn is_for(certificate: &CertificateDer, key: &PrivateKey) -> bool {
     let parsed = rustls::server::ParsedCertificate::try_from(certificate).ok();
     let own = key.for_tls().ok().and_then(|key| Some(key.public_key()?.to_vec()));
     parsed.zip(own).is_some_and(|(parsed, own)| *parsed.subject_public_key_info() == *own)

@@ -11,6 +11,7 @@ use pawl_trust::files::{
     self,
     Visibility::{Public, Secret as Private},
 };
+use pawl_trust::tls::read_certificates;
 use pawl_trust::{
     Access, EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, Signed,
     SignedAccess, SpareKeys, StandIns, VerifiedAccess,
@@ -18,7 +19,7 @@ use pawl_trust::{
 use rayon::prelude::*;
 
 use crate::certificates::{self, SubjectKey};
-use crate::certification::{NEXT_REQUEST, REQUEST};
+use crate::certification::{NEXT_REQUEST, REQUEST, is_for};
 use crate::folder::{
     ACCESS, CERTIFICATE, ENCLAVE, MANIFEST, NEXT_CERTIFICATE, OBSERVER, OBSERVER_KEY, node_dir,
 };
@@ -248,8 +249,12 @@ impl OperatorFolder {
                     (sealing_key.0, self.authority.after_rotation());
                 self.save_enclave(&enclave)?;
             }
-            rename_if_there(&dir, NEXT_CERTIFICATE, CERTIFICATE)?;
-            rename_if_there(&dir, NEXT_REQUEST, REQUEST)
+            // A copy from the node's machine may have a next certificate that this one has since replaced.
+            let chain = read_certificates(&dir.join(CERTIFICATE));
+            let is_done = chain.is_ok_and(|it| is_for(&it[0], &enclave.client_key));
+            [(NEXT_REQUEST, REQUEST), (NEXT_CERTIFICATE, CERTIFICATE)]
+                .into_iter()
+                .try_for_each(|(next, own)| rename_or_remove(&dir, next, (!is_done).then_some(own)))
         })
     }
 
@@ -360,10 +365,11 @@ fn public(key: &PrivateKey) -> Result<PublicKey, Error> {
     PublicKey::of(&*key.for_tls()?).ok_or_else(|| Error::malformed(ENCLAVE, "a key is not Ed25519"))
 }
 
-fn rename_if_there(dir: &Path, from: &str, to: &str) -> Result<(), Error> {
+fn rename_or_remove(dir: &Path, from: &str, to: Option<&str>) -> Result<(), Error> {
     let from = dir.join(from);
     if from.exists() {
-        fs::rename(&from, dir.join(to)).map_err(files::failure_at(&from))?;
+        let done = to.map_or_else(|| fs::remove_file(&from), |to| fs::rename(&from, dir.join(to)));
+        done.map_err(files::failure_at(&from))?;
         files::flush(dir)?;
     }
     Ok(())

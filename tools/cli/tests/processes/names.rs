@@ -8,7 +8,7 @@ use pawl_plan::OperatorFolder;
 use crate::company_authority::openssl;
 use crate::key_procedures::*;
 use crate::logins::launch_secure;
-use crate::rotation::{BEGIN, FINISH};
+use crate::rotation::{BEGIN, FINISH, copy_of};
 use crate::support::*;
 
 const BALANCER: &str = "pawl.example";
@@ -65,6 +65,20 @@ fn the_end_of_a_rotation_loses_no_name_that_was_added_during_it() {
     company.install(&cluster.dir(), 0, "next-certificate.csr", 90);
     succeeds(&cluster, FINISH);
     assert_says(&names(&cluster.dir(), 0), BALANCER);
+}
+
+#[test]
+fn a_node_that_an_old_copy_rebuilds_has_the_name_that_the_others_show() {
+    let cluster = launch_secure();
+    let old = copy_of(&cluster.dir());
+    succeeds(&cluster, &format!("certificate --name {BALANCER}"));
+    (0..4).for_each(|node| deliver_certificate(&cluster, &cluster.dir(), node));
+    cluster.kill(&[4]);
+    let rebuild = "certificate --node 4 --host 127.0.0.1";
+    eventually("the nodes to report it", || {
+        exits(0, old.path(), rebuild);
+        names(old.path(), 4).contains(BALANCER)
+    });
 }
 
 fn names(dir: &Path, node: usize) -> String {

@@ -62,6 +62,19 @@ fn a_backup_from_before_a_rotation_takes_over_if_the_new_keys_are_not_yet_in_use
 }
 
 #[test]
+fn a_leftover_next_certificate_does_not_replace_a_renewal() {
+    let (cluster, company) = (launch_secure(), Company::new());
+    company.begin_rotation(&cluster, &cluster.dir()).unwrap();
+    let backup = copy_of(&cluster.dir());
+    succeeds(&cluster, FINISH);
+    company.renew(&cluster, &cluster.dir(), 0, 200);
+    copy_node_files(&cluster.dir(), backup.path(), 0, None);
+    [TAKE_OVER, FINISH].iter().for_each(|it| drop(exits(0, backup.path(), it)));
+    let file = "node-0/certificate.pem";
+    assert_eq!(read(backup.path(), file), read(&cluster.dir(), file));
+}
+
+#[test]
 fn a_rotation_that_an_earlier_release_began_goes_on_only_when_a_copy_is_said_to_be_the_newest() {
     let cluster = launch_secure();
     OperatorFolder::open(&cluster.dir()).unwrap().begin_rotation(&Certifier::AsBefore).unwrap();

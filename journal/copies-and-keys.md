@@ -46,6 +46,14 @@ A stop signs its ballot into the manifest, and waits up to two seconds for the n
 
 Keeping only the node's host would have mended the first of these. Names now stay until `--drop-name`. `--name` exists because `--host` moves a node that does not answer, and nothing tells a balancer's name from a new machine's. Once any other node has the name, that move is refused.
 
+## What independent testing found
+
+| Find | Mend |
+|---|---|
+| An old copy rebuilt a dead node without the balancer's name. A dead node shows no certificate | A node that does not answer gets the names that the running ones share |
+| With no node in sight, an old copy issued certificates, and said nothing | It needs the operator's word, or a planned stop for which this machine has the receipt |
+| A copy that had caught up on the users kept a revoked password in `clients`, and said nothing | The check compares the password files with the list |
+
 ## The cost
 
 - Each step of a rotation signs one more manifest, and saves `keys.json` once more. With a passphrase, that is one more run of scrypt.

@@ -5,13 +5,15 @@
 
 use std::path::Path;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use pawl_core::NodeId;
+use pawl_operator_core::{Goal, Ledger};
 use pawl_plan::{KeyReports, Missed, OperatorFolder};
 use pawl_trust::VerifiedAccess;
 
 use crate::fleet::Fleet;
-use crate::ledgers::Stored;
+use crate::ledgers::{Ledgers, Stored};
+use crate::machine::ReceiptFile;
 use crate::output::eprintln;
 use crate::{key_reports, words};
 
@@ -26,6 +28,22 @@ pub(crate) fn look_with_keys(dir: &Path) -> anyhow::Result<Fleet> {
 /// The nodes that have shut this folder out give it no report.
 pub(crate) fn refuse_if_shut_out(fleet: &mut Fleet) -> anyhow::Result<()> {
     fleet.refuse_if_shut_out(|survey| survey.present().count())
+}
+
+/// Each step of a rotation needs every node, so any one that answers shows it. If none does, only a planned stop
+/// that this machine could resume speaks for the folder.
+pub(crate) fn refuse_if_unchecked(fleet: &Fleet) -> anyhow::Result<()> {
+    let (folder, ledgers) = (fleet.folder(), Ledgers::read(fleet.folder())?);
+    let has_stopped_it = ledgers.iter().all(|it| it.stopped().is_some())
+        && ReceiptFile::open(folder).get().allows(Goal::Resume, &ledgers, false);
+    ensure!(
+        fleet.survey.present().next().is_some()
+            || has_stopped_it
+            || !ledgers.iter().any(Ledger::is_initialised),
+        "no node answers, so nothing shows that this is the newest copy of the operator's folder. Nothing was \
+         changed.\n  Start or reconnect any node. Or, if you know it to be the newest, add --accept-old-folder."
+    );
+    Ok(())
 }
 
 /// For a command that makes a key or a certificate, or writes the `clients` folder. `handed_out` has the nodes
@@ -92,9 +110,10 @@ fn lag(fleet: &Fleet, folder: &OperatorFolder) -> anyhow::Result<Option<String>>
     if let Some(missed) = folder.missed(newest, &KeyReports::new(), &[]) {
         return Ok(Some(explain(folder, missed, "")));
     }
+    let users = newest_users(fleet, folder);
     let changes = [
         (newest.serial > folder.manifest.serial, "the manifest"),
-        (newest_users(fleet, folder).version > folder.access.version, "the users"),
+        (users.version > folder.access.version, "the users"),
         (Stored::read(folder)?.is_behind(survey), "the ledger"),
     ];
     let changed = Vec::from_iter(changes.into_iter().filter(|it| it.0).map(|it| it.1));
@@ -102,12 +121,21 @@ fn lag(fleet: &Fleet, folder: &OperatorFolder) -> anyhow::Result<Option<String>>
         true => format!("`{}` brings it up to date.", words::command("resume", &folder.dir)),
         false => "Use the newest copy.".to_owned(),
     };
-    Ok((!changed.is_empty()).then(|| {
+    let mut lags = Vec::from_iter(
+        (!changed.is_empty())
+            .then(|| format!("another has changed {}.\n  {remedy}", changed.join(" and "))),
+    );
+    // No command can learn a password from the nodes.
+    let dead = folder.users_with_dead_password_files(&users);
+    lags.extend((!dead.is_empty()).then(|| {
+        let files = Vec::from_iter(dead.iter().map(|it| format!("clients/{it}.password")));
         format!(
-            "this copy of the operator's folder is behind: another has changed {}.\n  {remedy}",
-            changed.join(" and ")
+            "the nodes refuse what it has in {}.\n  Fetch that from the newest copy.",
+            files.join(" and ")
         )
-    }))
+    }));
+    let lead = "this copy of the operator's folder is behind";
+    Ok((!lags.is_empty()).then(|| format!("{lead}: {}", lags.join(" Also, "))))
 }
 
 fn explain(folder: &OperatorFolder, missed: Missed, outcome: &str) -> String {

@@ -43,6 +43,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE", num_args = 1.., group = "change")]
     #[arg(conflicts_with_all = ["node", "hosts", "names", "dropped"])]
     install: Vec<PathBuf>,
+    /// Go on though no node answers to show that this is the newest copy of the operator's folder
+    #[arg(long)]
+    accept_old_folder: bool,
 }
 
 const COPY: &str =
@@ -74,6 +77,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             can_sign: other.transpose().map(drop),
         },
     };
+    if !args.accept_old_folder {
+        behind::refuse_if_unchecked(&command.fleet)?;
+    }
     if args.install.is_empty() { command.reissue(args) } else { command.install(&args.install) }
 }
 

@@ -156,6 +156,7 @@ fn change(
         Kind::Revocation => fleet.sign_unconfirmed(edit)?,
     };
     println!("{done}.");
+    behind::mention(&fleet)?;
     let folder = OperatorFolder::open(&user.dir)?;
     if folder.manifest.insecure_clients {
         println!("This cluster was planned with --insecure-clients, so it asks nobody to log in.");

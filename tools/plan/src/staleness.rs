@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use pawl_core::NodeId;
-use pawl_trust::{Error, KeyReport, Manifest};
+use pawl_trust::{Access, Error, KeyReport, Manifest, PasswordHash, User, files};
 use rustls::pki_types::CertificateDer;
 
 use crate::OperatorFolder;
@@ -92,6 +92,16 @@ impl OperatorFolder {
         let has_ended = self.has_ended_rotation(report)
             && self.enclave_of(node).is_ok_and(|it| it.next.is_some());
         has_begun || has_ended || self.has_dropped_disk_key(node, report)
+    }
+
+    /// Those whose passwords another copy has replaced.
+    pub fn users_with_dead_password_files<'a>(&self, access: &'a Access) -> Vec<&'a str> {
+        let is_dead = |user: &&User| {
+            let here = files::read(&self.password_file(&user.name));
+            let here = here.map(|it| PasswordHash::of(it.trim().as_bytes()));
+            here.is_ok_and(|here| user.passwords().all(|it| it != here))
+        };
+        access.users.iter().filter(is_dead).map(|it| &*it.name).collect()
     }
 
     pub(crate) fn has_missed_step(&self, newest: &Manifest) -> bool {

@@ -117,6 +117,32 @@ fn a_copy_lists_the_users_that_are_in_force_or_fails() {
 }
 
 #[test]
+fn a_copy_that_no_node_answers_issues_a_certificate_only_on_the_operators_word_or_after_its_own_stop()
+ {
+    let cluster = launch_secure();
+    let copy = copy_of(&cluster.dir());
+    succeeds(&cluster, "stop");
+    cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
+    let (command, before) = ("certificate --name pawl.example", contents(copy.path(), ".pem"));
+    let (code, said) = attempt(copy.path(), command);
+    assert!(code == 1 && said.contains("no node answers"), "{said}");
+    assert!(contents(copy.path(), ".pem") == before);
+    assert_eq!(attempt(copy.path(), &format!("{command} --accept-old-folder")).0, 0);
+    succeeds(&cluster, command);
+}
+
+#[test]
+fn a_copy_that_has_caught_up_says_that_its_password_is_dead() {
+    let cluster = launch_secure();
+    let copy = copy_of(&cluster.dir());
+    assert!(!succeeds(&cluster, "user rotate writer").contains("behind"));
+    for command in ["user rotate writer --finish", "status"] {
+        assert_says(&attempt(copy.path(), command).1, "clients/writer.password");
+    }
+    assert!(!succeeds(&cluster, "status").contains("writer.password"));
+}
+
+#[test]
 fn another_copy_does_not_take_a_planned_stop_for_a_crash() {
     let (cluster, copy) = stopped_by_another_copy();
     let (_, said) = attempt(copy.path(), "status");

@@ -28,7 +28,7 @@ None was measured, since they differ in what they refuse and not in speed.
 
 ## The design
 
-A copy is behind if the cluster shows something that it has never had. It keeps the numbers that it has signed, and a digest of each certificate that it has replaced. A node that awaits its new files shows something that the copy once had, so no date is needed to tell ahead from behind.
+A copy is behind if the cluster shows something that it has never had. It keeps the last number that it has signed, and a digest of each certificate that it has replaced. A node that awaits its new files shows something that the copy once had, so no date is needed to tell ahead from behind.
 
 Two equal copies cannot be told apart, and need not be. The first to take a step signs a new number, and the other is then behind. So a rotation belongs to the copy that took its last step, which is the one that began it unless the folder has been handed on.
 
@@ -52,11 +52,13 @@ Keeping only the node's host would have mended the first of these. Names now sta
 |---|---|
 | An old copy rebuilt a dead node without the balancer's name. A dead node shows no certificate | A node that does not answer gets the names that the running ones share |
 | With no node in sight, an old copy issued certificates, and said nothing | It needs the operator's word, or a planned stop for which this machine has the receipt |
+| After a restore, a copy from the lost history finished its own rotation and cut off every client. It kept every number that it had signed, so the restored one was among them. That was a wrong guess: a copy that is ahead of a restore is as bad as one that is behind | It keeps only the last |
+| Such a copy certified the key of a node that the restore had undone | The node's keys must be those of the manifest |
 | A copy that had caught up on the users kept a revoked password in `clients`, and said nothing | The check compares the password files with the list |
 
 ## The cost
 
-- Each step of a rotation signs one more manifest, and saves `keys.json` once more. With a passphrase, that is one more run of scrypt.
+- Each step of a rotation signs one more manifest, and saves `keys.json` twice more. With a passphrase, each is a run of scrypt.
 - A stop signs one manifest.
 - `user list` and `history` dial the nodes.
 - A colleague who used to catch up with `--finish` must fetch the folder.

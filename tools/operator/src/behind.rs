@@ -144,7 +144,10 @@ fn explain(folder: &OperatorFolder, missed: Missed, outcome: &str) -> String {
         _ => ("is behind", "Only if that is lost"),
     };
     let sign = match missed {
-        Missed::RotationStep => "another has taken a later step of a rotation of keys".to_owned(),
+        Missed::RotationStep => {
+            "another has taken a later step of a rotation of keys, or restored an earlier one"
+                .to_owned()
+        }
         Missed::UnmarkedRotation => "an earlier release began its rotation of keys".to_owned(),
         Missed::Keys(nodes) => {
             format!("it lacks a change of keys at {}", words::list("node", nodes))

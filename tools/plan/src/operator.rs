@@ -445,7 +445,10 @@ impl OperatorFolder {
 
     /// Refuses a node whose keys this folder lacks.
     pub fn check_can_certify(&self, node: NodeId) -> Result<(), Error> {
-        if self.needs_enclave_to_certify(node) {
+        // Those may be the keys of another node of this number, which a restore has undone.
+        let has_keys = node_dir(&self.dir, node).join(ENCLAVE).exists()
+            && self.manifest.active_node_ids().any(|it| it == node);
+        if has_keys || self.needs_enclave_to_certify(node) {
             self.enclave_of(node).map(drop)
         } else {
             self.subject_of(node).map(drop)

@@ -31,7 +31,7 @@ pub(crate) struct OperatorKeys {
     /// Those that a company has certified, and a rotation has replaced. Its authority still vouches for them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced_client_keys: Vec<SubjectKey>,
-    /// Each [`Manifest::rotation_step`] that this copy has signed, or the one that it was copied from.
+    /// The [`Manifest::rotation_step`] that goes with these keys, and while that is being signed, the one before.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotation_steps: Vec<u64>,
     #[serde(skip)]

@@ -23,6 +23,7 @@ pub type KeyReports = BTreeMap<NodeId, KeyReport>;
 /// What shows a copy to be behind.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Missed {
+    /// Or it has one that a restore has undone.
     RotationStep,
     /// An earlier release began the rotation that is under way, and marked none of its steps.
     UnmarkedRotation,
@@ -59,15 +60,18 @@ impl OperatorFolder {
     /// signed, so that a crash cannot leave this copy behind too.
     pub fn claim_rotation(&self) -> Result<(), Error> {
         let step = u64::from_le_bytes(keys::random()).max(1);
-        let (turn, mut keys) = (self.take_turn()?, OperatorKeys::load(&self.dir)?);
-        keys.rotation_steps.push(step);
-        keys.save(&self.dir)?;
-        drop(turn);
+        let save = |steps| {
+            let (_turn, keys) = (self.take_turn()?, OperatorKeys::load(&self.dir)?);
+            OperatorKeys { rotation_steps: steps, ..keys }.save(&self.dir)
+        };
+        save(vec![self.manifest.rotation_step, step])?;
         let mark = |manifest: &mut Manifest| {
             manifest.rotation_step = step;
             Ok(())
         };
-        self.change_manifest(mark).map(drop)
+        self.change_manifest(mark)?;
+        // A restore may bring the earlier number back. This copy would then have keys that the cluster has lost.
+        save(vec![step])
     }
 
     /// Records the keys and certificates that nodes show to clients, where this folder has none.
@@ -105,7 +109,11 @@ impl OperatorFolder {
     }
 
     pub(crate) fn has_missed_step(&self, newest: &Manifest) -> bool {
-        newest.rotation_step != 0 && !self.keys.rotation_steps.contains(&newest.rotation_step)
+        let newest = if newest.serial > self.manifest.serial { newest } else { &self.manifest };
+        match &self.keys.rotation_steps[..] {
+            [] => newest.rotation_step != 0,
+            steps => !steps.contains(&newest.rotation_step),
+        }
     }
 
     pub(crate) fn has_ended_rotation(&self, report: &KeyReport) -> bool {

@@ -75,6 +75,25 @@ fn a_leftover_next_certificate_does_not_replace_a_renewal() {
 }
 
 #[test]
+fn a_copy_hands_out_no_keys_once_its_last_step_has_been_undone() {
+    let cluster = launch_secure();
+    for step in [BEGIN, BEGIN, FINISH] {
+        let before = OperatorFolder::open(&cluster.dir()).unwrap().manifest.rotation_step;
+        succeeds(&cluster, step);
+        // As it would learn from nodes that were restored.
+        let lost = copy_of(&cluster.dir());
+        let restore = |manifest: &mut pawl_trust::Manifest| {
+            manifest.rotation_step = before;
+            Ok(())
+        };
+        OperatorFolder::open(lost.path()).unwrap().change_manifest(restore).unwrap();
+        let said = String::from_utf8(operate_in(lost.path(), "status").stdout).unwrap();
+        assert_says(&said, "restored an earlier one");
+        assert_says(&exits(1, lost.path(), "rotate-keys --dry-run"), "restored an earlier one");
+    }
+}
+
+#[test]
 fn a_rotation_that_an_earlier_release_began_goes_on_only_when_a_copy_is_said_to_be_the_newest() {
     let cluster = launch_secure();
     OperatorFolder::open(&cluster.dir()).unwrap().begin_rotation(&Certifier::AsBefore).unwrap();

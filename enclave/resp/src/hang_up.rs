@@ -76,7 +76,7 @@ impl Activity {
         }
     }
 
-    /// Comes after each attempt to send, while its writes are paused. Gives a time at which to come again, or else
+    /// Comes after each attempt to send, while its writes are paused, but not while its replies are withheld. Gives a time at which to come again, or else
     /// the next outcome will do. If it ends the pause, [`Session::resume`] must follow at once.
     pub fn review_pause(
         &mut self,

@@ -640,6 +640,8 @@ impl Session {
             Verb::Keyed(verb)
                 if verb.writes() && (self.are_writes_paused || server.is_learning_eras()) =>
             {
+                // Its reads would otherwise be made again, and end in another pause.
+                self.rights = rights.map(Box::new);
                 return Err(NotRun::Yet);
             }
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,

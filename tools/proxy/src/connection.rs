@@ -218,7 +218,7 @@ impl Connection {
         let unsent = self.output.len();
         self.send_and_review(stream, context)?;
         self.look_at = None;
-        if self.session.are_writes_paused() {
+        if self.session.are_writes_paused() && self.withheld_until.is_none() {
             self.review_pause(stream, self.output.len() < unsent, context);
         }
         if self.can_resume() {

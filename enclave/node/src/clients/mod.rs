@@ -362,8 +362,11 @@ impl Clients {
                     answered = Some(slot);
                 }
             }
-            let again_at = client.review_pause(client.output.len() < unsent, || self.node.now());
-            self.withheld.extend(again_at.map(|at| (at, slot)));
+            if until.is_none() {
+                let again_at =
+                    client.review_pause(client.output.len() < unsent, || self.node.now());
+                self.withheld.extend(again_at.map(|at| (at, slot)));
+            }
             // Replies may be withheld when there are none, and the client would then be dropped for not reading them.
             let keeps_up = is_sent || gathers_until.is_some() || !client.has_unsent();
             let lag = client.lag(needs_login, keeps_up, client.output.len() < unsent, now);

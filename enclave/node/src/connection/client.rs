@@ -258,7 +258,7 @@ impl Client {
 
     /// See [`Gathering::until`].
     pub fn gathers_until(&mut self, is_strained: bool, now: Micros) -> Option<Micros> {
-        let may_wait = is_strained && self.lag.is_none();
+        let may_wait = is_strained && self.lag.is_none() && !self.session.are_writes_paused();
         let unanswered = if may_wait { self.session.replies_to_come() } else { 0..0 };
         self.gathering.until(unanswered, self.output.len(), now)
     }

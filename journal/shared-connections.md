@@ -19,13 +19,15 @@ A bare `PING` now only keeps its place among the replies. node-redis sends one e
 
 **The bounds.** A connection still has room for 256 operations, and a value that waits for its reply counts by its size. A waiting read takes none of that room, or a sick shard's popular key would fill it. Past 1,024 commands at a node or 4,096 at a proxy, the input waits as before.
 
-**What is left.** RESP answers in order, so a slow command still delays the replies behind it. A `DEL` of several keys at a proxy still waits for the pipeline to empty.
+**What went wrong first.** A deep pipeline of one key was taken in whole, so an overload that was noticed later had nothing left to shed, and the test of shedding failed in one run of two. A waiting command can now be shed at its turn, and in a crowd only 16 reads share an outcome, as before.
+
+**What is left.** RESP answers in order, so a slow command still delays the replies behind it.
 
 **The tests** are in [`turns.rs`](../enclave/resp/tests/session/turns.rs), at a node and at a proxy.
 
 ## A proxy's `DEL` of several keys took up to 3 s
 
-A proxy does not know its user's prefixes, so it reads the keys first, for up to a second. The deletes then had a whole deadline. The proxy now calls them off one deadline after the reads began, and answers `UNCERTAIN`.
+A proxy does not know its user's prefixes, so it reads the keys first, for up to a second. The deletes then had a whole deadline. The proxy now calls them off one deadline after the reads began, and answers `UNCERTAIN`. The reads and the deletes are one turn on those keys, so the command no longer waits for the pipeline to empty.
 
 To allow the reads only the 0.2 s that a deadline leaves would refuse a distant proxy's deletes with no fault. To tell the proxy its prefixes would remove the reads, but takes a change of the library's protocol, and was not tried.
 

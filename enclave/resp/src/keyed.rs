@@ -90,8 +90,8 @@ pub fn check(steps: &[Step]) -> Result<(), Refusal> {
 }
 
 /// Whether reads of a command's keys show that its user may touch them all. A lost register does.
-pub fn check_rights(reads: &[Step]) -> Result<(), Refusal> {
-    let refusals = reads.iter().filter_map(refusal).filter(|it| !matches!(it, Refusal::Lost(_)));
+pub fn check_rights<'a>(reads: impl Iterator<Item = &'a Step>) -> Result<(), Refusal> {
+    let refusals = reads.filter_map(refusal).filter(|it| !matches!(it, Refusal::Lost(_)));
     refusals.min_by_key(Refusal::is_open).map_or(Ok(()), Err)
 }
 

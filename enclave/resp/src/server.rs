@@ -29,6 +29,16 @@ pub trait Server {
         false
     }
 
+    /// The same for one that has [waited for its turn](Server::on_queued).
+    fn shed_queued(&mut self) -> bool {
+        false
+    }
+
+    /// Whether it has so many deep pipelines that it will shed them if it is slow.
+    fn is_crowded(&self) -> bool {
+        false
+    }
+
     /// Whether the server is stopping, and could not finish another command on registers before it exits.
     /// Those that have not started are then refused, so that all that have been read are answered.
     fn is_out_of_time(&self) -> bool {

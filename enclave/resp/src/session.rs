@@ -11,8 +11,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pawl_core::{
-    CallId, CallReply, Failure, Key, LONGEST_UNREAD, LastAnswer, Micros, Operation, Outcome,
-    Peeked, ShardId, WatchAnswer, Write,
+    CallId, CallReply, Failure, Key, LastAnswer, Micros, Operation, Outcome, Peeked, ShardId,
+    WatchAnswer, Write,
 };
 
 use smallvec::smallvec;
@@ -24,7 +24,7 @@ use crate::connection::Connection;
 use crate::direct::Direct;
 use crate::hold_up::HoldUp;
 use crate::keyed::Operations;
-use crate::pipeline::{Pipeline, Shape, Verdict};
+use crate::pipeline::{Pipeline, Plan, Shape, Verdict};
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
 use crate::{Binding, DIRECT_FORMAT, Isolation, Server, denial, encode_frame, keyed, scan, watch};
@@ -45,8 +45,8 @@ pub struct Session {
     stride: scan::Stride,
     /// How many bytes of input have been dealt with.
     place: u64,
-    /// Until the command that it is for is taken up again.
-    rights: Option<Box<Rights>>,
+    /// Whether a quorum has answered a [`Running::PasswordCheck`], until its login is taken up again.
+    is_password_checked: Option<bool>,
     /// A `PAWL.WATCH` has no reply yet. The pipeline is empty meanwhile.
     is_watching: bool,
     /// See [`crate::hang_up`].
@@ -55,9 +55,6 @@ pub struct Session {
     has_reads_to_resume: bool,
     hold_up: HoldUp,
 }
-
-/// What the reads of a [`Running::Rights`] have found. If all is well, it is when they began.
-type Rights = Result<Micros, Refusal>;
 
 /// The input that has reached this machine, and that a session has not been given.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -80,10 +77,8 @@ enum Running {
     Keyed(keyed::Asked),
     Scan(Box<scan::Scan>),
     Welcome,
-    /// Reads that show whether the next command's keys are all the user's, or its password is wrong. They have no reply.
-    Rights {
-        began: Micros,
-    },
+    /// A read that shows whether the next command's password is wrong. It has no reply.
+    PasswordCheck,
     PutOff(Refusal),
     Ping,
 }
@@ -122,7 +117,7 @@ impl Session {
             turned_away: None,
             stride: scan::Stride::default(),
             place: 0,
-            rights: None,
+            is_password_checked: None,
             is_watching: false,
             are_writes_paused: false,
             has_reads_to_resume: false,
@@ -221,8 +216,8 @@ impl Session {
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
         let (mut is_held_up, mut unfinished) = (false, None);
         self.pipeline.answer(|running, steps| {
-            let mut is_a_wait =
-                matches!(running, Running::Scan(_)) && self.hold_up.is_long(server.now());
+            let mut is_a_wait = matches!(running, Running::Scan(_) | Running::PasswordCheck)
+                && self.hold_up.is_long(server.now());
             let result = match running {
                 Running::Keyed(asked) if asked.verb.writes() => {
                     answer(&asked, steps, None, replies).map_err(|refusal| match refusal {
@@ -253,13 +248,10 @@ impl Session {
                     self.direct = Some(Box::new(direct));
                     Ok(())
                 }),
-                Running::Rights { began } => {
-                    // Writes that began any later could be ranked after their client had given up.
-                    let is_late = server.now() > began + LONGEST_UNREAD;
-                    let in_time = if is_late { Err(Refusal::HeldUp) } else { Ok(began) };
-                    let rights = keyed::check_rights(steps).and(in_time);
-                    is_a_wait = rights.as_ref().is_err_and(Refusal::is_open);
-                    self.rights = Some(Box::new(rights));
+                Running::PasswordCheck => {
+                    let found = keyed::check_rights(steps.iter());
+                    is_a_wait |= found.as_ref().is_err_and(Refusal::is_open);
+                    self.is_password_checked = Some(found.is_ok());
                     Ok(())
                 }
                 Running::PutOff(refusal) => Err(refusal),
@@ -552,7 +544,7 @@ impl Session {
         }
         if matches!(
             self.pipeline.last(),
-            Some(Running::Welcome | Running::Rights { .. } | Running::Scan(_))
+            Some(Running::Welcome | Running::PasswordCheck | Running::Scan(_))
         ) {
             return Ok(Err(Awaiting::Pipeline));
         }
@@ -567,7 +559,7 @@ impl Session {
         };
         let is_alone = is_first && length == input.len();
         // A command that is taken up again after its reads has been judged already.
-        let is_judged = self.rights.is_some() && length == input.len();
+        let is_judged = self.is_password_checked.is_some() && length == input.len();
         self.connection.is_in_a_pipeline |= !(is_alone || is_judged);
         let inline: Vec<&[u8]>;
         let words: &[&[u8]] = match &request {
@@ -614,7 +606,7 @@ impl Session {
         out: &mut Vec<u8>,
     ) -> Result<(), NotRun> {
         let [name, arguments @ ..] = words else { return Ok(()) };
-        let rights = self.rights.take().map(|it| *it);
+        let is_password_checked = self.is_password_checked.take();
         let Some(command) = Command::named(name) else {
             self.await_empty_pipeline()?;
             return Err(self.refuse_unknown(name).into());
@@ -640,11 +632,9 @@ impl Session {
             Verb::Keyed(verb)
                 if verb.writes() && (self.are_writes_paused || server.is_learning_eras()) =>
             {
-                // Its reads would otherwise be made again, and end in another pause.
-                self.rights = rights.map(Box::new);
                 return Err(NotRun::Yet);
             }
-            Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
+            Verb::Keyed(verb) => self.start_keyed(verb, arguments, server)?,
             Verb::Scan(Listed::Dbsize) if !server.is_proxy() => {
                 return Err(Refusal::CountMayBeSummed.into());
             }
@@ -690,7 +680,7 @@ impl Session {
                 self.await_empty_pipeline()?;
                 let answered = self.connection.answer(verb, arguments, server, out);
                 if let Err(Refusal::WrongPassword) = answered {
-                    return Err(self.refuse_password(rights, server));
+                    return Err(self.refuse_password(is_password_checked, server));
                 }
                 answered?;
             }
@@ -699,17 +689,17 @@ impl Session {
     }
 
     /// A node that has only just been cut off does not know it. So it calls a password wrong only after a read,
-    /// whose quorum brings it their list of users. The login is tried again with what that read has `found`.
-    fn refuse_password(&mut self, found: Option<Rights>, server: &mut impl Server) -> NotRun {
+    /// whose quorum brings it their list of users. The login is then tried again.
+    fn refuse_password(&mut self, is_checked: Option<bool>, server: &mut impl Server) -> NotRun {
         let is_in_doubt = if server.may_lack_users() {
             true
-        } else if let (None, Some(replicas)) = (&found, server.replicas()) {
+        } else if let (None, Some(replicas)) = (is_checked, server.replicas()) {
             let read = (replicas.readable_shard(), replicas.check_of_logins());
-            self.pipeline.start(Running::Rights { began: server.now() }, smallvec![read], server);
+            self.pipeline.start(Running::PasswordCheck, smallvec![read], server);
             return NotRun::Yet;
         } else {
-            // Slow members have answered too. Those of a halted shard may all have been given old lists.
-            matches!(&found, Some(Err(it)) if !matches!(it, Refusal::HeldUp))
+            // The members of a halted shard may all have been given old lists.
+            is_checked == Some(false)
         };
         server.on_wrong_password();
         NotRun::Refused(if is_in_doubt { Refusal::UnknownPassword } else { Refusal::WrongPassword })
@@ -725,18 +715,12 @@ impl Session {
         &mut self,
         verb: Keyed,
         arguments: &[&[u8]],
-        rights: Option<Rights>,
         server: &mut impl Server,
     ) -> Result<(), NotRun> {
-        let (keys, checked_at) = (verb.keys(arguments), rights.clone().and_then(Result::ok));
+        let keys = verb.keys(arguments);
         let argument_bytes = arguments.iter().map(|it| it.len()).sum();
         let shape = Shape { writes: verb.writes(), reads: verb.reads(arguments), argument_bytes };
-        let refusal = match rights {
-            Some(Err(refusal)) if !refusal.is_open() => return Err(refusal.into()),
-            Some(Err(refusal)) => Some(refusal),
-            _ => self.reason_to_put_off(verb, arguments, server),
-        };
-        if let Some(refusal) = refusal {
+        if let Some(refusal) = self.reason_to_put_off(verb, arguments, server) {
             let was_barred = matches!(
                 refusal,
                 Refusal::BehindRefusal | Refusal::BehindHalt | Refusal::OutOfOrder
@@ -753,6 +737,9 @@ impl Session {
         }
         let login = &self.connection.login;
         let (asked, mut operations) = keyed::parse(verb, arguments, login, server)?;
+        // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
+        let needs_rights = verb.writes() && operations.len() > 1 && server.is_proxy();
+        let mut plan = if needs_rights { Plan::ReadFirst } else { Plan::Run };
         for (index, (shard, operation)) in operations.iter_mut().enumerate() {
             login.stamp(operation);
             let Operation::Write(Write { last_epoch, .. }) = operation else { break };
@@ -761,27 +748,12 @@ impl Session {
                 Binding::Outdated => {
                     // A command gets the refusal of its first step.
                     operations.swap(0, index);
-                    let read = |(shard, write): &(ShardId, Operation)| {
-                        Some((*shard, Operation::Read { key: write.key()?.clone() }))
-                    };
-                    let halt_checks = operations.iter().filter_map(read).collect();
-                    self.pipeline.queue(Running::Keyed(asked), shape, halt_checks, true, server);
-                    return Ok(());
+                    plan = Plan::CheckForHalt;
+                    break;
                 }
             }
         }
-        // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
-        if verb.writes() && keys.len() > 1 && checked_at.is_none() && server.is_proxy() {
-            self.await_empty_pipeline()?;
-            let reads = keyed::parse(Keyed::Exists, arguments, login, server)?.1;
-            self.pipeline.start(Running::Rights { began: server.now() }, reads, server);
-            return Err(NotRun::Yet);
-        }
-        let count = operations.len();
-        self.pipeline.queue(Running::Keyed(asked), shape, operations, false, server);
-        if let Some(began) = checked_at {
-            server.date_back(count, began);
-        }
+        self.pipeline.queue(Running::Keyed(asked), shape, operations, plan, server);
         Ok(())
     }
 

@@ -66,8 +66,6 @@ struct Operations {
     running: VecDeque<Running>,
     /// How long the operation took that has just ended.
     last_took: Duration,
-    /// When to give up on all that is [dated back](Server::date_back).
-    cut_off_at: Option<Micros>,
     watcher: Option<Watcher>,
     knows_eras: bool,
 }
@@ -77,7 +75,8 @@ struct Running {
     ticket: u32,
     began: Instant,
     pending: Pending,
-    is_dated_back: bool,
+    /// When to give up on it, if it has been [dated back](Server::date_back).
+    cut_off_at: Option<Micros>,
 }
 
 impl Connection {
@@ -99,7 +98,6 @@ impl Connection {
                 address,
                 running: VecDeque::new(),
                 last_took: Duration::ZERO,
-                cut_off_at: None,
                 watcher: None,
                 knows_eras: false,
             },
@@ -147,7 +145,7 @@ impl Connection {
                 let due = [
                     due,
                     connection.look_at,
-                    connection.operations.cut_off_at,
+                    connection.operations.next_cut_off(),
                     connection.next_look_for_hang_up(),
                 ];
                 if let Some(due) = due.into_iter().flatten().min() {
@@ -407,6 +405,10 @@ impl Operations {
         self.running.iter().for_each(|it| it.pending.call_off());
     }
 
+    fn next_cut_off(&self) -> Option<Micros> {
+        self.running.iter().filter_map(|it| it.cut_off_at).min()
+    }
+
     /// `passed` counts those at the front that this turn has found to be still running.
     fn next_outcome(
         &mut self,
@@ -414,13 +416,10 @@ impl Operations {
         context: &mut Context,
     ) -> Option<(u32, Outcome)> {
         let outcome = loop {
-            let Some(Running { pending, is_dated_back, .. }) = self.running.get_mut(*passed) else {
-                self.cut_off_at.take_if(|_| !self.running.iter().any(|it| it.is_dated_back));
-                return None;
-            };
+            let Running { pending, cut_off_at, .. } = self.running.get_mut(*passed)?;
             match Pin::new(&mut *pending).poll(context) {
                 Poll::Ready(outcome) => break outcome,
-                Poll::Pending if *is_dated_back && self.cut_off_at <= Some(now()) => {
+                Poll::Pending if cut_off_at.is_some_and(|at| at <= now()) => {
                     pending.call_off();
                     break Outcome::Failed(Failure::Uncertain);
                 }
@@ -440,14 +439,13 @@ impl Server for Operations {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
         self.worker.meter.count_operation(&operation);
         let (began, pending) = (Instant::now(), client.begin(shard, operation));
-        self.running.push_back(Running { ticket, began, pending, is_dated_back: false });
+        self.running.push_back(Running { ticket, began, pending, cut_off_at: None });
     }
 
-    /// Such a command begins in an empty pipeline, so there is one at a time.
     fn date_back(&mut self, operations: usize, began: Micros) {
         let client = self.worker.client().expect("it has just submitted them");
-        self.cut_off_at = Some(began + client.deadline().as_micros() as Micros + INTERVAL);
-        self.running.iter_mut().rev().take(operations).for_each(|it| it.is_dated_back = true);
+        let at = began + client.deadline().as_micros() as Micros + INTERVAL;
+        self.running.iter_mut().rev().take(operations).for_each(|it| it.cut_off_at = Some(at));
     }
 
     fn on_shared_outcome(&mut self, outcome: &Outcome) {

@@ -451,6 +451,18 @@ impl pawl_resp::Server for Serving<'_> {
         is_shed
     }
 
+    fn shed_queued(&mut self) -> bool {
+        let is_shed = self.requests.shedder.refuses_counted(self.backlog, self.exchange.links.now);
+        if is_shed {
+            self.requests.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
+        }
+        is_shed
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.requests.shedder.is_crowded(self.exchange.links.now)
+    }
+
     fn on_queued(&mut self, operations: usize) {
         (0..operations).for_each(|_| self.count_operation());
     }

@@ -43,10 +43,17 @@ pub(crate) struct Backlog {
 impl Shedder {
     /// Whether this client's next operation is to be refused.
     pub fn refuses(&self, backlog: &Backlog, now: Micros) -> bool {
-        let recent = || self.deep_clients.range((now / PERIOD).saturating_sub(1)..);
-        backlog.operations >= SHARE
-            && now < self.slow_until
-            && recent().map(|(_, count)| count).sum::<usize>() > CROWD
+        backlog.operations >= SHARE && now < self.slow_until && self.is_crowded(now)
+    }
+
+    /// The same for one that has been counted.
+    pub fn refuses_counted(&self, backlog: &Backlog, now: Micros) -> bool {
+        backlog.operations > SHARE && self.refuses(backlog, now)
+    }
+
+    pub fn is_crowded(&self, now: Micros) -> bool {
+        let recent = self.deep_clients.range((now / PERIOD).saturating_sub(1)..);
+        recent.map(|(_, count)| count).sum::<usize>() > CROWD
     }
 
     /// Counts an operation, refused or not.

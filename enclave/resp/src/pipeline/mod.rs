@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::turns::{Link, Turns, Waiting, tickets};
-pub use self::turns::{Shape, Verdict};
+pub use self::turns::{Plan, Shape, Verdict};
 use crate::bars::{Arrival, Bars, Cause, End, Hold};
 use crate::keyed::Operations;
 use crate::refusal::Refusal;
@@ -41,6 +41,8 @@ struct Entry<T> {
     /// It [takes turns](turns) with others.
     is_keyed: bool,
     waiting: Option<Box<Waiting>>,
+    /// The writes that follow its reads. See [`Plan::ReadFirst`].
+    writes: Option<Box<Waiting>>,
 }
 
 /// One operation of a command.
@@ -185,7 +187,7 @@ impl<T: From<Refusal>> Pipeline<T> {
             halt_check: if is_halt_check { HaltCheck::Running } else { HaltCheck::Needless },
         }));
         let steps = operations.len() as u32;
-        let (unfinished, is_keyed, waiting) = (steps, false, None);
+        let (unfinished, is_keyed, waiting, writes) = (steps, false, None, None);
         self.commands.push_back(Entry {
             command,
             first_ticket,
@@ -193,6 +195,7 @@ impl<T: From<Refusal>> Pipeline<T> {
             unfinished,
             is_keyed,
             waiting,
+            writes,
         });
         (number, first_ticket)
     }

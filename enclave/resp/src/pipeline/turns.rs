@@ -5,20 +5,22 @@
 //! behind a slow command on another key. Nor does it hold up the input. Otherwise each read of a popular key would
 //! stop a shared connection until every earlier write had been flushed.
 
-use pawl_core::{Failure, MAX_VALUE_BYTES, Operation, Outcome};
+use pawl_core::{Failure, LONGEST_UNREAD, MAX_VALUE_BYTES, Micros, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{MAX_UNDER_WAY, Pipeline, Step, record_bytes};
 use crate::Server;
 use crate::bars::{Cause, End};
-use crate::keyed::Operations;
+use crate::keyed::{self, Operations};
 use crate::refusal::Refusal;
 
 /// Of the arguments of the commands that wait. Past this, the next stays in the input.
 const MAX_WAITING_BYTES: usize = 64 << 10;
 /// So one outcome makes about this many bytes of replies at most, unless it is a large hash.
 const MAX_SHARED_BYTES: usize = 64 << 10;
+/// In a crowd each read counts as this much, so that the rest of a deep pipeline can still be shed.
+const CROWDED_READ_BYTES: usize = MAX_VALUE_BYTES;
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -40,7 +42,17 @@ pub struct Shape {
     pub argument_bytes: usize,
 }
 
-/// A command that has not begun.
+/// What is done for a command's operations.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Plan {
+    Run,
+    /// Their keys are read first, to see that the user may touch them all.
+    ReadFirst,
+    /// Their keys are only read. See [`super::HaltCheck`].
+    CheckForHalt,
+}
+
+/// Operations that have not begun.
 pub(super) struct Waiting {
     operations: Operations,
     shape: Shape,
@@ -50,6 +62,8 @@ pub(super) struct Waiting {
     came_by: u32,
     /// See [`crate::Session::on_held_up`].
     is_held_up: bool,
+    /// Of the reads that these writes follow.
+    reads_began: Option<Micros>,
 }
 
 /// What the session says of a command whose turn has come.
@@ -101,10 +115,20 @@ impl<T: From<Refusal>> Pipeline<T> {
         command: T,
         shape: Shape,
         operations: Operations,
-        is_halt_check: bool,
+        plan: Plan,
         server: &mut impl Server,
     ) {
-        let (number, first) = self.push(command, &operations, is_halt_check);
+        let came_by = self.turns.inputs;
+        let waiting = |operations, blockers| {
+            let (is_held_up, reads_began) = (false, None);
+            Box::new(Waiting { operations, shape, blockers, came_by, is_held_up, reads_began })
+        };
+        let (operations, writes) = match plan {
+            Plan::Run => (operations, None),
+            Plan::ReadFirst => (reads_for(&operations), Some(waiting(operations, 0))),
+            Plan::CheckForHalt => (reads_for(&operations), None),
+        };
+        let (number, first) = self.push(command, &operations, plan == Plan::CheckForHalt);
         let mut blockers = 0;
         for ticket in tickets(first, operations.len() as u32) {
             let hash = self.step(ticket).key_hash;
@@ -120,16 +144,28 @@ impl<T: From<Refusal>> Pipeline<T> {
                 blockers += 1;
             }
         }
-        self.entry(number).is_keyed = true;
+        let entry = self.entry(number);
+        (entry.is_keyed, entry.writes) = (true, writes);
         if blockers == 0 {
-            return self.begin(first, operations, false, server);
+            return self.take_turn(number, operations, false, server);
         }
         server.on_queued(operations.len());
-        let came_by = self.turns.inputs;
-        let waiting = Waiting { operations, shape, blockers, came_by, is_held_up: false };
-        self.turns.waiting_bytes += shape.argument_bytes;
-        self.reserved += if waiting.is_lone_read() { 0 } else { waiting.operations.len() as u32 };
-        self.entry(number).waiting = Some(Box::new(waiting));
+        self.start_waiting(number, waiting(operations, blockers));
+    }
+
+    fn take_turn(
+        &mut self,
+        number: u64,
+        operations: Operations,
+        has_waited: bool,
+        server: &mut impl Server,
+    ) {
+        let entry = self.entry(number);
+        if let Some(writes) = &mut entry.writes {
+            writes.reads_began = Some(server.now());
+        }
+        let first = entry.first_ticket;
+        self.begin(first, operations, has_waited, server);
     }
 
     /// Begins or refuses the commands whose turn has come, as `judge` says. True if it has refused any.
@@ -146,9 +182,14 @@ impl<T: From<Refusal>> Pipeline<T> {
             let causes =
                 Vec::from_iter(tickets(first, count).filter_map(|it| self.step(it).link.behind));
             let waiting = self.entry(number).waiting.as_ref().expect("it has not begun");
+            // Writes that began any later could be ranked after their client had given up.
+            let reads_began = waiting.reads_began;
+            let is_late = reads_began.is_some_and(|at| server.now() > at + LONGEST_UNREAD);
             let verdict = match Cause::refusal(causes.into_iter(), waiting.shape.reads) {
+                Some(refusal @ Refusal::OutOfOrder) => Verdict::Refuse(refusal),
+                _ if server.shed_queued() => Verdict::Refuse(Refusal::Overloaded),
                 Some(refusal) => Verdict::Refuse(refusal),
-                None if waiting.is_held_up => Verdict::Refuse(Refusal::HeldUp),
+                None if waiting.is_held_up || is_late => Verdict::Refuse(Refusal::HeldUp),
                 None if waiting.is_lone_read() && !has_room => Verdict::Wait,
                 None => judge(waiting.shape, &waiting.operations, server),
             };
@@ -159,10 +200,13 @@ impl<T: From<Refusal>> Pipeline<T> {
                 }
                 Verdict::Begin => {
                     let operations = self.stop_waiting(number);
-                    self.begin(first, operations, true, server);
+                    self.take_turn(number, operations, true, server);
+                    if let Some(began) = reads_began {
+                        server.date_back(count as usize, began);
+                    }
                 }
                 Verdict::Refuse(refusal) => {
-                    self.refuse(number, refusal);
+                    self.refuse(number, refusal, true);
                     has_refused = true;
                 }
             }
@@ -172,18 +216,27 @@ impl<T: From<Refusal>> Pipeline<T> {
     }
 
     pub(super) fn hold_waiting_writes(&mut self) {
-        let waiting = self.commands.iter_mut().filter_map(|it| it.waiting.as_mut());
+        let waiting =
+            self.commands.iter_mut().flat_map(|it| [&mut it.waiting, &mut it.writes]).flatten();
         waiting.for_each(|it| it.is_held_up |= it.shape.writes);
     }
 
     /// Follows the last outcome of a command on keys.
     pub(super) fn on_ended(&mut self, mut number: u64, server: &mut impl Server) {
+        if let Some(writes) = self.entry(number).writes.take() {
+            return self.on_keys_read(number, writes);
+        }
         let mut shared_bytes = 0;
         loop {
             let (first, count) = self.entry(number).span();
             let steps = self.steps.range(self.index_of(first)..).take(count as usize);
             let causes = Cause::of(steps);
-            let size = record_bytes(self.step(first).outcome()).min(MAX_VALUE_BYTES);
+            let leader = self.step(first);
+            let size = if leader.link.next.is_some() && server.is_crowded() {
+                CROWDED_READ_BYTES
+            } else {
+                record_bytes(leader.outcome()).min(MAX_VALUE_BYTES)
+            };
             shared_bytes += size;
             let follower =
                 self.follower_of(first).filter(|_| shared_bytes + size <= MAX_SHARED_BYTES);
@@ -195,6 +248,22 @@ impl<T: From<Refusal>> Pipeline<T> {
             server.on_shared_outcome(&outcome);
             self.step(ticket).link.read_at = read_at;
             self.set_outcome(ticket, outcome);
+        }
+    }
+
+    /// The writes take over the steps of the reads, and so their turn on each key.
+    fn on_keys_read(&mut self, number: u64, writes: Box<Waiting>) {
+        let (first, count) = self.entry(number).span();
+        let steps = self.index_of(first)..self.index_of(first) + count as usize;
+        let rights = keyed::check_rights(self.steps.range(steps.clone()));
+        for outcome in self.steps.range_mut(steps).filter_map(|it| it.outcome.take()) {
+            self.record_bytes -= record_bytes(&outcome) as u32;
+        }
+        self.entry(number).unfinished = count;
+        self.start_waiting(number, writes);
+        match rights {
+            Ok(()) => self.turns.ready.push(number),
+            Err(refusal) => self.refuse(number, refusal.clone(), refusal.is_open()),
         }
     }
 
@@ -211,7 +280,7 @@ impl<T: From<Refusal>> Pipeline<T> {
         (had_come && is_same && waiting.is_lone_read() && self.has_room_for(1)).then_some(next)
     }
 
-    fn refuse(&mut self, number: u64, refusal: Refusal) {
+    fn refuse(&mut self, number: u64, refusal: Refusal, bars_its_keys: bool) {
         self.stop_waiting(number);
         let (first, count) = self.entry(number).span();
         self.entry(number).command = refusal.into();
@@ -220,7 +289,7 @@ impl<T: From<Refusal>> Pipeline<T> {
             causes.push(self.step(ticket).link.behind.unwrap_or_default());
             self.set_outcome(ticket, Outcome::Failed(Failure::Overloaded));
         }
-        self.pass_on(number, Some(&causes));
+        self.pass_on(number, bars_its_keys.then_some(&causes));
     }
 
     /// Gives the next commands on this one's keys their turn. If it has failed, each step has a cause, and they are to
@@ -247,6 +316,12 @@ impl<T: From<Refusal>> Pipeline<T> {
                 self.turns.ready.push(later);
             }
         }
+    }
+
+    fn start_waiting(&mut self, number: u64, waiting: Box<Waiting>) {
+        self.turns.waiting_bytes += waiting.shape.argument_bytes;
+        self.reserved += if waiting.is_lone_read() { 0 } else { waiting.operations.len() as u32 };
+        self.entry(number).waiting = Some(waiting);
     }
 
     fn stop_waiting(&mut self, number: u64) -> Operations {
@@ -276,6 +351,13 @@ impl Turns {
         self.lasts.shrink_to(capacity);
         self.ready.shrink_to(capacity);
     }
+}
+
+fn reads_for(writes: &Operations) -> Operations {
+    let read = |(shard, write): &(ShardId, Operation)| {
+        Some((*shard, Operation::Read { key: write.key()?.clone() }))
+    };
+    writes.iter().filter_map(read).collect()
 }
 
 pub(super) fn tickets(first: u32, count: u32) -> impl Iterator<Item = u32> {

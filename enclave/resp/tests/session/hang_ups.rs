@@ -66,7 +66,7 @@ fn it_is_refused_after_a_reset_however_late_that_comes() {
 fn a_proxys_delete_of_several_keys_goes_on_after_a_pause_that_follows_its_reads() {
     let (mut client, mut activity) = (Client::new(), Activity::default());
     client.node.is_proxy = true;
-    client.send(encode("DEL a b"));
+    client.send(encode("DEL a b;TIME"));
     activity.set_busy(true, || 0);
     activity.pause_writes_if_unsure(&mut client.session, false, || 1, LATE);
     (0..2).for_each(|_| client.apply(0));

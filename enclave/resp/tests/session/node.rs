@@ -252,6 +252,14 @@ impl Server for Node {
         self.is_shedding
     }
 
+    fn shed_queued(&mut self) -> bool {
+        self.is_shedding
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.is_shedding
+    }
+
     fn is_out_of_time(&self) -> bool {
         self.is_out_of_time
     }

@@ -70,6 +70,36 @@ fn a_sick_shards_popular_key_and_a_ping_hold_up_no_other_key() {
 }
 
 #[test]
+fn a_proxys_delete_of_several_keys_holds_only_those_from_its_reads_to_its_end() {
+    let [_, mut client] = node_and_proxy();
+    client.ask("SET a 1");
+    client.send(encode("SET slow 1;DEL a b;GET a;SET c 1"));
+    assert_eq!(client.node.running.len(), 1 + 2 + 1);
+    assert_eq!(apply_all(&mut client, |it| !it.is_write()), 2);
+    assert_eq!(client.node.running.len(), 1 + 1 + 2);
+    assert_eq!(words(&mut client), "+OK :1 $-1 +OK");
+}
+
+#[test]
+fn it_deletes_nothing_if_a_read_fails_or_its_client_gives_up_meanwhile() {
+    for (failure, expected) in [
+        (Some(Failure::Forbidden), "-NOPERM :1"),
+        (Some(Failure::NoQuorum), "-TRYAGAIN -TRYAGAIN"),
+        (None, "-TRYAGAIN -TRYAGAIN"),
+    ] {
+        let [_, mut client] = node_and_proxy();
+        client.ask("SET a 1");
+        client.send(encode("DEL a b;EXISTS a"));
+        match failure {
+            Some(failure) => client.end(1, Outcome::Failed(failure)),
+            None => client.session.on_held_up(),
+        }
+        assert_eq!(words(&mut client), expected);
+        client.expect(&[("EXISTS a", ":1")]);
+    }
+}
+
+#[test]
 fn what_waits_for_its_turn_is_bounded() {
     for (command, most) in [(format!("SET a {}", "v".repeat(4096)), 17), ("GET a".into(), 1024)] {
         let mut client = Client::new();
@@ -78,6 +108,16 @@ fn what_waits_for_its_turn_is_bounded() {
             assert!(client.session.unanswered() <= most);
         }
     }
+}
+
+#[test]
+fn an_overload_that_begins_while_they_wait_sheds_all_but_a_share() {
+    let mut client = Client::new();
+    client.send(encode(&["EXISTS a"; 100].join(";")));
+    client.node.is_shedding = true;
+    let replies = client.settle();
+    let count = |start| replies.lines().filter(|it| it.starts_with(start)).count();
+    assert_eq!([count(":0"), count("-TRYAGAIN too many")], [16, 84]);
 }
 
 #[test]
@@ -116,10 +156,12 @@ proptest! {
     /// Whatever fails, and in whatever order: no key has two commands under way, and none runs behind a failure.
     #[test]
     fn commands_take_turns_on_each_key(
-        commands in prop::collection::vec("GET [a-d]|SET [a-d] 1|EXISTS( [a-d]){1,3}|PING", 1..40),
-        schedule in prop::collection::vec((any::<Index>(), prop::bool::weighted(0.1)), 120),
+        commands in prop::collection::vec("GET [a-d]|SET [a-d] 1|(EXISTS|DEL)( [a-d]){1,3}|PING", 1..40),
+        schedule in prop::collection::vec((any::<Index>(), prop::bool::weighted(0.1)), 240),
+        is_proxy: bool,
     ) {
         let mut client = Client::new();
+        client.node.is_proxy = is_proxy;
         client.send(encode(&commands.join(";")));
         for (operation, fails) in schedule {
             let running = &client.node.running;

@@ -15,3 +15,7 @@
 A checkpoint after the mistake deletes the files that were read. If the mended ones lack the tombstone, a key that they lack may then have been deleted, or have been in a file that is gone. Nothing that is left can tell, and to guess a delete would lose live keys. `it_does_so_from_any_part_of_the_disk` is expected to show it.
 
 Not tried: keep every file from before such a salvage until the rest are mended. A bad sector would then hold a second copy of the data for good, with every register that is erased later. The runbook asks for a snapshot, which does the same under the operator's control.
+
+## How it ended
+
+[A salvage no longer merges two histories](two-histories.md), so the key now reads `LOST`.

@@ -22,6 +22,10 @@ It now keeps the keys themselves, at least the last 65,536, with the uncertain w
 
 That one write counts as a write of the value that it found, so a redone salvage brings back nothing from before it. The two promises conflict there: a disk that took the uncertain write has dropped the one before it, so the only choices may be the write that was taken back and the copy.
 We tried lowering the copy to just above the uncertain write's tag. `redo_takes_a_released_lock` then failed. We take it that the sender's own inquiry had stored the value again under a higher tag, as any reader may.
-[`redo_misses_write_under_a_release`](../testing/bugs/redo_misses_write_under_a_release.py) is expected to show the write that stays lost.
+[`redo_misses_write_under_a_release`](../testing/bugs/mended/redo_misses_write_under_a_release.py) is expected to show the write that stays lost.
 
 **The tests** are [`redo_keeps_repeated_condition`](../testing/bugs/mended/redo_keeps_repeated_condition.py), and the last three runs in [idle_writes.rs](../testing/sim/tests/scripted/idle_writes.rs).
+
+## How it ended
+
+[A salvage no longer merges two histories](two-histories.md), so the key now reads `LOST`.

@@ -16,7 +16,11 @@ The record that it stores [could still bury a lost write](bug-redo-misses-write-
 
 ## Through another process
 
-Independent testing showed that the lock still comes back if the `DELIFEQ` goes through a second proxy, a node, or the same proxy after a restart. Release 0.4.1 does the same. [`redo_takes_lock_released_elsewhere`](../testing/bugs/redo_takes_lock_released_elsewhere.py) is expected to show it.
+Independent testing showed that the lock still comes back if the `DELIFEQ` goes through a second proxy, a node, or the same proxy after a restart. Release 0.4.1 does the same. [`redo_takes_lock_released_elsewhere`](../testing/bugs/mended/redo_takes_lock_released_elsewhere.py) is expected to show it.
 
 No fix is possible. Take a second run in which the `SET NX` reached every disk and was acknowledged, and the host then rolled four disks back. From the power cut on, the disks, the ledger and every request are the same in both runs.
 In that run `--redo` must [bring the write back](bug-redo-misses-write-under-a-copy.md), though a condition has failed since. Only the process that sent the `SET NX` knows which run it is in.
+
+## How it ended
+
+[A salvage no longer merges two histories](two-histories.md), so the key now reads `LOST`.

@@ -6,8 +6,8 @@ The registers are versioned, and older than the last planned stop. Each case fol
 resume    after a planned stop
 true      a salvage after all the nodes were killed amid writes
 old       the same, but two nodes have their disks from before the resume
-lifted    a salvage in which no disk is of the last epoch, so that it lifts every record
-older     as old, but now those two disks differ from the rest in every record
+behind    a salvage in which no disk is of the last epoch
+older     as old, but now those two disks have missed that salvage too
 """
 
 import argparse
@@ -22,7 +22,7 @@ from pathlib import Path
 import clusters
 from recovery import Large, say, status_bytes
 
-CASES = ["true", "old", "lifted", "older"]
+CASES = ["true", "old", "behind", "older"]
 HIT = [0, 1]
 
 
@@ -155,7 +155,7 @@ def main() -> None:
         cluster.reopen("resume", "resume", "--accept-old-folder")
         for case in options.cases:
             cluster.cut_power()
-            if case == "lifted":
+            if case == "behind":
                 cluster.miss_an_epoch()
             elif case != "true":
                 cluster.put_back(stopped, *HIT)

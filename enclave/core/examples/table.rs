@@ -123,14 +123,13 @@ fn serve(mut replica: Replica) -> Replica {
         Action::Fence { opened: 0, abandoned: Default::default() },
         Action::Gather {
             sources: vec![0],
-            lift_below: None,
+            base: None,
             resets: Vec::new(),
             erased: Default::default(),
-            outdated: None,
             may_open: true,
             any_will_do: false,
         },
-        Action::Vouch { digest, lives: None, era: FIRST_ERA },
+        Action::Vouch { digest, lives: None, era: FIRST_ERA, keeping: Default::default() },
     ] {
         replica.obey(&Order { shard: 0, incarnation, ballot: EPOCH, action }, 0, &NoDisk);
         while replica.wants_another_turn(&NoDisk) {

@@ -50,7 +50,10 @@ pub use protocol::epochs::{Binding, Epochs};
 pub use protocol::era::{Era, FIRST_ERA, Period};
 pub use protocol::exposure::{Confirmation, Exposure};
 pub use protocol::fields::{FIELD_OVERHEAD_BYTES, Fields};
-pub use protocol::forgotten::Forgotten;
+pub use protocol::inquiry::{
+    DiskOutline, Finding, INQUIRY_KEYS, INQUIRY_VALUES, Inquiry, RecordHeader,
+};
+pub use protocol::kept::{Keep, Keeping, Kept};
 pub use protocol::known_epochs::KnownEpochs;
 pub use protocol::legacy;
 pub use protocol::lineage::Lineage;
@@ -66,7 +69,7 @@ pub use protocol::message::{
 };
 pub use protocol::offer::{Accepted, MAX_ATTEMPTS, Offer, OfferId, Relayed};
 pub use protocol::operation::{Failure, Operation, Outcome, Write};
-pub use protocol::order::{Abandoned, Action, LATE_MEMBER_WAIT, Order};
+pub use protocol::order::{Abandoned, Action, Base, LATE_MEMBER_WAIT, Order};
 pub use protocol::prefixes::Prefixes;
 pub use protocol::proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal};
 pub use protocol::read_rule::{Lack, Reading, Readings, Verdict};
@@ -78,7 +81,6 @@ pub use protocol::report::{
     Report, ShardState, Standing, awaiting_readmission, commonest_roll, is_partly_frozen,
     is_remembered, latest_lives, lost_registers, serving_peers,
 };
-pub use protocol::revival::{Finding, Inquiry, RecordHeader, Revival, find_revivals};
 pub use protocol::rotation::{ListedKeys, TrustedKeys};
 pub use protocol::settings::{BUCKETS, Settings};
 pub use protocol::shard_runs::ShardRuns;
@@ -87,7 +89,7 @@ pub use protocol::stored::{RecordReader, RecordWriter, Run, StoredRecord};
 pub use protocol::turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use protocol::unique::{Incarnation, RoundId};
 pub use protocol::voters::Voters;
-pub use replica::{Cache, LeftOut, PageDraft, Quota, Replica, Response, Scan, ScanPosition};
+pub use replica::{Cache, KeptDisk, PageDraft, Quota, Replica, Response, Scan, ScanPosition};
 #[cfg(feature = "fuzzing")]
 pub use table::check_table;
 #[cfg(debug_assertions)]

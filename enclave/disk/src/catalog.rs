@@ -67,9 +67,6 @@ pub(crate) struct Catalog {
     /// The shards that have recovered or gathered in this run. That takes off the disk all that their sources
     /// lack, so it would have done the same with any segment that was not loaded.
     pub recovered: HashSet<ShardId>,
-    pub has_salvaged: bool,
-    /// See [`Provisional::kept_below`]. This is what earlier runs have left.
-    pub kept_below: u64,
     /// The shards that have had entries in a closed segment of this run's log.
     pub logged_shards: HashSet<ShardId>,
     pub limit: Option<Limit>,
@@ -173,17 +170,8 @@ impl Catalog {
     }
 
     /// For the header of a new segment.
-    pub fn provisional_mark(&self, number: Number) -> Option<Provisional> {
-        let kept_below = if self.has_salvaged { count_of(number) } else { self.kept_below };
-        match &self.partial_run {
-            Some(run) => Some(Provisional { kept_below, ..run.mark.clone() }),
-            // Segments that appear after the start make no shard provisional.
-            None => (kept_below > 0 && self.unloaded() > 0).then(|| Provisional {
-                run: 0,
-                only_shards: Some(Vec::new()),
-                kept_below,
-            }),
-        }
+    pub fn provisional_mark(&self) -> Option<Provisional> {
+        self.partial_run.as_ref().map(|it| it.mark.clone())
     }
 
     /// The paths of this node's own segments.

@@ -28,9 +28,6 @@ pub(crate) struct Census {
     pub superseded: Superseded,
     /// Those that the node holds.
     pub provisional: HashSet<ShardId>,
-    /// See [`Live::has_unsalvaged`].
-    pub unsalvaged: HashSet<ShardId>,
-    has_salvaged: bool,
 }
 
 impl Census {
@@ -45,13 +42,9 @@ impl Census {
         let held =
             (0..=ShardId::MAX).zip(&shard_bytes).filter_map(|(shard, it)| it.and(Some(shard)));
         let superseded = Superseded::by(&segments);
-        let has_unsalvaged = |&it: &ShardId| superseded.kept_below > 0 && live.has_unsalvaged(it);
-        let unsalvaged = held.clone().filter(has_unsalvaged).collect();
         let catalog = shared.catalog.lock();
         Census {
             provisional: held.filter(|&it| catalog.is_provisional(it)).collect(),
-            unsalvaged,
-            has_salvaged: catalog.has_salvaged,
             superseded,
             segments,
             needed_bytes,
@@ -73,11 +66,8 @@ impl Census {
     }
 
     /// A provisional shard has no garbage, since a segment that could not be read may commit any of its entries.
-    /// What was [kept](crate::kept) is garbage once a salvage has asked about it.
     pub fn is_live(&self, segment: &Closed, shard: ShardId) -> bool {
-        let is_settled = self.has_salvaged && !self.unsalvaged.contains(&shard);
-        let is_garbage = self.superseded.has(segment, shard)
-            || (is_settled && self.superseded.keeps(segment, shard));
+        let is_garbage = self.superseded.has(segment, shard);
         self.bytes_of(shard).is_some() && (self.provisional.contains(&shard) || !is_garbage)
     }
 

@@ -48,18 +48,8 @@ pub trait Live: Send + Sync {
         out: &mut Vec<Record>,
     ) -> Option<DiskStamp>;
 
-    /// See [`Replica::forgotten`](pawl_core::Replica::forgotten).
-    fn forgotten(&self, _shard: ShardId) -> Option<Arc<pawl_core::Forgotten>> {
-        None
-    }
-
     /// See [`Replica::is_recovering`](pawl_core::Replica::is_recovering).
     fn is_recovering(&self, _shard: ShardId) -> bool {
-        false
-    }
-
-    /// See [`Replica::has_unsalvaged`](pawl_core::Replica::has_unsalvaged).
-    fn has_unsalvaged(&self, _shard: ShardId) -> bool {
         false
     }
 
@@ -159,6 +149,8 @@ impl Task {
                 check_at = began + CHECK_INTERVAL;
                 shared.inspect();
                 shared.remove_foreign(false);
+                // It is tried again at the next check.
+                shared.tidy_kept(|| self.census().held().collect()).ok();
                 // An idle thread would keep the pages that its last round used.
                 self.round.is_none().then(|| mimalloc::collect(false));
             }
@@ -188,7 +180,7 @@ impl Task {
         let sizes = Sizes::measure(&shared, &census);
         let limit = sizes.limit(shared.catalog.lock().limit);
         // Otherwise nothing shortens the log, so a limit would hold that shard's recovery back for ever.
-        let can_shorten = census.provisional.is_empty() && census.unsalvaged.is_empty();
+        let can_shorten = census.provisional.is_empty();
         shared.edit_catalog(|it| it.limit = can_shorten.then_some(limit));
         if std::mem::replace(&mut self.losses, losses) != losses {
             tracing::warn!("writing the log afresh from memory");
@@ -241,6 +233,10 @@ impl Task {
         let kept_bytes =
             shared.reserve_lacks_bytes.load(SeqCst) + shared.queue.backlog_bytes() + FLOOR_BYTES;
         if is_full || sizes.free_bytes.saturating_sub(kept_bytes) < sizes.part_bytes() {
+            // A segment that shrinks or goes would free nothing while a link has it.
+            if shared.give_up_kept_room() {
+                return Ok(Duration::ZERO);
+            }
             return self.work_in_little_room(&census, &sizes).map(|()| Duration::ZERO);
         }
         let dead_bytes = || census.segments.iter().map(|it| census.dead_bytes_in(it)).sum::<u64>();
@@ -266,7 +262,7 @@ impl Task {
         } else if !is_full && lacking.is_empty() {
             shards = if sizes.is_checkpoint_due() { census.outdated() } else { Vec::new() };
         }
-        shards.retain(|shard| !self.is_provisional(*shard) && !census.unsalvaged.contains(shard));
+        shards.retain(|shard| !self.is_provisional(*shard));
         if self.shared.is_partly_loaded() {
             self.spare_unchanged(census, &mut shards);
         }

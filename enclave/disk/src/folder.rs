@@ -188,11 +188,17 @@ pub(crate) fn number_in_name(path: &Path) -> Number {
     claimed().map_or(0, unsealed)
 }
 
-/// Opens a regular file that is named like a segment, without waiting on a FIFO or following a
-/// link. Gives `None` for everything else.
+pub(crate) fn is_named_as_segment(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == SEGMENT_EXTENSION)
+}
+
 pub(crate) fn open_segment(path: &Path) -> io::Result<Option<File>> {
-    let is_named = path.extension().is_some_and(|extension| extension == SEGMENT_EXTENSION);
-    if !is_named || !Call::Stat.on(path, || fs::symlink_metadata(path))?.is_file() {
+    if is_named_as_segment(path) { open_regular(path) } else { Ok(None) }
+}
+
+/// Opens a regular file, without waiting on a FIFO or following a link. Gives `None` for everything else.
+pub(crate) fn open_regular(path: &Path) -> io::Result<Option<File>> {
+    if !Call::Stat.on(path, || fs::symlink_metadata(path))?.is_file() {
         return Ok(None);
     }
     let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;

@@ -99,8 +99,7 @@ pub(crate) struct Provisional {
     pub run: u64,
     /// In order. There is a list if each unread segment is known to have only one shard.
     pub only_shards: Option<Vec<ShardId>>,
-    /// A salvage may have done without the only true copy, so a segment that is left out is still
-    /// [kept](crate::kept) if its count is below this.
+    /// Always 0. An earlier release set it after a salvage, whose unread files are then [kept](crate::kept).
     pub kept_below: u64,
 }
 

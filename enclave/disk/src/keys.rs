@@ -41,6 +41,7 @@ impl Shared {
         else {
             return Ok(false);
         };
+        self.discard_all_kept();
         self.renew(segment).map(|()| true)
     }
 }

@@ -16,8 +16,8 @@ use pawl_core::{Entry, Position, ShardId};
 use crate::calls::Call;
 use crate::catalog::{Catalog, Closed, Contents};
 use crate::folder::{FileId, number_in_name, open_segment, remove};
-use crate::format::{BadHeader, Number, advance, count_of, manifest_serial};
-use crate::kept::Kept;
+use crate::format::{BadHeader, Number, advance, manifest_serial};
+use crate::kept::KeptDisks;
 use crate::load_queue::{LoadQueue, Sorted, Source, Task, total_bytes};
 use crate::log::Shared;
 use crate::provisional::PartialRun;
@@ -40,7 +40,6 @@ pub struct Loader {
     first_number: Number,
     /// The segments that this pass has failed to read.
     failed: Mutex<Vec<Closed>>,
-    kept: Mutex<HashMap<ShardId, Kept>>,
     /// In an earlier pass.
     finished: BTreeSet<ShardId>,
     summary: Mutex<Summary>,
@@ -52,6 +51,7 @@ pub struct Loader {
 struct Survey {
     summary: Summary,
     catalog: Catalog,
+    kept: KeptDisks,
     next_number: Number,
 }
 
@@ -84,7 +84,7 @@ impl Folder {
         on_flush: impl FnMut(Position, Duration) + Send + 'static,
         flush: Flush,
     ) -> Result<(DiskLog, Loader), Error> {
-        let Survey { mut summary, mut catalog, next_number } = self.survey()?;
+        let Survey { mut summary, mut catalog, kept, next_number } = self.survey()?;
         // What is loaded is taken as durable, so make it so: the last run may have been killed
         // before a flush, or the folder may be a fresh copy.
         in_parallel(catalog.closed.iter_mut(), |segment| {
@@ -102,15 +102,23 @@ impl Folder {
             tracing::error!(%error, "cannot flush the state folder; nothing in it counts as durable yet");
             catalog.closed.iter_mut().for_each(|segment| segment.is_flushed = false);
         }
-        let segments = catalog.closed.clone();
+        let (segments, unread) =
+            (catalog.closed.clone(), Vec::from_iter(catalog.aside.iter().cloned()));
         summary.unflushed = segments.iter().filter(|it| !it.is_flushed).count() as u64;
         // One number is left for commits, which an empty folder never needs.
-        let log =
-            DiskLog::start(self, catalog, next_number + Number::from(next_number > 0), on_flush)?;
+        let log = DiskLog::start(
+            self,
+            catalog,
+            kept,
+            next_number + Number::from(next_number > 0),
+            on_flush,
+        )?;
         let (shared, superseded) = (Arc::clone(&log.shared), Superseded::by(&segments));
-        shared.catalog.lock().kept_below = superseded.kept_below;
+        if let Err(error) = shared.keep_for_earlier_release(&segments, &unread) {
+            tracing::error!(%error, "cannot keep the files that a salvage could not read");
+        }
         let (summary, urgency) = (summary.into(), Box::new(|_| 0));
-        let (first_number, (failed, kept, finished)) = (next_number, Default::default());
+        let (first_number, (failed, finished)) = (next_number, Default::default());
         Ok((
             log,
             Loader {
@@ -119,7 +127,6 @@ impl Folder {
                 superseded,
                 first_number,
                 failed,
-                kept,
                 finished,
                 summary,
                 urgency,
@@ -131,8 +138,10 @@ impl Folder {
     fn survey(&self) -> Result<Survey, Error> {
         self.note_progress();
         remove(&self.draft_path()).ok();
-        let Survey { mut summary, mut catalog, mut next_number } = Survey::default();
-        for path in self.list().map_err(|cause| self.unusable(cause))? {
+        let Survey { mut summary, mut catalog, mut next_number, .. } = Survey::default();
+        let paths = self.list().map_err(|cause| self.unusable(cause))?;
+        let kept = KeptDisks::among(&paths);
+        for path in paths {
             self.note_progress();
             match self.read_header(&path) {
                 None => summary.ignored += 1,
@@ -163,7 +172,7 @@ impl Folder {
             }
         }
         catalog.closed.sort_by_cached_key(Closed::replay_order);
-        Ok(Survey { summary, catalog, next_number })
+        Ok(Survey { summary, catalog, kept, next_number })
     }
 
     fn note_progress(&self) {
@@ -207,7 +216,7 @@ impl Loader {
             let end = |shard| {
                 let concerns = |it: &Closed| it.only_shard().is_none_or(|only| only == shard);
                 let is_final = !is_partial && !self.failed.lock().iter().any(concerns);
-                is_final.then(|| self.finish(shard, &deliver, &finish));
+                is_final.then(|| finish(shard));
                 ended.lock().push((shard, is_final));
             };
             self.pass(
@@ -219,7 +228,7 @@ impl Loader {
                 if is_final {
                     self.finished.insert(shard);
                 } else if failed.is_empty() {
-                    self.finish(shard, &deliver, &finish);
+                    finish(shard);
                 } else {
                     deliver(shard, Entries::of(&section_of(shard, Entry::Clear)));
                 }
@@ -227,7 +236,6 @@ impl Loader {
             if failed.is_empty() {
                 return found;
             }
-            self.kept.get_mut().clear();
             self.segments.retain(|segment| failed.iter().all(|it| it.path != segment.path));
             self.superseded = Superseded::by(&self.segments);
             self.begin_partial_run(failed.iter().map(Closed::only_shard).collect());
@@ -246,23 +254,20 @@ impl Loader {
     }
 
     fn pass(&self, deliver: impl Fn(ShardId, Entries) + Sync, finish: impl Fn(ShardId) + Sync) {
-        let salvages = self.superseded.salvages(&self.segments);
         let take = |shard, sections: &[u8]| deliver(shard, Entries::of(sections));
         let replay = |shard, sources: Vec<Source>| {
             for source in sources {
                 match source {
                     Source::Sections(sections) => take(shard, &sections),
                     Source::Own(segment) => {
-                        self.read(segment, &salvages, |shard, section, _| take(shard, section));
+                        self.read(segment, |shard, section, _| take(shard, section));
                     }
                 }
                 self.shared.folder.note_progress();
             }
         };
         let sort = |place: usize| {
-            self.read(&self.segments[place], &salvages, |_, section, kept| {
-                kept.extend_from_slice(section)
-            })
+            self.read(&self.segments[place], |_, section, kept| kept.extend_from_slice(section))
         };
         let (queue, changed) =
             (Mutex::new(LoadQueue::new(&self.segments, cores())), Condvar::new());
@@ -297,22 +302,9 @@ impl Loader {
         self.shared.folder.watch.0.stop();
     }
 
-    /// A later pass could not take back what is kept, so that waits until now.
-    fn finish(&self, shard: ShardId, deliver: impl Fn(ShardId, Entries), finish: impl Fn(ShardId)) {
-        let kept = self.kept.lock().remove(&shard);
-        let has_any = |it: &Kept| it.sections.iter().any(|it| self.superseded.keeps(&it.0, shard));
-        kept.into_iter().filter(has_any).for_each(|it| it.deliver(shard, &deliver));
-        finish(shard);
-    }
-
     /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.
     /// `take` also gets a buffer of the section's shard, and those that it has used are returned.
-    fn read(
-        &self,
-        segment: &Closed,
-        salvages: &HashMap<ShardId, u64>,
-        take: impl Fn(ShardId, &[u8], &mut Vec<u8>),
-    ) -> Sorted {
+    fn read(&self, segment: &Closed, take: impl Fn(ShardId, &[u8], &mut Vec<u8>)) -> Sorted {
         let (folder, mut contents) = (&self.shared.folder, Contents::default());
         let source = |file| -> Box<dyn Read> {
             if segment.is_log() { Box::new(Uncached::new(file)) } else { Box::new(file) }
@@ -322,28 +314,18 @@ impl Loader {
         let mut shards = HashMap::new();
         while let Some(frame) = reader.as_mut().and_then(|it| it.next_frame()) {
             for (shard, section) in sections(frame) {
-                let (bytes, live, kept) = shards.entry(shard).or_insert_with(|| {
-                    let counts = self.superseded.counts(segment, shard);
-                    let is_earlier = salvages
-                        .get(&shard)
-                        .is_some_and(|&it| count_of(segment.header.number) < it);
-                    let was_on_disk =
-                        self.superseded.keeps(segment, shard) || (counts && is_earlier);
-                    (0, counts.then(Vec::new), was_on_disk.then(Vec::new))
-                });
+                let (bytes, live) = shards
+                    .entry(shard)
+                    .or_insert_with(|| (0, self.superseded.counts(segment, shard).then(Vec::new)));
                 *bytes += section.len() as u64;
                 live.iter_mut().for_each(|buffer| take(shard, section, buffer));
-                kept.iter_mut().for_each(|it| it.extend_from_slice(section));
             }
             contents.frames += 1;
             folder.note_progress();
         }
         contents.shard_bytes.extend(shards.iter().map(|(&shard, &(bytes, ..))| (shard, bytes)));
-        for (shard, kept) in shards.iter_mut().filter_map(|(&of, it)| Some((of, it.2.take()?))) {
-            self.kept.lock().entry(shard).or_default().sections.push((segment.clone(), kept));
-        }
         self.note_found(segment, reader, contents);
-        let used = |(shard, (_, live, _)): (_, (_, Option<Vec<_>>, _))| {
+        let used = |(shard, (_, live)): (_, (_, Option<Vec<_>>))| {
             Some((shard, live.filter(|it| !it.is_empty())?))
         };
         shards.into_iter().filter_map(used).collect()

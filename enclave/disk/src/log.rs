@@ -8,12 +8,15 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pawl_core::{DiskStamp, Entry, Log, Parts, Position, ShardId};
+use pawl_core::{
+    DiskStamp, Entry, Epoch, Keeping, Kept, KeptDisk, Log, Parts, Position, Settings, ShardId,
+};
 
 use crate::behind::Behind;
 use crate::catalog::{Catalog, Closed};
 use crate::format::{Number, advance, first_number_under};
 use crate::health::Health;
+use crate::kept::KeptDisks;
 use crate::queue::Queue;
 use crate::round::OWN_SEGMENT_BYTES;
 use crate::section::frames_of_kept;
@@ -45,6 +48,7 @@ pub(crate) struct Shared {
     /// The log may take the reserve's room for the entries up to this position.
     pub lent_until: AtomicU64,
     pub behind: Behind,
+    pub kept: KeptDisks,
     pub next_number: Mutex<Number>,
     /// For the headers of new segments.
     pub access_version: AtomicU64,
@@ -136,6 +140,7 @@ impl DiskLog {
     pub(crate) fn start(
         folder: Folder,
         catalog: Catalog,
+        kept: KeptDisks,
         next_number: Number,
         on_flush: impl FnMut(Position, Duration) + Send + 'static,
     ) -> Result<DiskLog, Error> {
@@ -151,6 +156,7 @@ impl DiskLog {
             reserve_lacks_bytes: 0.into(),
             lent_until: 0.into(),
             behind: Behind::default(),
+            kept,
             next_number: next_number.into(),
             access_version: access_version.unwrap_or(0).into(),
             must_begin_segment: false.into(),
@@ -340,8 +346,33 @@ impl Log for DiskLog {
         self.defer_if(shard, bytes >= OWN_SEGMENT_BYTES && !self.is_failing());
     }
 
-    fn commit(&self, shard: ShardId, stamp: DiskStamp, is_salvage: bool) -> bool {
-        self.shared.commit(shard, stamp, is_salvage)
+    fn commit(&self, shard: ShardId, stamp: DiskStamp) -> bool {
+        self.shared.commit(shard, stamp)
+    }
+
+    fn has_unread_files(&self) -> bool {
+        self.shared.is_partly_loaded()
+    }
+
+    fn keep(&self, shard: ShardId, kept: Kept) -> bool {
+        self.shared.keep(shard, kept)
+    }
+
+    fn kept(&self, shard: ShardId) -> Vec<Kept> {
+        self.shared.kept.of(shard)
+    }
+
+    fn read_kept(
+        &self,
+        shard: ShardId,
+        salvage: Epoch,
+        settings: &Arc<Settings>,
+    ) -> Option<Arc<KeptDisk>> {
+        self.shared.read_kept(shard, salvage, settings)
+    }
+
+    fn review_kept(&self, shard: ShardId, keeping: Keeping) {
+        self.shared.review_kept(shard, keeping);
     }
 
     fn is_behind(&self, shard: ShardId) -> bool {

@@ -44,10 +44,9 @@ impl PartialRun {
 
 impl Shared {
     /// See [`Log::commit`](pawl_core::Log::commit).
-    pub fn commit(&self, shard: ShardId, stamp: DiskStamp, is_salvage: bool) -> bool {
+    pub fn commit(&self, shard: ShardId, stamp: DiskStamp) -> bool {
         let mut catalog = self.catalog.lock();
         catalog.recovered.insert(shard);
-        catalog.has_salvaged |= is_salvage;
         let Some(run) = catalog.partial_run.as_mut().filter(|it| it.is_provisional(shard)) else {
             return true;
         };

@@ -30,7 +30,7 @@ impl Replayed {
 
     fn apply(&mut self, entry: Entry, position_of: impl Fn(&[u8]) -> Option<ScanPosition>) {
         match &entry {
-            Entry::Keep(_) | Entry::Forgotten(_) | Entry::Unsalvaged => {}
+            Entry::Keep(_) => {}
             Entry::Replace(key, _) => drop(self.records.remove(&key[..])),
             Entry::Clear => *self = Replayed::new(self.positions.clone()),
             Entry::Stamp(stamp) => self.stamp = *stamp,

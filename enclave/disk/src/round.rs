@@ -96,7 +96,7 @@ impl Round {
                 break;
             }
             let stamp = live.scan(shard, &mut part.next, &mut records);
-            for entry in records.drain(..).map(Entry::Keep).chain(ending(live, shard, stamp)) {
+            for entry in records.drain(..).map(Entry::Keep).chain(stamp.map(Entry::Stamp)) {
                 pace.advance(part.push(shard, entry));
             }
             if stamp.is_some() {
@@ -128,7 +128,7 @@ impl Round {
             records
                 .into_values()
                 .map(Entry::Keep)
-                .chain(ending(live, shard, stamp))
+                .chain(stamp.map(Entry::Stamp))
                 .for_each(|it| _ = part.push(shard, it));
         }
         Ok(())
@@ -197,14 +197,4 @@ impl Part {
         self.items.push((shard, entry));
         bytes
     }
-}
-
-/// What follows a shard's records, if its checkpoint ends with this stamp.
-fn ending(
-    live: &dyn Live,
-    shard: ShardId,
-    stamp: Option<pawl_core::DiskStamp>,
-) -> impl Iterator<Item = Entry> {
-    let forgotten = stamp.and_then(|_| live.forgotten(shard)).map(Entry::Forgotten);
-    forgotten.into_iter().chain(stamp.map(Entry::Stamp))
 }

@@ -24,9 +24,9 @@ const REMOVE: u8 = 2;
 const CLEAR: u8 = 3;
 const STAMP: u8 = 4;
 const GATHERED_STAMP: u8 = 5;
+/// Earlier releases wrote these: a list of forgotten keys, and a mark in place of a stamp's ballot. Nothing needs them.
 const FORGOTTEN: u8 = 6;
-/// It is never stored.
-const UNSALVAGED: u8 = u8::MAX;
+const MARK_BIT: u64 = 1 << 63;
 
 /// Adds one frame's worth of the items to `out`. Neighbours of one shard share a section, and of
 /// their stamps only the last is kept. No entry is parted from the stamp that follows it.
@@ -152,8 +152,7 @@ pub(crate) fn size_bytes(entry: &Entry) -> usize {
     match entry {
         Entry::Keep(record) | Entry::Replace(_, Some(record)) => record.size_bytes(),
         Entry::Replace(key, None) => PREFIX_BYTES + key.len(),
-        Entry::Clear | Entry::Stamp(_) | Entry::Unsalvaged => PREFIX_BYTES,
-        Entry::Forgotten(it) => borsh::object_length(it).expect("it is plain data"),
+        Entry::Clear | Entry::Stamp(_) => PREFIX_BYTES,
     }
 }
 
@@ -165,8 +164,6 @@ fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> 
         }
         Entry::Replace(key, None) => (REMOVE, key).serialize(out),
         Entry::Clear => CLEAR.serialize(out),
-        Entry::Forgotten(it) => (FORGOTTEN, it).serialize(out),
-        Entry::Unsalvaged => UNSALVAGED.serialize(out),
         &Entry::Stamp(DiskStamp { epoch, gathered, horizon, digest }) => {
             let stamp = (epoch, digest, Some(horizon).filter(|&it| it != Tag::NONE));
             match gathered {
@@ -178,19 +175,21 @@ fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> 
 }
 
 fn read_entry<'a>(records: &mut RecordReader, bytes: &mut &'a [u8]) -> Option<Entry<Parts<'a>>> {
+    while let Some(rest) = bytes.strip_prefix(&[FORGOTTEN]) {
+        *bytes = rest;
+        <(u64, Tag, Tag, Vec<u32>)>::deserialize(bytes).ok()?;
+    }
     Some(match *bytes.split_off_first()? {
         KEEP => Entry::Keep(records.read(bytes)?),
         REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key), Some(it)))?,
         REMOVE => Entry::Replace(Key::deserialize(bytes).ok()?, None),
         CLEAR => Entry::Clear,
-        FORGOTTEN => Entry::Forgotten(BorshDeserialize::deserialize(bytes).ok()?),
-        UNSALVAGED => Entry::Unsalvaged,
         kind @ (STAMP | GATHERED_STAMP) => {
             let gathered = if kind == STAMP { 0 } else { u64::deserialize(bytes).ok()? };
             let (epoch, digest, horizon) = <(_, _, Option<Tag>)>::deserialize(bytes).ok()?;
             Entry::Stamp(DiskStamp {
                 epoch,
-                gathered,
+                gathered: if gathered < MARK_BIT { gathered } else { 0 },
                 digest,
                 horizon: horizon.unwrap_or(Tag::NONE),
             })

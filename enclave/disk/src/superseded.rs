@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use hashbrown::HashMap;
 use pawl_core::ShardId;
 
 use crate::catalog::Closed;
@@ -11,8 +10,6 @@ use crate::format::{Checkpoint, Header, count_of};
 
 pub(crate) struct Superseded {
     by_shard: Vec<OfShard>,
-    /// See [`Provisional::kept_below`](crate::format::Provisional::kept_below).
-    pub kept_below: u64,
 }
 
 #[derive(Default)]
@@ -28,8 +25,6 @@ struct OfShard {
 impl Superseded {
     pub fn by(segments: &[Closed]) -> Superseded {
         let mut by_shard = Vec::<OfShard>::new();
-        let marks = segments.iter().filter_map(|it| it.header.provisional.as_ref());
-        let kept_below = marks.map(|it| it.kept_below).max().unwrap_or(0);
         let mut segments = Vec::from_iter(segments);
         segments.sort_by_key(|it| Reverse(count_of(it.header.number)));
         for Closed { header, is_lost, .. } in segments {
@@ -51,15 +46,20 @@ impl Superseded {
                 }
             }
         }
-        Superseded { by_shard, kept_below }
+        Superseded { by_shard }
     }
 
     /// Whether the segment's entries of this shard are garbage.
     pub fn has(&self, Closed { header, .. }: &Closed, shard: ShardId) -> bool {
         self.by_shard.get(usize::from(shard)).is_some_and(|of_shard| {
-            (of_shard.leaves_out(header) && count_of(header.number) >= self.kept_below)
+            of_shard.leaves_out(header)
                 || of_shard.checkpoints.iter().any(|it| it.supersedes(header.name))
         })
+    }
+
+    /// Whether the shard was rebuilt by a run that had not loaded the segment.
+    pub fn leaves_out(&self, segment: &Closed, shard: ShardId) -> bool {
+        self.by_shard.get(usize::from(shard)).is_some_and(|it| it.leaves_out(&segment.header))
     }
 
     /// Whether a start replays the segment's entries of this shard.
@@ -68,36 +68,13 @@ impl Superseded {
             self.by_shard.get(usize::from(shard)).is_some_and(|it| it.committed_runs.contains(run))
         };
         let mark = segment.header.provisional.as_ref().filter(|it| it.covers(shard));
-        mark.is_none_or(|it| is_committed(&it.run))
-            && !self.has(segment, shard)
-            && !self.keeps(segment, shard)
-    }
-
-    /// For each shard that keeps some of these segments, the count of the first recovery that left one out.
-    pub fn salvages(&self, segments: &[Closed]) -> HashMap<ShardId, u64> {
-        let first = |(shard, of_shard): (ShardId, &OfShard)| {
-            let kept = segments.iter().filter(|it| self.keeps(it, shard));
-            Some((shard, kept.flat_map(|it| of_shard.left_out_at(&it.header)).min()?))
-        };
-        let shards = (0..=ShardId::MAX).zip(&self.by_shard);
-        shards.filter(|_| self.kept_below > 0).filter_map(first).collect()
-    }
-
-    /// Whether the segment is left out of this shard, but [kept](crate::kept).
-    pub fn keeps(&self, segment: &Closed, shard: ShardId) -> bool {
-        self.by_shard.get(usize::from(shard)).is_some_and(|it| it.leaves_out(&segment.header))
-            && !self.has(segment, shard)
+        mark.is_none_or(|it| is_committed(&it.run)) && !self.has(segment, shard)
     }
 }
 
 impl OfShard {
     fn leaves_out(&self, header: &Header) -> bool {
-        self.left_out_at(header).next().is_some()
-    }
-
-    fn left_out_at(&self, header: &Header) -> impl Iterator<Item = u64> {
         let (count, name) = (count_of(header.number), header.name);
-        let recoveries = self.recoveries.iter();
-        recoveries.filter(move |(it, below)| count < *below && !it.builds_on(name)).map(|it| it.1)
+        self.recoveries.iter().any(|(it, below)| count < *below && !it.builds_on(name))
     }
 }

@@ -51,7 +51,7 @@ impl Shared {
         header.access_version = self.access_version.load(SeqCst);
         header.provisional = match replaces {
             Some(segment) => segment.header.provisional.clone(),
-            None => self.catalog.lock().provisional_mark(number),
+            None => self.catalog.lock().provisional_mark(),
         };
         let (cipher, start) = Cipher::create(salt, FORMAT_VERSION, &header)?;
         let path = replaces.map_or_else(|| folder.segment_path(&header), |it| it.path.clone());
@@ -67,6 +67,7 @@ impl Shared {
             let mut file = Draft::create(&draft, cipher, start, pace)?;
             fill(&mut file)?;
             let written = file.finish()?;
+            let _changing = self.kept.changing_files.lock();
             Call::Rename.on(&path, || fs::rename(&draft, &path)).map(|()| written)
         };
         let (id, bytes, contents) = write().inspect_err(|_| drop(remove(&draft)))?;
@@ -116,7 +117,9 @@ impl Shared {
                     unlinked.extend(open_to_free(&segment.path));
                     unlinked_bytes += segment.bytes;
                 }
+                let changing = self.kept.changing_files.lock();
                 remove(&segment.path)?;
+                drop(changing);
                 self.edit_catalog(|catalog| catalog.closed.retain(|it| it.path != segment.path));
                 self.health.checkpoint.start();
                 has_deleted = true;

@@ -266,7 +266,7 @@ fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
     let salt = (folder.draw_salt)();
     let mut header = Header::new(folder.keys.current(), &salt, number, None);
     header.access_version = shared.access_version.load(SeqCst);
-    header.provisional = shared.catalog.lock().provisional_mark(number);
+    header.provisional = shared.catalog.lock().provisional_mark();
     let path = folder.segment_path(&header);
     shared.catalog.lock().open_key = header.key;
     shared.catalog.lock().open = Some((path.clone(), None));

@@ -130,11 +130,7 @@ fn frames() -> Vec<Frame> {
     };
     let write = pawl_core::Write {
         last_epoch: Some(4.into()),
-        relayed: Some(pawl_core::Relayed {
-            accepts: Some(Box::new(id)),
-            attempts: vec![proposal],
-            given_up: Some(3),
-        }),
+        relayed: Some(pawl_core::Relayed { accepts: Some(Box::new(id)), attempts: vec![proposal] }),
         ..pawl_core::Write::new(&key(), 0, Some(&[6]))
     };
     let header = RecordHeader {
@@ -142,14 +138,12 @@ fn frames() -> Vec<Frame> {
         tag: TAG,
         first_tag: Tag::NONE,
         password: 5,
-        is_tombstone: true,
+        is_revoked: true,
+        content: pawl_core::Content::Tombstone,
+        value_hash: [6; 16],
     };
-    let rest = Inquiry::List {
-        buckets: vec![6],
-        after: Some(key()),
-        only_revoked: true,
-        of_unsalvaged: false,
-    };
+    let rest =
+        Inquiry::List { buckets: vec![6], after: Some(key()), only_revoked: true, kept: Some(7) };
     let probe = lease(1).poll(3).remove(0).1;
     let echo = lease(2).on_probe(1, probe.clone(), 4).unwrap();
     vec![
@@ -185,9 +179,28 @@ fn frames() -> Vec<Frame> {
         Frame::Amendment(Box::new(amendment)),
         Frame::Clear { begins: true },
         Frame::Cleared { begun: 2, ended: 1 },
-        Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Fingerprints) },
+        Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Outline { kept: Some(2) }) },
+        Frame::Inquiry {
+            shard: 1,
+            inquiry: Box::new(Inquiry::Values { kept: None, keys: vec![key()] }),
+        },
+        Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Kept) },
         Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Records(vec![key()])) },
-        Frame::Finding(Some(Box::new((1, Finding::Fingerprints(vec![2]))))),
+        Frame::Finding(Some(Box::new((
+            1,
+            Finding::Outline(pawl_core::DiskOutline {
+                fingerprints: vec![2],
+                horizon: TAG,
+                epoch: 3,
+                gathered: 4,
+            }),
+        )))),
+        Frame::Finding(Some(Box::new((1, Finding::Values(vec![record()]))))),
+        Frame::Finding(Some(Box::new((
+            1,
+            Finding::Kept(vec![pawl_core::Kept { salvage: 2, is_unread: true }]),
+        )))),
+        Frame::Finding(Some(Box::new((1, Finding::Reading)))),
         Frame::Finding(Some(Box::new((1, Finding::Records(vec![header], Some(rest)))))),
         Frame::Mark,
         Frame::Marked,
@@ -307,7 +320,6 @@ fn pages() -> [Page; 2] {
     let usage = Usage { registers: 6, bytes: 7 };
     [
         Page::Fingerprint {
-            forgotten: None,
             fingerprint: 5,
             usage,
             limits: Limits::default(),
@@ -352,7 +364,10 @@ fn status() -> Status {
         written_epoch: 18,
         disk_epoch: 21,
         horizon_epoch: 22,
-        unsalvaged: Some((23, 24)),
+        keeping: pawl_core::Keeping { salvage: 23, confirmed: 24, erased: 25 },
+        has_kept: true,
+        has_kept_unread: false,
+        outcomes: Some(26),
         is_disk_behind: true,
         era: 19,
         fingerprint: 20,
@@ -394,25 +409,27 @@ fn orders() -> Orders {
         Action::Fence {
             opened: 9,
             abandoned: pawl_core::Abandoned {
-                unsalvaged: Some(pawl_core::LeftOut {
-                    epochs: vec![2..3, 4..5],
-                    erased: vec![(6, pawl_core::Prefixes::from_iter(["m:"]))],
-                }),
                 salvages: vec![3],
                 epochs: vec![4..6, 7..8],
-                horizons: vec![1..2, 5..9],
+                keep: pawl_core::Keep::IfUnread,
             },
         },
         Action::Gather {
             sources: vec![5],
-            lift_below: Some(6),
             resets: vec![record()],
             erased: vec![(7, ["m:"].into_iter().collect())],
-            outdated: Some((7, vec![8])),
+            base: Some(pawl_core::Base { epoch: 7, outdated: vec![8], outcomes: 9 }),
             may_open: true,
             any_will_do: false,
         },
-        Action::Vouch { digest: 7, lives: Some(vec![(10, 11)]), era: 12 },
+        Action::Vouch {
+            digest: 7,
+            lives: Some(vec![(10, 11)]),
+            era: 12,
+            keeping: Default::default(),
+        },
+        Action::Resolve { from: 5, outcomes: vec![record()] },
+        Action::Discard,
         Action::Confirm { membership: 8 },
         Action::Copy { membership: 9 },
     ];

@@ -2,7 +2,7 @@
 Then the right disks were found. One disk of the mistake outranked four of them, though nothing was
 written or reset after it.
 
-In the control there is no planned stop, so the retired version is lifted only once.
+In the control there is no planned stop, so no epoch lies between the two salvages.
 """
 
 import time
@@ -40,7 +40,6 @@ def scenario(rig):
         rig.snapshot("stopped", *rig.nodes)
         rig.start(*rig.nodes)
         rig.must("resume")
-        # With a disk of the last epoch, the salvage would lift nothing.
         rig.kill(*rig.nodes)
         rig.restore("stopped", *rig.nodes)
     rig.kill(*rig.nodes)

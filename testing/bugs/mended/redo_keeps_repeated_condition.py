@@ -26,8 +26,7 @@ def loses_a_write(rig, failures, restarts=()):
     rig.power_cut("right", 3, 4)
     rig.must("salvage", "--yes", "--redo")
     say("GET key ->", found := rig.ask(0, "GET", "key", seconds=20))
-    assert found in ("retired", "current")
-    return found == "retired"
+    return not str(found).startswith("LOST") or rig.import_history(2, "key") != ["current"]
 
 
 if __name__ == "__main__":

@@ -35,9 +35,9 @@ def scenario(rig):
         time.sleep(2)
     if rig.tell("salvage", "--yes") == 0:
         return True
-    if rig.tell("salvage", "--yes", "--redo", "--revive-deleted", "--accept-loss") != 0:
+    if rig.tell("salvage", "--yes", "--redo", "--accept-loss") != 0:
         return True
-    found = [rig.ask(0, "GET", key, seconds=20) for key in [*keys, "versioned", "gone"]]
+    found = rig.import_history(2, *keys, "versioned", "gone")
     say("after --redo:", found)
     return found != ["lost"] * 21 + ["lost" if CONTROL else None]
 

@@ -1,9 +1,7 @@
 """A key was deleted after a mistaken salvage, and `--redo` brought it back once the nodes had forgotten the delete.
 
-They must forget it in about a minute. `--redo` must then refuse, and name that key alone. The control leaves them no time to forget.
+They must forget it in about a minute. `--redo` must then leave it LOST. The control leaves them no time to forget.
 """
-
-import re
 
 from rig import CONTROL, main, say, until
 
@@ -23,14 +21,9 @@ def scenario(rig):
         return True
     assert rig.ask(0, "SET", "flushed", "value", seconds=10) == "OK"
     rig.power_cut("right", 3, 4)
-    code, report = rig.pawl("salvage", "--yes", "--redo")
-    if code != 0:
-        assert not CONTROL and re.findall("LOST OR DELETED: (.*)", report) == ["deleted"], report
-        assert str(rig.ask(0, "GET", "deleted")).startswith("CLUSTERDOWN")
-        rig.must("salvage", "--yes", "--redo", "--revive-deleted")
-        assert rig.ask(0, "DEL", "deleted", seconds=10) == 1
-    say("MGET lost deleted ->", found := rig.ask(0, "MGET", "lost", "deleted", seconds=10))
-    return found != ["value", None]
+    rig.must("salvage", "--yes", "--redo")
+    say("lost and deleted ->", found := [rig.ask(0, "GET", key, seconds=10) for key in ("lost", "deleted")])
+    return not all(str(it).startswith("LOST") for it in found) or rig.import_history(1, "deleted") != [None]
 
 
 main(scenario)

@@ -32,8 +32,7 @@ def scenario(rig):
     rig.power_cut()
     rig.must("salvage", "--yes", "--redo")
     say("GET lock ->", found := rig.ask(0, "GET", "lock", seconds=20))
-    assert found in (None, "mine")
-    return found == "mine"
+    return found is not None if CONTROL else not str(found).startswith("LOST")
 
 
 main(scenario)

@@ -48,11 +48,12 @@ pub fn amendment() -> Amendment {
 
 pub fn orders() -> Orders {
     let actions = [
-        Action::Fence { opened: 9, abandoned: pawl_core::Abandoned { salvages: vec![3], epochs: vec![1..6, 7..8], horizons: vec![1..2, 5..9], unsalvaged: Some(Default::default()) } },
-        Action::Gather { sources: vec![1], lift_below: Some(1), resets: vec![record()], erased: Default::default(), outdated: None, may_open: true, any_will_do: false },
+        Action::Fence { opened: 9, abandoned: pawl_core::Abandoned { salvages: vec![3], epochs: vec![1..6, 7..8], keep: pawl_core::Keep::Always } },
+        Action::Gather { sources: vec![1], base: Some(pawl_core::Base { epoch: 1, outdated: vec![2], outcomes: 1 }), resets: vec![record()], erased: Default::default(), may_open: true, any_will_do: false },
+        Action::Resolve { from: 0, outcomes: vec![record()] },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
-        Action::Vouch { digest: 1, lives: Some(vec![(0, 1)]), era: 1 },
+        Action::Vouch { digest: 1, lives: Some(vec![(0, 1)]), era: 1, keeping: Default::default() },
     ];
     let order = |action| Order { shard: 0, incarnation: 1, ballot: 2, action };
     Orders { replicas: actions.map(order).into() }
@@ -112,7 +113,10 @@ pub fn frames() -> Vec<Frame> {
         written_epoch: 0,
         disk_epoch: 0,
         horizon_epoch: 0,
-        unsalvaged: None,
+        keeping: Default::default(),
+        has_kept: false,
+        has_kept_unread: false,
+        outcomes: None,
         is_disk_behind: false,
         era: 0,
         fingerprint: 0,

@@ -11,7 +11,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let key = Key::new(b"a");
     let proposal = Proposal { counter: 1, writer: 1 };
     let accepts = Some(Box::new(OfferId { proposal, slot: 0, place: 0 }));
-    let (first, later) = (Some(Relayed::default()), Some(Relayed { accepts, attempts: vec![proposal], given_up: None }));
+    let (first, later) = (Some(Relayed::default()), Some(Relayed { accepts, attempts: vec![proposal] }));
     let last_epoch = Some(pawl_core::Period::FIRST);
     let asks = [
         Ask::Peek { key: key.clone(), wants_value: true },

@@ -5,7 +5,11 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pawl_core::{Cache, Entry, Log, Position, Record, Settings, ShardId, Tag};
+use pawl_core::{
+    Cache, Entry, Epoch, Keeping, Kept, KeptDisk, Log, Position, Record, Settings, ShardId, Tag,
+};
+
+use crate::kept::KeptDisks;
 
 /// What a state folder holds, and what the host may hand back at a start.
 pub type Image = Vec<(ShardId, Entry)>;
@@ -13,8 +17,7 @@ pub type Image = Vec<(ShardId, Entry)>;
 #[derive(Default)]
 pub struct Disk {
     pub flushed: Image,
-    /// From [`Entry::Unsalvaged`] on.
-    unsalvaged: Image,
+    pub kept: Mutex<KeptDisks>,
     unflushed: Mutex<Image>,
     durable: Position,
     pub is_backlogged: bool,
@@ -27,9 +30,13 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(mut flushed: Image) -> Disk {
-        let end = flushed.iter().position(|it| it.1 == Entry::Unsalvaged);
-        let unsalvaged = flushed.split_off(end.unwrap_or(flushed.len()));
-        Disk { flushed, unsalvaged, ..Disk::default() }
+        let kept = KeptDisks::take_from(&mut flushed).into();
+        Disk { flushed, kept, ..Disk::default() }
+    }
+
+    /// What a power cut would leave.
+    pub fn image(&self) -> Image {
+        [self.flushed.clone(), self.kept.lock().image()].concat()
     }
 
     pub fn unflushed(&self) -> usize {
@@ -50,7 +57,7 @@ impl Disk {
     }
 
     pub fn load(&self, shard: ShardId, settings: &Arc<Settings>) -> Cache {
-        let entries = self.flushed.iter().chain(&self.unsalvaged).filter(|(of, _)| *of == shard);
+        let entries = self.flushed.iter().filter(|(of, _)| *of == shard);
         let mut cache = Cache::new(settings);
         cache.load(entries.map(|(_, entry)| entry.parts()));
         cache
@@ -93,6 +100,30 @@ impl Log for Disk {
         self.defers
     }
 
+    fn keep(&self, shard: ShardId, kept: Kept) -> bool {
+        self.kept.lock().keep(shard, kept, &self.flushed);
+        true
+    }
+
+    fn kept(&self, shard: ShardId) -> Vec<Kept> {
+        self.kept.lock().of(shard)
+    }
+
+    fn read_kept(
+        &self,
+        shard: ShardId,
+        salvage: Epoch,
+        settings: &Arc<Settings>,
+    ) -> Option<Arc<KeptDisk>> {
+        let mut cache = Cache::new(settings);
+        cache.load(self.kept.lock().entries(shard, salvage).iter().map(Entry::parts));
+        Some(Arc::new(cache.into()))
+    }
+
+    fn review_kept(&self, shard: ShardId, keeping: Keeping) {
+        self.kept.lock().review(shard, keeping);
+    }
+
     fn is_behind(&self, shard: ShardId) -> bool {
         self.behind.lock().contains(&shard)
     }
@@ -112,7 +143,7 @@ impl Clone for Disk {
         let behind = Mutex::new(self.behind.lock().clone());
         Disk {
             flushed: self.flushed.clone(),
-            unsalvaged: self.unsalvaged.clone(),
+            kept: Mutex::new(self.kept.lock().clone()),
             unflushed,
             behind,
             ..*self

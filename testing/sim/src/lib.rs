@@ -16,6 +16,7 @@ pub mod crowd;
 pub mod dice;
 mod disk;
 pub mod folders;
+pub mod kept;
 mod leasing;
 mod model;
 mod node;

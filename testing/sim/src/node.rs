@@ -244,12 +244,7 @@ impl Node {
             let (mut next, mut records) = Default::default();
             let stamp =
                 std::iter::repeat_with(|| replica.scan(&mut next, &mut records)).flatten().next();
-            let forgotten = replica.forgotten().map(Entry::Forgotten);
-            let entries = records
-                .into_iter()
-                .map(Entry::Keep)
-                .chain(forgotten)
-                .chain(stamp.map(Entry::Stamp));
+            let entries = records.into_iter().map(Entry::Keep).chain(stamp.map(Entry::Stamp));
             self.disk.flushed.extend(entries.map(|entry| (shard, entry)));
         }
         if self.disk.unflushed() == 0 {

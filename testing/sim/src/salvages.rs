@@ -16,6 +16,7 @@ use crate::dice::Dice;
 use crate::script::{ALL, Script};
 
 const SHARDS: usize = 3;
+const LOST: &str = "LOST";
 const STEPS: usize = 24;
 /// Those that end in `v` have versions. An erasure takes one merchant.
 const KEYS: [&str; 4] = ["a:p", "a:v", "b:p", "b:v"];
@@ -291,15 +292,11 @@ impl Chain<'_> {
         }
         let redo =
             SalvageChoices { redo: Some(true), accept_loss: true, ..SalvageChoices::default() };
-        let objections = self.objections(redo);
-        self.salvage(SalvageChoices { revive_deleted: true, ..redo });
-        for (shard, objection) in objections {
-            let Objection::MayReviveDeleted(listed) = objection else { panic!("{objection:?}") };
-            for key in KEYS.into_iter().filter(|it| listed.contains(&Key::new(it.as_bytes()))) {
+        self.salvage(redo);
+        for ((shard, key), value) in self.read() {
+            if value.as_deref() == Some(LOST) {
                 self.tally.keys_in_doubt += 1;
-                if self.registers[&(shard, key)].is_none() {
-                    self.write(shard, key, true);
-                }
+                self.write(shard, key, false);
             }
         }
     }
@@ -315,7 +312,7 @@ impl Chain<'_> {
         self.story.push(format!("salvage, with redo: {:?}", choices.redo));
         assert_eq!(self.objections(choices), [], "{:#?}", self.story);
         let nodes = self.running();
-        self.open(&every_shard(), |it| choices.procedure(it.membership(), 0, &it.reports(&nodes)));
+        self.open(&every_shard(), |it| it.clone().salvage_with(choices, &nodes));
         self.events.push(Event::Salvaged);
     }
 
@@ -356,8 +353,12 @@ impl Chain<'_> {
         let (nodes, mut shards) = (self.running(), self.shards.clone());
         let read = |&(shard, key): &(usize, &'static str)| {
             let job = shards[shard].submit(Operation::Read { key: Key::new(key.as_bytes()) });
-            let Outcome::Read(record) = shards[shard].finish(job, &nodes) else {
-                panic!("a read failed")
+            let record = match shards[shard].finish(job, &nodes) {
+                Outcome::Read(record) => record,
+                Outcome::Failed(pawl_core::Failure::Lost) => {
+                    return ((shard, key), Some(LOST.into()));
+                }
+                _ => panic!("a read failed"),
             };
             let value = record.as_ref().and_then(Record::value);
             ((shard, key), value.map(|it| String::from_utf8_lossy(it).into()))

@@ -99,7 +99,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Proxy(args) => proxy::run(&args)?,
         Command::Init(args) => init::run(&args)?,
         Command::Status(args) => return status::run(&args),
-        Command::Lost(args) => lost::run(&args)?,
+        Command::Lost(args) => lost::run(&args, registers::as_json)?,
         Command::History(args) => command_log::list::run(&args)?,
         Command::Stop(args) => stop::run(&args)?,
         Command::Resume(args) => resume::run(&args)?,

@@ -16,9 +16,9 @@ use std::collections::BinaryHeap;
 
 use hashbrown::{HashMap, HashSet};
 use pawl_core::{
-    Admission, Advice, Ask, BRIEF_WAIT, Breadth, Budget, Call, CallId, CallReply, Calls, Epoch,
-    Failure, INTERVAL, Key, KnownEpochs, Membership, Micros, NodeId, Operation, Outcome, Peers,
-    Period, Place, Rounds, ShardId, ShardMap, Ticket, Voters,
+    Admission, Advice, Ask, BRIEF_WAIT, Breadth, Budget, Call, CallId, CallReply, Calls, Failure,
+    INTERVAL, Key, KnownEpochs, Membership, Micros, NodeId, Operation, Outcome, Peers, Period,
+    Place, Rounds, ShardId, ShardMap, Ticket, Voters,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -68,7 +68,6 @@ pub struct DirectClient {
     /// The registers that a node is reading for this client.
     relayed: HashSet<Key>,
     outcomes: Vec<(Ticket, Outcome)>,
-    doubts: Vec<(Key, Epoch)>,
 }
 
 /// Each kind earns its own hedges. A write costs the nodes many times what a read does, and there
@@ -166,7 +165,6 @@ impl DirectClient {
             rounds: Rounds::of_reads(),
             relayed: HashSet::new(),
             outcomes: Vec::new(),
-            doubts: Vec::new(),
         }
     }
 
@@ -392,11 +390,9 @@ impl DirectClient {
         }
     }
 
-    /// Moves the outcomes so far to the end of `into`. For each plain write among them that is uncertain, it
-    /// returns the key and what later writes of that should name as [given up](pawl_core::Relayed::given_up).
-    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) -> Vec<(Key, Epoch)> {
+    /// Moves the outcomes so far to the end of `into`.
+    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
         into.append(&mut self.outcomes);
-        std::mem::take(&mut self.doubts)
     }
 
     /// The shards whose epoch has gone back since the last call. Take these before the new ones.
@@ -583,9 +579,6 @@ impl DirectClient {
         task.sent_at.into_iter().for_each(|sent_at| nodes.batching.on_ended(sent_at, now));
         task.relayed_read().map(|key| relayed.remove(key));
         let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
-        if outcome == Outcome::Failed(Failure::Uncertain) {
-            self.doubts.extend(task.doubt());
-        }
         self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
         if let Some(slot) = held.and_then(|id| self.slot_of(id))
             && matches!(self.tasks[slot].0.stage, Stage::Held(_))

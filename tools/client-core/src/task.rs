@@ -7,9 +7,9 @@
 //! A plain write is relayed at once if its coordinator is vouched for, and otherwise peeks to find one alive.
 
 use pawl_core::{
-    Ask, BRIEF_WAIT, CallId, CallReply, Contents, DEAD_CONNECTION, DEADLINE, Epoch, Failure,
-    INTERVAL, Key, Micros, NodeId, Operation, Outcome, Period, Relayed, ShardId, Ticket, Verdict,
-    Voters, Write,
+    Ask, BRIEF_WAIT, CallId, CallReply, Contents, DEAD_CONNECTION, DEADLINE, Failure, INTERVAL,
+    Key, Micros, NodeId, Operation, Outcome, Period, Relayed, ShardId, Ticket, Verdict, Voters,
+    Write,
 };
 use smallvec::SmallVec;
 
@@ -70,8 +70,7 @@ impl Task {
     ) -> Task {
         let last_epoch = match &mut operation {
             Operation::Write(write) => {
-                let given_up = write.given_up();
-                write.relayed = Some(Relayed { given_up, ..Relayed::default() });
+                write.relayed = Some(Relayed::default());
                 write.last_epoch.take()
             }
             _ => None,
@@ -179,12 +178,6 @@ impl Task {
             }
             _ => {}
         }
-    }
-
-    /// Its key, and the epoch that it may have been stored in, if it is a plain write.
-    pub fn doubt(&self) -> Option<(Key, Epoch)> {
-        let epoch = self.relay.as_ref()?.accepted_in()?;
-        Some((self.operation.key()?.clone(), epoch))
     }
 
     pub fn call_off(&mut self) {

@@ -40,11 +40,11 @@ fn requests_on_five_replicas() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 29, bytes: 3_279, allocations: 30, lookups: 19, digests: 10 }
+        Cost { messages: 29, bytes: 3_277, allocations: 30, lookups: 19, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 30, bytes: 3_238, allocations: 42, lookups: 19, digests: 10 }
+        Cost { messages: 30, bytes: 3_236, allocations: 42, lookups: 19, digests: 10 }
     );
 }
 
@@ -58,11 +58,11 @@ fn requests_on_three_racks_with_notaries() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 42, bytes: 4_746, allocations: 40, lookups: 27, digests: 16 }
+        Cost { messages: 42, bytes: 4_744, allocations: 40, lookups: 27, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 43, bytes: 4_633, allocations: 52, lookups: 27, digests: 16 }
+        Cost { messages: 43, bytes: 4_631, allocations: 52, lookups: 27, digests: 16 }
     );
 }
 
@@ -200,14 +200,13 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
         Action::Fence { opened: 0, abandoned: Default::default() },
         Action::Gather {
             sources: vec![node],
-            lift_below: None,
+            base: None,
             resets: vec![],
             erased: Default::default(),
-            outdated: None,
             may_open: true,
             any_will_do: false,
         },
-        Action::Vouch { digest: 0, lives: None, era: FIRST_ERA },
+        Action::Vouch { digest: 0, lives: None, era: FIRST_ERA, keeping: Default::default() },
     ] {
         let incarnation = replica.report(&Disk).incarnation;
         replica.obey(&Order { shard: 0, incarnation, ballot: 1, action }, 0, &Disk);

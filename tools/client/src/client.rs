@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use pawl_client_core::DirectCounts;
 use pawl_core::{
     BUCKETS, Command, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
-    Outcome, Period, Record, Relayed, ShardId, Tag, Value, Write,
+    Outcome, Period, Record, ShardId, Tag, Value, Write,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -186,17 +186,11 @@ impl Client {
     ///
     /// # Panics
     /// Unless `shard` is below [`Client::shard_count`]. The client and its clones go on working.
-    pub fn begin(&self, shard: ShardId, mut operation: Operation) -> Pending {
+    pub fn begin(&self, shard: ShardId, operation: Operation) -> Pending {
         assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
         let (reply, outcome) = oneshot::channel();
         let is_called_off = operation.is_write().then(Arc::default);
-        let mut caller = Caller { reply, has_given_up: is_called_off.clone(), doubt: None };
-        if let Operation::Write(write @ Write { version: 0, .. }) = &mut operation {
-            let doubt = crate::doubts::of(&write.key);
-            caller.doubt = doubt.map(|it| Box::new((write.key.clone(), it)));
-            let given_up = doubt.map(|it| it.epoch);
-            write.relayed = Some(Relayed { given_up, ..Relayed::default() });
-        }
+        let caller = Caller { reply, has_given_up: is_called_off.clone() };
         let request = Request { shard, operation, made_at: Instant::now(), caller };
         Pending { outcome: self.requests.try_send(request).ok().map(|()| outcome), is_called_off }
     }

@@ -51,17 +51,10 @@ pub(crate) struct Request {
 pub(crate) struct Caller {
     pub reply: oneshot::Sender<Outcome>,
     pub has_given_up: Option<Arc<AtomicBool>>,
-    /// What its plain write will shut out.
-    pub doubt: Option<Box<(pawl_core::Key, crate::doubts::Doubt)>>,
 }
 
 impl Caller {
     fn answer(self, outcome: Outcome) {
-        if let (Some((key, doubt)), Outcome::Written { .. } | Outcome::Changed { .. }) =
-            (self.doubt.as_deref(), &outcome)
-        {
-            crate::doubts::end(key, *doubt);
-        }
         self.reply.send(outcome).ok();
     }
 }
@@ -332,9 +325,7 @@ impl Driver {
         for (shard, epoch) in self.core.take_new_epochs() {
             self.epochs.send_if_modified(|known| known.advance(shard, epoch, Duration::ZERO));
         }
-        for (key, epoch) in self.core.take_outcomes(&mut self.outcomes) {
-            crate::doubts::add(key, epoch);
-        }
+        self.core.take_outcomes(&mut self.outcomes);
         let is_recent = |at| now < at + self.core.deadline;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
         let is_refused = self.is_refused_everywhere();

@@ -27,7 +27,6 @@ mod client;
 mod conditions;
 mod config;
 mod dial;
-mod doubts;
 mod driver;
 mod epochs;
 mod error;

@@ -1,352 +1,306 @@
-//! Compares the disks key by key before a salvage, so that the operator is asked only if the answer matters.
+//! Where another history disagrees with a salvage's base, and what a redo makes of that.
+//!
+//! The disks that missed a salvage are another *history*, which may have writes that it lost. Clients have since
+//! acted on the base, and a record does not say what its writer had read. So neither history's value is taken for
+//! being later. The higher version wins, since a version never goes down. Any other key is left `LOST`.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{
-    Epoch, Finding, Fingerprint, Inquiry, Key, NodeId, Prefixes, RecordHeader, Report, Tag,
-};
+use pawl_core::{Content, Contents, Epoch, Kept, Key, NodeId, Record, RecordHeader, Tag};
 
+use super::disks::{Ask, Disk, Holding, compare};
 use super::salvage::Salvage;
 use super::{Ledger, Reports};
 
-pub(super) struct Disputes<'a, Ask> {
-    ledger: &'a Ledger,
-    salvage: &'a Salvage,
-    reports: Reports<'a>,
-    erasures: Vec<(Epoch, Prefixes)>,
-    ask: Ask,
+/// A register that a redone salvage changes.
+#[derive(Clone, Debug)]
+pub struct Dispute {
+    /// Another history's higher version, or a bare tag. Its tag has yet to get the ballot.
+    pub outcome: Record,
+    /// If it is lost: what the base has, and then each other history, the latest first. Absence is a tombstone.
+    pub had: Vec<Record>,
 }
 
 /// An error names a member that did not answer.
-impl<'a, Ask: FnMut(NodeId, Inquiry) -> Option<Finding>> Disputes<'a, Ask> {
-    pub fn new(ledger: &'a Ledger, salvage: &'a Salvage, reports: Reports<'a>, ask: Ask) -> Self {
-        let oldest = salvage.missed.keys().map(|node| salvage.epochs[node]).min();
-        let erasures = oldest.map(|it| ledger.past.erasures_after(it)).unwrap_or_default();
-        Disputes { ledger, salvage, reports, erasures, ask }
+pub(super) struct Histories<'a> {
+    pub ledger: &'a Ledger,
+    pub salvage: &'a Salvage,
+    pub reports: Reports<'a>,
+}
+
+/// What one history has of a key.
+struct Side<'a> {
+    record: RecordHeader,
+    /// The last epoch in which that was so.
+    epoch: Epoch,
+    /// The salvage that the history missed. The base has missed none.
+    missed: Epoch,
+    holders: Vec<&'a Disk>,
+}
+
+impl Histories<'_> {
+    /// The members that have what looks like a lost write or delete, on their own disks or on kept ones that no salvage has settled.
+    pub fn members_with_more(&self, ask: &mut impl Ask) -> Result<Vec<NodeId>, NodeId> {
+        let (disks, mut found) = (self.disks(false, ask)?, BTreeSet::new());
+        compare(&disks, self.ledger, ask, |key, holdings| {
+            let sides = self.sides(key, &holdings);
+            // Tags say nothing of a base that this ledger never opened.
+            let is_unknown = self.salvage.latest > self.ledger.last_epoch();
+            let more = sides[1..].iter().filter(|it| is_unknown || it.may_be_lost_from(&sides[0]));
+            found.extend(more.flat_map(|it| &it.holders).map(|it| it.node));
+        })?;
+        Ok(Vec::from_iter(found))
     }
 
-    /// The members that missed a salvage, and have a record or a delete that would be put in force if that were redone.
-    pub fn older_disks_with_more(&mut self) -> Result<Vec<NodeId>, NodeId> {
-        let salvage = self.salvage;
-        let is_older = |node| salvage.missed.get(&node).is_some_and(|&it| it <= salvage.latest);
-        let current = self.distinct(|node| salvage.epochs[&node] == salvage.latest);
-        let current = Vec::from_iter(current.iter().map(|nodes| nodes[0]));
-        let mut found = Vec::new();
-        for nodes in self.distinct(is_older) {
-            if self.has_records(nodes[0], &current, salvage.latest)?
-                || self.has_deletes(nodes[0], &current, &current)?
-            {
-                found.extend(nodes);
+    pub fn disputes(&self, ask: &mut impl Ask) -> Result<Vec<Dispute>, NodeId> {
+        let (disks, mut found) = (self.disks(true, ask)?, Vec::new());
+        let missed = |it: &Disk| self.ledger.past.salvage_that_may_have_lost(it.epoch, it.epoch);
+        let redone = disks.iter().filter(|it| it.epoch > 0).filter_map(missed).max().unwrap_or(0);
+        // A disk that was kept for an earlier salvage may be of a history that a restore was meant to end. So it
+        // wins nothing, and counts only where it seems to have a lost write.
+        let is_earlier = |side: &Side| {
+            side.missed < redone
+                && side.holders.iter().all(|it| it.kept.is_some_and(|it| !self.is_open(it)))
+        };
+        compare(&disks, self.ledger, ask, |key, holdings| {
+            let mut sides = self.sides(key, &holdings);
+            let others = sides.split_off(1).into_iter();
+            let others = others.filter(|it| !is_earlier(it) || it.may_be_lost_from(&sides[0]));
+            sides.extend(Vec::from_iter(others));
+            match self.winner(key, &sides).filter(|&it| !is_earlier(&sides[it])) {
+                Some(0) => {}
+                Some(place) => found.push((false, vec![sides.swap_remove(place)])),
+                None => found.push((true, sides)),
             }
-        }
-        for (&node, files) in salvage.unsalvaged.iter().filter(|it| it.1.missed <= salvage.latest) {
-            let listing = self.unsalvaged_listing(node)?;
-            if self.lists_records(node, listing, files.missed, &current, salvage.latest)? {
-                found.push(node);
-            }
-        }
-        // A disk that is damaged, or had begun to recover, may have the records of a salvage whose epoch none names.
-        for &(holder, Report { highest_epoch, .. }) in self.reports {
-            if highest_epoch > salvage.latest
-                && salvage.epochs.contains_key(&holder)
-                && salvage.keeps(holder, highest_epoch)
-            {
-                let unnamed = salvage.latest + 1..=highest_epoch;
-                let is_older =
-                    |node| salvage.missed.get(&node).is_some_and(|it| unnamed.contains(it));
-                for nodes in self.distinct(is_older) {
-                    if self.has_records(nodes[0], &[holder], highest_epoch)? {
-                        found.extend(nodes);
-                    }
-                }
-            }
-        }
-        found.sort_unstable();
-        found.dedup();
-        Ok(found)
-    }
-
-    /// Whether the salvage comes out the same without this member, since the `replicas` have all that it would add.
-    pub fn is_superfluous(&mut self, member: NodeId, replicas: &[NodeId]) -> Result<bool, NodeId> {
-        let salvage = self.salvage;
-        let Some(&epoch) = salvage.epochs.get(&member) else { return Ok(true) };
-        let is_current = |node| replicas.contains(&node) && salvage.epochs[&node] == salvage.latest;
-        let current = Vec::from_iter(self.distinct(is_current).iter().map(|nodes| nodes[0]));
-        if current.is_empty() {
-            return Ok(false);
-        }
-        let mut next = Some(self.listing(member, &current)?);
-        while let Some(mut records) = self.next_page(member, &mut next)? {
-            records.retain(|it| salvage.takes(member, it.tag.epoch));
-            for &node in &current {
-                let theirs = self.look_up(node, &records)?;
-                let covers = |other: Tag, own: Tag| {
-                    let counts = !other.is_horizon() || salvage.goes_by_horizon(node, other.epoch);
-                    counts && other >= own && other.version >= own.version
-                };
-                records.retain(|it| !theirs.get(&it.key).is_some_and(|by| covers(by.tag, it.tag)));
-            }
-            if !records.is_empty() {
-                return Ok(false);
-            }
-        }
-        let others = Vec::from_iter(self.distinct(|it| it != member).iter().map(|nodes| nodes[0]));
-        let is_outdated = epoch != salvage.latest && !salvage.is_redone;
-        Ok(is_outdated || !self.has_deletes(member, &others, &current)?)
-    }
-
-    fn has_records(
-        &mut self,
-        older: NodeId,
-        current: &[NodeId],
-        latest: Epoch,
-    ) -> Result<bool, NodeId> {
-        let listing = self.listing(older, current)?;
-        self.lists_records(older, listing, self.salvage.missed[&older], current, latest)
-    }
-
-    /// Whether the salvage `missed` may have lost some record in this listing.
-    fn lists_records(
-        &mut self,
-        older: NodeId,
-        listing: Inquiry,
-        missed: Epoch,
-        current: &[NodeId],
-        latest: Epoch,
-    ) -> Result<bool, NodeId> {
-        let mut next = Some(listing);
-        while let Some(mut records) = self.next_page(older, &mut next)? {
-            records.retain(|it| it.tag.epoch < latest);
-            for &node in current {
-                let mut theirs = self.look_up(node, &records)?;
-                lower_copies_since(Some(missed), theirs.values_mut());
-                records.retain(|record| match theirs.get(&record.key) {
-                    Some(absent) if absent.tag.is_horizon() && absent.tag.epoch >= missed => {
-                        !is_plain_tombstone(record)
-                    }
-                    Some(other) if is_plain_tombstone(other) && is_plain_tombstone(record) => false,
-                    Some(other) => other.first_tag != record.first_tag && record.replaces(other),
-                    None => !is_plain_tombstone(record),
-                });
-            }
-            if !records.is_empty() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether it has forgotten the delete of a key that one of the `holders` has, and no `current` disk replaces.
-    fn has_deletes(
-        &mut self,
-        older: NodeId,
-        holders: &[NodeId],
-        current: &[NodeId],
-    ) -> Result<bool, NodeId> {
-        let horizon =
-            self.reports.iter().find(|it| it.0 == older).map_or(0, |it| it.1.horizon_epoch);
-        if horizon == 0 || !self.salvage.goes_by_horizon(older, horizon) {
-            return Ok(false);
-        }
-        let missed = self.salvage.missed.get(&older).copied();
-        for &holder in holders {
-            let mut next = Some(self.listing(holder, &[older])?);
-            while let Some(mut records) = self.next_page(holder, &mut next)? {
-                lower_copies_since(missed, &mut records);
-                records.retain(|it| !it.is_tombstone && it.tag.epoch <= horizon);
-                for &node in current.iter().chain([&older]).filter(|&&it| it != holder) {
-                    let mut theirs = self.look_up(node, &records)?;
-                    lower_copies_since(missed, theirs.values_mut());
-                    let is_replaced =
-                        |it: &RecordHeader| theirs.get(&it.key).is_some_and(|by| by.tag > it.tag);
-                    records.retain(|it| is_replaced(it) == (node == older));
-                }
-                if !records.is_empty() {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    /// The keys that a redone salvage would bring back, though a horizon that it does not go by says that
-    /// they were deleted.
-    pub fn keys_that_may_be_deleted(&mut self) -> Result<Vec<Key>, NodeId> {
-        let (salvage, past) = (self.salvage, &self.ledger.past);
-        let mut members = Vec::from_iter(self.distinct(|_| true).iter().map(|nodes| nodes[0]));
-        members.sort_by_key(|node| Reverse(salvage.epochs[node]));
-        let doubted = self.reports.iter().filter(|(node, it)| {
-            // A member that copies another gets tombstones at that one's horizon, before it has the horizon itself.
-            let is_doubted = |epoch| !salvage.goes_by_horizon(*node, epoch);
-            members.contains(node)
-                && salvage.epochs[node] > 0
-                && [it.horizon_epoch, it.highest_epoch, salvage.epochs[node]]
-                    .into_iter()
-                    .any(is_doubted)
+        })?;
+        let mut values = fetch(&disks, found.iter().flat_map(|it| &it.1), ask)?;
+        let disputes = found.iter().map(|(is_lost, sides)| {
+            let mut had = Vec::from_iter(sides.iter().map(|it| self.record_of(it, &mut values)));
+            let version = sides.iter().map(Side::version).max().unwrap_or(0);
+            let lost = Tag::of_dispute(0, version);
+            let lost = || Record::without_value(&sides[0].record.key, lost, Content::Value);
+            let outcome = if *is_lost { lost() } else { had.remove(0) };
+            Dispute { outcome, had }
         });
-        let doubted = Vec::from_iter(doubted.map(|it| it.0));
-        if doubted.is_empty() {
+        Ok(disputes.collect())
+    }
+
+    /// Whether the base comes out the same from these `replicas` alone as from them and this member.
+    pub fn is_superfluous(
+        &self,
+        member: NodeId,
+        replicas: &[NodeId],
+        ask: &mut impl Ask,
+    ) -> Result<bool, NodeId> {
+        let salvage = self.salvage;
+        if !salvage.epochs.contains_key(&member) {
+            return Ok(true);
+        }
+        let mut is_same = replicas.iter().any(|it| salvage.epochs.get(it) == Some(&salvage.latest));
+        let disks = if is_same { Disk::all_of(salvage, ask)? } else { Vec::new() };
+        compare(&disks, self.ledger, ask, |key, holdings| {
+            let base_of = |counts: &dyn Fn(NodeId) -> bool| {
+                self.base(key, holdings.iter().filter(|it| counts(it.disk.node)))
+            };
+            let (all, rest) = (base_of(&|_| true), base_of(&|it| replicas.contains(&it)));
+            is_same &= all.agrees_with(&rest) || all.holders.iter().all(|it| it.node != member);
+        })?;
+        Ok(is_same)
+    }
+
+    /// Whether no salvage has settled a kept disk: none could read it, or the one that overwrote it was cut short.
+    fn is_open(&self, kept: Kept) -> bool {
+        kept.is_unread || kept.salvage > self.ledger.last_epoch()
+    }
+
+    /// None, if they are all of one history.
+    fn disks(&self, with_all_kept: bool, ask: &mut impl Ask) -> Result<Vec<Disk>, NodeId> {
+        let is_wanted = |it: &Kept| with_all_kept || self.is_open(*it);
+        let may_want_any = with_all_kept || self.ledger.last_ballot() > self.ledger.last_epoch();
+        let mut kept = Vec::new();
+        for (node, report) in self.reports {
+            if report.has_kept_unread || (report.has_kept && may_want_any) {
+                kept.extend(Disk::kept_by(*node, is_wanted, self.ledger, ask)?);
+            }
+        }
+        if kept.is_empty() && self.salvage.missed.is_empty() {
             return Ok(Vec::new());
         }
-        let (mut found, mut listings) = (BTreeSet::new(), Vec::new());
-        for &holder in &members {
-            listings.push((holder, self.listing(holder, &doubted)?));
+        Ok(Disk::all_of(self.salvage, ask)?.into_iter().chain(kept).collect())
+    }
+
+    /// The base, and then each history that disagrees with it, the latest first.
+    fn sides<'a>(&self, key: &Key, holdings: &[Holding<'a>]) -> Vec<Side<'a>> {
+        let base = self.base(key, holdings.iter());
+        let removed_in = self.ledger.last_removal(key, Epoch::MAX).map_or(0, |it| it.tag().epoch);
+        let mut by_salvage = BTreeMap::<_, Vec<_>>::new();
+        // A reset or an erasure has ended whatever came before it, in every history.
+        for holding in holdings.iter().filter(|it| it.epoch() >= removed_in) {
+            if let Some(missed) = self.salvage_missed_by(holding, base.epoch) {
+                by_salvage.entry(missed).or_default().push(holding);
+            }
         }
-        for &holder in salvage.unsalvaged.keys() {
-            listings.push((holder, self.unsalvaged_listing(holder)?));
-        }
-        let mut forgotten = BTreeMap::new();
-        for &node in &doubted {
-            let Some(Finding::Forgotten(keys)) = (self.ask)(node, Inquiry::Forgotten) else {
-                return Err(node);
+        let mut sides = vec![base];
+        for (missed, holdings) in by_salvage.into_iter().rev() {
+            let side = Side::of(key, missed, holdings, |it| (it.epoch(), it.record.tag));
+            // A history that went on from this record has lost nothing of it. But if this one's epoch opened without
+            // the other's record, its lower tag does not make it the earlier.
+            let follows = |later: &Side| later.record.tag.epoch >= side.epoch;
+            let has_had_it = |later: &Side| {
+                later.record.tag.epoch < missed && later.record.tag >= side.record.tag
             };
-            forgotten.extend(keys.map(|it| (node, it)));
-        }
-        for (holder, listing) in listings {
-            let mut next = Some(listing);
-            while let Some(mut records) = self.next_page(holder, &mut next)? {
-                records.retain(|it| match it.tag.version {
-                    0 => !it.is_tombstone,
-                    _ => past.may_have_reset_after(it.tag.epoch),
-                });
-                // A disk that lacks a key says nothing against one of a later epoch that has it.
-                let (mut held_in, mut lacked) = (BTreeMap::new(), BTreeSet::new());
-                for &node in &members {
-                    let (theirs, epoch) = (self.look_up(node, &records)?, salvage.epochs[&node]);
-                    let forgotten = forgotten.get(&node);
-                    // That has dropped the horizons and the hashes of the mistake before it.
-                    let last_redo = past.last_redo_up_to(epoch);
-                    records.retain(|record| {
-                        let RecordHeader { key, tag, .. } = record;
-                        let (stays, may_be_deleted) = match theirs.get(key) {
-                            Some(absent) if absent.tag.is_horizon() && absent.tag > *tag => (
-                                !salvage.goes_by_horizon(node, absent.tag.epoch),
-                                !forgotten.is_some_and(|it| it.was_lost(key, *tag, absent.tag)),
-                            ),
-                            Some(same) if same.first_tag == record.first_tag => {
-                                held_in.entry(key.clone()).or_insert(epoch);
-                                return true;
-                            }
-                            Some(other) if !record.replaces(other) => return false,
-                            Some(other) if !is_plain_tombstone(other) => return true,
-                            // A redo, even one that was cut short, may have dropped its horizon, and
-                            // put an older tombstone in place of a delete that was forgotten.
-                            _ => (true, forgotten.is_some_and(|it| it.may_include(key, *tag))),
-                        };
-                        if (may_be_deleted || tag.epoch < last_redo)
-                            && held_in.get(key).is_none_or(|&it| it <= epoch)
-                        {
-                            lacked.insert(key.clone());
-                        }
-                        stays
-                    });
-                }
-                found.extend(records.into_iter().map(|it| it.key).filter(|it| lacked.contains(it)));
+            let was_never_written = side.record.tag == Tag::NONE;
+            let is_earlier = |it: &Side| follows(it) && (was_never_written || has_had_it(it));
+            if let Some(place) = sides.iter().position(|it| it.agrees_with(&side)) {
+                sides[place].holders.extend(side.holders.iter().filter(|_| place > 0));
+            } else if !sides.iter().any(is_earlier) {
+                sides.push(side);
             }
         }
-        Ok(found.into_iter().collect())
+        sides
     }
 
-    /// Groups the chosen members that hold the same, so that one can answer for the rest.
-    fn distinct(&self, is_chosen: impl Fn(NodeId) -> bool) -> Vec<Vec<NodeId>> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (node, report) in self.reports {
-            if let Some(epoch) = self.salvage.epochs.get(node).filter(|_| is_chosen(*node)) {
-                groups.entry((epoch, report.fingerprint)).or_default().push(*node);
-            }
-        }
-        groups.into_values().collect()
-    }
-
-    /// Asks for the buckets in which `node` differs from any of the `others`.
-    fn listing(&mut self, node: NodeId, others: &[NodeId]) -> Result<Inquiry, NodeId> {
-        let (own, mut buckets) = (self.fingerprints(node)?, BTreeSet::new());
-        for &other in others {
-            let pairs = (0..=u16::MAX).zip(own.iter().zip(self.fingerprints(other)?));
-            buckets.extend(pairs.filter(|(_, (own, theirs))| *own != theirs).map(|it| it.0));
-        }
-        Ok(Inquiry::List {
-            buckets: Vec::from_iter(buckets),
-            after: None,
-            only_revoked: false,
-            of_unsalvaged: false,
-        })
-    }
-
-    fn unsalvaged_listing(&mut self, node: NodeId) -> Result<Inquiry, NodeId> {
-        let buckets = (0..=u16::MAX).take(self.fingerprints(node)?.len()).collect();
-        Ok(Inquiry::List { buckets, after: None, only_revoked: false, of_unsalvaged: true })
-    }
-
-    fn fingerprints(&mut self, node: NodeId) -> Result<Vec<Fingerprint>, NodeId> {
-        match (self.ask)(node, Inquiry::Fingerprints) {
-            Some(Finding::Fingerprints(all)) => Ok(all),
-            _ => Err(node),
-        }
-    }
-
-    /// A key that the member lacks comes as a tombstone at its horizon, if it has one.
-    fn look_up(
-        &mut self,
-        node: NodeId,
-        records: &[RecordHeader],
-    ) -> Result<BTreeMap<Key, RecordHeader>, NodeId> {
-        let keys = Vec::from_iter(records.iter().map(|it| it.key.clone()));
-        let page =
-            self.next_page(node, &mut (!keys.is_empty()).then_some(Inquiry::Records(keys)))?;
-        Ok(page.into_iter().flatten().map(|it| (it.key.clone(), it)).collect())
-    }
-
-    /// Gives the records as the salvage will see them: without abandoned lifts and copies, other histories and what was erased.
-    fn next_page(
-        &mut self,
-        node: NodeId,
-        next: &mut Option<Inquiry>,
-    ) -> Result<Option<Vec<RecordHeader>>, NodeId> {
-        let Some(inquiry) = next.take() else { return Ok(None) };
-        let of_unsalvaged = matches!(inquiry, Inquiry::List { of_unsalvaged: true, .. });
-        let Some(Finding::Records(mut records, rest)) = (self.ask)(node, inquiry) else {
-            return Err(node);
-        };
-        *next = rest;
-        records.retain_mut(|it| {
-            if of_unsalvaged {
-                let left_out = &self.salvage.unsalvaged[&node].left_out;
-                it.tag = if left_out.skips(it.tag) { it.first_tag } else { it.tag };
-                return !left_out.skips(it.tag) && !left_out.erases(&it.key, it.tag);
-            }
-            if self.ledger.unvouched.contains(&it.tag.epoch)
-                || !self.salvage.keeps(node, it.tag.epoch)
-                || (is_copy(it) && !self.salvage.goes_by_horizon(node, it.tag.epoch))
-            {
-                it.tag = it.first_tag;
-            }
-            let mut erasures = self.erasures.iter().filter(|(epoch, _)| it.tag.epoch < *epoch);
-            let is_ours = it.tag.epoch <= self.salvage.epochs[&node]
-                || !self.ledger.past.has_skipped(it.tag.epoch);
-            is_ours && !erasures.any(|(_, prefixes)| prefixes.matches(&it.key))
+    /// As the members will gather it.
+    fn base<'a: 'h, 'h>(
+        &self,
+        key: &Key,
+        holdings: impl Iterator<Item = &'h Holding<'a>>,
+    ) -> Side<'a> {
+        let latest = self.salvage.latest;
+        let taken = holdings.filter(|it| {
+            it.disk.kept.is_none() && self.salvage.takes(it.disk.node, it.record.tag.epoch)
         });
-        Ok(Some(records))
+        let taken = taken.filter(|it| it.disk.epoch == latest || !it.record.tag.is_horizon());
+        let mut base = Side::of(key, Epoch::MAX, taken.collect(), |it| (latest, it.record.tag));
+        let removal = self.ledger.last_removal(key, Epoch::MAX);
+        if let Some(removal) =
+            removal.filter(|it| it.tag().epoch > latest && it.tag() > base.record.tag)
+        {
+            (base.record, base.holders) = (RecordHeader::of(&removal), Vec::new());
+        }
+        Side { epoch: latest.max(base.record.tag.epoch), ..base }
+    }
+
+    fn salvage_missed_by(&self, holding: &Holding, base: Epoch) -> Option<Epoch> {
+        let (disk, epoch) = (holding.disk, holding.epoch());
+        let missed = self
+            .ledger
+            .opening_that_may_have_lost(epoch, epoch, self.salvage.latest)
+            .filter(|&it| it <= base);
+        match disk.kept {
+            // The salvage that it was kept for may never have been vouched for.
+            Some(kept) => missed.or((epoch >= self.salvage.latest).then_some(kept.salvage)),
+            None => missed.filter(|_| self.salvage.missed.contains(&disk.node)),
+        }
+    }
+
+    /// The place of the one side that has the highest version, unless a lower one may be of a later reset.
+    fn winner(&self, key: &Key, sides: &[Side]) -> Option<usize> {
+        let (place, highest) = sides.iter().enumerate().max_by_key(|it| it.1.version())?;
+        let is_base = place == 0;
+        // Another history has seen the resets up to its salvage, or else the base has not.
+        let seen = if is_base {
+            highest.record.first_tag.epoch
+        } else {
+            highest.epoch.max(highest.missed - 1)
+        };
+        let yields = |(other, side): (usize, &Side)| {
+            let since = if other == 0 || is_base { seen } else { highest.epoch };
+            other == place
+                || (side.version() < highest.version()
+                    && !self.ledger.may_have_removed(key, since, side.epoch))
+        };
+        // The write of a revoked password may never have taken effect.
+        let can_serve =
+            is_base || !(highest.record.is_revoked || highest.record.content == Content::Bare);
+        (can_serve && sides.iter().enumerate().all(yields)).then_some(place)
+    }
+
+    fn record_of(&self, side: &Side, values: &mut Values) -> Record {
+        let RecordHeader { key, tag, content, .. } = &side.record;
+        let fetched = side
+            .holders
+            .first()
+            .and_then(|it| values.remove(&(it.node, it.kept.map(|it| it.salvage), key.clone())));
+        let removal = || self.ledger.last_removal(key, Epoch::MAX).filter(|it| it.tag() == *tag);
+        fetched.or_else(removal).unwrap_or_else(|| Record::without_value(key, *tag, *content))
     }
 }
 
-/// As a redo of the salvage that some disk has `missed` would.
-fn lower_copies_since<'r>(
-    missed: Option<Epoch>,
-    records: impl IntoIterator<Item = &'r mut RecordHeader>,
-) {
-    let Some(missed) = missed else { return };
-    for copy in records.into_iter().filter(|it| is_copy(it) && it.tag.epoch >= missed) {
-        copy.tag = copy.first_tag;
+/// By member, kept disk and key.
+type Values = BTreeMap<(NodeId, Option<Epoch>, Key), Record>;
+
+/// From the first holder of each side.
+fn fetch<'a>(
+    disks: &[Disk],
+    sides: impl Iterator<Item = &'a Side<'a>> + Clone,
+    ask: &mut impl Ask,
+) -> Result<Values, NodeId> {
+    let mut values = Values::new();
+    for disk in disks {
+        let is_wanted = |it: &&Side| {
+            it.record.content == Content::Value
+                && it.holders.first().is_some_and(|&it| std::ptr::eq(it, disk))
+        };
+        let keys = Vec::from_iter(sides.clone().filter(is_wanted).map(|it| it.record.key.clone()));
+        for record in disk.values(&keys, ask)? {
+            values.insert(
+                (disk.node, disk.kept.map(|it| it.salvage), Key::new(record.key())),
+                record,
+            );
+        }
+    }
+    Ok(values)
+}
+
+impl<'a> Side<'a> {
+    /// The highest of these holdings.
+    fn of(
+        key: &Key,
+        missed: Epoch,
+        mut holdings: Vec<&Holding<'a>>,
+        rank: impl Fn(&Holding) -> (Epoch, Tag),
+    ) -> Side<'a> {
+        let highest =
+            holdings.iter().max_by_key(|it| (rank(it), it.record.content != Content::Bare));
+        let never_written = || (RecordHeader::of(&Record::new(key, Tag::NONE, None)), 0);
+        let (record, epoch) =
+            highest.map_or_else(never_written, |it| (it.record.clone(), it.epoch()));
+        holdings.retain(|it| (it.record.tag, it.record.content) == (record.tag, record.content));
+        Side { record, epoch, missed, holders: holdings.iter().map(|it| it.disk).collect() }
+    }
+
+    fn version(&self) -> u64 {
+        self.record.tag.version
+    }
+
+    fn agrees_with(&self, other: &Side) -> bool {
+        let contents = |it: &Side| (it.version(), it.record.content, it.record.value_hash);
+        contents(self) == contents(other)
+    }
+
+    /// A plain record that the base has since replaced is just what any old disk has, and no cause to ask.
+    fn may_be_lost_from(&self, base: &Side) -> bool {
+        let is_rival = self.version() >= base.version().max(1) && !base.record.tag.is_disputed();
+        self.record.tag > base.record.tag
+            || self.epoch > base.record.tag.epoch
+            || base.record.tag.is_horizon()
+            || is_rival
     }
 }
 
-/// No plain record is ever lifted.
-fn is_copy(record: &RecordHeader) -> bool {
-    record.tag.version == 0 && record.tag != record.first_tag
-}
-
-fn is_plain_tombstone(record: &RecordHeader) -> bool {
-    record.is_tombstone && record.tag.version == 0
+impl Dispute {
+    /// Above every record and horizon of an earlier epoch.
+    pub(super) fn in_ballot(outcome: &Record, ballot: Epoch) -> Record {
+        let (key, version) = (outcome.key(), outcome.tag().version);
+        if outcome.is_bare() {
+            Record::without_value(key, Tag::of_dispute(ballot, version), Content::Value)
+        } else {
+            Contents::of(Some(outcome)).to_record(
+                key,
+                Tag::of_reset(ballot, version),
+                outcome.authorship(),
+            )
+        }
+    }
 }

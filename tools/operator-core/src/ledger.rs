@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_core::{
     Abandoned, Action, Cause, Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation,
-    Membership, Micros, NodeId, Prefixes, Record, Report, Roll, Standing, StoredRecord, Tag,
+    Keep, Keeping, Membership, Micros, NodeId, Prefixes, Record, Report, Roll, Standing,
+    StoredRecord, Tag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,13 +71,9 @@ pub(crate) struct Vouch {
     /// 0 if another copy made it, and no member said.
     #[serde(default)]
     pub era: Era,
-}
-
-impl Vouch {
-    pub fn action(&self) -> Action {
-        let lives = self.is_clone_safe.then(|| self.members.clone());
-        Action::Vouch { digest: self.digest, lives, era: self.era }
-    }
+    /// The operator has said that the salvages up to this epoch were right.
+    #[serde(default)]
+    pub confirmed: Epoch,
 }
 
 impl Ledger {
@@ -132,7 +129,8 @@ impl Ledger {
             .max(highest(|it| it.highest_epoch));
         let serving = reports.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
         let era = serving.map(|it| it.1.era).max().unwrap_or(0);
-        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era };
+        let vouch =
+            Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era, confirmed: 0 };
         *self = Ledger {
             ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot)),
             vouch: (epoch > 0).then_some(vouch),
@@ -198,12 +196,6 @@ impl Ledger {
             .map_or(0, |it| if it.members.is_empty() { self.ballot } else { it.epoch })
     }
 
-    /// Whether some member holds no older versioned record that the last epoch never saw. If that is so once they
-    /// all hold a salvage's union, the salvage revives no more than a resume does, and need lift nothing.
-    pub(super) fn has_unmixed_member(&self, reports: Reports) -> bool {
-        reports.iter().any(|it| it.1.revives_nothing_in(self.highest_possible_epoch()))
-    }
-
     /// The last that was vouched for, or 0.
     pub(crate) fn last_epoch(&self) -> Epoch {
         self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
@@ -219,8 +211,12 @@ impl Ledger {
 
     /// The last epoch whose opening state this member holds. Its vouch may never have arrived.
     pub(super) fn epoch_of(&self, report: &Report) -> Epoch {
-        let gathered = report.last_gathering();
-        if gathered == self.last_opened() { gathered } else { report.disk_epoch }
+        self.epoch_opened_by(report.disk_epoch, report.last_gathering())
+    }
+
+    /// The same for a disk with this stamp.
+    pub(super) fn epoch_opened_by(&self, served: Epoch, gathered: Epoch) -> Epoch {
+        if gathered == self.last_opened() { gathered.max(served) } else { served }
     }
 
     /// Without an era, the vouch's epoch is only a guess from the disks, and may be of a command that was cut short.
@@ -231,9 +227,20 @@ impl Ledger {
 
     /// Only a salvage could take a record of a skipped epoch for true.
     pub(super) fn fence(&self, salvage: Option<&Salvage>, member: NodeId) -> Action {
-        let abandoned = salvage.map(|it| it.abandoned_by(member)).unwrap_or_default();
-        let abandoned = Abandoned { salvages: self.unvouched.clone(), ..abandoned };
+        let epochs = salvage.map(|it| it.skipped_by(member)).unwrap_or_default();
+        let keep = salvage.map_or(Keep::Never, |it| it.keep_of(member));
+        let abandoned = Abandoned { salvages: self.unvouched.clone(), epochs, keep };
         Action::Fence { opened: self.last_opened(), abandoned }
+    }
+
+    pub(super) fn vouch_action(&self, vouch: &Vouch) -> Action {
+        let lives = vouch.is_clone_safe.then(|| vouch.members.clone());
+        let keeping = Keeping {
+            salvage: self.past.last_salvage(),
+            confirmed: vouch.confirmed,
+            erased: self.past.erasures_after(0).last().map_or(0, |it| it.0),
+        };
+        Action::Vouch { digest: vouch.digest, lives, era: vouch.era, keeping }
     }
 
     /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.
@@ -244,16 +251,52 @@ impl Ledger {
         past.map(|it| it.0.clone()).chain(self.pending_reset(ballot)).collect()
     }
 
-    /// Whether the disks have missed a reset or an erasure that this ledger cannot repeat. A lift would put the
-    /// versions that it removed above the writes that followed it, and no later salvage could mend that.
+    /// The first salvage after the epoch `served` that may have lost a write of the epoch `written`. A base that this
+    /// ledger never opened counts as one, since it may be of a history that a restore by a slow clock has left behind.
+    pub(super) fn opening_that_may_have_lost(
+        &self,
+        written: Epoch,
+        served: Epoch,
+        base: Epoch,
+    ) -> Option<Epoch> {
+        let is_unknown = base > self.last_epoch().max(served);
+        self.past.salvage_that_may_have_lost(written, served).or(is_unknown.then_some(base))
+    }
+
+    /// Whether the disks have missed a reset or an erasure that this ledger cannot repeat.
     pub(super) fn lacks_a_reset(&self, salvage: &Salvage) -> bool {
+        let are_old = salvage.latest < self.last_stamped(None);
+        self.unknown_resets_after(salvage.latest).next().is_some()
+            || (are_old && self.past.hides_resets(salvage.latest, Epoch::MAX))
+    }
+
+    /// Whether this key may have been reset or erased after the first epoch, up to the last.
+    pub(super) fn may_have_removed(&self, key: &[u8], after: Epoch, last: Epoch) -> bool {
+        after < last
+            && (self.last_removal(key, last).is_some_and(|it| it.tag().epoch > after)
+                || self.unknown_resets_after(after).any(|it| it <= last)
+                || self.past.hides_resets(after, last))
+    }
+
+    /// The record that this key's last known reset or erasure left, up to this epoch. One under way is the last of all.
+    pub(super) fn last_removal(&self, key: &[u8], last: Epoch) -> Option<Record> {
+        let resets = self.past_resets.iter().map(|it| &it.0).filter(|it| it.key() == key);
+        let resets = resets.filter(|it| !self.past.has_skipped(it.tag().epoch)).cloned();
+        let erasures = self.past.erasures_after(0).chain([(Epoch::MAX, &self.erasure)]);
+        let erasures = erasures.filter(|it| it.1.matches(key));
+        let all = resets
+            .chain(self.pending_reset(Epoch::MAX).filter(|it| it.key() == key))
+            .chain(erasures.map(|(epoch, _)| Record::new(key, Tag::of_reset(epoch, 0), None)));
+        all.filter(|it| it.tag().epoch <= last).max_by_key(Record::tag)
+    }
+
+    /// The epochs of the later resets and erasures of which this ledger does not have the keys.
+    fn unknown_resets_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
         let is_kept = |epoch| {
             self.past_resets.iter().any(|it| it.0.tag().epoch == epoch)
                 || self.replaced_resets.get(&epoch).is_some_and(|&by| !self.past.has_skipped(by))
         };
-        let are_old = salvage.latest < self.last_stamped(None);
-        !self.past.other_resets_after(salvage.latest).all(is_kept)
-            || (are_old && self.past.hides_resets_after(salvage.latest))
+        self.past.other_resets_after(epoch).filter(move |&it| !is_kept(it))
     }
 
     pub(super) fn erasures(
@@ -261,7 +304,8 @@ impl Ledger {
         salvage: Option<&Salvage>,
         ballot: Epoch,
     ) -> Vec<(Epoch, Prefixes)> {
-        let mut erased = salvage.map_or(Vec::new(), |it| self.past.erasures_after(it.earliest()));
+        let missed = salvage.into_iter().flat_map(|it| self.past.erasures_after(it.latest));
+        let mut erased = Vec::from_iter(missed.map(|(epoch, prefixes)| (epoch, prefixes.clone())));
         erased.extend((!self.erasure.is_empty()).then(|| (ballot, self.erasure.clone())));
         erased
     }
@@ -319,6 +363,7 @@ impl Ledger {
         vouch: Vouch,
         membership: &Membership,
         salvage: Option<&Salvage>,
+        has_outcomes: bool,
     ) {
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         (self.stopped, self.readmitted) = (None, Roll::default());
@@ -326,7 +371,11 @@ impl Ledger {
         absent.retain(|node| vouch.members.iter().all(|it| it.0 != *node));
         if let Some(salvage) = salvage {
             self.past.extend_to(salvage.latest, salvage.latest);
-            self.past.record(vouch.epoch, salvage.cause(self.last_epoch()), absent.clone());
+            self.past.record(
+                vouch.epoch,
+                salvage.cause(self.last_epoch(), has_outcomes),
+                absent.clone(),
+            );
         }
         if self.is_resetting() {
             self.past.record(vouch.epoch, Cause::Reset, absent);

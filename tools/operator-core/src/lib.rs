@@ -12,6 +12,7 @@
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
+mod disks;
 mod disputes;
 mod equals;
 mod issuer;
@@ -26,6 +27,7 @@ mod past;
 mod readmission;
 mod receipt;
 mod removals;
+mod revival;
 mod rotation;
 mod salvage;
 mod unsteady;
@@ -37,6 +39,7 @@ use pawl_core::{
     latest_lives, serving_peers,
 };
 
+pub use self::disputes::Dispute;
 use self::equals::Sources;
 pub use self::issuer::{Issuer, date_of};
 pub use self::ledger::Ledger;
@@ -47,9 +50,13 @@ pub use self::objections::{Loss, Objection, SalvageChoices, proof_of_loss};
 pub use self::past::Past;
 pub use self::receipt::Receipt;
 pub use self::removals::Removals;
+pub use self::revival::Revival;
 pub use self::rotation::{KeyHolder, Rotation, RotationStep};
 use self::salvage::Salvage;
 use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
+
+/// In one order. A node is sent one for each of its shards at a step.
+const OUTCOME_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Goal {
@@ -124,8 +131,10 @@ pub struct Procedure {
     is_clone_safe: bool,
     /// The nodes of which the operator says that no other copy is running.
     alone: Vec<NodeId>,
-    /// The operator says that the last salvage was made from the wrong disks.
-    is_redone: bool,
+    /// The operator says that the earlier salvages were right.
+    confirms: bool,
+    /// Of a redone salvage's disputes.
+    outcomes: Vec<Record>,
     /// The copies that a salvage must take in: those that the operator has seen, or else those of its first attempt.
     shown: Vec<(NodeId, Report)>,
     attempt: Option<Attempt>,
@@ -152,8 +161,6 @@ struct Attempt {
     members: Vec<(NodeId, Incarnation)>,
     sources: Option<Sources>,
     salvage: Option<Salvage>,
-    /// A salvage first tries to do without. See [`Ledger::has_unmixed_member`].
-    lifts: bool,
     /// How many of the lossy links were known when it began.
     earlier_losses: usize,
     silent: Stopwatch,
@@ -178,7 +185,8 @@ impl Procedure {
             has_ended_epoch: false,
             is_clone_safe: false,
             alone: Vec::new(),
-            is_redone: false,
+            confirms: false,
+            outcomes: Vec::new(),
             shown: Vec::new(),
             attempt: None,
             failing: Vec::new(),
@@ -208,9 +216,9 @@ impl Procedure {
         Procedure { alone, ..Procedure::new(membership, shard, Goal::Readmit) }
     }
 
-    /// A salvage that follows one on the wrong disks, and so takes the newest records of them all.
-    pub fn redo_salvage(membership: &Membership, shard: ShardId) -> Procedure {
-        Procedure { is_redone: true, ..Procedure::new(membership, shard, Goal::Salvage) }
+    /// Makes a salvage a redo.
+    pub fn resolving(self, disputes: &[Dispute]) -> Procedure {
+        Procedure { outcomes: disputes.iter().map(|it| it.outcome.clone()).collect(), ..self }
     }
 
     /// An init only counts, so that it opens the epoch that clients name before they have seen any.
@@ -354,7 +362,7 @@ impl Procedure {
             matches!(report.standing, Standing::Recovering { .. }) && !self.failing.contains(node)
         };
         match self.sources(ledger, reports) {
-            // The fence will undo a salvage's lifts, and a disk may match after that.
+            // The fence will undo what an earlier release lifted in a salvage, and a disk may match after that.
             Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
             Err(_)
@@ -383,8 +391,7 @@ impl Procedure {
         self.attempt = Some(Attempt {
             ballot: ledger.next_ballot(self.issuer),
             members,
-            salvage: (self.goal == Goal::Salvage)
-                .then(|| Salvage::new(ledger, &self.membership, &connected, self.is_redone)),
+            salvage: (self.goal == Goal::Salvage).then(|| Salvage::new(ledger, &connected)),
             earlier_losses: self.lossy_links.len(),
             ..Attempt::default()
         });
@@ -460,30 +467,39 @@ impl Procedure {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),
             };
-            attempt.lifts |= !ledger.has_unmixed_member(&present);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let salvage = attempt.salvage.as_ref();
-        let lifts = |salvage| attempt.lifts && !ledger.lacks_a_reset(salvage);
-        let lift_below =
-            salvage.map(|it| if lifts(it) { ledger.highest_possible_epoch() } else { 0 });
         let gather = |member, sources: &Sources| Action::Gather {
             sources: self.sources_for(member, sources),
             any_will_do: sources.any_will_do,
-            lift_below,
             resets: ledger.resets(salvage, attempt.ballot),
             erased: ledger.erasures(salvage, attempt.ballot),
-            outdated: salvage.and_then(Salvage::outdated),
+            base: salvage.map(|it| it.base(self.outcomes.len())),
             may_open: self.goal != Goal::Stop,
         };
         let order = |&member: &(NodeId, Incarnation)| {
             let fence = || ledger.fence(salvage, member.0);
-            let action = attempt.sources.as_ref().map_or_else(fence, |it| gather(member.0, it));
+            let resolving = fenced.iter().find(|it| it.0 == member.0).and_then(|it| it.1.outcomes);
+            let action = match (&attempt.sources, resolving) {
+                (None, _) => fence(),
+                (Some(sources), None) => gather(member.0, sources),
+                (Some(_), Some(from)) => self.outcomes_from(from, attempt.ballot),
+            };
             self.orders(&[member], attempt.ballot, &action)
         };
         let orders = attempt.members.iter().flat_map(order).collect();
         self.attempt = Some(attempt);
         Ok(Step::Send(orders))
+    }
+
+    fn outcomes_from(&self, from: u64, ballot: Epoch) -> Action {
+        let mut bytes = 0;
+        let page = self.outcomes.iter().skip(from as usize).take_while(|it| {
+            bytes += it.size_bytes();
+            bytes <= OUTCOME_BYTES
+        });
+        Action::Resolve { from, outcomes: page.map(|it| Dispute::in_ballot(it, ballot)).collect() }
     }
 
     fn conclude(
@@ -515,16 +531,17 @@ impl Procedure {
             ledger.erasure = self.erased.clone();
             return Ok(Step::Send(Vec::new()));
         }
-        // It goes on as after a salvage that was cut short, with members that all hold the union.
-        if self.goal == Goal::Salvage && !attempt.lifts && !ledger.has_unmixed_member(members) {
-            let ballot = ledger.next_ballot(self.issuer);
-            self.attempt = Some(Attempt { ballot, sources: None, lifts: true, ..attempt });
-            return Ok(Step::Send(Vec::new()));
-        }
         let era = ledger.next_era(self.goal, attempt.ballot);
         let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
-        let vouch = Vouch { epoch, members: attempt.members, digest, is_clone_safe, era };
-        ledger.record_vouch(vouch, &self.membership, attempt.salvage.as_ref());
+        let confirmed = if self.confirms { ledger.last_epoch() } else { 0 };
+        let vouch =
+            Vouch { epoch, members: attempt.members, digest, is_clone_safe, era, confirmed };
+        ledger.record_vouch(
+            vouch,
+            &self.membership,
+            attempt.salvage.as_ref(),
+            !self.outcomes.is_empty(),
+        );
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
@@ -580,7 +597,7 @@ impl Procedure {
             (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {
                 let latest =
                     reports.iter().filter_map(|(_, report)| report.remembered_epoch()).max();
-                // Only a salvage may revive what the last vouch did not see, since only it lifts.
+                // What the last vouch did not see may stand in for records that clients have read since.
                 let latest = latest.filter(|&latest| latest >= ledger.last_epoch());
                 let remembers = |it: &Report| latest.is_some() && it.remembered_epoch() == latest;
                 // Members with one roll know no later life of one another. It is 0 if there are no rolls.
@@ -618,7 +635,7 @@ impl Procedure {
         let Some(vouch) = &ledger.vouch else { return Vec::new() };
         let waiting = reports.iter().filter(|(node, report)| ledger.owes_vouch(*node, report));
         let orders = |(node, report): &(NodeId, Report)| {
-            self.orders(&[(*node, report.incarnation)], vouch.epoch, &vouch.action())
+            self.orders(&[(*node, report.incarnation)], vouch.epoch, &ledger.vouch_action(vouch))
         };
         waiting.flat_map(orders).collect()
     }

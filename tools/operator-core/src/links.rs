@@ -147,8 +147,8 @@ impl Procedure {
 }
 
 /// A member that is part of the way through a recovery has records on its disk that its report lacks.
-/// So does one with files that an earlier salvage could not read.
+/// So does one with files that no salvage has read.
 pub(super) fn shows_all(report: &Report) -> bool {
-    report.unsalvaged.is_none()
+    !report.has_kept_unread
         && !matches!(report.standing, Standing::Loading | Standing::Recovering { percent: 1.., .. })
 }

@@ -1,11 +1,10 @@
 //! When a salvage must not go ahead without the operator's word.
 
-use pawl_core::{
-    Finding, Inquiry, Key, Membership, NodeId, Report, Revival, ShardId, find_revivals,
-};
+use pawl_core::{Finding, Inquiry, Membership, NodeId, Report, ShardId};
 
-use super::disputes::Disputes;
+use super::disputes::{Dispute, Histories};
 use super::links::shows_all;
+use super::revival::{Revival, find_revivals};
 use super::salvage::Salvage;
 use super::{Goal, Ledger, Procedure, Reports};
 
@@ -38,8 +37,6 @@ pub enum Objection {
     ProvenLoss,
     /// Every disk has missed a reset or an erasure that the ledger cannot repeat, or may have.
     UndoesRemoval,
-    /// A redone salvage would bring these back, and cannot tell whether they were lost or deleted.
-    MayReviveDeleted(Vec<Key>),
 }
 
 /// Why a salvage's assumption is known to be false.
@@ -58,7 +55,7 @@ impl SalvageChoices {
         ledger: &Ledger,
         membership: &Membership,
         reports: Reports,
-        ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+        mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<Objection>, NodeId> {
         let mut found = Vec::new();
         if !self.despite_stop {
@@ -75,25 +72,38 @@ impl SalvageChoices {
             found.extend(proof_of_loss(ledger, membership, reports).map(|_| Objection::ProvenLoss));
         }
 
-        let (untold, (ledger, salvage)) = (ledger, self.rehearse(ledger, membership, reports));
+        let (untold, (ledger, salvage)) = (ledger, self.rehearse(ledger, reports));
         let has_registers = reports.iter().any(|it| it.1.usage.registers > 0);
         if !self.revive_deleted && has_registers && untold.lacks_a_reset(&salvage) {
             found.push(Objection::UndoesRemoval);
         }
-        let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
         if self.redo.is_none() {
-            found.extend(any(disputes.older_disks_with_more()?).map(Objection::OlderDisksHaveMore));
+            let histories = Histories { ledger: &ledger, salvage: &salvage, reports };
+            found.extend(
+                any(histories.members_with_more(&mut ask)?).map(Objection::OlderDisksHaveMore),
+            );
             found.extend(
                 ledger.gathering_in_doubt(reports).map(|it| Objection::GatheringInDoubt(it.1)),
             );
-        } else if self.is_redone() && !self.revive_deleted {
-            found
-                .extend(any(disputes.keys_that_may_be_deleted()?).map(Objection::MayReviveDeleted));
         }
         Ok(found)
     }
 
-    /// Those of [`find_revivals`] that the salvage would not drop.
+    /// What a redo changes in its base. Its [procedure](Procedure::resolving) must be given these.
+    pub fn disputes(
+        self,
+        ledger: &Ledger,
+        reports: Reports,
+        mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+    ) -> Result<Vec<Dispute>, NodeId> {
+        if self.redo != Some(true) {
+            return Ok(Vec::new());
+        }
+        let (ledger, salvage) = self.rehearse(ledger, reports);
+        Histories { ledger: &ledger, salvage: &salvage, reports }.disputes(&mut ask)
+    }
+
+    /// The writes of revoked passwords that the salvage could bring back.
     pub fn revivals(
         self,
         ledger: &Ledger,
@@ -101,11 +111,9 @@ impl SalvageChoices {
         reports: Reports,
         ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<Revival>, NodeId> {
-        let mut taken = reports.to_vec();
-        taken.iter_mut().filter(|_| !self.is_redone()).for_each(|it| it.1.unsalvaged = None);
-        let mut found = find_revivals(membership, &taken, ask)?;
+        let mut found = find_revivals(membership, reports, ask)?;
         if !found.is_empty() {
-            let (_, salvage) = self.rehearse(ledger, membership, reports);
+            let (_, salvage) = self.rehearse(ledger, reports);
             found.retain(|it| {
                 it.holders.iter().any(|&node| salvage.takes(node, it.record.tag.epoch))
             });
@@ -122,10 +130,10 @@ impl SalvageChoices {
         reports: Reports,
         unwanted: &[NodeId],
         failing: &[NodeId],
-        ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+        mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<(NodeId, Report)>, NodeId> {
-        let (ledger, salvage) = self.rehearse(ledger, membership, reports);
-        let mut disputes = Disputes::new(&ledger, &salvage, reports, ask);
+        let (ledger, salvage) = self.rehearse(ledger, reports);
+        let histories = Histories { ledger: &ledger, salvage: &salvage, reports };
         let mut kept = reports.to_vec();
         for &member in unwanted {
             let rest = Vec::from_iter(kept.iter().copied().filter(|it| it.0 != member));
@@ -133,7 +141,11 @@ impl SalvageChoices {
             let replicas = rest.iter().filter(|it| membership.is_replica(it.0) && it.1.lost == 0);
             if kept.iter().any(|it| it.0 == member && shows_all(&it.1))
                 && membership.is_write_quorum(can_flush)
-                && disputes.is_superfluous(member, &Vec::from_iter(replicas.map(|it| it.0)))?
+                && histories.is_superfluous(
+                    member,
+                    &Vec::from_iter(replicas.map(|it| it.0)),
+                    &mut ask,
+                )?
             {
                 kept = rest;
             }
@@ -154,26 +166,17 @@ impl SalvageChoices {
     /// `shown` are the copies that the objections were about, less any that are superfluous.
     pub fn procedure(self, membership: &Membership, shard: ShardId, shown: Reports) -> Procedure {
         Procedure {
-            is_redone: self.is_redone(),
+            confirms: self.redo == Some(false),
             shown: shown.to_vec(),
             ..Procedure::new(membership, shard, Goal::Salvage)
         }
     }
 
-    fn rehearse(
-        self,
-        ledger: &Ledger,
-        membership: &Membership,
-        reports: Reports,
-    ) -> (Ledger, Salvage) {
+    fn rehearse(self, ledger: &Ledger, reports: Reports) -> (Ledger, Salvage) {
         let mut ledger = ledger.clone();
         self.tell(&mut ledger, reports);
-        let salvage = Salvage::new(&ledger, membership, reports, self.is_redone());
+        let salvage = Salvage::new(&ledger, reports);
         (ledger, salvage)
-    }
-
-    fn is_redone(self) -> bool {
-        self.redo == Some(true)
     }
 }
 

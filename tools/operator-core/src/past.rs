@@ -142,10 +142,12 @@ impl ShardPast {
         let gaps = self.gaps_after(0);
         for gap in gaps.iter().filter(|gap| epochs.iter().any(|it| gap.contains(it))) {
             self.add(gap.end, gap.end, Cause::Rollback { to: gap.start - 1 }, None);
+            // This folder does not know what was reset there.
+            self.add(gap.start - 1, gap.end - 1, Cause::Reset, None);
         }
         if let Some((first, last)) = gaps.first().zip(gaps.last()) {
             // It begins at an epoch that was opened, or a salvage that follows would seem to have had later disks.
-            self.add(first.start - 1, last.end - 1, Cause::Reset, None);
+            self.add(first.start - 1, last.end - 1, Cause::Resume, None);
         }
     }
 
@@ -195,29 +197,17 @@ impl ShardPast {
         found
     }
 
-    /// The epochs from a salvage that may have lost keys up to one that may have brought them back, each with the
-    /// cause of the latter. A disk from between the two lacks those keys, and its horizon would delete them again.
-    pub fn mended_after(&self, epoch: Epoch) -> impl Iterator<Item = (Range<Epoch>, Cause)> {
-        self.since(epoch + 1).filter_map(|it| {
-            let epochs = match it.cause {
-                Cause::Resume | Cause::Reset | Cause::Salvage => None?,
-                Cause::Rollback { to } => self.salvage_that_may_have_lost(to, to)?..it.first,
-                Cause::Redo { of } => of..it.first,
-                Cause::Unknown => self.salvage_that_may_have_lost(Epoch::MAX, 0)?..it.last,
-            };
-            (!epochs.is_empty()).then_some((epochs, it.cause))
-        })
-    }
-
     /// 0 if there is none.
-    pub fn last_redo_up_to(&self, epoch: Epoch) -> Epoch {
-        let is_redo = |it: &&Opening| matches!(it.cause, Cause::Redo { .. }) && it.first <= epoch;
-        self.since(0).rfind(is_redo).map_or(0, |it| it.first)
+    pub fn last_salvage(&self) -> Epoch {
+        self.since(0).rfind(|it| it.cause.may_be_salvage()).map_or(0, |it| it.last)
     }
 
-    /// Nothing else removes a version.
-    pub fn may_have_reset_after(&self, epoch: Epoch) -> bool {
-        self.since(epoch + 1).any(|it| matches!(it.cause, Cause::Reset | Cause::Unknown))
+    /// The erasures of this history after this epoch, oldest first.
+    pub fn erasures_after(&self, epoch: Epoch) -> impl Iterator<Item = (Epoch, &Prefixes)> {
+        // A summary may span the epochs that a restore has left behind.
+        let is_ours = |epoch| self.since(epoch).any(|it| it.last == epoch && it.absent.is_some());
+        let ours = self.erasures_since(epoch + 1).filter(move |it| is_ours(it.epoch));
+        ours.map(|it| (it.epoch, &it.prefixes))
     }
 
     /// The later epochs that resets or erasures surely opened, but for the erasures that this folder keeps.
@@ -228,16 +218,10 @@ impl ShardPast {
         resets.map(|it| it.last).filter(move |&it| !is_kept(it))
     }
 
-    pub fn erasures_after(&self, epoch: Epoch) -> Vec<(Epoch, Prefixes)> {
-        // A summary may span the epochs that a restore has left behind.
-        let is_ours = |epoch| self.since(epoch).any(|it| it.last == epoch && it.absent.is_some());
-        let ours = self.erasures_since(epoch + 1).filter(|it| is_ours(it.epoch));
-        ours.map(|it| (it.epoch, it.prefixes.clone())).collect()
-    }
-
-    /// Whether a summary of later epochs may stand for a reset.
-    pub fn hides_resets_after(&self, epoch: Epoch) -> bool {
-        let mut summaries = self.since(epoch + 1).filter(|it| it.absent.is_none());
+    /// Whether a summary of the epochs after the first, up to the last, may stand for a reset.
+    pub fn hides_resets(&self, after: Epoch, last: Epoch) -> bool {
+        let mut summaries =
+            self.since(after + 1).filter(|it| it.absent.is_none() && it.first <= last);
         summaries.any(|it| matches!(it.cause, Cause::Reset | Cause::Unknown))
     }
 

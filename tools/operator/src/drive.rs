@@ -102,8 +102,8 @@ pub(crate) fn drive_procedures(
                 return false;
             };
             for (node, order) in sends {
-                let lifts = matches!(order.action, Action::Gather { lift_below: Some(_), .. });
-                if !lifts || headroom.admit(shard) {
+                let salvages = matches!(order.action, Action::Gather { base: Some(_), .. });
+                if !salvages || headroom.admit(shard) {
                     orders.entry(node).or_default().replicas.push(order);
                 }
             }

@@ -77,6 +77,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     println!(
         "This cannot be undone, and it gives up what the versions protect: a writer that sends a \
          retired version again will succeed. Stop the writers of these keys first.\n\
+         The nodes delete any files that they have kept for `pawl salvage --redo`.\n\
          For a moment, {shards} will refuse requests. Connections that write there must then be made again."
     );
     if !args.consent.ask("erase them")? {
@@ -84,6 +85,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
 
     command_log::note_erasure(&wanted);
+    crate::histories::Histories::erase(&args.dir, &wanted)?;
     let mut state = "Nothing was changed.";
     while !waiting.is_empty() {
         // The first step acts on the survey as it stands.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use pawl_core::{Finding, Inquiry, NodeId, Report, ShardId, Standing};
 use rayon::ThreadPoolBuilder;
@@ -14,6 +16,9 @@ use crate::words;
 
 /// The threads mostly wait for replies.
 const SHARDS_AT_ONCE: usize = 64;
+
+/// A node reads a kept disk only when it is asked about it.
+const LONGEST_READING: Duration = Duration::from_mins(10);
 
 type Ask<'a> = &'a dyn Fn(NodeId, Inquiry) -> Option<Finding>;
 
@@ -34,12 +39,23 @@ pub(crate) fn of_each_shard<T: Send>(
     let call = |node| Mutex::new(Some(Caller::new(fleet.credential(), node)));
     let callers = Vec::from_iter(survey.roster.manifest.node_ids().map(call));
     let in_shard = |&shard: &ShardId| {
-        let found = find(shard, &survey.copies(shard), &|node, inquiry| {
+        let ask_once = |node: NodeId, inquiry| {
             // A node that fails is not waited for again by each of its other shards.
             let mut caller = callers[usize::from(node)].lock().expect("no inquiry panics");
             let answer = caller.as_mut()?.inquire(shard, inquiry).inspect_err(|_| *caller = None);
             let (incarnation, finding) = answer.ok()?;
             (incarnation == survey.report(node, shard)?.incarnation).then_some(finding)
+        };
+        let found = find(shard, &survey.copies(shard), &|node, inquiry| {
+            let began = Instant::now();
+            loop {
+                match ask_once(node, inquiry.clone())? {
+                    Finding::Reading if began.elapsed() < LONGEST_READING => {
+                        thread::sleep(Duration::from_micros(pawl_core::INTERVAL))
+                    }
+                    finding => return Some(finding),
+                }
+            }
         })?;
         Ok((shard, found))
     };

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use pawl_core::{Key, ShardId};
+use pawl_core::{Key, Record, ShardId};
 
 use crate::caller::Caller;
 use crate::fleet::Fleet;
-use crate::output::println;
+use crate::histories::Histories;
+use crate::output::{eprintln, println};
 use crate::survey::{Contact, Survey};
 use crate::{behind, words};
 
@@ -22,9 +24,20 @@ pub struct Args {
     /// The operator's or the observer's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
+    /// Print what a history had of these registers before `pawl salvage --redo`, as lines for `pawl import`.
+    /// 1 is the history that was being served, 2 is the latest that disagreed with it, and so on.
+    /// It needs the folder that made that salvage
+    #[arg(long, value_name = "HISTORY")]
+    export: Option<NonZeroUsize>,
 }
 
-pub fn run(args: &Args) -> anyhow::Result<()> {
+/// `as_json` gives a record's line of an export.
+pub fn run(args: &Args, as_json: impl Fn(&Record) -> String) -> anyhow::Result<()> {
+    let export = args
+        .export
+        .map(|it| Histories::read(&args.dir).map(|all| (all, it.get() - 1)))
+        .transpose()?;
+    let mut unknown = 0;
     let fleet = Fleet::look(&args.dir)?;
     behind::mention(&fleet)?;
     let mut survey = fleet.survey.clone();
@@ -32,12 +45,20 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut callers = Vec::from_iter(nodes.map(|node| Caller::new(fleet.credential(), node)));
     let (mut output, mut unjudged) = (BufWriter::new(io::stdout().lock()), Vec::new());
     for shard in fleet.survey.roster.manifest.shard_ids() {
-        match lost_keys(&mut survey, &mut callers, shard) {
-            Some(keys) => keys.iter().try_for_each(|key| writeln!(output, "{}", escape(key)))?,
-            None => unjudged.push(shard),
+        let keys = lost_keys(&mut survey, &mut callers, shard);
+        unjudged.extend(keys.is_none().then_some(shard));
+        for key in keys.iter().flatten() {
+            match export.as_ref().map(|(histories, history)| histories.of(key, *history)) {
+                None => writeln!(output, "{}", escape(key))?,
+                Some(Some(record)) => write!(output, "{}", as_json(record))?,
+                Some(None) => unknown += 1,
+            }
         }
     }
     output.flush()?;
+    if unknown > 0 {
+        eprintln!("This folder has no such history of {}.", words::registers(unknown));
+    }
     ensure!(
         unjudged.is_empty(),
         "could not judge {}, for want of a read quorum that serves. See `{}`",
@@ -52,7 +73,7 @@ pub(crate) fn mention(survey: &Survey) {
     let count = survey.roster.manifest.shard_ids().map(|shard| survey.lost_registers(shard)).sum();
     if count > 0 {
         println!(
-            "No serving replica has the value of {}. `{}` lists the keys.",
+            "No serving replica has the value of {}. `{}` lists the keys. After --redo, its --export gives their values.",
             words::registers(count),
             words::command("lost", &survey.roster.dir)
         );

@@ -6,9 +6,8 @@ use pawl_operator_core::{Objection, SalvageChoices};
 
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
-use crate::output::println;
 use crate::survey::Survey;
-use crate::{inquiry, lost, words};
+use crate::{inquiry, words};
 
 pub(crate) fn refuse_if_any(
     fleet: &Fleet,
@@ -20,18 +19,8 @@ pub(crate) fn refuse_if_any(
     let found = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
         choices.objections(&ledgers[usize::from(shard)], survey.membership(shard), reports, ask)
     })?;
-    let mut objections = Vec::new();
-    for (shard, of_shard) in found {
-        for mut objection in of_shard {
-            // The keys go to the report, and the shards then share one refusal.
-            if let Objection::MayReviveDeleted(keys) = &mut objection {
-                for key in keys.drain(..) {
-                    println!("  shard {shard:<4} LOST OR DELETED: {}", lost::escape(&key));
-                }
-            }
-            objections.push((shard, objection));
-        }
-    }
+    let objections =
+        found.into_iter().flat_map(|(shard, all)| all.into_iter().map(move |it| (shard, it)));
     let groups = words::group(objections).into_iter();
     let text = String::from_iter(groups.map(|(it, shards)| explain(survey, it, shards) + "\n"));
     ensure!(text.is_empty(), "{text}Nothing was changed.");
@@ -45,7 +34,7 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
             "a planned stop is on record, and some copies differ from those that match it: {shards} on {}.\n  \
              `{}` uses those that match, assumes nothing, and overwrites the others.\n  \
              If the stop followed a salvage on the wrong disks, run this again with --despite-stop --redo, \
-             which keeps the newest records of all.",
+             which compares them all.",
             words::list("node", nodes),
             words::command("resume", &survey.roster.dir)
         ),
@@ -56,14 +45,14 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
         Objection::OlderDisksHaveMore(nodes) => format!(
             "some copies are from before an earlier salvage, and have writes or deletes that the others lack: {shards} on {}.\n  \
              That salvage left those out, or their keys have been deleted since.\n  \
-             If it was right, or was a restore, run this again with --no-redo, which drops them.\n  \
-             If it was made from the wrong disks, use --redo, which brings them back.",
+             If it was right, or was a restore, run this again with --no-redo, which leaves them out.\n  \
+             If it was made from the wrong disks, use --redo. Higher versions then come back, and other keys that differ read LOST.",
             words::list("node", nodes)
         ),
         Objection::GatheringInDoubt(nodes) => format!(
             "some copies missed a salvage or resume, and this folder cannot tell whether that was finished: {shards} on {}.\n  \
              If it was made from the right disks, run this again with --no-redo, which keeps what it chose.\n  \
-             If not, use --redo, which takes all that these copies have.",
+             If not, use --redo, which compares them key by key.",
             words::list("node", nodes)
         ),
         Objection::ProvenLoss => format!(
@@ -76,11 +65,6 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
             "the disks of {shards} may be from before a reset or an erasure that this folder cannot repeat.\n  \
              Start the nodes on later disks, or use the copy of the operator's folder that made it.\n  \
              Otherwise add --revive-deleted, which brings back what it removed, and then repeat it."
-        ),
-        Objection::MayReviveDeleted(_) => format!(
-            "the keys that are listed above may have been deleted, and {shards} can no longer tell.\n  \
-             Run this again with --revive-deleted, which brings them all back, and then delete those \
-             that should be gone."
         ),
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Revival, ShardId};
-use pawl_operator_core::SalvageChoices;
+use pawl_core::ShardId;
+use pawl_operator_core::{Revival, SalvageChoices};
 use pawl_plan::OperatorFolder;
 
 use crate::fleet::Fleet;

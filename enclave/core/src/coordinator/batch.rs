@@ -61,17 +61,12 @@ impl Batch {
         self.writes().all(Write::is_blind)
     }
 
-    /// Whether a sender has given up a write that may outrank the newest one.
-    pub fn takes_back(&self, seen: &Seen) -> bool {
-        self.writes().any(|it| it.given_up() >= Some(seen.first_tag().epoch))
-    }
-
     /// Whether anything depends on the value of the newest record.
     pub fn needs_value(&self, seen: &Seen) -> bool {
         self.writes().next().is_none_or(|first| {
             !matches!(first.command, Command::Put(_))
                 || !first.attempts().is_empty()
-                || seen.newest.version >= first.version.max(1)
+                || seen.version_before(first.version) >= first.version.max(1)
         })
     }
 

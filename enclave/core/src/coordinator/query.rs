@@ -181,11 +181,6 @@ impl Seen {
         Seen { epoch, newest, has_value, record, ..Seen::default() }
     }
 
-    /// The newest tag, or its original's if that record is a copy.
-    pub fn first_tag(&self) -> Tag {
-        self.record.as_ref().and_then(Record::copy_of).unwrap_or(self.newest)
-    }
-
     pub fn period(&self) -> Period {
         Period { epoch: self.epoch, era: self.era }
     }
@@ -220,8 +215,15 @@ impl Seen {
         self.promised.counter > self.promised.minimum.max(self.newest.counter)
     }
 
+    /// A disputed register refuses lower versions, but takes its own again, so that a history's value can be imported.
+    pub fn version_before(&self, version: u64) -> u64 {
+        let is_its_own = self.newest.is_disputed() && self.newest.version == version;
+        self.newest.version.saturating_sub(is_its_own.into())
+    }
+
     pub fn is_lost(&self, membership: &Membership) -> bool {
-        membership.members().iter().all(|&node| self.bare.contains(&(node, self.newest)))
+        self.newest.is_disputed()
+            || membership.members().iter().all(|&node| self.bare.contains(&(node, self.newest)))
     }
 }
 

@@ -303,10 +303,10 @@ impl Read {
     }
 
     /// Every member must say so. One that is away may have the record on its disk, if it is a replica
-    /// of either side, or in its memory, if it is a notary.
+    /// of either side, or in its memory, if it is a notary. But a disputed tag never had a value.
     fn is_lost(&self, floor: Tag, context: &Context) -> bool {
         let lacks_it = |&node: &NodeId| self.readings.bare_tag(node) >= Some(floor);
-        context.membership.members().iter().all(lacks_it)
+        floor.is_disputed() || context.membership.members().iter().all(lacks_it)
     }
 
     fn has_heard_a_replica(&self, context: &Context) -> bool {

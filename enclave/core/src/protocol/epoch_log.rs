@@ -66,7 +66,7 @@ pub enum Cause {
     Salvage,
     /// The same, but the latest disks were of this earlier epoch. 0 if that is not known.
     Rollback { to: Epoch },
-    /// The union of disks from before and after the salvage that opened this epoch.
+    /// What some disks of this epoch had, but where an earlier history disagreed.
     Redo { of: Epoch },
     /// Any of these.
     Unknown,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Epoch, Forgotten, Key, Parts, Record, ShardId, Tag};
+use crate::{Epoch, Keeping, Kept, KeptDisk, Key, Parts, Record, Settings, ShardId, Tag};
 
 /// Counts the entries that this run of the node has appended. Position 0 is always durable.
 pub type Position = u64;
@@ -20,10 +20,6 @@ pub enum Entry<R = Record> {
     Clear,
     /// Changes no record. Only a shard's last stamp counts.
     Stamp(DiskStamp),
-    /// The same holds for these.
-    Forgotten(Arc<Forgotten>),
-    /// The entries after this are of files that a salvage could not read. Only a load gives it.
-    Unsalvaged,
 }
 
 impl Entry {
@@ -40,15 +36,10 @@ impl<R> Entry<R> {
                 Entry::Replace(key.clone(), record.as_ref().map(convert))
             }
             Entry::Clear => Entry::Clear,
-            Entry::Unsalvaged => Entry::Unsalvaged,
             Entry::Stamp(stamp) => Entry::Stamp(*stamp),
-            Entry::Forgotten(it) => Entry::Forgotten(Arc::clone(it)),
         }
     }
 }
-
-/// Marks a disk that has gained no versioned record from before its epoch. No ballot has this bit.
-pub(crate) const UNMIXED: Epoch = 1 << 63;
 
 /// What a replica held after some entry. If the records that are loaded match the last stamp, the host
 /// has dropped nothing before it. It may still have dropped all that came after.
@@ -57,7 +48,7 @@ pub struct DiskStamp {
     /// The last epoch in which the replica served. 0 if it has not since its disk was found not to be whole.
     pub epoch: Epoch,
     /// The ballot of the last gathering that it has finished since, or 0. Only the operator knows whether that
-    /// opened an epoch. In place of 0 it may be the digest with `UNMIXED` set.
+    /// opened an epoch.
     pub gathered: Epoch,
     /// Tombstones up to this tag may have been forgotten.
     pub horizon: Tag,
@@ -93,11 +84,37 @@ pub trait Log {
     fn expect_shard(&self, _shard: ShardId, _bytes: u64) {}
 
     /// A rebuilt shard has flushed all that it holds, and must wait until this says yes. After a start that could not
-    /// read every file, the disk counts none of its entries until then. Those files then count no longer, except that
-    /// after a salvage their records are kept, since they may be the only true copy.
-    fn commit(&self, _shard: ShardId, _stamp: DiskStamp, _is_salvage: bool) -> bool {
+    /// read every file, the disk counts none of its entries until then. Those files then count no longer.
+    fn commit(&self, _shard: ShardId, _stamp: DiskStamp) -> bool {
         true
     }
+
+    /// Some files may hold records that this run has not loaded.
+    fn has_unread_files(&self) -> bool {
+        false
+    }
+
+    /// [Keeps](Kept) the disk as it is. The shard appends nothing until this says yes. A disk that cannot, goes on without.
+    fn keep(&self, _shard: ShardId, _kept: Kept) -> bool {
+        true
+    }
+
+    fn kept(&self, _shard: ShardId) -> Vec<Kept> {
+        Vec::new()
+    }
+
+    /// `None` until it has been read, which the first call begins.
+    fn read_kept(
+        &self,
+        _shard: ShardId,
+        _salvage: Epoch,
+        _: &Arc<Settings>,
+    ) -> Option<Arc<KeptDisk>> {
+        None
+    }
+
+    /// A replica that serves says which kept disks are still wanted. None goes while there are unread files.
+    fn review_kept(&self, _shard: ShardId, _keeping: Keeping) {}
 
     /// The disk lacks records of this shard that were [deferred](Log::defer).
     fn is_behind(&self, _shard: ShardId) -> bool {

@@ -207,13 +207,7 @@ pub enum Pull {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Page {
     /// Only a member that serves has limits.
-    Fingerprint {
-        fingerprint: Fingerprint,
-        usage: Usage,
-        limits: Limits,
-        horizon: Tag,
-        forgotten: Option<std::sync::Arc<crate::Forgotten>>,
-    },
+    Fingerprint { fingerprint: Fingerprint, usage: Usage, limits: Limits, horizon: Tag },
     /// With the sender's horizon.
     Ranges(Vec<RangeAnswer>, Tag),
     /// The reply to an `Enrol` or a `Sponsor`, which says nothing but for its roll.

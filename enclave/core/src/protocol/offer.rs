@@ -22,8 +22,6 @@ pub struct Relayed {
     /// The earlier offers under which the write may have been stored. If there are any, and it accepts no open
     /// offer, this copy is an *inquiry*: it is not applied, and ends as [`Outcome::Resolved`].
     pub attempts: Vec<Proposal>,
-    /// The sender has given up an earlier write of this key, which may have been stored in this epoch.
-    pub given_up: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -64,7 +62,7 @@ impl Accepted {
         let attempts = self.0.iter().map(|offer| offer.id.proposal).collect();
         Write {
             last_epoch: self.0.last().map(|offer| offer.period).or(write.last_epoch),
-            relayed: Some(Relayed { accepts: None, attempts, given_up: write.given_up() }),
+            relayed: Some(Relayed { accepts: None, attempts }),
             ..write.clone()
         }
     }
@@ -102,11 +100,7 @@ impl Accepted {
     }
 }
 
-impl Write {
-    pub fn given_up(&self) -> Option<Epoch> {
-        self.relayed.as_ref()?.given_up
-    }
-}
+impl Write {}
 
 impl Offer {
     fn outcome(&self, write: &Write) -> Outcome {

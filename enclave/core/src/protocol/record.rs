@@ -81,9 +81,17 @@ impl Tag {
     pub const MAX: Tag =
         Tag { epoch: Epoch::MAX, version: u64::MAX, counter: u64::MAX, writer: u128::MAX };
 
-    /// A lift changes the epoch, so the rest of the tag must name the record by itself.
     pub fn of_reset(ballot: Epoch, version: u64) -> Tag {
         Tag { epoch: ballot, version, counter: 0, writer: ballot.into() }
+    }
+
+    /// Of the bare tag that a redone salvage leaves where two histories disagree. No value ever had it.
+    pub fn of_dispute(ballot: Epoch, version: u64) -> Tag {
+        Tag { epoch: ballot, version, counter: 0, writer: u128::MAX - 1 }
+    }
+
+    pub fn is_disputed(self) -> bool {
+        self == Tag::of_dispute(self.epoch, self.version)
     }
 
     pub fn of(record: Option<&Record>) -> Tag {
@@ -130,13 +138,13 @@ impl Deref for Key {
 ///
 /// It is a single allocation, laid out as it travels: the authorship, the tag, flags, the key's
 /// length, the key, the value and, if a salvage has lifted it, the epoch that it came from. If it was
-/// lifted before that too, the epoch in which it was written follows. A [copy](Record::as_copy_of) ends with
-/// its original's tag. [`RecordWriter`](crate::RecordWriter) gives its stored form.
+/// lifted before that too, the epoch in which it was written follows.
+/// [`RecordWriter`](crate::RecordWriter) gives its stored form.
 ///
 /// Records that differ only in their authorship are equal.
 ///
-/// A *bare tag* is a record without its value: only the notaries of release 0.2 make them, but
-/// they live on in memories and on disks. Only a complete record was ever made bare, so each is settled.
+/// A *bare tag* is a record without its value: a redone salvage leaves one where two histories
+/// disagree, and the notaries of release 0.2 made them. Only a complete record was ever made bare, so each is settled.
 #[derive(Clone)]
 pub struct Record(Arc<[u8]>);
 
@@ -151,14 +159,12 @@ pub struct Parts<'a> {
     /// Empty unless the content is a value.
     pub body: &'a [u8],
     pub(crate) origins: Origins,
-    /// See [`Record::as_copy_of`].
-    pub(crate) copy_of: Option<Tag>,
 }
 
 /// A record's epoch before its last lift, and then the one before its first.
 pub(crate) type Origins = SmallVec<[Epoch; 2]>;
 
-pub(crate) fn origins_after_lift(last: Epoch, origins: &[Epoch]) -> Origins {
+fn origins_after_lift(last: Epoch, origins: &[Epoch]) -> Origins {
     let first = origins.iter().copied().fold(last, Epoch::min);
     Origins::from_slice(&[last, first][..1 + usize::from(first < last)])
 }
@@ -174,7 +180,6 @@ const LIFTED: u8 = 2;
 const BARE: u8 = 4;
 const LIFTED_AGAIN: u8 = 8;
 const HASH: u8 = 16;
-const COPY: u8 = 32;
 
 impl Record {
     /// A `value` of `None` makes a tombstone.
@@ -206,34 +211,21 @@ impl Record {
         Parts { content, ..Parts::of(key, tag, None) }.assemble()
     }
 
-    /// The same write, ranked as if it had been made in `epoch`.
+    /// The same write, ranked as if it had been made in `epoch`. Only the salvages of earlier releases did this.
     pub fn lifted(&self, epoch: Epoch) -> Record {
         self.in_epoch(epoch, &origins_after_lift(self.tag().epoch, &self.parts().origins))
     }
 
-    /// Marks a plain record that holds no write of its own, and only repeats what a lower tag held. If a salvage
-    /// has lost a write between the two, this record would bury it. So redoing that salvage lowers the copy again.
-    pub fn as_copy_of(&self, original: Tag) -> Record {
-        Parts { copy_of: Some(original), ..self.parts() }.assemble()
-    }
-
-    /// Undoes [`Record::lifted`] or [`Record::as_copy_of`]. `None` if this record is neither.
+    /// Undoes [`Record::lifted`]. `None` if this record is not lifted.
     pub fn lowered(&self) -> Option<Record> {
-        if let Some(tag) = self.copy_of() {
-            return Some(Parts { tag, copy_of: None, ..self.parts() }.assemble());
-        }
         let mut origins = self.origins();
         Some(self.in_epoch(origins.next()?, origins.next().as_slice()))
     }
 
-    /// The tag that it would have if no salvage had ever lifted it, and no write had copied it.
+    /// The tag that it would have if no salvage had ever lifted it.
     pub(crate) fn first_tag(&self) -> Tag {
-        let tag = self.copy_of().unwrap_or(self.tag());
+        let tag = self.tag();
         Tag { epoch: self.origins().fold(tag.epoch, Epoch::min), ..tag }
-    }
-
-    pub(crate) fn copy_of(&self) -> Option<Tag> {
-        self.0.last_chunk().filter(|_| self.has(COPY)).map(Tag::from_bytes)
     }
 
     pub(crate) fn is_lifted(&self) -> bool {
@@ -307,7 +299,7 @@ impl Record {
 
     /// The epoch before its last lift, and then the one before its first.
     fn origins(&self) -> impl Iterator<Item = Epoch> {
-        self.0[self.value_end()..self.origins_end()]
+        self.0[self.value_end()..self.0.len()]
             .as_chunks()
             .0
             .iter()
@@ -329,7 +321,6 @@ impl Record {
             kind: self.kind(),
             body: self.body(),
             origins: self.origins().collect(),
-            copy_of: self.copy_of(),
         }
     }
 
@@ -343,11 +334,7 @@ impl Record {
 
     fn value_end(&self) -> usize {
         let origins = usize::from(self.has(LIFTED)) + usize::from(self.has(LIFTED_AGAIN));
-        self.origins_end() - origins * ORIGIN_BYTES
-    }
-
-    fn origins_end(&self) -> usize {
-        self.0.len() - usize::from(self.has(COPY)) * TAG_BYTES
+        self.0.len() - origins * ORIGIN_BYTES
     }
 
     fn key_end(&self) -> usize {
@@ -357,7 +344,6 @@ impl Record {
     fn is_well_formed(&self) -> bool {
         self.0.len() >= HEADER_BYTES
             && (self.has(LIFTED) || !self.has(LIFTED_AGAIN))
-            && !(self.has(LIFTED) && self.has(COPY))
             && self.key_end() <= self.value_end().min(HEADER_BYTES + MAX_KEY_BYTES)
             && self.value_end() - self.key_end() <= self.kind().max_bytes()
             && (self.content() == Content::Value || self.body().is_empty())
@@ -384,17 +370,13 @@ impl<'a> Parts<'a> {
             kind: Kind::String,
             body: value.unwrap_or_default(),
             origins: SmallVec::new(),
-            copy_of: None,
         }
     }
 
     /// Whether they are a record's parts.
     pub(crate) fn is_well_formed(&self) -> bool {
         let limit = if self.content == Content::Value { self.kind.max_bytes() } else { 0 };
-        let most_origins = if self.copy_of.is_some() { 0 } else { 2 };
-        self.key.len() <= MAX_KEY_BYTES
-            && self.body.len() <= limit
-            && self.origins.len() <= most_origins
+        self.key.len() <= MAX_KEY_BYTES && self.body.len() <= limit && self.origins.len() <= 2
     }
 
     /// As [`Record::rank`].
@@ -404,9 +386,7 @@ impl<'a> Parts<'a> {
 
     /// As [`Record::size_bytes`].
     pub(crate) fn size_bytes(&self) -> usize {
-        Record::size_for(self.key, Some(self.body))
-            + self.origins.len() * ORIGIN_BYTES
-            + self.copy_of.map_or(0, |_| TAG_BYTES)
+        Record::size_for(self.key, Some(self.body)) + self.origins.len() * ORIGIN_BYTES
     }
 
     /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
@@ -443,17 +423,14 @@ impl<'a> Parts<'a> {
         more: impl IntoIterator<Item = &'b [u8]>,
         writer: &mut impl Write,
     ) -> io::Result<()> {
-        let Parts { key, tag, authorship, content, kind, body, ref origins, copy_of } = *self;
+        let Parts { key, tag, authorship, content, kind, body, ref origins } = *self;
         let content = match content {
             Content::Value => 0,
             Content::Tombstone => TOMBSTONE,
             Content::Bare => BARE,
         };
         let lifts = [0, LIFTED, LIFTED | LIFTED_AGAIN][origins.len()];
-        let flags = content
-            | lifts
-            | copy_of.map_or(0, |_| COPY)
-            | if kind == Kind::Hash { HASH } else { 0 };
+        let flags = content | lifts | if kind == Kind::Hash { HASH } else { 0 };
         let words = [authorship.password, authorship.time, tag.epoch, tag.version, tag.counter];
         writer.write_all(words.map(u64::to_le_bytes).as_flattened())?;
         writer.write_all(&tag.writer.to_le_bytes())?;
@@ -461,8 +438,7 @@ impl<'a> Parts<'a> {
         write_bytes(key, writer)?;
         writer.write_all(body)?;
         more.into_iter().try_for_each(|piece| writer.write_all(piece))?;
-        origins.iter().try_for_each(|origin| writer.write_all(&origin.to_le_bytes()))?;
-        copy_of.map_or(Ok(()), |original| original.serialize(writer))
+        origins.iter().try_for_each(|origin| writer.write_all(&origin.to_le_bytes()))
     }
 }
 
@@ -523,7 +499,7 @@ impl BorshSerialize for Record {
 
 impl BorshDeserialize for Record {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Record> {
-        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_HASH_BYTES + TAG_BYTES;
+        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_HASH_BYTES + 2 * ORIGIN_BYTES;
         let mut bytes: Arc<[u8]> = repeat_n(0, read_length(reader, limit)?).collect();
         reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
         let record = Record(bytes);
@@ -576,7 +552,7 @@ mod tests {
     #[test]
     fn a_lifted_record_with_no_room_for_its_origin_is_refused() {
         let mut bytes = borsh::to_vec(&Record::new(b"key", Tag::NONE, Some(b"abc"))).unwrap();
-        for flags in [LIFTED, LIFTED_AGAIN, LIFTED | LIFTED_AGAIN, COPY] {
+        for flags in [LIFTED, LIFTED_AGAIN, LIFTED | LIFTED_AGAIN] {
             bytes[2 + FLAGS_AT] = flags;
             assert!(borsh::from_slice::<Record>(&bytes).is_err());
         }

@@ -5,10 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::protocol::log::UNMIXED;
 use crate::{
-    Digest, Epoch, Era, Fingerprint, Incarnation, Life, Membership, MembershipNumber, NodeId,
-    Period, ShardId, Usage,
+    Digest, Epoch, Era, Fingerprint, Incarnation, Keeping, Life, Membership, MembershipNumber,
+    NodeId, Period, ShardId, Usage,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -38,16 +37,20 @@ pub struct Report {
     /// Of what `digest` covers, and of its horizon.
     pub fingerprint: Fingerprint,
     /// Of the epoch that it serves in. Otherwise it is the ballot of a gathering that it has finished since its
-    /// `disk_epoch`, or 0. A fenced member adds the bit `UNMIXED`, if that is true of it.
+    /// `disk_epoch`, or 0.
     pub era: Era,
     /// The last epoch that it served in, by its memory or by its disk's last stamp. 0 if its disk did not
     /// prove itself whole, until it serves again.
     pub disk_epoch: Epoch,
     /// Of its [horizon](crate::protocol::horizon), or 0.
     pub horizon_epoch: Epoch,
-    /// The first and the last epoch of any files that an earlier salvage could not read. If they are whole, the first
-    /// is that of their stamp. The other fields leave their records out.
-    pub unsalvaged: Option<(Epoch, Epoch)>,
+    /// If it serves, which disks the shard keeps.
+    pub keeping: Keeping,
+    /// It has a [kept disk](crate::Kept), and one that no salvage has read.
+    pub has_kept: bool,
+    pub has_kept_unread: bool,
+    /// It has gathered all but a redo's [outcomes](crate::Base::outcomes), and has so many of those.
+    pub outcomes: Option<u64>,
     /// Its memory has recovered records that its disk still lacks, so the disk is not yet true.
     pub is_disk_behind: bool,
 }
@@ -150,14 +153,9 @@ impl Report {
         }
     }
 
-    /// Whether this epoch is known to have opened with each of its versioned records from earlier ones.
-    pub fn revives_nothing_in(&self, epoch: Epoch) -> bool {
-        self.disk_epoch == epoch && self.era >= UNMIXED
-    }
-
     /// The last epoch or ballot whose opening state it has held.
     pub fn last_gathering(&self) -> Epoch {
-        self.disk_epoch.max(self.era & !UNMIXED)
+        self.disk_epoch.max(self.era)
     }
 
     pub fn has_tags_of(&self, other: &Report) -> bool {

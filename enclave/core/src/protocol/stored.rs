@@ -18,6 +18,7 @@ const CONTENTS: [Content; 3] = [Content::Value, Content::Tombstone, Content::Bar
 const ORIGINS_SHIFT: u8 = 2;
 const HASH: u8 = 1 << 4;
 const HAS_TIME: u8 = 1 << 5;
+/// Earlier releases followed the tag of a record that only repeats another with that one's, which nothing needs.
 const COPY: u8 = 1 << 6;
 const UNUSED_FLAGS: u8 = 1 << 7;
 
@@ -58,22 +59,17 @@ struct Dictionary(SmallVec<[u64; 8]>);
 impl RecordWriter {
     pub fn write(&mut self, record: &Parts, out: &mut Vec<u8>) {
         let Dictionaries { epochs, passwords } = &mut self.0;
-        let Parts { key, tag, authorship, content, kind, body, ref origins, copy_of } = *record;
+        let Parts { key, tag, authorship, content, kind, body, ref origins } = *record;
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         out.push(
             CONTENTS.iter().position(|&it| it == content).expect("all are listed") as u8
                 | (origins.len() as u8) << ORIGINS_SHIFT
                 | flag(HASH, kind == Kind::Hash)
-                | flag(COPY, copy_of.is_some())
                 | flag(HAS_TIME, authorship.time != 0),
         );
         epochs.write(tag.epoch, out);
         origins.iter().for_each(|&origin| epochs.write(origin, out));
         write_rest_of_tag(tag, out);
-        if let Some(original) = copy_of {
-            epochs.write(original.epoch, out);
-            write_rest_of_tag(original, out);
-        }
         passwords.write(authorship.password, out);
         if authorship.time != 0 {
             // A counter is usually the time of the write.
@@ -101,16 +97,15 @@ impl RecordReader {
             origins.push(epochs.read(bytes)?);
         }
         let tag = read_rest_of_tag(epoch, bytes)?;
-        let copy_of = match flags & COPY {
-            0 => None,
-            _ => Some(read_rest_of_tag(epochs.read(bytes)?, bytes)?),
-        };
+        if flags & COPY != 0 {
+            read_rest_of_tag(epochs.read(bytes)?, bytes)?;
+        }
         let mut authorship = Authorship { password: passwords.read(bytes)?, time: 0 };
         if flags & HAS_TIME != 0 {
             authorship.time = tag.counter.wrapping_add_signed(leb128::read::signed(bytes).ok()?);
         }
         let (key, body) = (read_bytes(bytes)?, read_bytes(bytes)?);
-        let parts = Parts { key, tag, authorship, content, kind, body, origins, copy_of };
+        let parts = Parts { key, tag, authorship, content, kind, body, origins };
         if parts.is_well_formed() { Some(parts) } else { None }
     }
 }
@@ -258,8 +253,7 @@ mod tests {
                 Record::hash(&[1; MAX_KEY_BYTES], tag, &[2; MAX_HASH_BYTES], authorship)
                     .lifted(1 << 60)
                     .lifted(1 << 61),
-                Record::hash(&[1; MAX_KEY_BYTES], Tag::MAX, &[2; MAX_HASH_BYTES], authorship)
-                    .as_copy_of(tag),
+                Record::hash(&[1; MAX_KEY_BYTES], Tag::MAX, &[2; MAX_HASH_BYTES], authorship),
             ]
         };
         let records = Vec::from_iter((0..300).chain(0..300).flat_map(shapes));
@@ -274,6 +268,17 @@ mod tests {
             }
         }
         assert!(rest.is_empty());
+    }
+
+    #[test]
+    fn a_copy_that_an_earlier_release_stored_is_read_as_a_plain_record() {
+        let record = Record::new(b"k", Tag { version: 0, counter: 1, ..TAG }, Some(b"v"));
+        let mut bytes = run_of(std::slice::from_ref(&record));
+        bytes[0] |= COPY;
+        let after_tag = 1 + 9 + 2 + 16;
+        bytes.splice(after_tag..after_tag, [&[1, 0, 0][..], &[9; 16]].concat());
+        let read = RecordReader::default().read(&mut &bytes[..]);
+        assert_eq!(read.map(|it| it.assemble()), Some(record));
     }
 
     #[test]

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use super::logged::Logged;
 use super::rebuild::Rebuild;
-use super::unsalvaged::Unsalvaged;
 use crate::table::Table;
 use crate::table::register::Summary;
-use crate::{Content, DiskStamp, Entry, Epoch, Forgotten, Parts, Position, Record, Settings, Tag};
+use crate::{DiskStamp, Entry, Parts, Position, Settings, Tag};
 
 const KEPT_AT_ONCE: usize = 64;
 
@@ -18,27 +17,25 @@ pub struct Cache {
     /// Its digest is of the table.
     logged: Logged,
     last_stamp: DiskStamp,
-    pub(super) forgotten: Option<Arc<Forgotten>>,
-    /// The first epoch that a stamp has named.
-    first_epoch: Option<Epoch>,
-    /// What came before [`Entry::Unsalvaged`], if that has come.
-    rest: Option<Box<Cache>>,
-    /// The tombstones that have been removed since then. Files that are not whole have no horizon to stand for them.
-    removed: Vec<Record>,
+}
+
+/// What a [kept disk](crate::Kept) holds of one shard.
+pub struct KeptDisk {
+    pub(super) table: Table,
+    pub(super) stamp: DiskStamp,
+}
+
+impl From<Cache> for KeptDisk {
+    fn from(cache: Cache) -> KeptDisk {
+        let (table, logged) = cache.verify(0);
+        KeptDisk { table, stamp: logged.stamp }
+    }
 }
 
 impl Cache {
     pub fn new(settings: &Arc<Settings>) -> Cache {
         let (table, logged) = (Table::new(settings), Logged::new(settings));
-        Cache {
-            table,
-            logged,
-            last_stamp: DiskStamp::default(),
-            forgotten: None,
-            first_epoch: None,
-            rest: None,
-            removed: Vec::new(),
-        }
+        Cache { table, logged, last_stamp: DiskStamp::default() }
     }
 
     /// Takes in entries from the disk, in the order in which they were logged.
@@ -50,32 +47,14 @@ impl Cache {
                 Entry::Replace(key, record) => {
                     self.keep(&mut kept);
                     self.logged.note(&key, self.table.newest_tag(&key), Tag::NONE);
-                    if self.rest.is_some() && record.is_none() {
-                        let held = self.table.newest(&key).filter(|it| it.tag().version == 0);
-                        self.removed
-                            .extend(held.filter(|it| it.parts().content == Content::Tombstone));
-                    }
                     self.table.remove(&key);
                     kept.extend(record);
                 }
                 Entry::Clear => {
                     self.keep(&mut kept);
-                    *self = Cache { rest: self.rest.take(), ..Cache::new(self.table.settings()) };
+                    *self = Cache::new(self.table.settings());
                 }
-                Entry::Stamp(stamp) => {
-                    self.first_epoch =
-                        self.first_epoch.or((stamp.epoch > 0).then_some(stamp.epoch));
-                    self.last_stamp = stamp;
-                }
-                Entry::Unsalvaged => {
-                    self.keep(&mut kept);
-                    let empty = Cache::new(self.table.settings());
-                    let rest = std::mem::replace(self, empty);
-                    self.forgotten.clone_from(&rest.forgotten);
-                    self.rest = Some(rest.into());
-                }
-                Entry::Forgotten(it) if self.rest.is_none() => self.forgotten = Some(it),
-                Entry::Forgotten(_) => {}
+                Entry::Stamp(stamp) => self.last_stamp = stamp,
             }
             if kept.len() == KEPT_AT_ONCE {
                 self.keep(&mut kept);
@@ -97,18 +76,9 @@ impl Cache {
             || others.any(|digest| digest == self.last_stamp.digest)
     }
 
-    pub(super) fn finish(mut self, position: Position) -> Rebuild {
-        let (rest, first) = (self.rest.take(), self.first_epoch.unwrap_or(0));
-        let last = self.last_stamp.epoch.max(self.table.highest_epoch());
-        let removed = std::mem::take(&mut self.removed);
-        let (mut table, logged) = self.verify(position);
-        let Some(rest) = rest else { return Rebuild::new(table, logged) };
-        removed.iter().for_each(|it| _ = table.insert(it, true));
-        // Whole files have been through all that came before their last stamp.
-        let first = first.max(logged.stamp.epoch);
-        let mut rebuild = rest.finish(position);
-        rebuild.unsalvaged = Some(Unsalvaged::new(&table, (first, last), rebuild.cached()).into());
-        rebuild
+    pub(super) fn finish(self, position: Position) -> Rebuild {
+        let (table, logged) = self.verify(position);
+        Rebuild::new(table, logged)
     }
 
     /// A disk that is not whole has no horizon, and epoch 0.

@@ -5,20 +5,14 @@
 //! that is away. Any counter would be safe, and it takes that of a tombstone which it saw a period ago.
 //! A counter itself shows no age, since a recovery or a wrong clock puts counters ahead.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
 use super::Context;
 use super::pull::Arrival;
 use super::quota::Quota;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
 use crate::flow::timing::is_due;
-use crate::protocol::forgotten::MOST_HASHES;
 use crate::protocol::record::HIGHEST_CLOCK;
-use crate::{
-    Content, Entry, Forgotten, Limits, Log, Micros, NodeId, Proposal, Record, Report, ShardId, Tag,
-};
+use crate::{Content, Limits, Log, Micros, NodeId, Proposal, Record, Report, ShardId, Tag};
 
 /// So many failed transfers put an attempt off until the next period.
 const MOST_FAILURES: u32 = 4;
@@ -50,8 +44,6 @@ enum Stage {
     /// Until a limit above this counter is complete, so that the promises will outlast restarts and moves.
     AwaitingLimit(u64),
     Copying(u64, Box<Witnesses>),
-    /// From this position on, for what is [`Forgotten`] once the horizon is at this counter.
-    Hashing(u64, u64, BTreeSet<u32>),
     Pausing(Micros),
 }
 
@@ -61,7 +53,7 @@ impl Collector {
     }
 
     pub fn is_scanning(&self) -> bool {
-        matches!(self.stage, Stage::Scanning(..) | Stage::Hashing(..))
+        matches!(self.stage, Stage::Scanning(..))
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -106,9 +98,6 @@ impl Serving {
             }
             Stage::Copying(counter, witnesses) => {
                 self.copy_promisers(counter, witnesses, peers, context)
-            }
-            Stage::Hashing(from, counter, hashes) if !context.must_wait => {
-                self.hash_and_raise(from, counter, hashes, context)
             }
             Stage::Pausing(until) if is_due(until, period / PAUSE_PART, context.now) => {
                 self.begin_scan(context)
@@ -212,53 +201,11 @@ impl Serving {
         {
             Stage::Idle
         } else if witnesses.poll(self.epoch(), &replicas, &self.table, context) {
-            self.hash_and_raise(0, counter, BTreeSet::new(), context)
+            self.raise_horizon(Tag::horizon(self.epoch(), counter), context.me.shard, context.log);
+            let pause = self.table.settings().collection_period / PAUSE_PART;
+            Stage::Pausing(context.now.saturating_add(pause))
         } else {
             Stage::Copying(counter, witnesses)
         }
-    }
-
-    /// It has copied its promisers. So it holds each delete up to the counter, unless its horizon stands for that.
-    fn hash_and_raise(
-        &mut self,
-        from: u64,
-        counter: u64,
-        mut hashes: BTreeSet<u32>,
-        context: &mut Context,
-    ) -> Stage {
-        let (horizon, shard) = (Tag::horizon(self.epoch(), counter), context.me.shard);
-        if let Some(known) =
-            context.forgotten.as_ref().filter(|it| it.accounts_for(self.table.horizon()))
-        {
-            let range = self.table.next_with_tombstones(from);
-            let registers = range.into_iter().flat_map(|range| self.table.range(range));
-            // There may be a tombstone under an unsettled record.
-            let deleted = registers.filter(|it| {
-                !it.is_settled()
-                    || (it.content() == Content::Tombstone && it.newest_tag().version == 0)
-            });
-            hashes.extend(deleted.map(|it| Forgotten::hash_of(it.key())));
-            if let Some(next) =
-                range.and_then(|it| it.next()).filter(|_| hashes.len() <= MOST_HASHES)
-            {
-                return Stage::Hashing(next, counter, hashes);
-            }
-            let extended = known.extended(horizon, hashes);
-            keep_if_later(context.forgotten, extended.into(), shard, context.log);
-        }
-        self.raise_horizon(horizon, shard, context.log);
-        let pause = self.table.settings().collection_period / PAUSE_PART;
-        Stage::Pausing(context.now.saturating_add(pause))
-    }
-}
-
-pub(super) fn keep_if_later(
-    own: &mut Option<Arc<Forgotten>>,
-    other: Arc<Forgotten>,
-    shard: ShardId,
-    log: &dyn Log,
-) {
-    if own.as_ref().is_none_or(|own| other.is_later_than(own)) {
-        log.append(shard, Entry::Forgotten(Arc::clone(own.insert(other))));
     }
 }

@@ -1,18 +1,18 @@
 //! A member that the operator holds still. It does not store, confirm or witness, so once a
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
+use super::later::Later;
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
-use super::rivals::{Ending, Look, Rivals};
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::flow::timing::{BRIEF_WAIT, DEADLINE};
-use crate::protocol::log::UNMIXED;
 use crate::table::Table;
 use crate::{
-    Abandoned, Digest, Epoch, Log, Micros, NodeId, Prefixes, Record, ShardId, Source, Standing,
+    Abandoned, Base, Digest, Epoch, Kept, Log, Micros, NodeId, Prefixes, Record, ShardId, Source,
+    Standing,
 };
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -36,9 +36,9 @@ pub(super) struct Fenced {
     pub any_will_do: bool,
     /// Its gathering erases some keys.
     pub is_erasing: bool,
-    pub is_salvage: bool,
-    /// At the end of its gathering, whose ballot has taken the place of the disk's mark.
-    was_unmixed: bool,
+    is_salvage: bool,
+    /// How many [outcomes](Base::outcomes) its gathering ends with.
+    outcomes: u64,
     stage: Stage,
     /// Of what it has gathered, under the digest keys that have been replaced since. Its vouch may have any.
     former_digests: Vec<Digest>,
@@ -53,12 +53,11 @@ pub(super) struct Fenced {
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
-    /// Undoing what these epochs have left, from this position on.
-    Lowering(Abandoned, u64),
+    /// Waiting for its disk to be kept, and then undoing what these epochs have left, from this position on.
+    Preparing(Option<Kept>, Abandoned, u64),
     Idle,
     Gathering {
         sources: Vec<NodeId>,
-        lift_below: Option<Epoch>,
         resets: Vec<Record>,
         erased: Vec<(Epoch, Prefixes)>,
         transfer: Option<Transfer>,
@@ -69,16 +68,18 @@ enum Stage {
         turned_at: Option<Micros>,
         /// The fewest positions that any transfer from the present source has had left.
         fewest_left: u128,
-        /// Only a salvage has these.
-        rivals: Option<Box<Rivals>>,
+        /// A salvage's base epoch, unless every source is a whole disk of it.
+        base: Option<Epoch>,
+        /// The other sources, whose turn comes once it has those. They are then `sources`, and this is `None`.
+        outdated: Option<Vec<NodeId>>,
+        /// If it is one of those itself, the position up to which it has been through its own disk.
+        own: Option<u64>,
     },
-    /// From this position on. A salvage then lifts the records of the epochs below the last figure.
-    Erasing(Vec<(Epoch, Prefixes)>, u64, Option<Epoch>),
-    /// The records of the epochs below this, from this position on.
-    Lifting(Epoch, u64),
-    Flushing {
-        is_salvage: bool,
-    },
+    /// From this position on.
+    Erasing(Vec<(Epoch, Prefixes)>, u64),
+    /// It has so many outcomes.
+    Resolving(u64),
+    Flushing,
     Gathered,
 }
 
@@ -102,7 +103,7 @@ impl Fenced {
             any_will_do: false,
             is_erasing: false,
             is_salvage: false,
-            was_unmixed: false,
+            outcomes: 0,
             stage: Stage::Idle,
             former_digests: Vec::new(),
             progress: 0,
@@ -139,9 +140,9 @@ impl Fenced {
 
     pub fn wants_another_turn(&self) -> bool {
         match &self.stage {
-            Stage::Lowering(..) | Stage::Erasing(..) | Stage::Lifting(..) => true,
+            Stage::Preparing(..) | Stage::Erasing(..) => true,
             Stage::Gathering { sources, .. } => sources.is_empty(),
-            Stage::Idle | Stage::Flushing { .. } | Stage::Gathered => false,
+            Stage::Idle | Stage::Resolving(_) | Stage::Flushing | Stage::Gathered => false,
         }
     }
 
@@ -165,31 +166,46 @@ impl Fenced {
     }
 
     /// Takes one turn at it, once what was proven before the fence is back in the cache. The rest follows as it is polled.
-    pub fn lower_versions(
+    pub fn prepare(
         &mut self,
+        mut kept: Option<Kept>,
         abandoned: Abandoned,
         from: u64,
         shard: ShardId,
         log: &dyn Log,
     ) {
-        let rest = if from > 0 || self.rebuild.restart() {
+        kept.take_if(|kept| log.keep(shard, *kept));
+        let rest = if kept.is_none() && (from > 0 || self.rebuild.restart()) {
             self.rebuild.lower_versions(&abandoned, from, shard, log)
         } else {
             Some(0)
         };
-        self.stage = rest.map_or(Stage::Idle, |next| Stage::Lowering(abandoned, next));
+        self.stage = rest.map_or(Stage::Idle, |next| Stage::Preparing(kept, abandoned, next));
         self.progress = self.progress.saturating_add(1);
     }
 
-    /// See [`Report::era`](crate::Report::era).
-    pub fn reported_era(&self) -> Epoch {
-        let is_unmixed = self.was_unmixed || self.rebuild.logged.is_unmixed();
-        self.rebuild.logged.gathered() | if is_unmixed { UNMIXED } else { 0 }
+    /// See [`Report::outcomes`](crate::Report::outcomes).
+    pub fn outcomes(&self) -> Option<u64> {
+        if let Stage::Resolving(count) = self.stage { Some(count) } else { None }
+    }
+
+    pub fn resolve(&mut self, from: u64, outcomes: &[Record], shard: ShardId, log: &dyn Log) {
+        if self.outcomes() != Some(from) {
+            return;
+        }
+        for outcome in outcomes {
+            // A member that had begun to recover may have added a version that the operator did not see.
+            if self.rebuild.proven().newest_tag(outcome.key()).version <= outcome.tag().version {
+                self.rebuild.learn(outcome, true, shard, log);
+            }
+        }
+        self.stage = Stage::Resolving(from + outcomes.len() as u64);
+        self.progress = self.progress.saturating_add(1);
     }
 
     pub fn standing(&self) -> Standing {
         // Nobody is told to copy from it until it says that it is fenced.
-        if matches!(self.stage, Stage::Lowering(..)) {
+        if matches!(self.stage, Stage::Preparing(..)) {
             return Standing::Recovering { percent: 0, lacks_witnesses: true };
         }
         let gathered = matches!(self.stage, Stage::Gathered);
@@ -204,10 +220,9 @@ impl Fenced {
         &mut self,
         me: Me,
         sources: &[NodeId],
-        lift_below: Option<Epoch>,
         resets: Vec<Record>,
         erased: Vec<(Epoch, Prefixes)>,
-        outdated: Option<&(Epoch, Vec<NodeId>)>,
+        base: Option<&Base>,
     ) {
         if !matches!(self.stage, Stage::Idle) {
             return;
@@ -216,8 +231,9 @@ impl Fenced {
             self.before_gathering.get_or_insert_with(|| self.rebuild.cached().clone());
         }
         let is_source = sources.contains(&me.node);
-        let is_current = |node: &NodeId| outdated.is_none_or(|(_, nodes)| !nodes.contains(node));
-        self.is_salvage = lift_below.is_some();
+        let is_current = |node: &NodeId| base.is_none_or(|it| !it.outdated.contains(node));
+        self.is_salvage = base.is_some();
+        self.outcomes = base.map_or(0, |it| it.outcomes);
         self.is_erasing = erased.iter().any(|it| it.0 == self.ballot);
         if !is_current(&me.node) {
             self.rebuild.doubt_horizon();
@@ -227,17 +243,14 @@ impl Fenced {
         }
         // From here it may lose what it remembered, or mix it with what a salvage finds on disks.
         // A notary has put that aside, and takes it up again at the next fence.
-        if !(is_source || me.is_notary) || lift_below.is_some() {
+        if !(is_source || me.is_notary) || base.is_some() {
             self.intact = None;
         }
-        let mut sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
-        let latest = outdated.map(|&(latest, _)| latest);
-        let rivals = lift_below.map(|_| Rivals::new(sources.clone(), latest, &self.rebuild).into());
-        sources.retain(is_current);
+        let others = sources.iter().rev().copied().filter(|&it| it != me.node);
+        let (sources, outdated) = others.partition(is_current);
         let (transfer, failures, departures, fewest_left) = (None, 0, 0, u128::MAX);
         self.stage = Stage::Gathering {
             sources,
-            lift_below,
             resets,
             erased,
             transfer,
@@ -245,24 +258,28 @@ impl Fenced {
             departures,
             turned_at: None,
             fewest_left,
-            rivals,
+            base: base.filter(|it| !it.outdated.is_empty()).map(|it| it.epoch),
+            outdated: Some(outdated),
+            own: (!is_current(&me.node)).then_some(0),
         };
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
-        let Stage::Gathering { transfer: Some(transfer), fewest_left, rivals, .. } =
+        let Stage::Gathering { transfer: Some(transfer), fewest_left, base, outdated, .. } =
             &mut self.stage
         else {
             return;
         };
         self.lost_page_from.take_if(|source| *source == arrival.from);
-        let (before, rebuild) = (stock(&self.rebuild, rivals.as_deref()), &mut self.rebuild);
-        match rivals {
-            Some(rivals) => transfer.on_page(arrival, &mut Look { rebuild, rivals }),
+        // A digest says nothing of values, and they may be all that there is to copy.
+        let stock = |it: &Rebuild| (it.proven().digest(), it.proven().totals().bare);
+        let (before, rebuild) = (stock(&self.rebuild), &mut self.rebuild);
+        match base.filter(|_| outdated.is_none()) {
+            Some(base) => transfer.on_page(arrival, &mut Later { rebuild, base }),
             None => transfer.on_page(arrival, rebuild),
         }
-        let has_learnt = stock(&self.rebuild, rivals.as_deref()) != before;
-        if has_learnt && rivals.is_some() {
+        let has_learnt = stock(&self.rebuild) != before;
+        if has_learnt && self.is_salvage {
             self.rebuild.update_cache_again();
         }
         // A comparison may bring nothing for a long time. One that only repeats itself gets no further.
@@ -277,12 +294,11 @@ impl Fenced {
         self.since = self.since.min(context.now);
         self.may_be_brief = self.ordered_at.is_some_and(|at| context.now.abs_diff(at) < DEADLINE);
         let (shard, log) = (context.me.shard, context.log);
-        if let Stage::Lowering(abandoned, next) = &self.stage {
-            self.lower_versions(abandoned.clone(), *next, shard, log);
+        if let Stage::Preparing(kept, abandoned, next) = &self.stage {
+            self.prepare(*kept, abandoned.clone(), *next, shard, log);
         }
         if let Stage::Gathering {
             sources,
-            lift_below,
             resets,
             erased,
             transfer,
@@ -290,10 +306,13 @@ impl Fenced {
             departures,
             turned_at,
             fewest_left,
-            rivals,
+            base,
+            outdated,
+            own,
         } = &mut self.stage
         {
-            let takes_turns = !rivals.as_ref().is_some_and(|it| it.is_further_look());
+            // An outdated source differs however much is taken from it, so each turn would begin again.
+            let takes_turns = outdated.is_some();
             // Among equals each has as long a turn as the others, or a slow one could have most of the time.
             let departures_per_doubling =
                 if self.any_will_do { sources.len().max(1) as u32 } else { 1 };
@@ -353,43 +372,41 @@ impl Fenced {
                 }
                 *transfer = None;
             }
-            let look = rivals.as_mut().map(|rivals| Look { rebuild: &mut self.rebuild, rivals });
-            let ending = look.map_or(Ending::Proven, |mut look| look.end(shard, log));
-            if let Ending::LookAgain(again) = ending {
-                *sources = again;
+            if let Some(rest) = outdated.take().filter(|it| !it.is_empty()) {
+                *sources = rest;
                 return self.poll(context);
             }
-            // The union stays on offer as it is, and a copy is lifted. Members that are still
-            // copying would otherwise fetch every record that they are about to lift themselves.
-            if !(matches!(ending, Ending::Proven) && self.rebuild.conclude(shard, log)) {
+            if let (Some(base), Some(from)) = (*base, *own) {
+                *own = Later { rebuild: &mut self.rebuild, base }.take_own(from, shard, log);
+            }
+            // The union stays on offer as it is, and the rest is done to a copy. Members that are still
+            // copying would otherwise take resets and outcomes for part of the union.
+            if own.is_some() || !self.rebuild.conclude(shard, log) {
                 self.progress = self.progress.saturating_add(1);
                 return;
             }
-            // Before the lift, which would bring the version that it replaces into the same epoch.
             for record in resets {
-                self.rebuild.learn(record, true, context.me.shard, context.log);
+                self.rebuild.learn(record, true, shard, log);
             }
-            self.stage = Stage::Erasing(std::mem::take(erased), 0, *lift_below);
+            self.stage = Stage::Erasing(std::mem::take(erased), 0);
         }
-        if let Stage::Erasing(erased, from, lift_below) = &mut self.stage
+        if let Stage::Erasing(erased, from) = &mut self.stage
             && (erased.is_empty() || !context.must_wait)
         {
-            match (self.rebuild.erase(erased, *from, shard, log), *lift_below) {
-                (Some(next), _) => (*from, self.progress) = (next, self.progress.saturating_add(1)),
-                (None, Some(below)) => self.stage = Stage::Lifting(below, 0),
-                (None, None) => self.stage = self.begin_flush(false, shard, log),
+            match self.rebuild.erase(erased, *from, shard, log) {
+                Some(next) => (*from, self.progress) = (next, self.progress.saturating_add(1)),
+                None => self.stage = Stage::Resolving(0),
             }
         }
-        if let (&Stage::Lifting(below, next), false) = (&self.stage, context.must_wait) {
-            self.stage = match self.rebuild.lift_versions(below, self.ballot, next, shard, log) {
-                Some(next) => Stage::Lifting(below, next),
-                None => self.begin_flush(true, shard, log),
-            };
-            self.progress = self.progress.saturating_add(1);
+        if self.outcomes() >= Some(self.outcomes) {
+            if self.may_open {
+                self.rebuild.logged.on_gathered(self.ballot, shard, log);
+            }
+            self.stage = Stage::Flushing;
         }
-        if let Stage::Flushing { is_salvage } = self.stage
-            && self.rebuild.is_flushed(context.log)
-            && log.commit(shard, self.rebuild.logged.stamp, is_salvage)
+        if matches!(self.stage, Stage::Flushing)
+            && self.rebuild.is_flushed(log)
+            && log.commit(shard, self.rebuild.logged.stamp)
         {
             self.stage = Stage::Gathered;
         }
@@ -398,18 +415,7 @@ impl Fenced {
     pub fn tables_mut(&mut self) -> Vec<&mut Table> {
         let mut tables = self.rebuild.tables_mut();
         tables.extend(&mut self.before_gathering);
-        if let Stage::Gathering { rivals: Some(rivals), .. } = &mut self.stage {
-            tables.extend(rivals.tables_mut());
-        }
         tables
-    }
-
-    fn begin_flush(&mut self, is_salvage: bool, shard: ShardId, log: &dyn Log) -> Stage {
-        self.was_unmixed = self.rebuild.logged.is_unmixed();
-        if self.may_open {
-            self.rebuild.logged.on_gathered(self.ballot, shard, log);
-        }
-        Stage::Flushing { is_salvage }
     }
 
     pub fn before_rekeying(&mut self) {
@@ -420,7 +426,7 @@ impl Fenced {
 
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every
     /// record counts as settled: the operator has seen a write quorum flush this same state.
-    /// The digest is of the union before any lift, which is the same for every member.
+    /// The digest is of the union before any reset or outcome, which is the same for every member.
     pub fn vouch(&mut self, digest: Digest, lives: Option<Lives>) -> Option<Serving> {
         let holds_it = matches!(self.stage, Stage::Gathered)
             && (self.rebuild.cached().digest() == digest || self.former_digests.contains(&digest));
@@ -451,11 +457,4 @@ fn next_source(
 fn is_turn_over(turned_at: Micros, doublings: u32, context: &Context) -> bool {
     let turn = BRIEF_WAIT.saturating_mul(Micros::saturating_pow(2, doublings));
     context.now.abs_diff(turned_at) >= turn
-}
-
-/// Changes with all that a gathering learns. A digest says nothing of values, and they may be all that
-/// there is to copy.
-fn stock(rebuild: &Rebuild, rivals: Option<&Rivals>) -> Vec<(Digest, u32)> {
-    let tables = rivals.into_iter().flat_map(Rivals::tables).chain([rebuild.proven()]);
-    tables.map(|it| (it.digest(), it.totals().bare)).collect()
 }

@@ -4,7 +4,6 @@ use std::hash::{Hash, Hasher};
 
 use siphasher::sip::SipHasher13;
 
-use crate::protocol::log::UNMIXED;
 use crate::{DiskStamp, Entry, Epoch, Key, Log, Position, Record, Settings, ShardId, Tag};
 
 #[derive(Clone, Copy, Hash)]
@@ -39,9 +38,6 @@ impl Logged {
     /// Takes the key and the digest of `recounted`, which has noted the same records.
     pub fn rekey(&mut self, recounted: Logged) {
         let digest = recounted.stamp.digest;
-        if self.is_unmixed() {
-            self.stamp.gathered = digest | UNMIXED;
-        }
         (self.secret, self.stamp.digest, self.restamped_at) = (recounted.secret, digest, None);
     }
 
@@ -66,17 +62,6 @@ impl Logged {
         self.append(Entry::Replace(Key::new(held.key()), by), shard, log);
     }
 
-    /// Whether the disk is known to hold no versioned record of an earlier epoch that its own did not open with.
-    /// The mark repeats the digest, so it is void once release 0.4.0, which does not keep it, has changed a record.
-    pub fn is_unmixed(&self) -> bool {
-        self.stamp.gathered == self.stamp.digest | UNMIXED
-    }
-
-    /// The ballot of a gathering that it has finished since it served, or 0.
-    pub fn gathered(&self) -> Epoch {
-        if self.stamp.gathered < UNMIXED { self.stamp.gathered } else { 0 }
-    }
-
     /// A gathering ends only once this is flushed. So the disks of a write quorum name an epoch's ballot
     /// before anything is read in it, even those that its vouch never reaches.
     pub fn on_gathered(&mut self, ballot: Epoch, shard: ShardId, log: &dyn Log) {
@@ -94,7 +79,7 @@ impl Logged {
     /// No read waits for this stamp, so that a replica with a full disk can still serve them.
     pub fn serve_in(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
         let before = self.stamp;
-        (self.stamp.epoch, self.stamp.gathered) = (epoch, before.digest | UNMIXED);
+        (self.stamp.epoch, self.stamp.gathered) = (epoch, 0);
         if self.stamp != before || log.is_behind(shard) {
             let position = log.append(shard, Entry::Stamp(self.stamp));
             if before.epoch != epoch && before.gathered != epoch {
@@ -117,13 +102,7 @@ impl Logged {
 
     /// Counts a change of a register's highest tag in the stamp, and appends nothing.
     pub fn note(&mut self, key: &[u8], from: Tag, to: Tag) {
-        let is_unmixed = self.is_unmixed();
         self.stamp.digest ^= self.hash_of(key, from) ^ self.hash_of(key, to);
-        if is_unmixed {
-            // The disk began with all that its epoch opened with.
-            let is_revived = to.version > 0 && to.epoch < self.stamp.epoch;
-            self.stamp.gathered = if is_revived { 0 } else { self.stamp.digest | UNMIXED };
-        }
     }
 
     /// A stored format.

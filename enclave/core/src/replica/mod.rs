@@ -19,6 +19,7 @@ mod collector;
 mod crossing;
 mod fenced;
 mod followed;
+mod later;
 mod lives;
 mod logged;
 mod promises;
@@ -31,39 +32,34 @@ mod rekey;
 mod rest;
 mod retention;
 mod revoked;
-mod rivals;
 mod serving;
 mod source;
 mod successors;
 mod transfer;
-mod unsalvaged;
 mod witnesses;
 
 use std::sync::Arc;
 
-pub use self::cache::Cache;
+pub use self::cache::{Cache, KeptDisk};
 pub use self::checkpoint::{Scan, ScanPosition};
-use self::collector::keep_if_later;
 use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
 use self::logged::Logged;
 pub use self::quota::Quota;
 use self::rebuild::Rebuild;
-use self::recovering::Recovering;
+use self::recovering::{Recovering, keeping_of};
 use self::serving::Serving;
 pub use self::source::PageDraft;
 use self::source::serve;
 use self::successors::Successors;
-pub use self::unsalvaged::LeftOut;
-use self::unsalvaged::Unsalvaged;
 use crate::protocol::log::NoDisk;
 
 use crate::flow::timing::MEMORY;
 use crate::protocol::unique::Unique;
 use crate::table::Table;
 use crate::{
-    Action, Answer, Entry, Epoch, Finding, Forgotten, HashRange, Held, Incarnation, Inquiry, Key,
+    Action, Answer, Entry, Epoch, Finding, HashRange, Held, Incarnation, Inquiry, Keep, Kept, Key,
     Limits, Log, Membership, Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked,
     Position, Pull, Record, Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing,
     Tag, serving_peers,
@@ -82,7 +78,6 @@ pub struct Replica {
     may_have_missed_moves: bool,
     /// See [`Replica::set_early`].
     is_early: bool,
-    forgotten: Option<Arc<Forgotten>>,
     state: State,
 }
 
@@ -118,7 +113,6 @@ struct Context<'a> {
     now: Micros,
     /// No page may be asked for now.
     must_wait: bool,
-    forgotten: &'a mut Option<Arc<Forgotten>>,
     unique: &'a mut Unique,
     log: &'a dyn Log,
     out: &'a mut dyn Outbox,
@@ -145,7 +139,6 @@ impl Replica {
             successors: None,
             may_have_missed_moves: false,
             is_early: false,
-            forgotten: None,
             state,
         }
     }
@@ -159,7 +152,6 @@ impl Replica {
     /// sure to be on the disk once the log is durable up to `position`.
     pub fn finish_loading(&mut self, cache: Cache, position: Position) {
         assert!(matches!(self.state, State::Loading(_)), "loading is over");
-        self.forgotten.clone_from(&cache.forgotten);
         let loaded = cache.finish(position);
         self.state = State::Recovering(Recovering::new(loaded));
     }
@@ -304,11 +296,6 @@ impl Replica {
                 if is_sponsored {
                     self.serve_again();
                 }
-                if let Some(Page::Fingerprint { forgotten: Some(theirs), .. }) = &page
-                    && !self.is_loading()
-                {
-                    keep_if_later(&mut self.forgotten, Arc::clone(theirs), shard, log);
-                }
                 let arrival = &mut pull::Arrival { from, round, page, shard, log };
                 match &mut self.state {
                     State::Loading(_) | State::Crossing(_) => {}
@@ -441,7 +428,6 @@ impl Replica {
             membership: &self.membership,
             now,
             must_wait: must_wait || log.is_backlogged(),
-            forgotten: &mut self.forgotten,
             unique: &mut self.unique,
             log,
             out,
@@ -462,6 +448,8 @@ impl Replica {
         }
         if let State::Serving(serving) = &mut self.state {
             serving.learn_era(peers);
+            serving.keeping = serving.keeping.merged(keeping_of(serving.epoch(), peers));
+            log.review_kept(self.me.shard, serving.keeping);
         }
     }
 
@@ -511,55 +499,42 @@ impl Replica {
                 let lives = self.roll().and_then(|_| self.lives().cloned());
                 let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, lives, now);
                 fenced.rebuild.logged.on_opened(*opened);
-                let abandoned = abandoned.clone();
-                fenced.lower_versions(abandoned, 0, self.me.shard, log);
+                let is_unread = log.has_unread_files();
+                let must_keep = abandoned.keep == Keep::Always
+                    || (abandoned.keep == Keep::IfUnread && is_unread);
+                let kept = must_keep.then_some(Kept { salvage: order.ballot, is_unread });
+                fenced.prepare(kept, abandoned.clone(), 0, self.me.shard, log);
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
             // A gathering may take tombstones off the disk, and the operator takes its end for proof that the disk is whole.
             (
-                Action::Gather {
-                    sources,
-                    lift_below,
-                    resets,
-                    erased,
-                    outdated,
-                    may_open,
-                    any_will_do,
-                },
+                Action::Gather { sources, resets, erased, base, may_open, any_will_do },
                 State::Fenced(fenced),
             ) if fenced.ballot() == order.ballot && !log.is_behind(self.me.shard) => {
                 (fenced.may_open, fenced.any_will_do) = (*may_open, *any_will_do);
-                fenced.gather(
-                    self.me,
-                    sources,
-                    *lift_below,
-                    resets.clone(),
-                    erased.clone(),
-                    outdated.as_ref(),
-                );
+                fenced.gather(self.me, sources, resets.clone(), erased.clone(), base.as_ref());
             }
-            (Action::Vouch { digest, lives, era }, State::Fenced(fenced))
+            (Action::Resolve { from, outcomes }, State::Fenced(fenced))
+                if fenced.ballot() == order.ballot && !log.is_backlogged() =>
+            {
+                fenced.resolve(*from, outcomes, self.me.shard, log)
+            }
+            (Action::Discard, State::Serving(serving)) => {
+                serving.keeping.confirmed = serving.keeping.confirmed.max(order.ballot);
+                log.review_kept(self.me.shard, serving.keeping);
+            }
+            (Action::Vouch { digest, lives, era, keeping }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
                 let lives = lives.as_ref().map(|members| {
                     Lives::vouched(self.me.node, order.ballot, Roll::vouched(order.ballot, members))
                 });
                 if let Some(mut serving) = fenced.vouch(*digest, lives) {
-                    serving.era = *era;
+                    (serving.era, serving.keeping) = (*era, *keeping);
+                    log.review_kept(self.me.shard, *keeping);
                     serving.logged.serve_in(order.ballot, self.me.shard, log);
-                    if fenced.is_salvage {
-                        let nothing = Forgotten::nothing(order.ballot, serving.table().horizon());
-                        keep_if_later(&mut self.forgotten, nothing.into(), self.me.shard, log);
-                    }
                     // Every member begins with the same keys, and a client's counters begin at 1.
                     if fenced.is_erasing {
-                        if let Some(ended) = self
-                            .forgotten
-                            .as_ref()
-                            .map(|it| it.ended_at(Tag::horizon(order.ballot, 0)))
-                        {
-                            keep_if_later(&mut self.forgotten, ended.into(), self.me.shard, log);
-                        }
                         serving.raise_horizon(Tag::horizon(order.ballot, 0), self.me.shard, log);
                     }
                     let left = std::mem::replace(&mut self.state, State::Serving(serving));
@@ -611,7 +586,7 @@ impl Replica {
             State::Fenced(fenced) => fenced.standing(),
         };
         let (table, _) = self.tables();
-        let totals = table.totals();
+        let (totals, kept) = (table.totals(), self.own(log).kept(self.me.shard));
         let kept_values =
             if self.me.is_notary { totals.settled_values + totals.unsettled } else { 0 };
         Report {
@@ -638,49 +613,48 @@ impl Replica {
             fingerprint: table.state_fingerprint(),
             disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
             horizon_epoch: self.logged().map_or(0, |logged| logged.stamp.horizon.epoch),
-            unsalvaged: self.unsalvaged().map(|it| it.epochs),
+            keeping: match &self.state {
+                State::Serving(serving) => serving.keeping,
+                _ => Default::default(),
+            },
+            has_kept: !kept.is_empty(),
+            has_kept_unread: kept.iter().any(|it| it.is_unread),
+            outcomes: match &self.state {
+                State::Fenced(fenced) => fenced.outcomes(),
+                _ => None,
+            },
             is_disk_behind: self.own(log).is_behind(self.me.shard)
                 || self.logged().is_some_and(|it| it.named_at > self.own(log).durable()),
             era: match &self.state {
                 State::Serving(serving) => serving.era,
-                State::Recovering(recovering) => recovering.rebuild.logged.gathered(),
-                State::Fenced(fenced) => fenced.reported_era(),
+                State::Recovering(Recovering { rebuild, .. })
+                | State::Fenced(Fenced { rebuild, .. }) => rebuild.logged.stamp.gathered,
                 State::Loading(_) | State::Crossing(_) => 0,
             },
         }
     }
 
-    pub fn forgotten(&self) -> Option<Arc<Forgotten>> {
-        self.forgotten.clone()
-    }
-
-    /// Answers from the copy that its report describes.
+    /// Answers from the copy that its report describes, or from a kept disk.
     pub fn inquire(
         &self,
         inquiry: Inquiry,
+        log: &dyn Log,
         is_revoked: impl Fn(PasswordId) -> bool,
     ) -> (Incarnation, Finding) {
-        let finding = match (&inquiry, self.unsalvaged()) {
-            (Inquiry::List { of_unsalvaged: true, .. }, None) => Finding::Records(Vec::new(), None),
-            (Inquiry::List { of_unsalvaged: true, .. }, Some(it)) => {
-                inquiry.answer(&it.table, None, is_revoked)
+        let (log, shard, table) = (self.own(log), self.me.shard, self.tables().0);
+        let kept = log.kept(shard);
+        let finding = match inquiry.kept() {
+            None => {
+                let stamp = self.logged().map(|it| it.stamp).unwrap_or_default();
+                inquiry.answer(table, stamp, kept, is_revoked)
             }
-            _ => inquiry.answer(self.tables().0, self.forgotten.as_ref(), is_revoked),
+            Some(salvage) if kept.iter().all(|it| it.salvage != salvage) => Finding::Gone,
+            Some(salvage) => match log.read_kept(shard, salvage, table.settings()) {
+                Some(disk) => inquiry.answer(&disk.table, disk.stamp, kept, is_revoked),
+                None => Finding::Reading,
+            },
         };
         (self.me.incarnation, finding)
-    }
-
-    /// If so, a checkpoint would give up files that a salvage may yet want. That ends once it serves.
-    pub fn has_unsalvaged(&self) -> bool {
-        self.unsalvaged().is_some()
-    }
-
-    fn unsalvaged(&self) -> Option<&Unsalvaged> {
-        match &self.state {
-            State::Recovering(Recovering { rebuild, .. })
-            | State::Fenced(Fenced { rebuild, .. }) => rebuild.unsalvaged.as_deref(),
-            State::Loading(_) | State::Serving(_) | State::Crossing(_) => None,
-        }
     }
 
     /// Whether it serves, and is copying for a move. It then needs polling as if it were recovering.
@@ -884,9 +858,7 @@ impl Replica {
             return false;
         }
         let (me, membership, unique) = (self.me, &*self.membership, &mut self.unique);
-        let forgotten = &mut self.forgotten;
-        let context =
-            &mut Context { me, membership, now, must_wait: false, forgotten, unique, log, out };
+        let context = &mut Context { me, membership, now, must_wait: false, unique, log, out };
         Successors::poll(&mut self.successors, serving_peers(peers), context)
     }
 

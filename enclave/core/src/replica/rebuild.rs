@@ -6,9 +6,8 @@ use std::sync::Arc;
 use super::logged::Logged;
 use super::range_set::RangeSet;
 use super::transfer::Target;
-use super::unsalvaged::Unsalvaged;
 use crate::table::Table;
-use crate::table::register::{Register, Summary};
+use crate::table::register::Summary;
 use crate::{
     Abandoned, Content, Entry, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record,
     Settings, ShardId, Tag, Usage,
@@ -38,7 +37,6 @@ pub(super) struct Rebuild {
     /// Only a recovery leaves records to a checkpoint.
     pub may_defer: bool,
     pub limits: Limits,
-    pub unsalvaged: Option<Box<Unsalvaged>>,
 }
 
 impl Rebuild {
@@ -57,7 +55,6 @@ impl Rebuild {
             logged,
             may_defer: false,
             limits: Limits::default(),
-            unsalvaged: None,
         }
     }
 
@@ -70,8 +67,7 @@ impl Rebuild {
     }
 
     pub fn tables_mut(&mut self) -> Vec<&mut Table> {
-        let unsalvaged = self.unsalvaged.iter_mut().map(|it| &mut it.table);
-        [&mut self.cached, &mut self.proven].into_iter().chain(unsalvaged).collect()
+        vec![&mut self.cached, &mut self.proven]
     }
 
     /// Counts each register once, by its higher record.
@@ -101,7 +97,6 @@ impl Rebuild {
             self.cached.set_horizon(self.logged.stamp.horizon);
             *self = Rebuild {
                 may_defer: self.may_defer,
-                unsalvaged: self.unsalvaged.take(),
                 ..Rebuild::new(self.cached.take(), self.logged)
             };
         }
@@ -147,17 +142,9 @@ impl Rebuild {
         self.cached.set_horizon(Tag::NONE);
     }
 
-    /// For a key that the cache has, while its record is kept elsewhere. If `proven` lacks it, it gets a tombstone that
-    /// no horizon will stand for, and this gives the one that the present horizon did.
-    pub fn hold_place(&mut self, key: &[u8]) -> Option<Record> {
-        self.proven.get(key).is_none().then(|| {
-            self.proven.insert(&Record::tombstone(key, Tag::LOWEST), true);
-            Record::tombstone(key, self.proven.horizon().max(Tag::LOWEST))
-        })
-    }
-
     /// Replaces each proven register that an erasure matches by a plain tombstone in its epoch, as a reset would.
-    /// A later record outranks that. It takes turns as a lift does.
+    /// A later record outranks that. It takes one turn, from the position `from`, and returns the position at which
+    /// the next must begin.
     pub fn erase(
         &mut self,
         erasures: &[(Epoch, Prefixes)],
@@ -179,40 +166,8 @@ impl Rebuild {
         })
     }
 
-    /// Moves the proven versioned records of epochs before `below` up into `ballot`.
-    ///
-    /// A salvage can revive a record that later epochs never saw, and clients may then read it. If
-    /// it kept its old epoch, a lower version from one of those epochs could outrank it in the next
-    /// salvage, and a retired version would be back.
-    ///
-    /// It takes one turn, from the position `from`, and returns the position at which the next must begin.
-    pub fn lift_versions(
-        &mut self,
-        below: Epoch,
-        ballot: Epoch,
-        from: u64,
-        shard: ShardId,
-        log: &dyn Log,
-    ) -> Option<u64> {
-        take_turn(self.settings(), from, |from| {
-            let ((range, work), mut usage) =
-                (next_step(from, &self.proven, &[]), self.usage_on_disk());
-            // It has concluded, so what is proven is what the disk holds.
-            self.proven.lift(range, below, ballot, |held, lifted| {
-                usage =
-                    usage + Usage::of_one(lifted.size_bytes()) - Usage::of_one(held.size_bytes());
-                self.logged.keep(&lifted, held.newest_tag(), shard, log);
-            });
-            self.on_disk = Some(usage);
-            (range, work)
-        })
-    }
-
-    /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
-    /// and one may stand above a complete record that its salvage did not see. So may a write of another
-    /// history, or an abandoned horizon, which are dropped. A copy from such a horizon's epoch may likewise stand above
-    /// a write that was lost, and gets its original's tag. A redone salvage then adds what is [`Unsalvaged`].
-    /// It takes turns as a lift does.
+    /// Drops the records and the horizon of another history. It also undoes what an earlier release lifted in a salvage
+    /// that it never vouched for, since that may stand above a complete record. It takes turns as an erasure does.
     pub fn lower_versions(
         &mut self,
         abandoned: &Abandoned,
@@ -220,37 +175,25 @@ impl Rebuild {
         shard: ShardId,
         log: &dyn Log,
     ) -> Option<u64> {
-        if *abandoned == Abandoned::default() {
+        if abandoned.salvages.is_empty() && abandoned.epochs.is_empty() {
             return None;
         }
-        // A disk of a later epoch has such a horizon only if that epoch went by it.
-        let mut horizons = abandoned.horizons.clone();
-        horizons.retain(|it| self.logged.stamp.epoch < it.end);
-        let is_abandoned = |tag @ Tag { epoch, .. }: Tag, is_lifted, is_copy| {
+        let is_abandoned = |epoch, is_lifted| {
             // A reset that such a salvage added stays, since the record that it replaced is gone.
             (is_lifted && abandoned.salvages.contains(&epoch))
                 || abandoned.epochs.iter().any(|it| it.contains(&epoch))
-                || ((tag.is_horizon() || is_copy) && horizons.iter().any(|it| it.contains(&epoch)))
         };
-        if is_abandoned(self.cached.horizon(), false, false) {
+        if is_abandoned(self.cached.horizon().epoch, false) {
             self.cached.set_horizon(Tag::NONE);
             self.logged.set_horizon(Tag::NONE, shard, log);
         }
         let has_horizon = self.cached.horizon() != Tag::NONE;
         take_turn(self.settings(), from, |from| {
-            let unsalvaged = self.unsalvaged.as_ref().map(|it| &it.table);
-            let (range, work) = next_step(from, &self.cached, unsalvaged.as_slice());
-            let registers = self
-                .cached
-                .of_epochs(range, |epoch, is_lifted| {
-                    is_abandoned(Tag::horizon(epoch, 0), is_lifted, false)
-                })
-                .filter(|it| {
-                    is_abandoned(it.newest_tag(), it.packed().is_lifted(), it.packed().is_copy())
-                });
+            let (range, work) = next_step(from, &self.cached, &[]);
+            let registers = self.cached.of_epochs(range, is_abandoned);
             for record in Vec::from_iter(registers.map(|it| it.newest())) {
                 let lowered = successors(record.lowered(), Record::lowered)
-                    .find(|it| !is_abandoned(it.tag(), it.is_lifted(), false));
+                    .find(|it| !is_abandoned(it.tag().epoch, it.is_lifted()));
                 // The record that it replaced may be live, so the horizon must not stand for this key.
                 let lowered = lowered
                     .or_else(|| has_horizon.then(|| Record::tombstone(record.key(), Tag::LOWEST)));
@@ -260,24 +203,8 @@ impl Rebuild {
                 }
                 self.logged.replace(&record, lowered, shard, log);
             }
-            if let (Some(files), Some(left_out)) = (&self.unsalvaged, &abandoned.unsalvaged) {
-                for record in files.additions(range, &self.cached, left_out, &abandoned.horizons) {
-                    self.put_in_cache(record, shard, log);
-                }
-            }
             (range, work)
         })
-    }
-
-    /// In place of what is there, which may be higher by a lift.
-    fn put_in_cache(&mut self, record: Record, shard: ShardId, log: &dyn Log) {
-        let held = self.cached.newest(record.key());
-        self.cached.remove(record.key());
-        self.cached.insert(&record, true);
-        match held {
-            Some(held) => self.logged.replace(&held, Some(record), shard, log),
-            None => self.logged.keep(&record, Tag::NONE, shard, log),
-        }
     }
 
     /// Takes one turn at making what is proven the whole state, in memory and on disk, and says whether it is.
@@ -307,9 +234,8 @@ impl Rebuild {
     }
 
     /// A disk that is behind does not match its stamp, so a power cut would cost it every delete that its horizon stands for.
-    /// And it could not catch up for a salvage, if it must have no checkpoint before that.
     fn can_defer(&self) -> bool {
-        self.unsalvaged.is_none() && self.may_defer && self.logged.stamp.horizon == Tag::NONE
+        self.may_defer && self.logged.stamp.horizon == Tag::NONE
     }
 
     /// Counts a record that has replaced the `held` one among those that are proven, unless the cache has a higher.
@@ -367,25 +293,18 @@ impl Rebuild {
 
     /// The cached records that are above what is proven.
     fn unproven(&self, range: HashRange) -> Vec<Record> {
-        let unproven =
-            self.differing(range).filter(|(cached, proven)| cached.newest_tag() > *proven);
-        unproven.map(|(it, _)| it.newest()).collect()
-    }
-
-    /// The cached registers for which another tag is proven, each with that tag.
-    pub fn differing(&self, range: HashRange) -> impl Iterator<Item = (Register<'_>, Tag)> {
         let differs = |part: &HashRange| !self.cached.has_same_tags(&self.proven, *part);
         let bits = (self.cached.range_len(range) / self.settings().leaf_keys()).checked_ilog2();
         let parts = range.split(bits.filter(|_| differs(&range)).map_or(0, |bits| bits as u8 + 1));
-        parts.filter(differs).flat_map(move |part| {
+        let unproven = parts.filter(differs).flat_map(|part| {
             // Both are in the same order, so a key needs a lookup only after one that the other lacks.
             let mut proven = self.proven.range(part).peekable();
-            self.cached.range(part).filter_map(move |cached| {
+            self.cached.range(part).filter(move |cached| {
                 let next = proven.next_if(|it| it.key() == cached.key()).map(|it| it.newest_tag());
-                let tag = next.unwrap_or_else(|| self.proven.newest_tag(cached.key()));
-                (cached.newest_tag() != tag).then_some((cached, tag))
+                cached.newest_tag() > next.unwrap_or_else(|| self.proven.newest_tag(cached.key()))
             })
-        })
+        });
+        unproven.map(|it| it.newest()).collect()
     }
 
     pub fn settings(&self) -> Arc<Settings> {

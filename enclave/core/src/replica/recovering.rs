@@ -11,7 +11,9 @@ use super::rebuild::Rebuild;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
 use crate::flow::timing::is_due;
-use crate::{Epoch, Membership, Micros, NodeId, Report, Roll, Standing, serving_peers};
+use crate::{
+    Epoch, Keeping, Kept, Membership, Micros, NodeId, Report, Roll, Standing, serving_peers,
+};
 
 #[derive(Clone, Hash)]
 pub(super) struct Recovering {
@@ -132,7 +134,7 @@ impl Recovering {
         }
         // First, since a salvage believes no horizon of a disk that names no epoch.
         self.rebuild.logged.serve_in(self.epoch, context.me.shard, context.log);
-        if !context.log.commit(context.me.shard, self.rebuild.logged.stamp, false) {
+        if !context.log.commit(context.me.shard, self.rebuild.logged.stamp) {
             return None;
         }
         let mut table = self.rebuild.take_proven();
@@ -147,6 +149,14 @@ impl Recovering {
     fn copy(&mut self, peers: &[(NodeId, Report)], is_early: bool, context: &mut Context) {
         let Stage::Copying(witnesses) = &self.stage else { return };
         let (epoch, serving) = serving_peers(peers);
+        // Its disk may have the only copy of a write that a salvage has gone without.
+        let (keeping, stamp) = (keeping_of(epoch, peers), self.rebuild.logged.stamp);
+        let last = stamp.epoch.max(stamp.gathered).max(self.rebuild.cached().highest_epoch());
+        let kept = Kept { salvage: keeping.salvage, is_unread: false };
+        let holds_any = last > 0 || context.log.has_unread_files();
+        if holds_any && keeping.wants(last) && !context.log.keep(context.me.shard, kept) {
+            return;
+        }
         if epoch > self.epoch && witnesses.is_between_passes() {
             self.epoch = epoch;
             self.restart();
@@ -174,4 +184,10 @@ impl Recovering {
         }
         self.stage = Stage::Concluding;
     }
+}
+
+/// As the members that serve in this epoch have it.
+pub(super) fn keeping_of(epoch: Epoch, peers: &[(NodeId, Report)]) -> Keeping {
+    let serving = peers.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
+    serving.map(|it| it.1.keeping).fold(Keeping::default(), Keeping::merged)
 }

@@ -7,7 +7,7 @@ impl Replica {
     /// Whether polls and sweeps would do nothing, and its report would stay `own`, until a message or an order
     /// comes, one of the members' `reports` changes, or the log becomes backlogged or stops being so.
     pub fn is_at_rest(&self, own: &Report, reports: &[(NodeId, Report)]) -> bool {
-        let contents = |it: &Report| (it.serving_period(), it.digest, it.lost);
+        let contents = |it: &Report| (it.serving_period(), it.digest, it.lost, it.keeping);
         let agrees = |(_, it): &(NodeId, Report)| {
             [0, own.roll].contains(&it.roll)
                 && (it.serving_period().is_none() || contents(it) == contents(own))
@@ -20,7 +20,7 @@ impl Replica {
 
     /// Whether this member does not serve, and can do nothing until an order comes or one of its `peers` changes.
     pub fn is_waiting(&self, own: &Report, peers: &[(NodeId, Report)], log: &dyn Log) -> bool {
-        // One that undoes a lift reports just as one that lacks witnesses does.
+        // One that has yet to finish its fence reports just as one that lacks witnesses does.
         !self.wants_another_turn(log)
             && matches!(
                 own.standing,

@@ -19,9 +19,9 @@ use crate::table::Table;
 use crate::table::register::{Pending, Register};
 use crate::watch::feed::Feed;
 use crate::{
-    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Held, Lack, Limits, Log,
-    MembershipNumber, Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Promised, Reading,
-    Record, Refusal, Report, Request, RoundId, ShardId, Standing, Tag,
+    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Held, Keeping, Lack, Limits,
+    Log, MembershipNumber, Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Promised,
+    Reading, Record, Refusal, Report, Request, RoundId, ShardId, Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -39,6 +39,7 @@ pub(super) struct Serving {
     epoch: Epoch,
     /// As the vouch gave it, or the members that this one recovered among.
     pub era: Era,
+    pub keeping: Keeping,
     pub table: Table,
     pub collector: Collector,
     pub logged: Logged,
@@ -87,6 +88,7 @@ impl Serving {
         Serving {
             epoch,
             era: 0,
+            keeping: Keeping::default(),
             collector,
             table,
             logged,

@@ -54,7 +54,6 @@ pub(super) fn serve(table: &Table, replica: &Replica, pull: Pull) -> Draft {
             usage: table.usage(),
             limits: replica.limits(),
             horizon: table.horizon(),
-            forgotten: replica.forgotten(),
         }),
         Pull::Ranges(mut questions, _) => {
             questions.truncate(most_questions(table.settings()));

@@ -63,7 +63,6 @@ pub fn check_table(page_keys: usize, steps: &[Step]) {
                     map.entry(name.clone()).or_default().insert(theirs.newest(), true);
                 }
             }
-            28 => lift(table, map, tag.epoch),
             kind => {
                 compare(table, map, range);
                 if kind == 31 {
@@ -95,9 +94,6 @@ fn record_of([_, key, length, tag, shape, size, author, _]: Step) -> Record {
         1 => Record::without_value(&key, tag, Content::Value),
         2 | 3 => Record::hash(&key, tag, &value(MAX_HASH_BYTES - size), authorship),
         4 => Record::written(&key, tag, Some(&value(size * 16)), authorship),
-        5 if version == 0 => {
-            Record::written(&key, tag, Some(&value(size)), authorship).as_copy_of(Tag::LOWEST)
-        }
         _ => Record::written(&key, tag, Some(&value(size % 4)), authorship),
     }
 }
@@ -121,20 +117,6 @@ fn insert_settled(table: &mut Table, map: &mut Map, records: &[Record]) {
     let parts = Vec::from_iter(records.iter().map(Record::parts));
     table.insert_settled(&parts, |record, held| found.push((record.assemble(), held)));
     assert_eq!(found, expected);
-}
-
-fn lift(table: &mut Table, map: &mut Map, below: u64) {
-    let mut lifted = Vec::new();
-    table.lift(HashRange::ALL, below, below + 1, |old, new| lifted.push((old.newest(), new)));
-    let mut lifted = lifted.into_iter();
-    for plain in map.values_mut() {
-        let old = plain.newest().clone();
-        if old.tag().version > 0 && old.tag().epoch < below {
-            plain.insert(&old.lifted(below + 1), true);
-            assert_eq!(lifted.next(), Some((old, plain.newest().clone())));
-        }
-    }
-    assert_eq!(lifted.next(), None);
 }
 
 fn compare(table: &Table, map: &Map, range: HashRange) {

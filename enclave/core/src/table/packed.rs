@@ -12,11 +12,11 @@ use smallvec::SmallVec;
 use super::holes::Holes;
 use super::index::Index;
 use super::pages::{Address, Pages};
-use crate::protocol::record::{Origins, Parts, TAG_BYTES, origins_after_lift};
+use crate::protocol::record::{Origins, Parts};
 use crate::protocol::stored::read_varint;
 use crate::{Authorship, Content, Epoch, Kind, MAX_KEY_BYTES, PasswordId, Record, Tag};
 
-const MAX_HEAD_BYTES: usize = MAX_KEY_BYTES + 64 + TAG_BYTES;
+const MAX_HEAD_BYTES: usize = MAX_KEY_BYTES + 64;
 /// As a Unix time in microseconds, it lasts until the year 2112.
 const SHORT_COUNTER_BITS: u32 = 52;
 /// Half a second, either way.
@@ -58,7 +58,6 @@ struct Shape {
     kind: Kind,
     is_versioned: bool,
     has_time: bool,
-    is_copy: bool,
 }
 
 /// A record where it lies. Its body has not been read.
@@ -70,7 +69,6 @@ pub(crate) struct Packed<'a> {
     records: &'a Records,
     password: usize,
     time: u64,
-    copy_of: Option<&'a [u8; TAG_BYTES]>,
     body_at: Address,
     body_bytes: usize,
 }
@@ -93,9 +91,8 @@ impl Records {
             counter,
             writer: u128::from_le_bytes(take_array(rest)),
         };
-        let copy_of = shape.is_copy.then(|| take_chunk(rest));
         let body_at = address + page.len() - rest.len();
-        Packed { key, tag, shape, records: self, password, time, copy_of, body_at, body_bytes }
+        Packed { key, tag, shape, records: self, password, time, body_at, body_bytes }
     }
 
     /// Takes the place of the `replaced` record if it can. Others of the `index` may move to make room.
@@ -149,17 +146,6 @@ impl Records {
         self.is_dead_beyond(DEAD_PART) || self.shapes.len().max(self.passwords.len()) > 2 * live
     }
 
-    /// Lifts the versioned records of epochs before `below`, and touches no page.
-    pub fn lift(&mut self, below: Epoch, epoch: Epoch) {
-        for shape in self.shapes.iter_mut().filter(|it| it.is_versioned_before(below)) {
-            (shape.epoch, shape.origins) = (epoch, origins_after_lift(shape.epoch, &shape.origins));
-        }
-    }
-
-    pub fn may_have_versions_before(&self, below: Epoch) -> bool {
-        self.shapes.iter().any(|it| it.is_versioned_before(below))
-    }
-
     /// The epochs that its records may have, each with whether a lift put them there.
     pub fn epochs(&self) -> impl Iterator<Item = (Epoch, bool)> {
         self.shapes.iter().map(|it| (it.epoch, !it.origins.is_empty()))
@@ -209,11 +195,10 @@ impl Records {
         body_bytes: usize,
         buffer: &'a mut [u8; MAX_HEAD_BYTES],
     ) -> &'a [u8] {
-        let Parts { key, tag, authorship, content, kind, ref origins, copy_of, .. } = *parts;
+        let Parts { key, tag, authorship, content, kind, ref origins, .. } = *parts;
         let (is_versioned, has_time) = (tag.version > 0, authorship.time != 0);
-        let (origins, is_copy) = (Origins::from_slice(origins), copy_of.is_some());
-        let shape =
-            Shape { epoch: tag.epoch, origins, content, kind, is_versioned, has_time, is_copy };
+        let origins = Origins::from_slice(origins);
+        let shape = Shape { epoch: tag.epoch, origins, content, kind, is_versioned, has_time };
         let rest = &mut &mut buffer[..];
         put_varint(rest, key.len() as u64);
         put_bytes(rest, key);
@@ -229,9 +214,6 @@ impl Records {
             put_varint(rest, tag.version);
         }
         put_bytes(rest, &tag.writer.to_le_bytes());
-        if let Some(original) = copy_of {
-            original.serialize(rest).expect("there is room");
-        }
         let length = MAX_HEAD_BYTES - rest.len();
         &buffer[..length]
     }
@@ -274,11 +256,7 @@ impl Details {
     }
 }
 
-impl Shape {
-    fn is_versioned_before(&self, below: Epoch) -> bool {
-        self.is_versioned && self.epoch < below
-    }
-}
+impl Shape {}
 
 impl Packed<'_> {
     pub fn content(&self) -> Content {
@@ -289,10 +267,6 @@ impl Packed<'_> {
         !self.shape.origins.is_empty()
     }
 
-    pub fn is_copy(&self) -> bool {
-        self.shape.is_copy
-    }
-
     pub fn authorship(&self) -> Authorship {
         let password = self.records.passwords[self.password];
         Authorship { password, time: if self.shape.has_time { self.time } else { 0 } }
@@ -300,10 +274,7 @@ impl Packed<'_> {
 
     /// As [`Record::size_bytes`].
     pub fn size_bytes(&self) -> usize {
-        Record::size_for(self.key, None)
-            + self.body_bytes
-            + size_of_val(&self.shape.origins[..])
-            + self.copy_of.map_or(0, |_| TAG_BYTES)
+        Record::size_for(self.key, None) + self.body_bytes + size_of_val(&self.shape.origins[..])
     }
 
     pub fn unpack(&self) -> Record {
@@ -329,7 +300,6 @@ impl Packed<'_> {
             kind: self.shape.kind,
             body,
             origins: Origins::from_slice(&self.shape.origins),
-            copy_of: self.copy_of.map(Tag::from_bytes),
         }
     }
 }

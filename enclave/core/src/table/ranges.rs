@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::segment::Segment;
 use super::{Digest, Fingerprint, HashRange, Table};
 use crate::table::register::Register;
-use crate::{Checksum, Content, Epoch, Key, Record};
+use crate::{Checksum, Content, Epoch, Key};
 
 impl Table {
     /// In hash order. It takes time only for the registers that are taken from it.
@@ -170,28 +170,6 @@ impl Table {
 
     pub fn adopt(&mut self, other: &Table) {
         self.adopt_range(other, HashRange::ALL);
-    }
-
-    /// Moves the versioned records of epochs before `below` up into `epoch`, as settled, in each segment that
-    /// overlaps a range. The pages stay shared with any copy. `on_lifted` gets each register as it was, and its new record.
-    pub fn lift(
-        &mut self,
-        range: HashRange,
-        below: Epoch,
-        epoch: Epoch,
-        mut on_lifted: impl FnMut(Register, Record),
-    ) {
-        let below = below.min(epoch);
-        let segments =
-            self.overlapping(range).filter(|it| it.records.may_have_versions_before(below));
-        for range in Vec::from_iter(segments.map(|it| it.range)) {
-            let lifted =
-                self.segments.take(range).lifted(below, epoch, &self.secrets, |old, new| {
-                    self.highest_epoch = self.highest_epoch.max(epoch);
-                    on_lifted(old, new);
-                });
-            self.segments.put(Arc::new(lifted));
-        }
     }
 
     /// Buckets are the parts in which clients list a shard.

@@ -13,7 +13,7 @@ use super::pages::Address;
 use super::range::HashRange;
 use crate::protocol::record::Parts;
 use crate::table::register::{Pending, Register};
-use crate::{Epoch, Record, Tag};
+use crate::{Record, Tag};
 
 /// A register's place in the index, or the place that it would have.
 pub(super) type Slot = Result<usize, usize>;
@@ -281,34 +281,6 @@ impl Segment {
         self.unsettled.iter_mut().for_each(|(it, ..)| *it -= usize::from(*it > slot));
         self.records.discard(self.index.address(slot));
         self.index.remove(slot, self.prefix(position));
-    }
-
-    /// Lifts as [`Records::lift`] does, and settles those registers. `on_lifted` gets each as it was, and its new record.
-    pub fn lifted(
-        &self,
-        below: Epoch,
-        epoch: Epoch,
-        secrets: &Secrets,
-        mut on_lifted: impl FnMut(Register, Record),
-    ) -> Segment {
-        let mut lifted = self.clone();
-        lifted.records.lift(below, epoch);
-        let is_lifted = |&slot: &usize| lifted.newest(slot).tag != self.newest(slot).tag;
-        for slots in Vec::from_iter((0..self.len()).filter(is_lifted)).chunks(LANES) {
-            let pair = |&slot| (self.register(slot), lifted.newest(slot).unpack());
-            let pairs = Vec::from_iter(slots.iter().map(pair));
-            let were =
-                secrets.digests_of_each(pairs.iter().map(|(it, _)| (it.key(), it.newest_tag())));
-            let are = secrets.digests_of_each(pairs.iter().map(|(_, it)| (it.key(), it.tag())));
-            for (at, (old, new)) in pairs.into_iter().enumerate() {
-                let change = secrets.digests_with_newest(&old, were[at]) ^ are[at];
-                lifted.forget_unsettled(slots[at]);
-                let (before, after) = (Totals::counts_of(&old), Totals::counts_with(&new, None));
-                lifted.account(secrets.position(old.key()), before, after, change);
-                on_lifted(old, new);
-            }
-        }
-        lifted
     }
 
     pub fn rekey(&mut self, secrets: &Secrets) {

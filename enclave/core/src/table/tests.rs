@@ -76,14 +76,11 @@ fn the_pages_of_a_bucket_have_each_of_its_keys_once_even_if_the_last_is_removed(
 }
 
 #[test]
-fn a_copy_that_is_changed_everywhere_or_lifted_still_shares_its_pages() {
+fn a_copy_that_is_changed_everywhere_still_shares_its_pages() {
     let mut table = filled(0);
     (0..20_000).for_each(|key| write(&mut table, key, 1, 64));
     let (whole, mut copy) = (own_bytes(&table), filled(0));
     copy.adopt(&table);
-    copy.lift(HashRange::ALL, 2, 2, |_, _| ());
-    assert_eq!(own_bytes(&copy), 0);
-    assert!(copy.range(HashRange::ALL).all(|it| it.newest_tag().epoch == 2));
     (0..200).for_each(|key| write(&mut table, key, 2, 64));
     assert!(own_bytes(&table) < whole / 20);
 }

@@ -24,7 +24,7 @@ impl Rig {
 }
 
 fn relayed(value: &str, accepts: Option<OfferId>) -> Write {
-    let relayed = Relayed { accepts: accepts.map(Box::new), attempts: Vec::new(), given_up: None };
+    let relayed = Relayed { accepts: accepts.map(Box::new), attempts: Vec::new() };
     Write { relayed: Some(relayed), ..Write::new(b"key", 0, Some(value.as_bytes())) }
 }
 

@@ -129,24 +129,21 @@ fn a_recovery_names_its_epoch_before_it_commits() {
 
 #[test]
 fn only_a_salvage_has_the_disk_keep_its_unread_files() {
-    assert_eq!(Rig::serving(ME, &[record(1)]).disk.committed_salvage.get(), Some(false));
-
-    let mut rig = Rig::recovering(ME, &[record(1)]);
-    rig.obey(EPOCH, Action::Fence { opened: 0, abandoned: Default::default() });
-    let (sources, (resets, erased, outdated)) = (vec![ME], Default::default());
-    let (lift_below, may_open) = (Some(1), true);
-    rig.obey(
-        EPOCH,
-        Action::Gather {
-            sources,
-            lift_below,
-            resets,
-            erased,
-            outdated,
-            may_open,
-            any_will_do: false,
-        },
-    );
-    (0..10).for_each(|_| rig.poll(&[]));
-    assert_eq!(rig.disk.committed_salvage.get(), Some(true));
+    use pawl_core::{Abandoned, Keep, Kept, Standing};
+    for (keep, is_unread, is_kept) in [
+        (Keep::Never, true, false),
+        (Keep::IfUnread, false, false),
+        (Keep::IfUnread, true, true),
+        (Keep::Always, false, true),
+    ] {
+        let mut rig = Rig::recovering(ME, &[record(1)]);
+        rig.disk.has_unread_files = is_unread;
+        let abandoned = Abandoned { keep, ..Default::default() };
+        rig.obey(EPOCH, Action::Fence { opened: 0, abandoned });
+        assert_eq!(rig.disk.kept.get(), is_kept.then_some(Kept { salvage: EPOCH, is_unread }));
+        let is_fenced = |rig: &Rig| matches!(rig.report().standing, Standing::Fenced { .. });
+        assert_eq!(is_fenced(&rig), !is_kept, "it takes no order to gather until its disk is kept");
+        rig.poll(&[]);
+        assert!(is_fenced(&rig));
+    }
 }

@@ -28,10 +28,9 @@ fn gathering(own: &[Record], theirs: &[Record]) -> (Rig, [(NodeId, Rig); 1]) {
         EPOCH + 1,
         Action::Gather {
             sources: vec![ME, 1],
-            lift_below: None,
+            base: None,
             resets: Vec::new(),
             erased: Default::default(),
-            outdated: None,
             may_open: true,
             any_will_do: false,
         },

@@ -38,7 +38,9 @@ struct Rig {
 struct Disk {
     appended: Cell<Position>,
     committed_epoch: Cell<Epoch>,
-    committed_salvage: Cell<Option<bool>>,
+    has_unread_files: bool,
+    /// It says yes only at the second time of asking.
+    kept: Cell<Option<pawl_core::Kept>>,
     is_backlogged: bool,
     may_lack_records: bool,
     is_behind: bool,
@@ -50,8 +52,15 @@ impl Log for Disk {
         self.appended.get()
     }
 
-    fn commit(&self, _: ShardId, stamp: pawl_core::DiskStamp, is_salvage: bool) -> bool {
-        self.committed_salvage.set(Some(is_salvage));
+    fn has_unread_files(&self) -> bool {
+        self.has_unread_files
+    }
+
+    fn keep(&self, _: ShardId, kept: pawl_core::Kept) -> bool {
+        self.kept.replace(Some(kept)).is_some()
+    }
+
+    fn commit(&self, _: ShardId, stamp: pawl_core::DiskStamp) -> bool {
         self.committed_epoch.set(stamp.epoch);
         true
     }
@@ -108,10 +117,9 @@ impl Rig {
             EPOCH,
             Action::Gather {
                 sources: vec![node],
-                lift_below: None,
+                base: None,
                 resets: Vec::new(),
                 erased: Default::default(),
-                outdated: None,
                 may_open: true,
                 any_will_do: false,
             },
@@ -122,7 +130,12 @@ impl Rig {
         }
         rig.obey(
             EPOCH,
-            Action::Vouch { digest: rig.report().digest, lives: None, era: pawl_core::FIRST_ERA },
+            Action::Vouch {
+                digest: rig.report().digest,
+                lives: None,
+                era: pawl_core::FIRST_ERA,
+                keeping: Default::default(),
+            },
         );
         assert!(rig.replica.is_serving());
         rig

@@ -171,10 +171,9 @@ fn told_to_gather(held: [&[Record]; 2], any_will_do: bool) -> (Rig, [(NodeId, Ri
         EPOCH + 1,
         Action::Gather {
             sources: vec![1, 2],
-            lift_below: None,
+            base: None,
             resets: Vec::new(),
             erased: Default::default(),
-            outdated: None,
             may_open: true,
             any_will_do,
         },

@@ -31,11 +31,10 @@ pub struct History {
 impl State {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
-            Entry::Keep(_) | Entry::Unsalvaged => {}
+            Entry::Keep(_) => {}
             Entry::Replace(key, _) => drop(self.records.remove(&key[0])),
             Entry::Clear => *self = State::default(),
             Entry::Stamp(stamp) => self.stamp = *stamp,
-            Entry::Forgotten(_) => {}
         }
         if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry {
             let counter = self.records.entry(record.key()[0]).or_default();
@@ -74,13 +73,7 @@ pub fn load(path: &Path, key: SealingKey) -> Result<(DiskLog, [State; SHARDS]), 
     let folder = Folder::lock(path, key, rand::random)?;
     folder.keys.set(key, KEYS.into());
     let ((log, loader), shards) = (folder.open(|_, _| ())?, Mutex::<[State; SHARDS]>::default());
-    let ended = Mutex::new([false; SHARDS]);
-    let apply = |shard: usize, entry| {
-        ended.lock()[shard] |= entry == Entry::Unsalvaged;
-        if !ended.lock()[shard] {
-            shards.lock()[shard].apply(&entry);
-        }
-    };
+    let apply = |shard: usize, entry| shards.lock()[shard].apply(&entry);
     loader.load(|shard, entries| entries.for_each(|it| apply(shard.into(), it)), drop);
     Ok((log, shards.into_inner()))
 }

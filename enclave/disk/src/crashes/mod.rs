@@ -70,22 +70,13 @@ fn so_does_one_after_any_call_has_failed() {
 
 #[test]
 fn so_do_starts_that_each_fail_to_read_other_files() {
-    restart_with_unreadable_files(|_| false);
-}
-
-#[test]
-fn so_do_salvages_among_those_starts() {
-    restart_with_unreadable_files(|start| start % 3 == 0);
-}
-
-fn restart_with_unreadable_files(is_salvaged: fn(usize) -> bool) {
     in_parallel(Vec::from_iter(seeds(12)).into_iter(), |seed| {
         let mut node = Node::new(seed, None);
         node.fill();
         node.overwrite_until_a_shared_checkpoint_is_partly_dead();
         let mut peers = node.shards();
-        for start in 0..6 {
-            node = node.restart_with_unreadable_files(&mut peers, is_salvaged(start));
+        for _ in 0..6 {
+            node = node.restart_with_unreadable_files(&mut peers);
         }
         node.finish().unwrap_or_else(|flaw| panic!("seed {seed}: {flaw}"));
     });

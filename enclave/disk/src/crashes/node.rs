@@ -29,8 +29,6 @@ pub struct Node {
     memory: Arc<Memory>,
     appended: Position,
     random: StdRng,
-    /// Its shards are rebuilt by a salvage, and not by a recovery.
-    is_salvaged: bool,
     /// Some of its writes remove keys, and raise the horizon.
     pub forgets_keys: bool,
 }
@@ -233,17 +231,12 @@ impl Node {
     }
 
     /// The power fails before the log has been written afresh, and the next start cannot read some files.
-    pub fn restart_with_unreadable_files(
-        self,
-        peers: &mut [State; SHARDS],
-        is_salvaged: bool,
-    ) -> Node {
+    pub fn restart_with_unreadable_files(self, peers: &mut [State; SHARDS]) -> Node {
         let Node { drive, random, log, checkpointer, .. } = self;
         drop((log, checkpointer));
         drive.lock().revive(true);
         drive.lock().spoil_some_files();
         let mut node = Node::start(drive, random);
-        node.is_salvaged = is_salvaged;
         let recovered = node.random.random_range(0..=SHARDS);
         node.recover(peers, recovered);
         for (shard, peer) in peers.iter_mut().enumerate().take(recovered) {
@@ -306,16 +299,7 @@ impl Node {
         let (log, shards) = (0..10).find_map(|_| load(&path, KEYS[0]).ok()).unwrap();
         let memory = Arc::new(Memory { shards: shards.into() });
         let (checkpointer, appended) = (Task::new(&log, memory.clone()), log.loaded_position());
-        Node {
-            drive,
-            log,
-            checkpointer,
-            memory,
-            appended,
-            random,
-            is_salvaged: false,
-            forgets_keys: true,
-        }
+        Node { drive, log, checkpointer, memory, appended, random, forgets_keys: true }
     }
 
     /// From peers that have this, and have since forgotten some keys. Only so many shards get to the end.
@@ -355,9 +339,7 @@ impl Node {
             // As the one that names the epoch.
             self.append(shard, Entry::Stamp(DiskStamp::default()));
             let stamp = self.memory.shards.lock()[shard].stamp;
-            self.until(|node| {
-                node.step_unless(node.log.commit(shard as ShardId, stamp, node.is_salvaged))
-            });
+            self.until(|node| node.step_unless(node.log.commit(shard as ShardId, stamp)));
         }
     }
 

@@ -23,7 +23,7 @@ impl Memory {
         match &entry {
             Entry::Clear => counters.retain(|&(of, _), _| of != shard),
             Entry::Replace(key, _) => counters.retain(|&it, _| it != (shard, key[0])),
-            Entry::Keep(_) | Entry::Stamp(_) | Entry::Forgotten(_) | Entry::Unsalvaged => {}
+            Entry::Keep(_) | Entry::Stamp(_) => {}
         }
         if let (0 | 1, Entry::Keep(record) | Entry::Replace(_, Some(record))) = (shard, entry) {
             let counter = counters.entry((shard, record.key()[0])).or_insert(0);

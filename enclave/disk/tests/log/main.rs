@@ -3,6 +3,7 @@
 mod checkpoints;
 mod failing_disk;
 mod hostile_folder;
+mod kept;
 mod replacement;
 mod store;
 mod swapped;

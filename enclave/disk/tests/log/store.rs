@@ -22,8 +22,6 @@ pub struct Store {
     /// How many were loaded, without the stamps.
     pub entries: u64,
     pub is_recovering: AtomicBool,
-    /// By shard, until the test has it serve.
-    pub unsalvaged: Mutex<BTreeMap<ShardId, Records>>,
     records: Mutex<Records>,
 }
 
@@ -39,13 +37,10 @@ impl Store {
     /// The writer calls `after_flush`, which can make the disk slow.
     pub fn open_with(folder: Folder, after_flush: impl Fn() + Send + 'static) -> Arc<Store> {
         let (records, count) = (Mutex::default(), AtomicU64::new(0));
-        let unsalvaged = Mutex::new(BTreeMap::new());
         let replay = |shard, entries: pawl_disk::Entries| {
             for entry in entries {
                 count.fetch_add((!matches!(entry, Entry::Stamp(_))).into(), SeqCst);
-                let mut unsalvaged = unsalvaged.lock();
-                unsalvaged.extend((entry == Entry::Unsalvaged).then(|| (shard, Records::new())));
-                apply(unsalvaged.get_mut(&shard).unwrap_or(&mut records.lock()), shard, entry);
+                apply(&mut records.lock(), shard, entry);
             }
         };
         let (log, loader) = folder.open(move |_, _| after_flush()).unwrap();
@@ -55,7 +50,6 @@ impl Store {
             summary,
             entries: count.into_inner(),
             is_recovering: false.into(),
-            unsalvaged,
             records,
         })
     }
@@ -133,10 +127,6 @@ impl Live for Store {
 
     fn is_recovering(&self, _: ShardId) -> bool {
         self.is_recovering.load(SeqCst)
-    }
-
-    fn has_unsalvaged(&self, shard: ShardId) -> bool {
-        self.unsalvaged.lock().contains_key(&shard)
     }
 
     fn position_of(&self, _: ShardId, key: &[u8]) -> Option<ScanPosition> {
@@ -229,7 +219,7 @@ fn apply(records: &mut Records, shard: ShardId, entry: Entry) {
             }
         }
         Entry::Replace(key, Some(record)) => drop(records.insert((shard, key.to_vec()), record)),
-        Entry::Stamp(_) | Entry::Forgotten(_) | Entry::Unsalvaged => {}
+        Entry::Stamp(_) => {}
         Entry::Clear => records.retain(|(of, _), _| *of != shard),
         Entry::Replace(key, None) => drop(records.remove(&(shard, key.to_vec()))),
     }

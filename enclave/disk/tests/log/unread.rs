@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use pawl_core::{DiskStamp, Entry, Key, Log, Tag};
+use pawl_core::{DiskStamp, Entry, Key, Log};
 use pawl_disk::Folder;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tempfile::tempdir;
@@ -43,84 +43,6 @@ fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since()
         drop((checkpointer, store));
         assert_eq!(Store::open(state.path()).records().len(), usize::from(has_served));
     }
-}
-
-#[test]
-fn a_segment_that_a_salvage_did_without_is_held_apart_and_outlasts_checkpoints_until_the_next() {
-    for horizon in [Tag::NONE, record(0, 1).tag()] {
-        for appears_late in [false, true] {
-            let state = tempdir().unwrap();
-            Store::open(state.path()).write([0], 1);
-            let (segment, stray) = (&files(state.path())[0], state.path().join("stray"));
-            let store = if appears_late {
-                fs::rename(segment, &stray).unwrap();
-                let store = Store::open(state.path());
-                fs::rename(stray, segment).unwrap();
-                store
-            } else {
-                open_without(state.path(), segment)
-            };
-            commit(&store);
-            let checkpointer = store.checkpoint();
-            wait_until(|| store.log.unloaded_segments() > 0);
-            wait_until(|| !store.log.lacks_records(|| true) && store.log.is_whole());
-            drop(checkpointer);
-            store.log.append(0, Entry::Stamp(DiskStamp { horizon, ..DiskStamp::default() }));
-            assert!(store.log.flush(PATIENCE));
-            drop(store);
-
-            let store = Store::open(state.path());
-            assert!(store.records().is_empty());
-            let checkpointer = store.checkpoint();
-            (2..400).for_each(|counter| store.write([1, 5, 9], counter));
-            wait_until(|| store.log.disk_bytes() < 3 << 20);
-            drop((checkpointer, store));
-
-            let store = Store::open(state.path());
-            assert_eq!(store.unsalvaged.lock().remove(&0).map(|it| it.len()), Some(1));
-            commit(&store);
-            let _checkpointer = store.checkpoint();
-            wait_until(|| !segment.exists());
-        }
-    }
-}
-
-#[test]
-fn it_comes_with_the_rest_of_the_disk_as_that_was_before_the_salvage() {
-    for unread in 0..3 {
-        let state = tempdir().unwrap();
-        (0..3).for_each(|it| Store::open(state.path()).write([0, 4 + 4 * it], u64::from(it) + 1));
-        let before = Store::open(state.path()).records();
-        let store = open_without(state.path(), &files(state.path())[unread]);
-        commit(&store);
-        store.write([0, 40], 9);
-        drop(store);
-        assert!(Store::open(state.path()).unsalvaged.lock()[&0] == before);
-    }
-}
-
-/// An open bug: see `journal/bug-old-mark-makes-salvage-ask.md`.
-#[test]
-#[should_panic = "it is held apart"]
-fn a_segment_that_only_a_later_recovery_did_without_is_not_held_apart() {
-    let state = tempdir().unwrap();
-    Store::open(state.path()).write([0], 1);
-    let missed = &files(state.path())[0];
-    let store = open_without(state.path(), missed);
-    store.write([4], 2);
-    let written = files(state.path()).into_iter().find(|it| it != missed).unwrap();
-    commit(&store);
-    store.log.write_under(1);
-    store.write([8], 3);
-    drop(store);
-    fs::remove_file(missed).unwrap();
-    assert!(Store::open(state.path()).unsalvaged.lock().is_empty());
-
-    let store = open_without(state.path(), &written);
-    let checkpointer = store.checkpoint();
-    (0..4).for_each(|shard| wait_until(|| store.log.commit(shard, DiskStamp::default(), false)));
-    drop((checkpointer, store));
-    assert!(Store::open(state.path()).unsalvaged.lock().is_empty(), "it is held apart");
 }
 
 #[test]
@@ -228,10 +150,9 @@ fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store
     store.assert_survives_restart(state.path());
 }
 
-/// As after a salvage, which gives up no segment.
-fn commit(store: &Arc<Store>) {
+pub fn commit(store: &Arc<Store>) {
     let _checkpointer = store.checkpoint();
-    (0..4).for_each(|shard| wait_until(|| store.log.commit(shard, DiskStamp::default(), true)));
+    (0..4).for_each(|shard| wait_until(|| store.log.commit(shard, DiskStamp::default())));
 }
 
 /// Puts the entry in a segment of its own.
@@ -242,7 +163,7 @@ fn log_alone(state: &Path, manifest_serial: u64, entry: Entry) {
     assert!(store.log.flush(PATIENCE));
 }
 
-fn open_without(state: &Path, segment: &Path) -> Arc<Store> {
+pub fn open_without(state: &Path, segment: &Path) -> Arc<Store> {
     let store = without_reading(segment, || Store::open(state));
     assert_eq!(store.summary.unread, 1);
     store

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, Digest, DiskStamp, Entry, Gate, Held, Log, Membership, Message, NodeId, PREFETCH_KEYS,
-    Parts, PasswordId, Peeked, Position, Record, Refusal, Replica, Report, Request, Response,
-    ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, Digest, DiskStamp, Entry, Epoch, Gate, Held, Keeping, Kept, KeptDisk, Log, Membership,
+    Message, NodeId, PREFETCH_KEYS, Parts, PasswordId, Peeked, Position, Record, Refusal, Replica,
+    Report, Request, Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -469,16 +469,8 @@ impl Live for Shards {
             .map_or(Some(DiskStamp::default()), |it| it.finish(next, out))
     }
 
-    fn forgotten(&self, shard: ShardId) -> Option<Arc<pawl_core::Forgotten>> {
-        self.with(shard, |replica| replica.forgotten().filter(|_| !replica.is_notary())).flatten()
-    }
-
     fn is_recovering(&self, shard: ShardId) -> bool {
         self.with(shard, |replica| replica.is_recovering()) == Some(true)
-    }
-
-    fn has_unsalvaged(&self, shard: ShardId) -> bool {
-        self.with(shard, |replica| replica.has_unsalvaged()) == Some(true)
     }
 
     fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition> {
@@ -529,8 +521,33 @@ impl Log for LateLog {
         self.started().expect_shard(shard, bytes);
     }
 
-    fn commit(&self, shard: ShardId, stamp: DiskStamp, is_salvage: bool) -> bool {
-        self.started().commit(shard, stamp, is_salvage)
+    fn commit(&self, shard: ShardId, stamp: DiskStamp) -> bool {
+        self.started().commit(shard, stamp)
+    }
+
+    fn has_unread_files(&self) -> bool {
+        self.0.get().is_some_and(DiskLog::has_unread_files)
+    }
+
+    fn keep(&self, shard: ShardId, kept: Kept) -> bool {
+        self.started().keep(shard, kept)
+    }
+
+    fn kept(&self, shard: ShardId) -> Vec<Kept> {
+        self.0.get().map_or_else(Vec::new, |log| log.kept(shard))
+    }
+
+    fn read_kept(
+        &self,
+        shard: ShardId,
+        salvage: Epoch,
+        settings: &Arc<Settings>,
+    ) -> Option<Arc<KeptDisk>> {
+        self.started().read_kept(shard, salvage, settings)
+    }
+
+    fn review_kept(&self, shard: ShardId, keeping: Keeping) {
+        self.started().review_kept(shard, keeping);
     }
 
     fn is_behind(&self, shard: ShardId) -> bool {

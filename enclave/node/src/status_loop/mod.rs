@@ -197,10 +197,9 @@ impl StatusLoop {
             (Identity::Operator, Frame::Dismissal(dismissal)) => self.consider(*dismissal),
             (Identity::Operator, Frame::Inquiry { shard, inquiry }) => {
                 let access = self.node.access();
-                let found = self
-                    .node
-                    .shards
-                    .with(shard, |it| it.inquire(*inquiry, |id| access.is_revoked(id)));
+                let found = self.node.shards.with(shard, |it| {
+                    it.inquire(*inquiry, &self.node.shards.log, |id| access.is_revoked(id))
+                });
                 self.exchange.links.reply(route, Frame::Finding(found.map(Box::new)));
             }
             (Identity::Operator, Frame::Claim { claim, dates, access_version }) => {

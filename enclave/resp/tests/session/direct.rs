@@ -313,7 +313,7 @@ fn a_call_that_no_client_should_make_closes_the_connection() {
     let astray = |call: Call| Call { shard: (call.shard + 1) % 4, ..call };
     let inquiry = |version, count| {
         let attempts = vec![Default::default(); count];
-        let relayed = Some(pawl_core::Relayed { accepts: None, attempts, given_up: None });
+        let relayed = Some(pawl_core::Relayed { accepts: None, attempts });
         let ask = Ask::Run(
             pawl_core::Write { relayed, ..pawl_core::Write::new(b"k", version, None) }.into(),
         );

@@ -159,11 +159,11 @@ impl Script {
 
     /// A copy of the node's state folder.
     pub fn disk(&self, node: NodeId) -> Image {
-        self.nodes[usize::from(node)].disk.flushed.clone()
+        self.nodes[usize::from(node)].disk.image()
     }
 
     pub fn disks(&self) -> Vec<Image> {
-        self.nodes.iter().map(|node| node.disk.flushed.clone()).collect()
+        self.nodes.iter().map(|node| node.disk.image()).collect()
     }
 
     pub fn restart(&mut self, node: NodeId, disk: Image) {

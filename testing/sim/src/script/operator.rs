@@ -2,9 +2,11 @@
 
 use pawl_core::{
     Finding, Inquiry, Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, QuorumRule,
-    RackId, Revival,
+    RackId,
 };
-use pawl_operator_core::{Goal, Issuer, Objection, Procedure, SalvageChoices, Step};
+use pawl_operator_core::{
+    Dispute, Goal, Issuer, Objection, Procedure, Revival, SalvageChoices, Step,
+};
 
 use super::{ALL, NOTARIES, Script};
 
@@ -53,8 +55,8 @@ impl Script {
     ) -> Vec<Revival> {
         let reports = self.reports(nodes);
         let found = choices.revivals(&self.ledger, self.membership(), &reports, |node, inquiry| {
-            let replica = self.nodes[usize::from(node)].replicas[0].as_ref()?;
-            Some(replica.inquire(inquiry, |password| password == revoked).1)
+            let node = &self.nodes[usize::from(node)];
+            Some(node.replicas[0].as_ref()?.inquire(inquiry, &node.disk, |it| it == revoked).1)
         });
         found.expect("every member answers")
     }
@@ -64,6 +66,21 @@ impl Script {
         let ask = |node, inquiry| self.inquire(node, inquiry);
         let found = choices.objections(&self.ledger, self.membership(), &self.reports(nodes), ask);
         found.expect("every member answers")
+    }
+
+    /// What a salvage of these members would change in its base, which is nothing unless it is a redo.
+    pub fn disputes(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Dispute> {
+        let ask = |node, inquiry| self.inquire(node, inquiry);
+        choices.disputes(&self.ledger, &self.reports(nodes), ask).expect("every member answers")
+    }
+
+    /// As `pawl salvage` begins one, once the operator has agreed.
+    pub fn salvage_with(&mut self, choices: SalvageChoices, nodes: &[NodeId]) -> Procedure {
+        let (disputes, reports) = (self.disputes(choices, nodes), self.reports(nodes));
+        choices.tell(&mut self.ledger, &reports);
+        let mut procedure = choices.procedure(self.membership(), 0, &reports).resolving(&disputes);
+        procedure.set_clone_safe(self.is_clone_safe);
+        procedure
     }
 
     /// The members that a salvage would keep, if it would rather do without the `unwanted`.
@@ -77,7 +94,13 @@ impl Script {
     }
 
     fn inquire(&self, node: NodeId, inquiry: Inquiry) -> Option<Finding> {
-        Some(self.nodes[usize::from(node)].replicas[0].as_ref()?.inquire(inquiry, |_| false).1)
+        let node = &self.nodes[usize::from(node)];
+        Some(
+            node.replicas[0]
+                .as_ref()?
+                .inquire(inquiry, &node.disk, |it| Some(it) == node.revoked)
+                .1,
+        )
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {

@@ -56,7 +56,12 @@ impl World {
         let reports =
             Vec::from_iter(orders.iter().filter_map(|it| Some((it.0, node(it.0).report(shard)?))));
         let ask = |id, inquiry| {
-            Some(node(id).replicas[usize::from(shard)].as_ref()?.inquire(inquiry, |_| false).1)
+            Some(
+                node(id).replicas[usize::from(shard)]
+                    .as_ref()?
+                    .inquire(inquiry, &node(id).disk, |_| false)
+                    .1,
+            )
         };
         let found =
             SalvageChoices::default().objections(&ledger, self.membership(shard), &reports, ask);

@@ -251,7 +251,7 @@ impl World {
         }
         let backups = &mut self.desk(shard).backups;
         match action {
-            Action::Gather { lift_below: Some(_), .. } => backups.unvouched.push(ballot),
+            Action::Gather { base: Some(_), .. } => backups.unvouched.push(ballot),
             Action::Readmit { .. } => backups.has_readmitted = true,
             _ if action.is_vouch() => backups.unvouched.retain(|&other| other != ballot),
             _ => {}

@@ -408,7 +408,8 @@ fn a_salvage_asks_about_changes_and_blind_writes_from_before_a_mistaken_one() {
         let mut restored = shard.clone();
         assert_eq!(restored.operate(Goal::Salvage, &ALL), Step::Done);
         assert_eq!(restored.read(&ALL), value("old"));
-        crate::mend(&mut shard);
+        assert!(!shard.objections(Default::default(), &ALL).is_empty());
+        crate::mend_and_import(&mut shard);
         assert_eq!(shard.read(&ALL), value("new"));
     }
 }

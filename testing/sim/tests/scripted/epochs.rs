@@ -6,7 +6,7 @@ use pawl_operator_core::{Obstacle, Procedure, Step};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, abandon_salvage, force_a_lift, redo_salvage, value};
+use crate::{WRITTEN, abandon_salvage, redo_salvage, value};
 
 #[test]
 fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
@@ -30,7 +30,7 @@ fn a_revived_version_is_not_undone_by_the_next_salvage() {
     let mut shard = strays_in_two_epochs();
 
     shard.roll_back(&ALL, &shard.disks());
-    shard.carry_on(&mut Procedure::redo_salvage(shard.membership(), 0), &[B, C, D, E]);
+    crate::redo_among(&mut shard, &[B, C, D, E]);
     assert_eq!(shard.read(&[B, C]), value("five"));
     assert_either_salvage_keeps_five(shard);
 }
@@ -57,18 +57,17 @@ fn a_salvage_that_was_abandoned_past_the_bound_does_not_spoil_the_next() {
 }
 
 #[test]
-fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
+fn a_version_that_a_redo_took_stands_though_another_salvage_is_abandoned() {
     let mut shard = strays_in_two_epochs();
     let stray = shard.disks();
 
     shard.roll_back(&ALL, &shard.disks());
-    shard.carry_on(&mut Procedure::redo_salvage(shard.membership(), 0), &[B, C, D, E]);
+    crate::redo_among(&mut shard, &[B, C, D, E]);
     shard.operate(Stop, &[B, C, D, E]);
     shard.operate(Resume, &[B, C, D, E]);
     assert_eq!(shard.read(&[B, C]), value("five"));
 
     shard.roll_back(&ALL, &shard.disks());
-    force_a_lift(&mut shard);
     abandon_salvage(&mut shard);
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A], &stray);
@@ -89,9 +88,18 @@ fn a_planned_stop_can_be_resumed_after_a_salvage_was_abandoned() {
         disk.retain(|(_, it)| matches!(it, Entry::Keep(it) if (it.key() == KEY) == (node == A)));
         shard.restart(node, disk);
     }
-    // The salvage lifts version 2 on every disk, so none matches until a fence has lowered it.
     abandon_salvage(&mut shard);
-    shard.roll_back(&ALL, &shard.disks());
+    // An earlier release would have lifted version 2 on every disk, so none matches until a fence has lowered it.
+    for (node, mut disk) in ALL.into_iter().zip(shard.disks()) {
+        let two = disk.iter().find_map(|(_, it)| match it {
+            Entry::Keep(record) if record.tag().version == 2 => {
+                Some(record.lifted(shard.ledger.last_ballot()))
+            }
+            _ => None,
+        });
+        disk.push((0, Entry::Keep(two.unwrap())));
+        shard.restart(node, disk);
+    }
     assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, E]), value("two"));
 }
@@ -126,12 +134,10 @@ fn resume_behind_the_last_vouch(versions: [u64; 2]) {
         shard.obey(&fences, &reached);
         shard.carry_on(&mut resume, &reached);
     }
-    if shard.state() != ShardState::Serving {
-        shard.roll_back(&ALL, &shard.disks());
-        shard.carry_on(&mut Procedure::redo_salvage(shard.membership(), 0), &reached);
-    }
-    assert_eq!(shard.read(&[B, C]), value("five"));
-    assert_either_salvage_keeps_five(shard);
+    assert_ne!(shard.state(), ShardState::Serving);
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert!([value("two"), value("three")].contains(&shard.read(&[B, C])));
 }
 
 fn assert_either_salvage_keeps_five(mut shard: Script) {
@@ -143,12 +149,12 @@ fn assert_either_salvage_keeps_five(mut shard: Script) {
     assert_eq!(redone.read(&[B, C]), value("five"));
 }
 
-/// Only E holds version 5, of the first epoch, and only A version 3, of the second.
+/// Only E holds version 5, of the first epoch, and only A version 3, of the second, which a salvage opened.
 fn strays_in_two_epochs() -> Script {
     let mut shard = Script::serving(5, 4);
     abandon_on(&mut shard, E, 5, "five");
-    shard.operate(Stop, &[A, B, C, D]);
-    shard.operate(Resume, &[A, B, C, D]);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.operate(Salvage, &[A, B, C, D]);
     abandon_on(&mut shard, A, 3, "three");
     shard
 }
@@ -230,24 +236,6 @@ fn a_resume_rewrites_nothing() {
 }
 
 #[test]
-fn a_salvage_rewrites_only_versioned_records_of_earlier_epochs() {
-    for (version, is_resumed, rewritten) in [(1, false, 0), (0, true, 0), (1, true, 1)] {
-        let mut shard = Script::serving(5, 4);
-        shard.write(version, "new", &ALL);
-        if is_resumed {
-            shard.operate(Stop, &ALL);
-            shard.operate(Resume, &ALL);
-        }
-        let disks = shard.disks();
-        shard.roll_back(&ALL, &disks);
-        force_a_lift(&mut shard);
-        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-        let added = crate::without_stamps(shard.disk(A).split_off(disks[0].len()));
-        assert_eq!(added.len(), rewritten);
-    }
-}
-
-#[test]
 fn a_salvage_that_revives_nothing_rewrites_nothing() {
     let mut shard = Script::serving(5, 4);
     shard.write(1, "retired", &ALL);
@@ -266,41 +254,6 @@ fn a_salvage_that_revives_nothing_rewrites_nothing() {
     assert_eq!(crate::without_stamps(shard.disk(A)), before);
 }
 
-/// The salvage that finishes sees only disks of the last epoch. One that was cut short has put version 5 on them.
-#[test]
-fn a_version_that_an_unfinished_salvage_spread_is_lifted() {
-    for is_by_an_old_release in [false, true] {
-        let mut shard = strays_in_two_epochs();
-        let before = shard.disks();
-        shard.roll_back(&ALL, &before);
-        let (mut salvage, reached) = (Procedure::redo_salvage(shard.membership(), 0), [B, C, D, E]);
-        for _fence_and_gather in 0..2 {
-            let orders = shard.next_orders(&mut salvage, &reached);
-            shard.obey(&orders, &reached);
-        }
-        for node in [B, C, D] {
-            // Version 5 and its stamp.
-            let mut disk = shard.disk(node);
-            disk.truncate(before[usize::from(node)].len() + 2);
-            let (Some((_, Entry::Stamp(found))), Some((_, Entry::Stamp(last)))) =
-                (before[usize::from(node)].last(), disk.last_mut())
-            else {
-                panic!("a disk ends with a stamp");
-            };
-            // Release 0.4.0 leaves the mark as it found it.
-            if is_by_an_old_release {
-                last.gathered = found.gathered;
-            }
-            shard.restart(node, disk);
-        }
-        shard.restart(E, EMPTY);
-
-        assert_eq!(shard.operate(Salvage, &reached), Step::Done);
-        assert_eq!(shard.read(&[B, C]), value("five"));
-        assert_either_salvage_keeps_five(shard);
-    }
-}
-
 #[test]
 fn a_replica_that_has_begun_to_salvage_no_longer_counts_as_remembering() {
     let mut shard = Script::serving(5, 4);
@@ -316,23 +269,4 @@ fn abandon_on(shard: &mut Script, node: u16, version: u64, value: &str) {
     shard.begin_write(version, value, &ALL);
     shard.deliver(Store, &[node]);
     shard.lose_messages();
-}
-
-#[test]
-fn a_member_that_has_lifted_still_matches_those_that_have_not() {
-    let mut shard = Script::serving(5, 4);
-    shard.write(1, "one", &ALL);
-    shard.operate(Stop, &ALL);
-    shard.operate(Resume, &ALL);
-    shard.roll_back(&ALL, &shard.disks());
-    force_a_lift(&mut shard);
-    let mut salvage = shard.procedure(Salvage);
-    let fences = shard.next_orders(&mut salvage, &ALL);
-    shard.obey(&fences, &ALL);
-
-    let gathers = shard.next_orders(&mut salvage, &ALL);
-    shard.obey(&gathers[..1], &ALL);
-    assert_ne!(shard.disk(A), shard.disk(B));
-    let reports = shard.reports(&[A, B]);
-    assert_eq!(reports[0].1.digest, reports[1].1.digest);
 }

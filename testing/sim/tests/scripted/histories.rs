@@ -45,15 +45,20 @@ fn a_salvage_drops_a_lost_historys_write_even_from_a_disk_that_has_later_ones() 
 }
 
 #[test]
-fn a_salvage_takes_the_lost_history_if_the_operator_says_so() {
+fn a_redo_compares_the_lost_history_if_the_operator_says_so() {
     let (mut shard, lost) = restored();
     shard.roll_back(&[A, B], &shard.disks());
     shard.roll_back(&[C, D, E], &lost);
     let is_other = ALL.map(|node| shard.ledger.is_of_another_history(&shard.reports(&[node])[0].1));
     assert_eq!(is_other, [false, false, true, true, true]);
     shard.ledger.merge_histories(&shard.reports(&ALL));
+    let [dispute] = shard.disputes(crate::REDO, &ALL).try_into().unwrap();
+    assert_eq!(
+        Vec::from_iter(dispute.had.iter().flat_map(Record::value)),
+        [&b"nine"[..], b"reset"]
+    );
     crate::redo_salvage(&mut shard);
-    assert_eq!(shard.read(&[A, B]), value("reset"));
+    assert!(crate::is_lost(&mut shard, KEY));
 }
 
 #[test]

@@ -159,7 +159,7 @@ fn a_horizon_buries_no_version_that_a_mistaken_salvage_lost() {
 #[test]
 fn a_salvage_that_is_redone_doubts_the_horizons_since_the_mistake() {
     let mut shard = after_a_mistaken_salvage(0);
-    redo_salvage(&mut shard);
+    crate::mend_and_import(&mut shard);
     assert_eq!(shard.read(&ALL), value("right"));
 }
 
@@ -187,7 +187,7 @@ fn a_second_mistake_does_not_hide_the_first_from_a_salvage_that_is_redone() {
         shard.objections(SalvageChoices::default(), &ALL),
         [Objection::OlderDisksHaveMore(vec![E])]
     );
-    redo_salvage(&mut shard);
+    crate::mend_and_import(&mut shard);
     assert_eq!(shard.read(&ALL), value("old"));
 }
 
@@ -196,7 +196,7 @@ fn the_horizon_of_a_mistake_that_was_mended_deletes_nothing() {
     let mut shard = after_a_mistaken_salvage(0);
     let mistaken = shard.disk(A);
     assert_eq!(registers(&shard, A), 0);
-    redo_salvage(&mut shard);
+    crate::mend_and_import(&mut shard);
     let mut disks = ALL.map(|node| (node, shard.disk(node)));
     disks[0].1 = mistaken;
     salvage(&mut shard, &disks);

@@ -7,9 +7,9 @@ use pawl_sim::script::*;
 
 use crate::changes::{NO, forget, put_if, run, set, swap};
 use crate::horizons::raise_horizons;
-use crate::offers::{acceptance, after_giving_up, offered};
+use crate::offers::{acceptance, offered};
 use crate::tombstones::{collect_among, registers};
-use crate::{WRITTEN, mend, value};
+use crate::{WRITTEN, is_lost, redo_salvage, value};
 
 const NOT_FOUND: Outcome = Outcome::Written { existed: false };
 
@@ -64,7 +64,7 @@ fn a_failed_condition_buries_nothing_that_a_mistaken_salvage_lost() {
                 for _ in 0..2 {
                     fail_above_an_offer(&mut shard, swap("no such value", "new"));
                 }
-                assert_mended(shard, &right, lost.unwrap_or("nil"));
+                assert_mended(shard, &right, before == lost);
             }
         }
     }
@@ -78,20 +78,8 @@ fn nor_does_it_bring_back_what_its_register_had_replaced() {
     fail_above_an_offer(&mut shard, put_if(Test::Absent, "new"));
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[D, E], &older);
-    crate::redo_salvage(&mut shard);
-    assert_eq!(shard.read(&ALL), value("kept"));
-}
-
-#[test]
-fn a_doubt_from_before_the_registers_epoch_buries_nothing() {
-    let mut shard = Script::serving(5, 4);
-    let (_, offer) = offered(&mut shard, &set(0, "given up"), &ALL);
-    shard.operate(Goal::Stop, &ALL);
-    shard.operate(Goal::Resume, &ALL);
-    let [wrong, right] = ["retired", "lost"].map(|it| disks_with(&mut shard, Some(it)));
-    salvage(&mut shard, &wrong);
-    fail_above_an_offer(&mut shard, after_giving_up(&offer, put_if(Test::Absent, "new")));
-    assert_mended(shard, &right, "lost");
+    redo_salvage(&mut shard);
+    assert!(is_lost(&mut shard, KEY));
 }
 
 fn relayed(write: Write) -> Write {
@@ -124,9 +112,12 @@ fn fail_above_an_offer(shard: &mut Script, write: Write) {
 }
 
 #[track_caller]
-fn assert_mended(mut shard: Script, right: &[Image], expected: &str) {
+fn assert_mended(mut shard: Script, right: &[Image], are_equal: bool) {
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[D, E], right);
-    mend(&mut shard);
-    assert_eq!(shard.read(&[A, B]), value(expected));
+    redo_salvage(&mut shard);
+    assert_eq!(
+        (shard.read(&ALL), is_lost(&mut shard, KEY)),
+        (value("nil").filter(|_| are_equal), !are_equal)
+    );
 }

@@ -3,11 +3,11 @@
 
 use pawl_core::{Entry, Failure, Key, NodeId, Operation, Outcome, Record};
 use pawl_operator_core::Goal::{Resume, Salvage, Stop};
-use pawl_operator_core::{Obstacle, Procedure, Step};
+use pawl_operator_core::{Obstacle, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
-use crate::{ONE_BIG_RACK, WRITTEN, abandon_salvage, value};
+use crate::{ONE_BIG_RACK, WRITTEN, value};
 
 const LOST: Outcome = Outcome::Failed(Failure::Lost);
 const TRY_AGAIN: Outcome = Outcome::Failed(Failure::NoQuorum);
@@ -118,7 +118,7 @@ fn a_bare_tag_survives_compaction() {
 }
 
 #[test]
-fn a_salvage_lifts_a_bare_tag() {
+fn a_bare_tag_that_a_salvage_has_revived_yields_to_no_lower_version() {
     let (mut shard, history) = lose(5);
     salvage_from(&mut shard, &history.before);
     shard.write(3, "three", &EVERYONE);
@@ -129,30 +129,11 @@ fn a_salvage_lifts_a_bare_tag() {
     let mut disks = shard.disks();
     disks[usize::from(A)] = lower_version;
     shard.roll_back(&EVERYONE, &disks);
-    // Only one that is redone takes everything from the outdated disk.
-    for mut salvage in [shard.procedure(Salvage), Procedure::redo_salvage(shard.membership(), 0)] {
+    for mut salvage in [shard.procedure(Salvage), shard.salvage_with(crate::REDO, &EVERYONE)] {
         let mut shard = shard.clone();
         assert_eq!(shard.carry_on(&mut salvage, &EVERYONE), Step::Done);
         assert_eq!(read(&mut shard, &EVERYONE), LOST);
     }
-}
-
-#[test]
-fn a_bare_tag_that_an_abandoned_salvage_lifted_is_lowered() {
-    let (mut shard, history) = lose(2);
-    stop_and_resume(&mut shard);
-    shard.write(3, "three", &EVERYONE);
-    crate::reset_to_version_1(&mut shard);
-    // It forgets the reset, which would otherwise keep the tag from being lifted at all.
-    shard.ledger = Default::default();
-    shard.ledger.catch_up(&shard.reports(&EVERYONE), false);
-    let mut disks = shard.disks();
-
-    shard.roll_back(&EVERYONE, &history.lost);
-    abandon_salvage(&mut shard);
-    disks[usize::from(A)] = shard.disk(A);
-    salvage_from(&mut shard, &disks);
-    assert_eq!(shard.read(&EVERYONE), value("reset"));
 }
 
 /// The disks at each point on the way to a lost register.

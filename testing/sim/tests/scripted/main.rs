@@ -24,7 +24,6 @@ mod kept_values;
 mod laggards;
 mod late_orders;
 mod leases;
-mod lifts;
 mod listings;
 mod long_watches;
 mod lost_pages;
@@ -41,6 +40,7 @@ mod old_memberships;
 mod operator;
 mod outages;
 mod reads_and_writes;
+mod redone_salvages;
 mod removed_rules;
 mod resets;
 mod revivals;
@@ -48,7 +48,7 @@ mod stamp_keys;
 mod stragglers;
 mod tombstones;
 mod transfers;
-mod unsalvaged;
+mod unread_files;
 mod unsteady_members;
 mod watches;
 
@@ -61,7 +61,7 @@ const WRITTEN: Outcome = Outcome::Written { existed: true };
 const ONE_BIG_RACK: [RackId; 5] = [0, 0, 0, 1, 2];
 
 fn without_stamps(mut disk: pawl_sim::Image) -> pawl_sim::Image {
-    disk.retain(|(_, entry)| !matches!(entry, Entry::Stamp(_) | Entry::Forgotten(_)));
+    disk.retain(|(_, entry)| !matches!(entry, Entry::Stamp(_)));
     disk
 }
 
@@ -83,7 +83,7 @@ fn assert_never_missed(mut shard: Script, write: Job, readers: &[NodeId]) {
     assert_eq!(shard.read(readers), value("new"));
 }
 
-/// Puts "reset" in force at version 1. No lifted record yields to that, as it would to a higher version.
+/// Puts "reset" in force at version 1.
 fn reset_to_version_1(shard: &mut Script) {
     let members = shard.membership().members().to_vec();
     let record = Record::new(KEY, Tag { version: 1, ..Tag::NONE }, Some(b"reset"));
@@ -91,44 +91,57 @@ fn reset_to_version_1(shard: &mut Script) {
     assert_eq!(shard.carry_on(&mut reset, &members), Step::Done);
 }
 
-/// Unlike a first salvage, this makes a union of all the disks, whichever epoch each has served in.
+/// What the operator says with `--redo`.
+const REDO: SalvageChoices = SalvageChoices {
+    redo: Some(true),
+    despite_stop: false,
+    keep_other_history: None,
+    accept_loss: false,
+    revive_deleted: false,
+};
+
 fn redo_salvage(shard: &mut Script) {
     let members = shard.membership().members().to_vec();
-    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
-    assert_eq!(shard.carry_on(&mut redo, &members), Step::Done);
+    redo_among(shard, &members);
+}
+
+fn redo_among(shard: &mut Script, nodes: &[NodeId]) {
+    let mut redo = shard.salvage_with(REDO, nodes);
+    assert_eq!(shard.carry_on(&mut redo, nodes), Step::Done);
+}
+
+fn is_lost(shard: &mut Script, key: &[u8]) -> bool {
+    let read = shard.submit(pawl_core::Operation::Read { key: pawl_core::Key::new(key) });
+    let members = shard.membership().members().to_vec();
+    shard.finish(read, &members) == Outcome::Failed(pawl_core::Failure::Lost)
 }
 
 /// The operator gives `--redo` only if the salvage asks.
 fn salvage_as_asked(shard: &Script) -> Procedure {
     let objections = shard.objections(SalvageChoices::default(), shard.membership().members());
     let is_asked = objections.iter().any(|it| matches!(it, Objection::OlderDisksHaveMore(_)));
-    SalvageChoices { redo: is_asked.then_some(true), ..SalvageChoices::default() }.procedure(
-        shard.membership(),
-        0,
-        &[],
-    )
+    let choices = SalvageChoices { redo: is_asked.then_some(true), ..SalvageChoices::default() };
+    let disputes = shard.disputes(choices, shard.membership().members());
+    choices.procedure(shard.membership(), 0, &[]).resolving(&disputes)
+}
+
+/// As `pawl lost --export 2` and `pawl import` do, after a redo that has left the key lost.
+#[track_caller]
+fn mend_and_import(shard: &mut Script) {
+    let members = shard.membership().members().to_vec();
+    let disputes = shard.disputes(REDO, &members);
+    let had = &disputes.iter().find(|it| it.outcome.key() == KEY).expect("it is in dispute").had[1];
+    redo_salvage(shard);
+    assert!(is_lost(shard, KEY));
+    let import = shard.submit(pawl_core::Operation::write(KEY, had.tag().version, had.value()));
+    assert!(shard.finish(import, &members).is_success());
 }
 
 fn mend(shard: &mut Script) {
     assert_eq!(shard.carry_on(&mut salvage_as_asked(shard), &ALL), Step::Done);
 }
 
-/// Restarts the replicas on their disks as release 0.4.0 would have stamped them, so that the next salvage lifts.
-fn force_a_lift(shard: &mut Script) {
-    for node in ALL {
-        let mut disk = shard.disk(node);
-        for (_, entry) in &mut disk {
-            if let Entry::Stamp(stamp) = entry
-                && stamp.gathered >> 63 == 1
-            {
-                stamp.gathered = 0;
-            }
-        }
-        shard.restart(node, disk);
-    }
-}
-
-/// Every member gathers, and lifts if it must, and the operator never takes the step that would vouch.
+/// Every member gathers, and the operator never takes the step that would vouch.
 fn abandon_salvage(shard: &mut Script) {
     let members = &shard.membership().members().to_vec();
     let mut salvage = shard.procedure(Goal::Salvage);

@@ -6,9 +6,7 @@ use pawl_operator_core::{Procedure, Step};
 use pawl_sim::script::*;
 use pawl_sim::{Dice, Image};
 
-use crate::{
-    WRITTEN, abandon_salvage, force_a_lift, mend, reset_to_version_1, salvage_as_asked, value,
-};
+use crate::{WRITTEN, abandon_salvage, mend, reset_to_version_1, salvage_as_asked, value};
 
 #[test]
 fn a_salvage_that_is_redone_does_not_deliver_the_vouch_of_the_first() {
@@ -49,7 +47,6 @@ fn nor_do_they_after_further_salvages() {
         for left in (0..further).rev() {
             open_an_epoch(&mut shard);
             shard.roll_back(&ALL, &shard.disks());
-            force_a_lift(&mut shard);
             if left == 0 && is_last_abandoned {
                 abandon_salvage(&mut shard);
             } else {
@@ -69,7 +66,7 @@ fn nor_do_they_after_further_salvages() {
 }
 
 #[test]
-fn a_rival_that_another_mistake_lifted_yields_in_its_turn() {
+fn the_highest_version_of_three_histories_wins() {
     let (mut shard, mut states) = (Script::serving(5, 4), Vec::new());
     for (version, text) in [(1, "one"), (2, "two"), (3, "three")] {
         assert_eq!(shard.write(version, text, &ALL), WRITTEN);
@@ -122,36 +119,8 @@ fn any_series_of_mistakes_ends_with_the_highest_version_that_a_disk_has() {
     }
 }
 
-/// A disk that release 0.2 wrote names no earlier lift, so its member may find no rival.
 #[test]
-fn members_that_disagree_about_a_first_epoch_agree_at_the_second_attempt() {
-    let (mut shard, right) = on_the_wrong_disks();
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    open_an_epoch(&mut shard);
-    shard.roll_back(&ALL, &shard.disks());
-    force_a_lift(&mut shard);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    let mut disks = shard.disks();
-    for (_, entry) in &mut disks[usize::from(A)] {
-        if let Entry::Keep(record) = entry
-            && let Some(before) = record.lowered()
-        {
-            *record = pawl_core::Record::new(before.key(), before.tag(), before.value())
-                .lifted(record.tag().epoch);
-        }
-    }
-
-    shard.roll_back(&ALL, &disks);
-    shard.roll_back(&[B, C, D], &right);
-    begin_to_gather_for(Procedure::redo_salvage(shard.membership(), 0), &mut shard);
-    shard.copy_pages(E, 100);
-    shard.connect(&ALL);
-    crate::redo_salvage(&mut shard);
-    assert_eq!(shard.read(&[A, B]), value("two"));
-}
-
-#[test]
-fn a_look_that_finds_no_rival_shows_as_progress() {
+fn a_look_at_an_outdated_disk_that_finds_nothing_shows_as_progress() {
     let mut shard = with_much_to_list();
     let report = |shard: &Script| shard.reports(&[A])[0].1;
     let mut pages = 0;
@@ -180,7 +149,7 @@ fn a_look_that_keeps_beginning_again_does_not() {
 }
 
 #[test]
-fn nor_does_a_delete_that_it_lifted_and_a_replica_then_recovered() {
+fn nor_does_a_delete_that_a_replica_then_recovered() {
     let mut shard = Script::serving(5, 4);
     let empty = shard.disk(E);
     assert_eq!(shard.delete(1, &ALL), WRITTEN);
@@ -232,7 +201,7 @@ fn nor_does_one_disk_of_a_salvage_that_was_finished() {
 }
 
 #[test]
-fn a_lifted_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
+fn a_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.write(9, "nine", &ALL), WRITTEN);
     let before = shard.disks();
@@ -241,7 +210,6 @@ fn a_lifted_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
     shard.operate(Stop, &ALL);
     shard.operate(Resume, &ALL);
     shard.roll_back(&ALL, &shard.disks());
-    force_a_lift(&mut shard);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
 
     shard.roll_back(&ALL, &shard.disks());
@@ -271,11 +239,16 @@ fn salvage_some_of(states: &[Vec<Image>], shard: &mut Script, dice: &mut Dice, s
     for node in ALL {
         shard.roll_back(&[node], &states[dice.pick(&few[..kinds])]);
     }
-    let versions = shard.disks().concat().into_iter().map(|(_, entry)| match entry {
-        Entry::Keep(record) => record.tag().version,
-        _ => 0,
-    });
-    let highest = versions.max().filter(|&it| it > 0).map_or("old".into(), |it| it.to_string());
+    let version_after = |held: u64, (_, entry): &(_, Entry)| match entry {
+        Entry::Keep(record) => held.max(record.tag().version),
+        Entry::Replace(_, record) => Tag::of(record.as_ref()).version,
+        _ => held,
+    };
+    let disks = shard.disks();
+    let own = disks.iter().map(|disk| disk.iter().filter(|it| it.0 == 0).fold(0, version_after));
+    let on_own_disks = own.max().unwrap();
+    let version = disks.iter().flatten().map(|it| version_after(0, it)).max().unwrap();
+    let highest = if version > 0 { version.to_string() } else { "old".into() };
     if dice.chance(0.3) {
         begin_to_gather(shard);
         for _ in 0..20 {
@@ -285,22 +258,27 @@ fn salvage_some_of(states: &[Vec<Image>], shard: &mut Script, dice: &mut Dice, s
             shard.roll_back(&ALL, &shard.disks());
         }
     }
-    mend(shard);
+    crate::redo_salvage(shard);
+    // A disk that was kept for an earlier salvage wins nothing.
+    if version > on_own_disks && crate::is_lost(shard, KEY) {
+        assert!(!shard.write(version - 1, "retired", &ALL).is_success());
+        assert_eq!(shard.write(version, &highest, &ALL), WRITTEN);
+    }
     assert_eq!(shard.read(&[A, E]), Some(highest), "seed {seed}");
 }
 
-/// A salvage has begun, in which E has the records that the others have lifted.
+/// A salvage has begun, in which E has an older version of every record.
 fn with_much_to_list() -> Script {
     let mut shard = Script::serving_with_buckets(64);
     open_an_epoch(&mut shard);
-    let tag = Tag { epoch: 1, version: 1, ..Tag::NONE };
-    let disk = Vec::from_iter((0..64).map(|key| (0, Entry::Keep(Record::new(&[key], tag, None)))));
-    ALL.into_iter().for_each(|node| shard.restart(node, disk.clone()));
+    let record = |key, version| Record::new(&[key], Tag { epoch: 1, version, ..Tag::NONE }, None);
+    let disk = |version| Vec::from_iter((0..64).map(|key| (0, Entry::Keep(record(key, version)))));
+    ALL.into_iter().for_each(|node| shard.restart(node, disk(2)));
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     shard.roll_back(&ALL, &shard.disks());
-    shard.restart(E, disk);
+    shard.restart(E, disk(1));
 
-    let salvage = Procedure::redo_salvage(shard.membership(), 0);
+    let salvage = shard.salvage_with(crate::REDO, &ALL);
     begin_to_gather_for(salvage, &mut shard);
     shard
 }

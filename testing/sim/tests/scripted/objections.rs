@@ -1,6 +1,6 @@
 //! What a salvage refuses without the operator's word, and what it does with old disks once it has that.
 
-use pawl_core::{Entry, Key, MINUTE, Operation, Prefixes, Record, Tag};
+use pawl_core::{Entry, MINUTE, Operation, Prefixes, Record, Tag};
 use pawl_operator_core::Goal::{Init, Resume, Salvage, Stop};
 use pawl_operator_core::legacy;
 use pawl_operator_core::{
@@ -102,7 +102,9 @@ fn a_redone_salvage_keeps_the_write_that_followed_an_erasure() {
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&ALL_BUT_E, &right);
         mend(&mut shard);
-        assert_eq!(shard.read(&ALL), value("anew"));
+        // The other folder knows only that something was erased, so it could not keep version 9 from coming back.
+        assert_eq!(shard.read(&ALL), value("anew").filter(|_| !is_by_another_folder));
+        assert_eq!(crate::is_lost(&mut shard, KEY), is_by_another_folder);
     }
 }
 
@@ -130,7 +132,7 @@ fn a_salvage_of_old_disks_repeats_every_reset_or_asks() {
 }
 
 #[test]
-fn so_it_does_if_an_earlier_release_made_the_erasure() {
+fn an_erased_version_does_not_win_if_an_earlier_release_made_the_erasure() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.write(9, "erased", &ALL), WRITTEN);
     let wrong = shard.disks();
@@ -144,7 +146,7 @@ fn so_it_does_if_an_earlier_release_made_the_erasure() {
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A, B, C], &right);
     mend(&mut shard);
-    assert_eq!(shard.read(&ALL), value("anew"));
+    assert!(crate::is_lost(&mut shard, KEY));
 }
 
 #[test]
@@ -161,7 +163,7 @@ fn the_guess_of_a_ledger_that_caught_up_under_an_earlier_release_voids_no_true_h
     upgrade(&mut shard, json!({"mended": [{"start": 2, "end": mistake}]}));
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[A, B, C], &right);
-    redo_salvage(&mut shard);
+    crate::mend_and_import(&mut shard);
     assert_eq!(shard.read(&ALL), value("nil"));
 }
 
@@ -183,35 +185,9 @@ fn an_erasure_is_repeated_only_in_the_shards_that_it_reached() {
     assert_eq!(other.read(&ALL), value("old"));
 }
 
-#[test]
-fn a_key_that_is_deleted_after_a_mistake_stays_deleted_or_is_listed() {
-    let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
-    for is_forgotten in [false, true] {
-        let mut shard = Script::serving(5, 4);
-        let right = shard.disks();
-        shard.roll_back(&ALL, &right);
-        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-        assert_eq!(shard.delete(0, &ALL), WRITTEN);
-        if is_forgotten {
-            collect_among(&mut shard, &ALL);
-        }
-        shard.roll_back(&ALL, &shard.disks());
-        shard.roll_back(&[D, E], &right);
-        if is_forgotten {
-            let listed = Objection::MayReviveDeleted(vec![Key::new(KEY)]);
-            assert_eq!(shard.objections(redo, &ALL), [listed]);
-        } else {
-            assert_eq!(shard.objections(redo, &ALL), []);
-            redo_salvage(&mut shard);
-            assert_eq!(shard.read(&ALL), value("nil"));
-        }
-    }
-}
-
 /// E is away while a key is deleted and forgotten, and recovers. It is then the only disk to have seen the mistake.
 #[test]
-fn a_key_that_a_mistake_lost_is_not_in_doubt_though_other_deletes_are_forgotten() {
-    let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
+fn a_key_that_a_mistake_lost_does_not_come_back_over_a_forgotten_delete() {
     for deleted in [OTHER, KEY] {
         let mut shard = Script::new(Script::serving(5, 4).membership().clone());
         assert_eq!(shard.operate(Init, &ALL), Step::Done);
@@ -230,11 +206,7 @@ fn a_key_that_a_mistake_lost_is_not_in_doubt_though_other_deletes_are_forgotten(
         shard.compact(E);
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&ALL_BUT_E, &right);
-        let listed = (deleted == KEY).then(|| Objection::MayReviveDeleted(vec![Key::new(KEY)]));
-        assert_eq!(
-            shard.objections(SalvageChoices { accept_loss: true, ..redo }, &ALL),
-            Vec::from_iter(listed)
-        );
+        assert_lost_in_a_redo(shard);
     }
 }
 
@@ -260,19 +232,15 @@ fn a_deleted_key_is_still_in_doubt_once_an_earlier_redo_has_dropped_the_horizon(
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&[D, E], &better);
         if is_cut_short {
-            let fences =
-                shard.next_orders(&mut Procedure::redo_salvage(shard.membership(), 0), &ALL);
+            let mut redo = shard.salvage_with(crate::REDO, &ALL);
+            let fences = shard.next_orders(&mut redo, &ALL);
             shard.obey(&fences, &ALL);
         } else {
             redo_salvage(&mut shard);
         }
         shard.roll_back(&ALL, &shard.disks());
         shard.roll_back(&[D, E], &right);
-        let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
-        assert_eq!(
-            shard.objections(redo, &ALL),
-            [Objection::MayReviveDeleted(vec![Key::new(KEY)])]
-        );
+        assert_lost_in_a_redo(shard);
     }
 }
 
@@ -284,8 +252,7 @@ fn a_key_whose_delete_was_forgotten_before_the_salvage_is_in_doubt() {
     [Some("anew"), None].into_iter().for_each(|it| put(&mut shard, OTHER, it, &ALL_BUT_E));
     collect_among(&mut shard, &ALL_BUT_E);
     shard.roll_back(&ALL, &shard.disks());
-    let redo = SalvageChoices { redo: Some(true), ..SalvageChoices::default() };
-    assert_eq!(shard.objections(redo, &ALL), [Objection::MayReviveDeleted(vec![Key::new(KEY)])]);
+    assert_lost_in_a_redo(shard);
 }
 
 #[test]
@@ -300,7 +267,7 @@ fn a_salvage_asks_about_a_forgotten_delete_that_a_mistake_has_undone() {
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&ALL_BUT_E, &right);
     mend(&mut shard);
-    assert_eq!(shard.read(&ALL), value("nil"));
+    assert!(crate::is_lost(&mut shard, KEY));
 }
 
 #[test]
@@ -324,7 +291,7 @@ fn no_other_choice_redoes_a_salvage() {
     };
     assert_eq!(shard.objections(choices, &ALL), [Objection::OlderDisksHaveMore(vec![E])]);
     choices.redo = Some(false);
-    let mut salvage = choices.procedure(shard.membership(), 0, &[]);
+    let mut salvage = shard.salvage_with(choices, &ALL);
     assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("old"));
 }
@@ -360,7 +327,7 @@ fn a_salvage_asks_before_it_prefers_a_notarys_memory_of_a_mistake_to_every_disk(
     NOTARIES[1..].iter().for_each(|&node| shard.restart(node, EMPTY));
     shard.roll_back(&ALL, &right);
     assert_eq!(shard.carry_on(&mut crate::salvage_as_asked(&shard), &members), Step::Done);
-    assert_eq!(shard.read(&members), value("old"));
+    assert!(crate::is_lost(&mut shard, KEY));
 }
 
 #[test]
@@ -374,6 +341,12 @@ fn a_damaged_disk_revives_no_key_that_was_deleted_in_the_latest_epoch() {
     assert_eq!(shard.objections(SalvageChoices::default(), &ALL), []);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("nil"));
+}
+
+#[track_caller]
+fn assert_lost_in_a_redo(mut shard: Script) {
+    redo_salvage(&mut shard);
+    assert!(crate::is_lost(&mut shard, KEY));
 }
 
 fn erase(shard: &mut Script) {
@@ -411,11 +384,11 @@ fn assert_asks_about_a_mistake_seen_by(disk_of_e: fn(&mut Script, Image) -> Imag
     assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
     [Stop, Resume].into_iter().for_each(|it| assert_eq!(shard.operate(it, &ALL), Step::Done));
     let old = shard.disks();
-    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
+    assert_eq!(shard.write(3, "three", &ALL), WRITTEN);
     let right = shard.disks();
     shard.roll_back(&ALL, &old);
-    crate::force_a_lift(&mut shard);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
     let mistaken = shard.disk(E);
     shard.restart(E, first);
     let disk = disk_of_e(&mut shard, mistaken);
@@ -425,5 +398,5 @@ fn assert_asks_about_a_mistake_seen_by(disk_of_e: fn(&mut Script, Image) -> Imag
     let choices = SalvageChoices { accept_loss: true, ..SalvageChoices::default() };
     assert_eq!(shard.objections(choices, &ALL), [Objection::OlderDisksHaveMore(ALL_BUT_E.into())]);
     mend(&mut shard);
-    assert_eq!(shard.read(&ALL), value("two"));
+    assert_eq!(shard.read(&ALL), value("three"));
 }

@@ -83,12 +83,15 @@ fn a_write_that_changes_nothing_shuts_out_one_on_a_disk_that_a_salvage_did_witho
     shard.lose_messages();
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Goal::Salvage, &ALL_BUT_E), Step::Done);
-    let take_back = after_giving_up(&offer, swap("held", "taken back"));
+    let take_back = swap("held", "taken back");
     assert_eq!(run(&mut shard, take_back, &ALL_BUT_E), NO);
 
     shard.roll_back(&ALL, &shard.disks());
-    redo_salvage(&mut shard);
+    let mut redone = shard.clone();
+    assert_eq!(shard.operate(Goal::Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("old"));
+    redo_salvage(&mut redone);
+    assert!(crate::is_lost(&mut redone, KEY));
 }
 
 /// Its store reaches E alone. The others have promised a higher bid, and have no room for its second attempt.
@@ -399,11 +402,6 @@ fn a_full_shard_answers_a_write_that_changes_nothing_and_still_shuts_out_a_late_
     assert_eq!(run(&mut shard, on_other(swap("mine", "seen")), &[E, A, B, C]), NO);
 }
 
-pub fn after_giving_up(offer: &Offer, write: Write) -> Write {
-    let given_up = Some(offer.period.epoch);
-    Write { relayed: Some(Relayed { given_up, ..Relayed::default() }), ..write }
-}
-
 pub fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Offer) {
     let job = shard.submit(Write { relayed: Some(Relayed::default()), ..write.clone() }.into());
     match shard.finish(job, nodes) {
@@ -413,15 +411,11 @@ pub fn offered(shard: &mut Script, write: &Write, nodes: &[NodeId]) -> (Job, Off
 }
 
 pub fn acceptance(write: &Write, offer: &Offer) -> Write {
-    let relayed = Relayed {
-        accepts: Some(Box::new(offer.id)),
-        attempts: offer.attempts.clone(),
-        given_up: None,
-    };
+    let relayed = Relayed { accepts: Some(Box::new(offer.id)), attempts: offer.attempts.clone() };
     Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
 }
 
 fn inquiry(write: &Write, offer: &Offer) -> Write {
-    let relayed = Relayed { accepts: None, attempts: vec![offer.id.proposal], given_up: None };
+    let relayed = Relayed { accepts: None, attempts: vec![offer.id.proposal] };
     Write { last_epoch: Some(offer.period), relayed: Some(relayed), ..write.clone() }
 }

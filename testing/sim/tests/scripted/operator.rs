@@ -277,17 +277,21 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
     };
     let gather = Action::Gather {
         sources: vec![A],
-        lift_below: None,
+        base: None,
         resets: Vec::new(),
         erased: Default::default(),
-        outdated: None,
         may_open: true,
         any_will_do: false,
     };
 
     assert!(!order(3, Action::Fence { opened: 0, abandoned: Default::default() }));
     assert!(!order(2, gather.clone()));
-    let vouch = |digest| Action::Vouch { digest, lives: None, era: pawl_core::FIRST_ERA };
+    let vouch = |digest| Action::Vouch {
+        digest,
+        lives: None,
+        era: pawl_core::FIRST_ERA,
+        keeping: Default::default(),
+    };
     assert!(!order(3, vouch(digest)));
     assert!(!order(3, gather));
     assert!(!order(3, vouch(!digest)));

@@ -127,7 +127,7 @@ fn a_reset_that_is_cut_short_takes_effect_only_once() {
 }
 
 #[test]
-fn a_salvage_does_not_lift_a_version_above_the_reset_that_it_puts_in_force() {
+fn a_salvage_leaves_no_version_above_the_reset_that_it_puts_in_force() {
     let mut shard = frozen();
     shard.operate(Stop, &EVERYONE);
     shard.operate(Resume, &EVERYONE);

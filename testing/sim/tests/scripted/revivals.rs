@@ -2,7 +2,7 @@
 
 use pawl_core::{Authorship, Entry, NodeId, PasswordId, Record, Tag, Write};
 use pawl_operator_core::Goal::Salvage;
-use pawl_operator_core::{SalvageChoices, Step};
+use pawl_operator_core::Step;
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -21,19 +21,24 @@ fn a_write_that_the_shard_dropped_is_listed_if_its_old_disk_is_used() {
     shard.restart(E, old);
     assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
     assert_eq!(listed(&shard, &[A, B, C, D]), []);
-    assert_eq!(shard.revivals(redo(), REVOKED + 1, &ALL), []);
+    assert_eq!(shard.revivals(crate::REDO, REVOKED + 1, &ALL), []);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("two"));
 }
 
 #[test]
-fn it_is_listed_if_a_redo_would_take_it_from_a_mended_file() {
-    let (mut shard, old) = with_a_dropped_write();
-    shard.roll_back(&ALL, &shard.disks());
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    crate::unsalvaged::cut_power_and_mend(&mut shard, E, old);
-    assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
-    assert_eq!(shard.revivals(SalvageChoices::default(), REVOKED, &ALL), []);
+fn a_redo_does_not_let_it_win_from_an_old_disk_or_a_mended_file() {
+    for is_a_mended_file in [false, true] {
+        let (mut shard, old) = with_a_dropped_write();
+        shard.roll_back(&ALL, &shard.disks());
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        crate::unread_files::cut_power_and_mend(&mut shard, E, old.clone());
+        (!is_a_mended_file).then(|| shard.restart(E, old));
+        assert_eq!(listed(&shard, &ALL), []);
+        shard.revoke(REVOKED);
+        crate::redo_salvage(&mut shard);
+        assert!(crate::is_lost(&mut shard, KEY));
+    }
 }
 
 #[test]
@@ -45,19 +50,6 @@ fn it_is_not_listed_if_one_disk_has_a_later_write() {
     shard.roll_back(&[B, C, D], &before);
     shard.restart(E, old);
     assert_eq!(listed(&shard, &ALL), []);
-}
-
-#[test]
-fn it_is_listed_though_an_earlier_salvage_has_lifted_the_version_before_it() {
-    let (mut shard, old) = with_a_dropped_write();
-    shard.roll_back(&ALL, &shard.disks());
-    crate::force_a_lift(&mut shard);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    shard.roll_back(&ALL, &shard.disks());
-    shard.restart(E, old);
-    assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
-    crate::mend(&mut shard);
-    assert_eq!(shard.read(&ALL), value("two"));
 }
 
 #[test]
@@ -94,8 +86,7 @@ fn a_write_that_the_salvage_would_drop_is_not_listed() {
     open_an_epoch(&mut shard);
     shard.roll_back(&ALL, &shard.disks());
     shard.restart(E, old);
-    assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
-    assert_eq!(shard.revivals(SalvageChoices::default(), REVOKED, &ALL), []);
+    assert_eq!(listed(&shard, &ALL), []);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("one"));
 }
@@ -109,7 +100,7 @@ fn a_list_of_several_pages_is_whole() {
         shard.roll_back(&ALL, &shard.disks());
         shard.restart(E, (0..count).map(|it| (0, Entry::Keep(record(it)))).collect());
         let keys =
-            shard.revivals(redo(), REVOKED, &ALL).into_iter().map(|it| it.record.key.to_vec());
+            shard.revivals(crate::REDO, REVOKED, &ALL).into_iter().map(|it| it.record.key.to_vec());
         assert!(keys.eq((0..count).map(u32::to_be_bytes)));
     }
 }
@@ -173,7 +164,6 @@ fn finish_by_sweeps(shard: &mut Script) {
 fn with_a_dropped_write() -> (Script, Image) {
     let mut shard = Script::serving(5, 4);
     assert!(shard.write(1, "one", &ALL).is_success());
-    // A salvage lifts only the records of an epoch before the last.
     open_an_epoch(&mut shard);
     let job = begin_revoked_write(&mut shard);
     shard.deliver(Round::Store, &[E]);
@@ -193,15 +183,10 @@ fn begin_revoked_write(shard: &mut Script) -> Job {
     job
 }
 
-/// Such a salvage drops nothing.
-fn redo() -> SalvageChoices {
-    SalvageChoices { redo: Some(true), ..SalvageChoices::default() }
-}
-
 /// Versions, and the members that have them.
 fn listed(shard: &Script, nodes: &[NodeId]) -> Vec<(u64, Vec<NodeId>)> {
     shard
-        .revivals(redo(), REVOKED, nodes)
+        .revivals(crate::REDO, REVOKED, nodes)
         .into_iter()
         .map(|it| (it.record.tag.version, it.holders))
         .collect()

@@ -273,30 +273,21 @@ fn vouched_only_to_a_and_b() -> Script {
 
 /// A node answers no survey while it holds a shard's lock.
 #[test]
-fn a_large_shard_is_lifted_and_lowered_in_turns_which_show_as_progress() {
+fn the_lifts_of_a_large_shard_are_undone_in_turns_which_show_as_progress() {
     let mut shard = Script::serving_with_buckets(64);
-    shard.operate(Stop, &ALL);
-    shard.operate(Resume, &ALL);
-    let tag = Tag { epoch: 1, version: 1, ..Tag::NONE };
-    let disk = Vec::from_iter((0..250).map(|key| (0, Entry::Keep(Record::new(&[key], tag, None)))));
-    ALL.into_iter().for_each(|node| shard.restart(node, disk.clone()));
-    let mut salvage = shard.procedure(Salvage);
-    for _fence_and_gather in 0..2 {
-        let orders = shard.next_orders(&mut salvage, &ALL);
-        shard.obey(&orders, &ALL);
-        take_turns(&mut shard, |it| matches!(it, Standing::Fenced { .. }));
-    }
-    let lifting =
-        take_turns(&mut shard, |it| matches!(it, Standing::Fenced { gathered: true, .. }));
+    shard.roll_back(&ALL, &shard.disks());
+    crate::abandon_salvage(&mut shard);
+    let (tag, ballot) = (Tag { epoch: 1, version: 1, ..Tag::NONE }, shard.ledger.last_ballot());
+    let lifted = |key| (0, Entry::Keep(Record::new(&[key], tag, None).lifted(ballot)));
+    ALL.into_iter().for_each(|node| shard.restart(node, Vec::from_iter((0..250).map(lifted))));
 
     let mut salvage = shard.procedure(Salvage);
     let fences = shard.next_orders(&mut salvage, &ALL);
     shard.obey(&fences, &ALL);
-    let lowering = take_turns(&mut shard, |it| matches!(it, Standing::Fenced { .. }));
-    assert!(lifting > 0 && lowering > 0, "it took {lifting} and {lowering} more turns");
+    assert!(take_turns(&mut shard, |it| matches!(it, Standing::Fenced { .. })) > 0);
     // The last turn may have yet to be flushed.
     shard.connect(&[A]);
-    assert_eq!(crate::without_stamps(shard.disk(A)).len(), 3 * 250);
+    assert_eq!(crate::without_stamps(shard.disk(A)).len(), 2 * 250);
     assert_eq!(finish(&mut shard, &mut salvage, &ALL), Step::Done);
 }
 

@@ -21,6 +21,12 @@ use pawl_operator::output::require_whole;
 
 pub use self::get::NoValue;
 
+/// As a line of an export.
+pub fn as_json(record: &pawl_core::Record) -> String {
+    let register = Some(line::Register::of(record.key(), Some(record)));
+    line::Line { register, ..Default::default() }.to_json()
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print a register's value

@@ -187,18 +187,19 @@ fn open_epoch_by_hand(cluster: &Cluster) {
     };
     let fence = Action::Fence { opened: 0, abandoned: Default::default() };
     order_all(fence, &|it| matches!(it, Standing::Fenced { .. }));
-    let (lift_below, resets, erased, outdated) = Default::default();
+    let (base, resets, erased) = Default::default();
     let gather = Action::Gather {
         sources: vec![0],
-        lift_below,
+        base,
         resets,
         erased,
-        outdated,
         may_open: true,
         any_will_do: false,
     };
     order_all(gather, &|it| matches!(it, Standing::Fenced { gathered: true, .. }));
-    order_all(Action::Vouch { digest, lives: None, era }, &|it| it.serving_epoch() == Some(ballot));
+    order_all(Action::Vouch { digest, lives: None, era, keeping: Default::default() }, &|it| {
+        it.serving_epoch() == Some(ballot)
+    });
 }
 
 /// It waits for longer than a revocation can take to get that far.

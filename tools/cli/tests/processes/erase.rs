@@ -131,7 +131,7 @@ fn an_erasure_counts_each_prefix_and_fails_for_one_that_never_matched() {
 
 #[test]
 fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
-    for (choice, reply) in [("--redo --revive-deleted", "right"), ("--no-redo", "nil")] {
+    for (choice, reply) in [("--redo", "LOST"), ("--no-redo", "nil")] {
         let cluster = launch();
         heals(&mut connect(&cluster, 0), "SET key right", "OK");
         cluster.kill(&ALL);
@@ -146,7 +146,6 @@ fn a_salvage_does_not_guess_whether_the_last_one_lost_a_key() {
         restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
         cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
         assert_says(&fails(&cluster, "salvage --yes"), "left those out");
-        assert_says(&fails(&cluster, "salvage --yes --redo"), "LOST OR DELETED: key");
         succeeds(&cluster, &format!("salvage --yes {choice}"));
         let mut client = connect(&cluster, 0);
         heals(&mut client, "GET key", reply);
@@ -189,7 +188,7 @@ fn a_restore_brings_back_forgotten_registers_and_can_be_undone_after_it_has_forg
     run(restored.path(), "erase other: --yes");
     restart_replicas(&cluster, &[first, second, Disk::Honest, Disk::Honest, Disk::Honest]);
     cluster.nodes().for_each(|node| drop(connect(&cluster, node)));
-    run(restored.path(), "salvage --yes --other-history=keep --redo --revive-deleted");
+    run(restored.path(), "salvage --yes --other-history=keep --redo");
     heals(&mut connect(&cluster, 0), "GET later", "value");
     heals(&mut connect(&cluster, 0), "GET gone:1", "nil");
 }

@@ -88,6 +88,7 @@ fn a_salvage_keeps_a_value_that_only_a_full_disk_has() {
     start_with_full_disk(&cluster, 4);
     assert_says(&fails(&cluster, "salvage --yes"), "use --redo");
     succeeds(&cluster, "salvage --yes --redo");
+    import_history(&cluster, 2);
     heals(&mut connect(&cluster, 0), "GET key", "value");
     heals(&mut connect(&cluster, 0), "GET {key}:other", "value");
 }

@@ -145,14 +145,18 @@ fn a_replayed_reset_does_nothing() {
             Action::Fence { opened: 0, abandoned: Default::default() },
             Action::Gather {
                 sources: vec![0, 1, 2, 3, 4],
-                lift_below: None,
+                base: None,
                 resets,
                 erased: Default::default(),
-                outdated: None,
                 may_open: true,
                 any_will_do: false,
             },
-            Action::Vouch { digest: report.digest, lives: None, era: report.era },
+            Action::Vouch {
+                digest: report.digest,
+                lives: None,
+                era: report.era,
+                keeping: Default::default(),
+            },
         ];
         actions.map(|action| Order { shard: 0, incarnation: report.incarnation, ballot, action })
     });

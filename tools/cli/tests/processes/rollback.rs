@@ -144,5 +144,6 @@ fn the_operator_chooses_between_a_disk_that_matches_a_stop_and_those_that_differ
     assert_says(&fails(&cluster, "salvage --yes --despite-stop"), "add --accept-loss");
     assert_says(&fails(&cluster, "salvage --yes --despite-stop --accept-loss"), "use --redo");
     succeeds(&cluster, "salvage --yes --despite-stop --accept-loss --redo");
+    import_history(&cluster, 2);
     heals(&mut connect(&cluster, 4), "GET key", "current");
 }

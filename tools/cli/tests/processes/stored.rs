@@ -133,21 +133,26 @@ mod after_a_mistaken_salvage {
         start(cluster, &NODES);
         await_halt(cluster);
         assert_says(&fails(cluster, "salvage --yes --accept-loss"), "--redo");
-        let refusal = fails(cluster, "salvage --yes --accept-loss --redo");
-        succeeds(
-            cluster,
-            "salvage --yes --accept-loss --redo --revive-deleted --accept-old-folder",
-        );
+        succeeds(cluster, "salvage --yes --accept-loss --redo --accept-old-folder");
         cluster.wait_until_whole().unwrap();
-        let client = &mut log_in(cluster, 1, "writer");
-        let was_deleted =
-            |it: &&Register| it.value.is_none() && expected.written_since.contains(&it.key);
-        for register in expected.registers.iter().filter(was_deleted) {
-            let key = String::from_utf8(decode(&register.key)).unwrap();
-            assert_says(&refusal, &format!("LOST OR DELETED: {key}"));
-            redis::cmd("DEL").arg(key).exec(client).unwrap();
-        }
         expected.take_in_missed();
+        // What the mistake's clients wrote is the later, and the other history has the rest.
+        let client = &mut log_in(cluster, 1, "writer");
+        let lost = succeeds(cluster, "lost");
+        for register in &expected.registers {
+            let key = String::from_utf8_lossy(&decode(&register.key)).into_owned();
+            if !lost.lines().any(|it| it == key) {
+                register.check(client);
+                continue;
+            }
+            assert_eq!(register.version, 0, "{key} has a version to go by");
+            if expected.written_since.contains(&register.key) {
+                let value = register.value.as_deref().map(decode);
+                let mut command = redis::cmd(if value.is_some() { "SET" } else { "DEL" });
+                command.arg(key).arg(value).exec(client).unwrap();
+            }
+        }
+        import_history(cluster, 2);
         expected.check_through_restarts(cluster);
     }
 }
@@ -231,7 +236,8 @@ fn a_ledger_that_an_upgrade_has_spoilt_can_redo_a_salvage() {
     let mistaken = cluster.status().unwrap().shards[0].replicas[0].node;
     halt_on(&right, &Vec::from_iter(NODES.into_iter().filter(|&it| it != mistaken)));
     assert_says(&fails(&cluster, "salvage --yes --accept-loss"), "--redo");
-    succeeds(&cluster, "salvage --yes --accept-loss --redo --revive-deleted");
+    succeeds(&cluster, "salvage --yes --accept-loss --redo");
+    import_history(&cluster, 2);
     halt_on(&before_the_erasure, &[mistaken]);
     succeeds(&cluster, "salvage --yes --no-redo");
     assert_eq!([ask("EXISTS gone:key {fence}:other"), ask("DEL fence")], ["0", "1"]);

@@ -161,6 +161,14 @@ pub fn is_unconcluded(cluster: &Cluster, command: &str) -> String {
 }
 
 #[track_caller]
+/// Writes what this history had into each register that a redo has left lost.
+pub fn import_history(cluster: &Cluster, history: usize) {
+    let lines = cluster.operate(&["lost", "--export", &history.to_string()]).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, lines.success().unwrap().stdout).unwrap();
+    succeeds(cluster, &format!("import {}", file.path().display()));
+}
+
 pub fn assert_says(text: &str, phrase: &str) {
     assert!(text.contains(phrase), "no {phrase:?} in:\n{text}");
 }

@@ -13,12 +13,13 @@ use pawl_operator_core::{Goal, Procedure, SalvageChoices};
 use super::{Args, OtherHistory, PATIENCE, missing, report};
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};
 use crate::fleet::Fleet;
+use crate::histories::Histories;
 use crate::inquiry::{self, Unanswered};
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revivals::Revivals;
 use crate::survey::Survey;
-use crate::{history, objections, words};
+use crate::{history, objections, redo, words};
 
 const MOST_ATTEMPTS: usize = 4;
 
@@ -137,6 +138,7 @@ impl Attempts<'_> {
                 return Ok(Ending::Done);
             }
         }
+        let disputes = redo::compare(fleet, ledgers, left, *choices)?;
         let also = if revives { ", and revive those writes" } else { "" };
         if !args.consent.ask(&format!("salvage on that assumption{also}"))? {
             return Ok(Ending::OnlyReported);
@@ -146,10 +148,14 @@ impl Attempts<'_> {
         left.iter().for_each(|&it| choices.tell(&mut told[usize::from(it)], &shown.copies(it)));
         history::confirm_if_restoring(fleet, ledgers, Goal::Salvage, args.accept_old_folder)?;
         ledgers.save(told)?;
+        Histories::add(&args.dir, &disputes)?;
         history::begin(fleet, ledgers)?;
         fleet.survey.retain_reports(|node, report| was_agreed_to(shown, node, report));
-        let procedure =
-            |shard| choices.procedure(fleet.survey.membership(shard), shard, &copies[&shard]);
+        let procedure = |shard| {
+            choices
+                .procedure(fleet.survey.membership(shard), shard, &copies[&shard])
+                .resolving(&disputes[&shard])
+        };
         let procedures = left.iter().map(|&shard| (shard, procedure(shard))).collect();
         let outcome = drive_procedures(fleet, ledgers, Goal::Salvage, procedures);
         Ok(outcome.map_or_else(Ending::HeldUp, |()| Ending::Done))

@@ -16,7 +16,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{Consent, Unread, history, lost, words};
+use crate::{Consent, Unread, history, lost, redo, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
@@ -46,17 +46,19 @@ pub struct Args {
     /// Go on though some disks match a planned stop, and others differ from them
     #[arg(long)]
     pub despite_stop: bool,
-    /// The last salvage was made from the wrong disks, so take all that the disks from before it have
+    /// The last salvage was made from the wrong disks, so compare it with the disks from before it. The higher
+    /// version of a key wins, and any other key on which they disagree reads LOST until it is written
     #[arg(long)]
     pub redo: bool,
-    /// The last salvage was right, or was a restore, so drop all that the disks from before it would add
+    /// The last salvage was right, or was a restore, so leave out the disks from before it, and delete the
+    /// files that were kept for --redo. That also works while the shards serve
     #[arg(long, conflicts_with = "redo")]
     pub no_redo: bool,
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write. Also go on
     /// though the disks name a later list of users than the nodes or this folder have
     #[arg(long)]
     pub revive_revoked: bool,
-    /// Go on though that may undo a reset or an erasure, or with --redo, a delete that followed the mistake
+    /// Go on though that may undo a reset or an erasure that this folder cannot repeat
     #[arg(long)]
     pub revive_deleted: bool,
     /// Go on though it is proven that too few disks are intact, and give up the writes that they lack
@@ -123,6 +125,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             let (reason, remedy) = fleet.survey.lack_of_majority();
             println!("But {reason}. {remedy}");
         }
+        if args.no_redo {
+            redo::discard_kept(&mut fleet, &ledgers, &args.shards, &args.consent)?;
+        }
         return Ok(());
     }
     let kept_halted =
@@ -139,6 +144,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         history::conclude(&mut fleet, &ledgers);
         println!("Salvaged, and serving: {}.", words::some("shard", salvaged));
         lost::mention(&fleet.survey);
+        redo::mention_kept(&fleet.survey, &args.dir);
     }
     ensure!(withheld.reasons.is_empty(), withheld.reasons.join("\n"));
     kept_halted

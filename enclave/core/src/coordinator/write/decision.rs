@@ -5,9 +5,7 @@ use crate::coordinator::batch::{Each, Effect};
 use crate::coordinator::query::{Query, Seen, holds_a_reservation};
 use crate::coordinator::round::Context;
 use crate::flow::timing::INTERVAL;
-use crate::{
-    Contents, Descent, Failure, Membership, Outcome, Parent, Proposal, Record, Tag, Value,
-};
+use crate::{Contents, Descent, Failure, Membership, Outcome, Parent, Proposal, Record, Value};
 
 /// What the replies to a query call for.
 pub(super) enum Step {
@@ -66,7 +64,7 @@ impl Writing {
             None if self.batch.needs_value(seen) && seen.has_value => return Step::Wait,
             // It is about to be replaced, so all that matters is whether there is a value.
             _ => Contents {
-                version: seen.newest.version,
+                version: seen.version_before(self.batch.version()),
                 value: seen.has_value.then(|| Value::String([].into())),
             },
         };
@@ -100,7 +98,6 @@ impl Writing {
             (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
                 let tag = proposal.tag(seen.epoch, contents.version);
                 let record = contents.to_record(&self.key, tag, authorship.unwrap_or(found));
-                let record = if authorship.is_none() { self.as_copy(record, seen) } else { record };
                 Step::Store(record, parent, effect)
             }
             // The client may act on the answer, so the record that it rests on must be complete.
@@ -112,24 +109,10 @@ impl Writing {
         once_members_are_ready(step, authorship.is_some(), query, membership)
     }
 
-    /// Whether a write that was given up may outrank the newest record. No reservation outlives its epoch, but this
-    /// sender's earlier write may, on a disk that a later salvage takes.
+    /// Whether a write that was given up may outrank the newest record.
     fn may_miss_a_late_write(&self, seen: &Seen) -> bool {
         let newest = Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0);
-        let may_be_on_a_disk = seen.first_tag().epoch < seen.epoch && self.batch.takes_back(seen);
-        self.version == 0 && (Some(newest) < self.floor || may_be_on_a_disk)
-    }
-
-    /// For a record that only repeats the newest. In a salvage that is redone it must bury no lost write, unless it
-    /// is there to bury one that its own sender has given up.
-    fn as_copy(&self, record: Record, seen: &Seen) -> Record {
-        let original = seen.first_tag().max(Tag::LOWEST);
-        let may_hide_a_loss = original.epoch < seen.epoch || original.is_horizon();
-        if original.version == 0 && may_hide_a_loss && !self.batch.takes_back(seen) {
-            record.as_copy_of(original)
-        } else {
-            record
-        }
+        self.version == 0 && Some(newest) < self.floor
     }
 
     /// For when the replies do not show what has become of its attempts. That is not final while the record

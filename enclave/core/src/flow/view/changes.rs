@@ -135,7 +135,10 @@ impl Brief {
             fingerprint: 0,
             disk_epoch: 0,
             horizon_epoch: 0,
-            unsalvaged: None,
+            keeping: Default::default(),
+            has_kept: false,
+            has_kept_unread: false,
+            outcomes: None,
             is_disk_behind: false,
         }
     }

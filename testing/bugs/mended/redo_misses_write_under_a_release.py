@@ -1,4 +1,4 @@
-"""`salvage --redo` does not bring back a lost SET, once a write that changed nothing has taken back an UNCERTAIN one of its proxy.
+"""`salvage --redo` missed a lost SET, once a write that changed nothing had taken back an UNCERTAIN one of its proxy.
 
 The proxy gives up a write of the key in the power cut. After the mistaken salvage, its DELIFEQ says 0.
 In the control it only reads.
@@ -33,8 +33,7 @@ def scenario(rig):
     rig.power_cut("right", 3, 4)
     rig.must("salvage", "--yes", "--redo")
     say("GET key ->", found := rig.ask(0, "GET", "key", seconds=20))
-    assert found in ("retired", "current")
-    return found == "retired"
+    return not str(found).startswith("LOST") or rig.import_history(2, "key") != ["current"]
 
 
 main(scenario)

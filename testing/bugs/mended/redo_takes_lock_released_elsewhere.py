@@ -1,4 +1,4 @@
-"""A SET NX that its proxy gave up comes back in `salvage --redo`, over a later acknowledged write, if that went through
+"""A SET NX that its proxy gave up came back in `salvage --redo`, over a later acknowledged write, if that went through
 another process than the SET NX did.
 
 Only node 4's disk has the SET NX, and the first salvage does without that. --via=restart (default) restarts the proxy in
@@ -41,8 +41,7 @@ def scenario(rig):
     rig.power_cut()
     rig.must("salvage", "--yes", "--redo")
     say("GET lock ->", found := rig.ask(0, "GET", "lock", seconds=20))
-    assert found in (None, "mine")
-    return found == "mine"
+    return not str(found).startswith("LOST")
 
 
 main(scenario)

@@ -1,24 +1,23 @@
 //! Files that a salvage could not read, and that are mended before the next.
 
-use pawl_core::{Entry, Key, NodeId, Prefixes};
+use pawl_core::{NodeId, Prefixes};
 use pawl_operator_core::Goal::{Resume, Salvage, Stop};
 use pawl_operator_core::{Objection, Procedure, SalvageChoices, Step, proof_of_loss};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
 use crate::tombstones::collect_among;
-use crate::{WRITTEN, force_a_lift, mend, redo_salvage, value};
+use crate::{WRITTEN, is_lost, mend, redo_salvage, value};
 
 #[test]
-fn a_redo_takes_their_write_though_the_mistake_has_lifted_or_erased_since() {
-    for (lifts, erases) in [(false, false), (false, true), (true, false), (true, true)] {
+fn a_redo_takes_their_write_though_the_mistake_has_erased_since() {
+    for erases in [false, true] {
         let mut shard = Script::serving(5, 4);
         assert_eq!(shard.write(2, "retired", &ALL), WRITTEN);
         let wrong = shard.disks();
         assert_eq!(shard.write(5, "lost", &ALL), WRITTEN);
         let unread = shard.disk(A);
         shard.roll_back(&ALL, &wrong);
-        lifts.then(|| force_a_lift(&mut shard));
         assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
         erases.then(|| erase(&mut shard, b"other"));
         cut_power_and_mend(&mut shard, A, unread);
@@ -31,17 +30,16 @@ fn a_redo_takes_their_write_though_the_mistake_has_lifted_or_erased_since() {
 }
 
 #[test]
-fn a_key_that_only_they_have_is_listed_if_a_later_horizon_hides_it() {
+fn a_key_that_only_they_have_is_lost_if_a_later_horizon_hides_it() {
     for is_redone in [false, true] {
         let (mut shard, unread) = with_a_lost_key();
         erase(&mut shard, b"other");
         cut_power_and_mend(&mut shard, A, unread);
         assert_eq!(shard.objections(choices(None), &ALL), [Objection::OlderDisksHaveMore(vec![A])]);
-        let listed = Objection::MayReviveDeleted(vec![Key::new(KEY)]);
-        assert_eq!(shard.objections(choices(Some(true)), &ALL), [listed]);
-        let mut salvage = choices(Some(is_redone)).procedure(shard.membership(), 0, &[]);
+        let mut salvage = shard.salvage_with(choices(Some(is_redone)), &ALL);
         assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
-        assert_eq!(shard.read(&ALL), value(if is_redone { "lost" } else { "nil" }));
+        assert_eq!(shard.read(&ALL), value("nil").filter(|_| !is_redone));
+        assert_eq!(is_lost(&mut shard, KEY), is_redone);
     }
 }
 
@@ -51,7 +49,7 @@ fn a_key_that_was_erased_since_stays_erased_even_if_a_redo_is_cut_short() {
     erase(&mut shard, KEY);
     cut_power_and_mend(&mut shard, A, unread);
     assert_eq!(shard.objections(choices(None), &ALL), []);
-    let mut redo = Procedure::redo_salvage(shard.membership(), 0);
+    let mut redo = shard.salvage_with(crate::REDO, &ALL);
     let fences = shard.next_orders(&mut redo, &ALL);
     shard.obey(&fences, &ALL);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
@@ -59,8 +57,8 @@ fn a_key_that_was_erased_since_stays_erased_even_if_a_redo_is_cut_short() {
 }
 
 #[test]
-fn a_redo_takes_a_delete_that_they_have_forgotten() {
-    redo_after_a_lost_delete(Script::serving(5, 4), true, false);
+fn a_redo_finds_a_delete_that_they_have_forgotten() {
+    redo_after_a_lost_delete(Script::serving(5, 4));
 }
 
 #[test]
@@ -68,36 +66,21 @@ fn it_does_so_after_an_earlier_salvage() {
     let mut shard = Script::serving(5, 4);
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    redo_after_a_lost_delete(shard, true, false);
+    redo_after_a_lost_delete(shard);
 }
 
-#[test]
-fn it_does_so_from_a_part_of_the_disk_that_had_the_tombstone() {
-    redo_after_a_lost_delete(Script::serving(5, 4), false, true);
-}
-
-/// A known issue.
-#[test]
-#[should_panic = "the delete stays lost"]
-fn it_does_so_from_any_part_of_the_disk() {
-    redo_after_a_lost_delete(Script::serving(5, 4), true, true);
-}
-
-fn redo_after_a_lost_delete(mut shard: Script, has_checkpoint: bool, is_part: bool) {
+fn redo_after_a_lost_delete(mut shard: Script) {
     let wrong = shard.disks();
     assert_eq!(shard.delete(0, &ALL), WRITTEN);
     collect_among(&mut shard, &ALL);
-    let mut stamps = shard.disk(A);
-    stamps.retain(|it| matches!(it.1, Entry::Stamp(_)));
-    has_checkpoint.then(|| shard.compact(A));
-    let unread = [stamps, shard.disk(A)].concat();
-    let unread = if is_part { crate::without_stamps(unread) } else { unread };
+    shard.compact(A);
+    let unread = shard.disk(A);
     shard.roll_back(&ALL, &wrong);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("old"));
     cut_power_and_mend(&mut shard, A, unread);
     mend(&mut shard);
-    assert_eq!(shard.read(&ALL), value("nil"), "the delete stays lost");
+    assert!(is_lost(&mut shard, KEY));
 }
 
 #[test]
@@ -109,7 +92,7 @@ fn a_redo_revives_no_key_whose_delete_was_forgotten_before_the_salvage() {
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     for node in ALL {
-        shard.restart(node, with_unsalvaged(shard.disk(node), unread.clone()));
+        shard.restart(node, with_unread(&shard, node, unread.clone()));
     }
     assert_eq!(shard.objections(choices(None), &ALL), []);
     redo_salvage(&mut shard);
@@ -121,7 +104,7 @@ fn a_disk_with_such_files_is_whole_and_matches_a_stop() {
     let (mut shard, unread) = with_a_lost_key();
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
     for node in ALL {
-        shard.restart(node, with_unsalvaged(shard.disk(node), unread.clone()));
+        shard.restart(node, with_unread(&shard, node, unread.clone()));
     }
     assert_eq!(proof_of_loss(&shard.ledger, shard.membership(), &shard.reports(&ALL)), None);
     assert_eq!(shard.operate(Resume, &ALL), Step::Done);
@@ -142,11 +125,12 @@ fn with_a_lost_key() -> (Script, Image) {
 
 pub fn cut_power_and_mend(shard: &mut Script, node: NodeId, unread: Image) {
     shard.roll_back(&ALL, &shard.disks());
-    shard.restart(node, with_unsalvaged(shard.disk(node), unread));
+    shard.restart(node, with_unread(shard, node, unread));
 }
 
-fn with_unsalvaged(disk: Image, unread: Image) -> Image {
-    [disk, vec![(0, Entry::Unsalvaged)], unread].concat()
+fn with_unread(shard: &Script, node: NodeId, unread: Image) -> Image {
+    let kept = pawl_core::Kept { salvage: shard.ledger.last_ballot(), is_unread: true };
+    pawl_sim::kept::with_kept(shard.disk(node), kept, &unread)
 }
 
 fn choices(redo: Option<bool>) -> SalvageChoices {

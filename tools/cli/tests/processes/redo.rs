@@ -1,0 +1,92 @@
+//! `pawl salvage --redo` with no snapshot, from the files that the nodes have kept.
+
+use std::fs;
+
+use pawl_chaos::cluster::{Cluster, Disk, ShardState};
+
+use crate::support::*;
+
+#[test]
+fn a_node_that_has_rejoined_after_a_mistake_still_has_what_that_lost() {
+    let cluster = rejoined();
+    heals(&mut connect(&cluster, 0), "PAWL.SET rival 2 mistaken", "OK");
+    cut_power(&cluster);
+    assert_says(&succeeds(&cluster, "salvage --yes"), "kept for --redo, on node 4");
+    cut_power(&cluster);
+    assert_says(&succeeds(&cluster, "salvage --yes --redo"), "disagree about 3 registers");
+
+    let client = &mut connect(&cluster, 0);
+    heals(client, "GET versioned", "current");
+    for command in ["GET plain", "GET deleted", "GET rival", "PAWL.SET rival 1 retired"] {
+        assert_eq!(ask(client, command), "LOST");
+    }
+    assert_says(
+        &succeeds(&cluster, "lost --export 1"),
+        r#"{"key":"rival","version":2,"value":"mistaken"}"#,
+    );
+    assert_eq!(ask(client, "SET plain anew"), "OK");
+    import_history(&cluster, 2);
+    assert_eq!(
+        ["plain", "deleted", "rival"].map(|it| ask(client, &format!("GET {it}"))),
+        ["anew", "nil", "current"]
+    );
+
+    let has_rival = || {
+        fs::read_to_string(cluster.dir().join("lost.json")).unwrap().contains("114,105,118,97,108")
+    };
+    assert!(has_rival());
+    succeeds(&cluster, "erase rival --yes");
+    eventually("the kept files to go", || kept_files(&cluster) == 0);
+    assert!(!has_rival());
+}
+
+#[test]
+fn the_operators_word_frees_the_kept_files_while_the_shards_serve() {
+    let cluster = rejoined();
+    lacks_consent(&cluster, "salvage --no-redo");
+    assert!(kept_files(&cluster) > 0);
+    assert_says(&succeeds(&cluster, "salvage --no-redo --yes"), "Deleted");
+    eventually("the kept files to go", || kept_files(&cluster) == 0);
+}
+
+/// Node 4 was off for a salvage from old disks, with the only copy of the last writes.
+fn rejoined() -> Cluster {
+    let cluster = launch();
+    cluster.kill(&[0]);
+    for command in
+        ["SET plain old", "SET deleted old", "PAWL.SET versioned 1 old", "PAWL.SET rival 1 old"]
+    {
+        heals(&mut connect(&cluster, 1), command, "OK");
+    }
+    let [first, second, third, fourth, _] = snapshots(&cluster);
+    for command in ["SET plain current", "PAWL.SET versioned 2 current", "PAWL.SET rival 2 current"]
+    {
+        heals(&mut connect(&cluster, 1), command, "OK");
+    }
+    heals(&mut connect(&cluster, 1), "DEL deleted", "1");
+    cluster.kill(&ALL);
+    (0..)
+        .zip([first, second, third, fourth])
+        .for_each(|(node, it)| cluster.restart(node, &it).unwrap());
+    await_halt(&cluster);
+    succeeds(&cluster, "salvage --yes");
+    start(&cluster, &[4]);
+    cluster.wait_until_whole().unwrap();
+    heals(&mut connect(&cluster, 4), "GET versioned", "old");
+    cluster
+}
+
+fn cut_power(cluster: &Cluster) {
+    restart_replicas(cluster, &ALL.map(|_| Disk::Honest));
+    cluster.nodes().for_each(|node| drop(connect(cluster, node)));
+    await_halt(cluster);
+}
+
+fn await_halt(cluster: &Cluster) {
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+}
+
+fn kept_files(cluster: &Cluster) -> usize {
+    let names = fs::read_dir(cluster.state_dir(4)).unwrap().map(|it| it.unwrap().path());
+    names.filter(|it| it.extension().is_some_and(|it| it == "kept" || it == "keeps")).count()
+}

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
-from usage import Usage
+from usage import Usage, descendants
 
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
@@ -77,7 +77,8 @@ class Running:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=subprocess.STDOUT,
-                start_new_session=True,
+                # The others keep the terminal, where sudo may ask for a password.
+                start_new_session=is_timed,
             )
 
     def end(self) -> None:
@@ -116,8 +117,7 @@ def run_together(jobs: list[Job]) -> Iterator[Result]:
         while running:
             yield next_to_end(running)[0]
     finally:
-        for left in running:
-            left.end()
+        abandon(running)
 
 
 def run_pinned(jobs: list[Job], budgets: dict[str, Budget]) -> Iterator[Result]:
@@ -137,8 +137,15 @@ def run_pinned(jobs: list[Job], budgets: dict[str, Budget]) -> Iterator[Result]:
             free = sorted(free + freed)
             yield result
     finally:
-        for left in running:
-            left.end()
+        abandon(running)
+
+
+def abandon(running: list[Running]) -> None:
+    for process, _ in list(descendants()):
+        with suppress(OSError):
+            os.kill(process, signal.SIGKILL)
+    for left in running:
+        left.end()
 
 
 def in_order(jobs: list[Job], budgets: dict[str, Budget], cores: int) -> list[Job]:

@@ -476,9 +476,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A `SET` behind one long scan replaced a later write](bug-write-behind-a-scan.md).
 - [node-redis stayed with a dead machine under steady traffic](bug-node-redis-stays-with-dead-machine.md).
 - [An early commit let a salvage revive deleted keys](bug-early-commit-misses-unread-horizon.md).
-- [After a stall, a hot key's writes fail for over a minute](bug-hot-key-splits-after-a-stall.md), which is open.
+- [Four jobs of CI that failed now and then](chance-failures.md): acceptances that went to the wrong write loop, and proxies that left a slow coordinator.
 - [An early commit loses a horizon that is in an unread file](bug-early-commit-misses-unread-horizon.md).
-- [After a stall, a hot key's writes failed for over a minute](bug-hot-key-splits-after-a-stall.md), which is mended but for bad links and busy cores.
+- [After a stall, a hot key's writes failed for over a minute](bug-hot-key-splits-after-a-stall.md), which is mended but for bad links.
 - [A salvage of whole disks blames an earlier one](bug-old-mark-makes-salvage-ask.md), which is open.
 - [In a quiet shard, failed disks leave changes `UNCERTAIN`](bug-quiet-shard-trusts-failed-disks.md).
 - [A `SET` behind failed `DEL`s replaced a later write](bug-write-behind-failed-dels.md).

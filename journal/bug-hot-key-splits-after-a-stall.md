@@ -24,16 +24,25 @@ In five runs with the fix, two of them with a stall of 7 s, no write failed afte
 
 ## What is still open
 
-A key can still get two coordinators in two ways. Each has a test that is expected to fail.
+A key can still get two coordinators.
 
-- A peer that never answered, or was very late twice, is passed over for the whole minute even if the fault has ended. Nothing but a client's write could test its link. See `a_peer_whose_link_lost_a_write_is_tried_again_within_the_time_to_heal`.
-- The library and the proxy leave a coordinator for a second if it takes some tenths of a second over a write, as it does with a very hot key on busy cores. The duel then keeps it slow. Traces showed that for up to 9 s after a stall. See `so_does_the_next_of_its_key_if_it_has_only_waited_for_its_round`.
+- A peer that never answered, or whose time-outs went on for 10 s, is passed over for the whole minute even if the fault has ended. Nothing but a client's write could test its link. See `a_peer_whose_link_lost_a_write_is_tried_again_within_the_time_to_heal`.
+- The library and the proxy leave a coordinator for a second if it fails a write. That they left it for being slow [is mended](chance-failures.md#proxies-that-left-a-slow-coordinator).
 
-The audit's hot keys also ran out of time in moves, rolling restarts and the loss of a rack, on a busy machine. Those failures were not traced.
+The audit's hot keys also ran out of time in moves, rolling restarts and the loss of a rack, on a busy machine. Those failures were not traced, but see [the write loops](chance-failures.md#write-loops).
 
 ## A lossy link
 
 Independent testing found that the fix has a further cost. Five nodes were 20 ms apart, and the first replica lost a quarter of its packets. From 20 to 40 s into the fault, 163 of 1,831 writes of a hot key failed at the other nodes, in six runs. Before the fix 2 of 5,294 did.
-By a reading of the code, TCP delivers each overdue answer in the end, and that excuses the peer. To excuse it only for one burst of timeouts is untried.
+By a reading of the code, TCP delivers each overdue answer in the end, and that excuses the peer.
 
-We kept the fix, since the old bug took one ordinary stall and outlasted it. [`hot_key_stays_with_lossy_replica`](../testing/bugs/hot_key_stays_with_lossy_replica.py) is expected to fail.
+So a late answer now excuses a peer only while its time-outs have gone on for less than 10 s. That replaces the rule of one very late answer in 10 s. These are single runs, from 20 to 50 s into the fault:
+
+| | Failed | Written |
+|---|---|---|
+| Any time-out passes the peer over, as in `d3928c8a` | 0 | 1,738 |
+| One very late answer in 10 s is excused | 25 | 435 |
+| **Time-outs are excused for 10 s** | **5, and none after 40 s** | **1,106** |
+
+The first row is better here, but one ordinary stall splits a key for a minute under it. Now that takes a stall of over 10 s, or two that are 10 to 60 s apart.
+Every row goes back to the bad link after a minute, so [`hot_key_stays_with_lossy_replica`](../testing/bugs/hot_key_stays_with_lossy_replica.py) is still expected to fail.

@@ -25,4 +25,4 @@ Some random chains of `salvage --redo` disagreed with their model and were not t
 On a machine whose hypervisor took about 5 of its 32 cores, five scripts failed. [The rig's relays](bug-distant-writes-fail-on-busy-cores.md) added delay, and a timer voided confirm rounds. A new segment took two flushes in a row.
 The schedule also gave three cores to scripts that took four or five. It now gives every job more, and runs the four tightest scripts alone. No script's limit was changed for that.
 
-At `d6652cd6`, `grow-and-shrink --proxies=2` failed with one `UNCERTAIN` write in 90,604 operations. That is not traced. It had been given four cores and took nearly five, beside the upgrade and the audit, so it now runs alone.
+At `d6652cd6`, `grow-and-shrink --proxies=2` failed with one `UNCERTAIN` write in 90,604 operations. [Its likely cause](chance-failures.md#write-loops) was found later. It had been given four cores and took nearly five, beside the upgrade and the audit, so it now runs alone.

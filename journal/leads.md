@@ -56,7 +56,7 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 ## From the testing of offers, leases and the list of epochs
 
 - On busy cores, a salvage of 16,384 shards with 10,000 commands on record took 120 s, and one `stop` lost sight of four nodes. On four cores of their own, with 20,000 registers and one old disk, it took 10.8 s with 1,400 entries in the log and 9.8 s with none, in one run each.
-- On starved cores, one plain write of a hot key ran out of time in `move-in-outage`.
+- On starved cores, one plain write of a hot key ran out of time in `move-in-outage`. That was before [the fix of the write loops](chance-failures.md#write-loops).
 
 ## From the testing of unread files and called-off writes
 

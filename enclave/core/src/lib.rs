@@ -35,6 +35,7 @@ pub use cell::logins::{LOGIN_LEASE, Logins};
 pub use cell::roll::{Life, Roll};
 pub use coordinator::forwarder::{Forward, Forwarder};
 pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket, WriteName};
+pub use flow::contests::{Contest, Contests};
 pub use flow::rounds::{Place, Rounds};
 pub use flow::timing::{
     Admission, Advice, BEAT, BRIEF_WAIT, Batching, Beat, Breadth, Budget, CONNECT_WAIT, Condition,

@@ -16,9 +16,9 @@ use std::collections::BinaryHeap;
 
 use hashbrown::{HashMap, HashSet};
 use pawl_core::{
-    Admission, Advice, Ask, BRIEF_WAIT, Breadth, Budget, Call, CallId, CallReply, Calls, Failure,
-    INTERVAL, Key, KnownEpochs, Membership, Micros, NodeId, Operation, Outcome, Peers, Period,
-    Place, Rounds, ShardId, ShardMap, Ticket, Voters,
+    Admission, Advice, Ask, BRIEF_WAIT, Breadth, Budget, Call, CallId, CallReply, Calls, Contests,
+    Failure, INTERVAL, Key, KnownEpochs, Membership, Micros, NodeId, Operation, Outcome, Peers,
+    Period, Place, Rounds, ShardId, ShardMap, Ticket, Voters,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -65,6 +65,7 @@ pub struct DirectClient {
     /// An entry is void unless its time is the one that its task is stored with.
     timers: BinaryHeap<Reverse<(Micros, CallId)>>,
     rounds: Rounds,
+    contests: Contests,
     /// The registers that a node is reading for this client.
     relayed: HashSet<Key>,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -136,6 +137,9 @@ struct Context<'a> {
     deadline: Micros,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
+    contests: &'a mut Contests,
+    /// It is a plain write of a register that is among those.
+    is_contested: bool,
     relayed: &'a mut HashSet<Key>,
     counts: &'a mut DirectCounts,
     now: Micros,
@@ -148,6 +152,7 @@ impl DirectClient {
         let (memberships, mut nodes) = (memberships.into(), Nodes::new(entropy));
         nodes.follow(&memberships);
         DirectClient {
+            contests: Contests::new(pawl_core::DEADLINE),
             admissions: std::array::from_fn(|_| Admission::new(2 * BRIEF_WAIT)),
             tasks_per_shard: HashMap::new(),
             memberships,
@@ -549,6 +554,8 @@ impl DirectClient {
         let (id, shard) = (task.id, task.shard);
         let membership = &memberships[shard];
 
+        let is_contested =
+            task.plain_key().is_some_and(|key| self.contests.touch(key, now).is_some());
         let context = &mut Context {
             id,
             shard,
@@ -559,6 +566,8 @@ impl DirectClient {
             deadline: self.deadline,
             budgets,
             rounds,
+            contests: &mut self.contests,
+            is_contested,
             relayed,
             counts,
             now,

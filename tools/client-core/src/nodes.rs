@@ -464,16 +464,21 @@ impl Nodes {
 
     /// Lower is better. A refusal is worse than any slowness. The two ends of a cut call each other away, so
     /// what the client has seen of a live node counts for more than what others say of it.
-    pub fn suspicion_as_coordinator(&self, node: NodeId, now: Micros) -> impl Ord + use<> {
+    pub fn suspicion_as_coordinator(
+        &self,
+        node: NodeId,
+        minds_slowness: bool,
+        now: Micros,
+    ) -> impl Ord + use<> {
         let is_shedding =
             self.peers.advice.of(node).welcome(self.draw().for_a_write()) == Welcome::Not;
         let is_away = self.peers.is_away(node, now);
         (
             self.seems_dead(node, now),
             is_away && self.all[usize::from(node)].advice.of(node).is_away,
-            self.fault(node, now),
+            self.fault(node, now).filter(|&it| minds_slowness || it != Fault::SlowToCoordinate),
             is_away,
-            self.peers.is_late(node, now),
+            minds_slowness && self.peers.is_late(node, now),
             is_shedding,
         )
     }

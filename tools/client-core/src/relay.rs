@@ -324,13 +324,18 @@ impl Relay {
 /// A replica makes the best coordinator, and the same one for all clients keeps the writes of a
 /// register from meeting each other. A notary is next best. But any node will do, except those that
 /// are `awaited` already.
+///
+/// A contested register leaves no node for being slow. Its other writers would stay, the two coordinators would outbid
+/// each other, and each write that this slowed would move the register again.
 pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<NodeId> {
-    let Context { membership, nodes, now, .. } = context;
+    let Context { membership, nodes, now, is_contested, .. } = context;
     let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
-    let late = replicas.clone().filter(|&node| nodes.peers.is_late(node, *now));
+    let late = replicas.clone().filter(|&node| !is_contested && nodes.peers.is_late(node, *now));
     let late = Voters::from_iter(late.chain(awaited.iter()));
     let is_doubtful = |node| late.iter().any(|it| nodes.rack(it) == nodes.rack(node));
-    let standing = |&node: &NodeId| (nodes.suspicion_as_coordinator(node, *now), is_doubtful(node));
+    let standing = |&node: &NodeId| {
+        (nodes.suspicion_as_coordinator(node, !is_contested, *now), is_doubtful(node))
+    };
     let is_free = |node: &NodeId| !awaited.contains(*node);
     let best = replicas.clone().filter(is_free).min_by_key(standing);
     let spread =

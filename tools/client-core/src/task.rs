@@ -162,6 +162,13 @@ impl Task {
         if let CallReply::Peeked(Some(peeked)) = &reply {
             context.epochs.on_epoch(self.shard, peeked.epoch);
         }
+        // A write that took a promise, and waited this long for it, has probably waited for rivals.
+        if let (CallReply::Ran(Outcome::Offer(offer)), Some(key)) = (&reply, self.plain_key())
+            && offer.id.proposal.is_of_a_change()
+            && self.age(context.now) >= INTERVAL
+        {
+            context.contests.add(key, context.now);
+        }
         let is_over = self.is_over(context.now);
         match (reply, &mut self.peek, &mut self.relay) {
             (CallReply::Peeked(peeked), Some(peek), _) => peek.on_reply(from, peeked, context),
@@ -291,6 +298,13 @@ impl Task {
 
     pub fn read_key(&self) -> Option<&Key> {
         if let Operation::Read { key } = &self.operation { Some(key) } else { None }
+    }
+
+    pub fn plain_key(&self) -> Option<&Key> {
+        match &self.operation {
+            Operation::Write(Write { key, version: 0, .. }) => Some(key),
+            _ => None,
+        }
     }
 
     pub fn relayed_read(&self) -> Option<&Key> {

@@ -4,27 +4,9 @@
 //! network, the last would run out of time. So they all [forward](crate::Forwarder) its plain writes to one node,
 //! where those share rounds.
 
-use hashbrown::HashMap;
-
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
-use crate::{Failure, Key, Micros, NodeId, Outbox, Outcome, ShardId, Write};
-
-#[derive(Clone)]
-pub(super) struct Contests {
-    keys: HashMap<Key, Contest>,
-    /// How long one lasts after its last write began. That write may take a whole deadline.
-    span: Micros,
-    /// A write has been outbid since the last hand-over.
-    has_news: bool,
-}
-
-#[derive(Clone)]
-pub(super) struct Contest {
-    touched_at: Micros,
-    /// This node's highest. Losers bid ahead of the clock, so the next round would otherwise waste a query.
-    pub counter: u64,
-}
+use crate::{Contests, Failure, Micros, NodeId, Outbox, Outcome, ShardId, Write};
 
 /// A write that the coordinator has dropped, and will give no outcome for. Nothing that it stored can take effect.
 pub struct HandedOver {
@@ -36,40 +18,10 @@ pub struct HandedOver {
     pub began: Micros,
 }
 
-impl Contests {
-    pub fn new(deadline: Micros) -> Contests {
-        Contests { keys: HashMap::new(), span: 2 * deadline, has_news: false }
-    }
-
-    pub fn add(&mut self, key: &Key, now: Micros) {
-        if self.keys.len() == self.keys.capacity() {
-            self.keys.retain(|_, it| now.abs_diff(it.touched_at) < self.span);
-            self.keys.reserve(self.keys.len());
-        }
-        if self.touch(key, now).is_none() {
-            self.keys.insert(key.clone(), Contest { touched_at: now, counter: 0 });
-        }
-        self.has_news = true;
-    }
-
-    /// A register stays contested for as long as its writes keep coming.
-    pub fn touch(&mut self, key: &Key, now: Micros) -> Option<&mut Contest> {
-        let contest =
-            self.keys.get_mut(key).filter(|it| now.abs_diff(it.touched_at) < self.span)?;
-        contest.touched_at = now;
-        Some(contest)
-    }
-
-    /// A relayed write has come to the right node.
-    fn should_forward(&mut self, write: &Write, now: Micros) -> bool {
-        write.version == 0 && write.relayed.is_none() && self.touch(&write.key, now).is_some()
-    }
-}
-
 impl Coordinator {
     /// Whether a new write is better forwarded to where its rivals go.
     pub fn is_contested(&mut self, write: &Write, now: Micros) -> bool {
-        self.shared.contests.should_forward(write, now)
+        should_forward(write, &mut self.shared.contests, now)
     }
 
     /// Drops the contested writes of the shards that have a `peer_for` them. One that has stored something stops
@@ -81,12 +33,12 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) -> Vec<HandedOver> {
         let (mut dropped, mut slots, mut shards) = (Vec::new(), Vec::new(), Vec::new());
-        if !std::mem::take(&mut self.shared.contests.has_news) {
+        if !self.shared.contests.take_news() {
             return dropped;
         }
         for (slot, task) in self.tasks.iter_mut().filter(|(_, it)| it.may_be_handed_over()) {
             let is_contested =
-                task.work.writes().all(|it| self.shared.contests.should_forward(it, now));
+                task.work.writes().all(|it| should_forward(it, &mut self.shared.contests, now));
             let Some(peer) = is_contested.then(|| peer_for(task.shard)).flatten() else { continue };
             match &mut task.work {
                 Work::Write(writing) if writing.may_take_effect() || writing.is_finishing() => {
@@ -117,4 +69,9 @@ impl Task {
         let has_all_its_writes = self.work.writes().count() == 1 + self.riders.len();
         has_all_its_writes && !(self.is_called_off || self.has_old_rights)
     }
+}
+
+/// A relayed write has come to the right node.
+fn should_forward(write: &Write, contests: &mut Contests, now: Micros) -> bool {
+    write.version == 0 && write.relayed.is_none() && contests.touch(&write.key, now).is_some()
 }

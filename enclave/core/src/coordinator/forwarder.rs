@@ -33,9 +33,7 @@ pub struct Forwarder {
     /// Those that wait for [`Forwarder::reroute`], each with its outcome if that finds no node.
     stranded: Vec<(Pending, Outcome)>,
     /// Of the last peer to leave a write unanswered until its deadline.
-    overdue: Option<Overdue>,
-    /// The last peer whose shunning was ended by its answer, and when.
-    excused: Option<(NodeId, Micros)>,
+    time_outs: Option<TimeOuts>,
     count: u64,
     deadline: Micros,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -63,12 +61,14 @@ struct Pending {
     sent: Forward,
 }
 
-/// A write that has timed out here, and whose answer is still awaited to judge the peer by.
+/// The writes that have timed out at one peer, each within a minute of the one before.
 #[derive(Clone, Copy)]
-struct Overdue {
+struct TimeOuts {
     peer: NodeId,
-    number: u64,
-    since: Micros,
+    first: Micros,
+    last: Micros,
+    /// The number of the first whose answer has yet to come, and when it timed out.
+    unanswered: Option<(u64, Micros)>,
 }
 
 /// Where a write entered, which is the only place that knows whether its client still waits.
@@ -81,18 +81,20 @@ enum Origin {
 
 impl Forwarder {
     pub fn new(deadline: Micros) -> Forwarder {
-        let (epochs, pending, by_age, stranded, overdue, excused, count, outcomes) =
-            Default::default();
-        Forwarder { overdue, excused, epochs, pending, by_age, stranded, count, deadline, outcomes }
+        let (epochs, pending, by_age, stranded, time_outs, count, outcomes) = Default::default();
+        Forwarder { time_outs, epochs, pending, by_age, stranded, count, deadline, outcomes }
     }
 
     /// A peer that contested writes should not go to, though its heartbeats may pass.
     ///
     /// A time-out alone is not enough. If the whole shard has stalled, the peer gives up just after this node and says
     /// so. It goes on coordinating its own clients' writes, and a second coordinator would duel with it.
+    /// Over a lossy link every answer comes in the end too, but there the time-outs outlast the time to heal.
     pub fn shunned(&self, now: Micros) -> Option<NodeId> {
+        let it = self.time_outs.filter(|it| now.abs_diff(it.last) < MINUTE)?;
         let span = self.deadline / 8..MINUTE;
-        self.overdue.filter(|it| span.contains(&now.abs_diff(it.since))).map(|it| it.peer)
+        let is_silent = it.unanswered.is_some_and(|(_, since)| span.contains(&now.abs_diff(since)));
+        (is_silent || it.last.abs_diff(it.first) >= HEALING).then_some(it.peer)
     }
 
     pub fn has_room(&self) -> bool {
@@ -143,8 +145,8 @@ impl Forwarder {
         round_trip: Micros,
         now: Micros,
     ) -> Option<Forward> {
-        if self.overdue.is_some_and(|it| (it.peer, it.number) == (from, number)) {
-            self.on_overdue_answer(from, now);
+        if let Some(time_outs) = self.time_outs.as_mut().filter(|it| it.peer == from) {
+            time_outs.unanswered.take_if(|it| it.0 == number);
         }
         let Pending { began, is_called_off, origin, sent, .. } =
             self.pending.get_mut(&number).filter(|it| it.peer == from)?;
@@ -248,10 +250,12 @@ impl Forwarder {
             self.by_age.first().filter(|it| now.abs_diff(it.0) >= self.deadline)
         {
             let due = self.remove(number);
-            if self.overdue.is_none_or(|it| it.peer != due.peer || now.abs_diff(it.since) >= MINUTE)
-            {
-                self.overdue = Some(Overdue { peer: due.peer, number, since: now });
-            }
+            let new = TimeOuts { peer: due.peer, first: now, last: now, unanswered: None };
+            let it =
+                self.time_outs.filter(|it| it.peer == due.peer && now.abs_diff(it.last) < MINUTE);
+            let it = it.unwrap_or(new);
+            let unanswered = it.unanswered.or(Some((number, now)));
+            self.time_outs = Some(TimeOuts { last: now, unanswered, ..it });
             self.outcomes.push((due.ticket, due.unanswered()));
         }
     }
@@ -260,17 +264,6 @@ impl Forwarder {
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
         into.append(&mut self.outcomes);
         into.extend(self.stranded.drain(..).map(|(it, outcome)| (it.ticket, outcome)));
-    }
-
-    /// One answer that is very late may follow a stall too. A second so soon shows a slow link or a slow peer.
-    fn on_overdue_answer(&mut self, peer: NodeId, now: Micros) {
-        if self.shunned(now).is_some() {
-            if self.excused.is_some_and(|it| it.0 == peer && now.abs_diff(it.1) < HEALING) {
-                return;
-            }
-            self.excused = Some((peer, now));
-        }
-        self.overdue = None;
     }
 
     /// Gives it a new number, so that no answer to an earlier copy counts.

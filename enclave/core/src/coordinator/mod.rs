@@ -27,7 +27,6 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use self::choice::Choice;
-use self::contests::Contests;
 pub use self::contests::HandedOver;
 use self::listings::{Listings, Turn};
 pub use self::preparing::WriteName;
@@ -39,13 +38,14 @@ use crate::flow::timing::{Admission, BRIEF_WAIT, GRANULE, INTERVAL, SLOW_ROUND, 
 use crate::protocol::unique::Unique;
 use crate::protocol::voters::Voters;
 use crate::{
-    Advice, Answer, Epoch, Failure, Limits, Membership, Message, Micros, NodeId, Operation, Outbox,
-    Outcome, PREFETCH_KEYS, Record, Refusal, Roll, RoundId, Settings, ShardId,
+    Advice, Answer, Contests, Epoch, Failure, Limits, Membership, Message, Micros, NodeId,
+    Operation, Outbox, Outcome, PREFETCH_KEYS, Record, Refusal, Roll, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
 pub type Ticket = u64;
 
+/// An [`OfferId`](crate::OfferId) has room for the slots of twice as many.
 const MAX_OPERATIONS: usize = 32_768;
 /// Room for more than this is given back after a burst, since a tick looks at the empty slots too.
 const RESTING_TASKS: usize = 1_024;
@@ -58,6 +58,7 @@ const MAX_OPERATIONS_PER_SHARD: u32 = 8_192;
 #[derive(Clone)]
 pub struct Coordinator {
     settings: Arc<Settings>,
+    number: u16,
     shared: Shared,
     tasks: Slab<Task>,
     /// These two count the writes that wait to begin as well.
@@ -132,6 +133,7 @@ impl Coordinator {
     pub fn new(settings: &Arc<Settings>, node: NodeId, entropy: u128) -> Coordinator {
         Coordinator {
             settings: Arc::clone(settings),
+            number: 0,
             shared: Shared {
                 node,
                 unique: Unique::new(entropy),
@@ -152,6 +154,11 @@ impl Coordinator {
             outcomes: Vec::new(),
             wake_at: None,
         }
+    }
+
+    /// For one of several that take a node's writes. Its offers carry the number.
+    pub fn numbered(self, number: u16) -> Coordinator {
+        Coordinator { number, ..self }
     }
 
     /// Begins an operation. Exactly one outcome will follow under `ticket`.

@@ -37,13 +37,13 @@ impl Offering {
         now.abs_diff(self.made_at) >= offer_timeout(settings)
     }
 
-    pub fn offer(&self, slot: usize, place: usize, attempts: Vec<Proposal>) -> Offer {
+    pub fn offer(&self, slot: u32, place: usize, attempts: Vec<Proposal>) -> Offer {
         let (count, old) = match &self.effect.outcomes[place] {
             &Outcome::Written { existed } => (existed.into(), None),
             Outcome::Changed { count, old } => (*count, old.clone()),
             _ => unreachable!("a record shows only writes that have succeeded"),
         };
-        let id = OfferId { proposal: self.proposal(), slot: slot as u32, place: place as u32 };
+        let id = OfferId { proposal: self.proposal(), slot, place: place as u32 };
         Offer { id, period: self.period, count, old, attempts }
     }
 }
@@ -53,7 +53,7 @@ impl Coordinator {
     pub(super) fn send_offers(&mut self, slot: usize) {
         let task = &mut self.tasks[slot];
         let Work::Write(writing) = &task.work else { return };
-        for offer in writing.offers(slot) {
+        for offer in writing.offers(OfferId::slot_of(self.number, slot)) {
             let ticket = task.ticket_at(offer.id.place as usize).take();
             self.outcomes.extend(ticket.map(|it| (it, Outcome::Offer(Box::new(offer)))));
         }
@@ -72,7 +72,7 @@ impl Coordinator {
 
     /// The sender will never accept this offer, so the other writes of the register need not wait for that.
     pub fn on_declined(&mut self, id: OfferId, now: Micros, out: &mut dyn Outbox) {
-        let slot = id.slot as usize;
+        let slot = id.task();
         let Some(Task { shard, retry, work: Work::Write(writing), .. }) = self.tasks.get_mut(slot)
         else {
             return;
@@ -91,7 +91,7 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) -> bool {
         let Some(id) = write.accepts() else { return false };
-        let slot = id.slot as usize;
+        let slot = id.task();
         let Some(Task { shard, retry, work: Work::Write(writing), .. }) = self.tasks.get_mut(slot)
         else {
             return false;

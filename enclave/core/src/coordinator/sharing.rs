@@ -65,15 +65,22 @@ impl Coordinator {
 
     /// A node's rounds of one register would go on outbidding each other, and a distant client could never accept
     /// an offer in time. A round that pauses goes ahead of a held one. Each goes by its own timer.
+    ///
+    /// In a move, versioned rounds take turns too. A handover forgets who won the older versions, so a write that the
+    /// move has outbid would be uncertain if this node's next one had overtaken it.
     fn would_outbid_another(&self, slot: usize) -> bool {
-        let Task { work, retry, .. } = &self.tasks[slot];
+        let Task { work, retry, shard, .. } = &self.tasks[slot];
+        let is_moving = self.settings.membership(*shard).moving().is_some();
         let is_about_to_bid = work.is_write() && work.writing().is_none_or(|it| it.is_pausing());
         let Some(key) = is_about_to_bid.then(|| work.key()).flatten() else { return false };
         let ahead = self.rounds[usize::from(true)].under_way(&key).iter();
         ahead
             .filter_map(|&slot| self.tasks[slot as usize].work.writing())
             .filter(|it| !(it.is_pausing() && work.writing().is_some()))
-            .any(|it| it.is_worth_waiting_for(&self.settings, retry.at))
+            .any(|it| {
+                (is_moving && it.is_versioned())
+                    || it.is_worth_waiting_for(&self.settings, retry.at)
+            })
     }
 
     /// Begins a round that has been held.

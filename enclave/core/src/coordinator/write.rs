@@ -183,6 +183,10 @@ impl Writing {
         self.batch.writes()
     }
 
+    pub fn is_versioned(&self) -> bool {
+        self.version > 0
+    }
+
     pub fn is_finishing(&self) -> bool {
         matches!(self.stage, Stage::Finishing(..))
     }
@@ -209,8 +213,8 @@ impl Writing {
         if let Stage::Offering(offering) = &self.stage { Some(offering.made_at) } else { None }
     }
 
-    /// Those that have not been accepted. `slot` is its task's.
-    pub fn offers(&self, slot: usize) -> Each<Offer> {
+    /// Those that have not been accepted. `slot` is for [`OfferId::slot`].
+    pub fn offers(&self, slot: u32) -> Each<Offer> {
         let Stage::Offering(offering) = &self.stage else { return Each::new() };
         let offer = |&place: &usize| offering.offer(slot, place, self.attempts_of(place).collect());
         offering.awaited.iter().map(offer).collect()

@@ -1,5 +1,6 @@
 //! Timing, overload and what is known of other nodes. These steer requests, and decide no answer.
 
+pub(crate) mod contests;
 pub(crate) mod rounds;
 pub(crate) mod timing;
 pub(crate) mod view;

@@ -27,9 +27,27 @@ pub struct Relayed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct OfferId {
     pub proposal: Proposal,
-    /// Where the coordinator keeps the round, and the write's place among those that share it.
+    /// Which of its node's coordinators keeps the round, and where. Only that node takes it apart.
     pub slot: u32,
+    /// The write's, among those that share the round.
     pub place: u32,
+}
+
+impl OfferId {
+    const TASK_BITS: u32 = 16;
+
+    pub(crate) fn slot_of(coordinator: u16, task: usize) -> u32 {
+        u32::from(coordinator) << Self::TASK_BITS | task as u32
+    }
+
+    /// The [number](crate::Coordinator::numbered) of the only coordinator that can take the answer to this offer.
+    pub fn coordinator(self) -> u16 {
+        (self.slot >> Self::TASK_BITS) as u16
+    }
+
+    pub(crate) fn task(self) -> usize {
+        (self.slot % (1 << Self::TASK_BITS)) as usize
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

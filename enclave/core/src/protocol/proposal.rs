@@ -102,11 +102,11 @@ pub enum Parent {
 
 impl Proposal {
     /// `unique` must differ from every other in its high bits.
-    pub(crate) fn for_a_change(counter: u64, unique: u128) -> Proposal {
+    pub fn for_a_change(counter: u64, unique: u128) -> Proposal {
         Proposal { counter, writer: unique >> u32::BITS << u32::BITS | u128::from(CHANGE) }
     }
 
-    pub(crate) fn is_of_a_change(self) -> bool {
+    pub fn is_of_a_change(self) -> bool {
         self.writer as u32 == CHANGE
     }
 

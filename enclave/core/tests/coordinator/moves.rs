@@ -42,6 +42,21 @@ fn tags_from_before_a_new_membership_do_not_choose_a_writes_own() {
     assert!(rig.asked.iter().all(|(_, _, request)| matches!(request, Request::Query { .. })));
 }
 
+/// The handover would leave nobody who could say whether the first had won its version.
+#[test]
+fn in_a_move_a_version_is_not_overtaken_by_the_next_at_its_own_coordinator() {
+    let [old, new] = [4, 6].map(|last| Membership::counted(&[0, 1, 2, 3, last], 4).unwrap());
+    let mut rig = Rig::with(OUTSIDER, old.preparing_for(new.side()).unwrap().advanced());
+    (1..=2).for_each(|version| rig.add(version, sharing::set(version, "value")));
+    let is_second =
+        |(.., request): &(_, _, Request)| matches!(request, Request::Query { version: 2, .. });
+    while !rig.asked.iter().any(is_second) {
+        rig.wake();
+    }
+    // It does not wait for ever behind one that is stuck.
+    assert_eq!((rig.now - START) / (100 * MILLISECOND), 9);
+}
+
 #[test]
 fn a_write_does_not_wait_for_a_decider_that_has_left() {
     let (mut rig, quorum) = (Rig::new(0), [1, 2, 3, 4]);

@@ -284,8 +284,10 @@ impl Serving<'_> {
             }
         }
         let (worker, access_version) = (self.requests.worker, self.requests.access.version);
-        if operation.is_write() && self.requests.node.write_loop_count.is_worth_a_thread() {
-            let write_loop = self.requests.node.write_loop_count.place_of(shard);
+        if let Operation::Write(write) = &operation
+            && self.requests.node.write_loop_count.is_worth_a_thread()
+        {
+            let write_loop = self.requests.node.write_loop_count.loop_for(shard, write);
             self.requests.writes[write_loop].push(WriteMail::Begin(Write {
                 worker,
                 ticket,

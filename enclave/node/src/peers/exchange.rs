@@ -22,7 +22,7 @@ use super::errands::Errands;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
 use crate::layout::Layout;
-use crate::state::{MAIL, Mail, Node};
+use crate::state::{Errand, MAIL, Mail, Mailbox, Node, WorkerCount};
 
 /// Far more than a turn serves, so that the queue of an overloaded node forms here and not in the
 /// kernel, where its peers' events would wait behind every client's.
@@ -51,7 +51,7 @@ pub(crate) struct Exchange {
     pub owner_awaits: Option<(Check, Check)>,
     /// Frames that are the owner's to handle.
     others: Vec<(Route, Frame)>,
-    /// Operations that were refused without being begun.
+    /// Of the operations that were refused without being begun, and of those that another loop has made.
     refused: Vec<(Ticket, Outcome)>,
     forwarder: Forwarder,
     errands: Errands,
@@ -78,7 +78,8 @@ impl Exchange {
                 &layout.settings,
                 node.id,
                 node.folder.enclave.random_u128(),
-            ),
+            )
+            .numbered(if let Lane::Writes(index) = lane { index } else { 0 }),
             layout,
             handled: 0,
             held: Vec::new(),
@@ -267,6 +268,14 @@ impl Exchange {
         }
     }
 
+    /// The chosen write loop, unless that is this loop. A peer divides its shards among its own loops, so
+    /// the link that its write comes by says nothing of where the shard's other writes are.
+    fn other_loop(&self, choose: impl Fn(&WorkerCount) -> usize) -> Option<&Mailbox> {
+        let loops = Some(&self.node.write_loop_count).filter(|it| it.is_worth_a_thread())?;
+        let lane = Lane::Writes(choose(loops) as u16);
+        (lane != self.links.lane()).then(|| self.node.mailbox(lane))
+    }
+
     /// A peer's write is treated as a client's would be, but is not forwarded again.
     fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Write, access_version: u64) {
         let is_sound =
@@ -387,13 +396,26 @@ impl Exchange {
                     if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes(_)) =>
                 {
                     let ticket = self.errands.take_on(route, number, &write, &self.node);
-                    self.deputise(ticket, shard, *write, access_version);
+                    match self.other_loop(|loops| loops.loop_for(shard, &write)) {
+                        Some(mailbox) => {
+                            let (from, write) = ((self.links.lane(), ticket), *write);
+                            mailbox.post(Mail::Errand(
+                                Errand { from, shard, write, access_version }.into(),
+                            ));
+                        }
+                        None => self.deputise(ticket, shard, *write, access_version),
+                    }
                 }
                 (Identity::Node(from), Frame::Delegated { number, outcome }) => {
                     self.on_forwarded_answer(from, number, *outcome)
                 }
                 (Identity::Node(_), Frame::Decline(offer)) => {
-                    self.coordinator.on_declined(*offer, self.links.now, &mut self.links)
+                    match self.other_loop(|loops| loops.loop_of(*offer)) {
+                        Some(mailbox) => mailbox.post(Mail::Declined(offer)),
+                        None => {
+                            self.coordinator.on_declined(*offer, self.links.now, &mut self.links)
+                        }
+                    }
                 }
                 (_, frame) => self.others.push((route, frame)),
             }
@@ -468,6 +490,18 @@ impl Exchange {
                 Mail::Back(peer) => self.links.dial_again(peer),
                 Mail::Leave(waiting) => self.departures.begin(waiting, &mut self.links),
                 Mail::News(shard) => self.send_hints(shard),
+                Mail::Errand(errand) => {
+                    let Errand { from, shard, write, access_version } = *errand;
+                    // It may rely on a list of users or a manifest that came ahead of it.
+                    self.follow_access();
+                    self.follow_manifest();
+                    let ticket = self.errands.take_over(from);
+                    self.deputise(ticket, shard, write, access_version);
+                }
+                Mail::Declined(offer) => {
+                    self.coordinator.on_declined(*offer, self.links.now, &mut self.links)
+                }
+                Mail::Outcome(ticket, outcome) => self.refused.push((ticket, *outcome)),
                 Mail::ReleaseMemory => {
                     self.links.shrink_buffers();
                     // No other thread can free the pages that this one has allocated from.

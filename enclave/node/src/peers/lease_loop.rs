@@ -78,6 +78,9 @@ impl LeaseLoop {
                 Mail::Gone(_)
                 | Mail::Back(_)
                 | Mail::CutOff
+                | Mail::Errand(_)
+                | Mail::Declined(_)
+                | Mail::Outcome(..)
                 | Mail::Leave(_)
                 | Mail::News(_)
                 | Mail::ReleaseMemory => {}

@@ -8,8 +8,9 @@ use std::sync::mpsc::Sender;
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use pawl_core::{
-    Check, Gate, Micros, NodeId, Operation, Outcome, Position, ShardId, Ticket, WriteName,
+    Check, Gate, Micros, NodeId, OfferId, Operation, Outcome, Position, ShardId, Ticket, WriteName,
 };
+use pawl_wire::Lane;
 
 use crate::connection::{Client, Link};
 
@@ -43,6 +44,20 @@ pub(crate) enum Mail {
     News(pawl_core::ShardId),
     /// The node holds much more or much less than it did.
     ReleaseMemory,
+    /// A peer's write has come by another loop's link.
+    Errand(Box<Errand>),
+    /// So has its refusal of one of this loop's offers.
+    Declined(Box<OfferId>),
+    /// Of an errand that this loop passed on.
+    Outcome(Ticket, Box<Outcome>),
+}
+
+pub(crate) struct Errand {
+    /// The loop that will answer the peer, and its name for the write.
+    pub from: (Lane, Ticket),
+    pub shard: ShardId,
+    pub write: pawl_core::Write,
+    pub access_version: u64,
 }
 
 /// What other threads ask of a worker. Each is a connection or an operation, and those are bounded.

@@ -35,7 +35,9 @@ use pawl_wire::{Hello, Lane, Outlook};
 
 use self::copy_turns::CopyTurns;
 use self::leasing::Leasing;
-pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write, WriteMail};
+pub(crate) use self::mailbox::{
+    Errand, MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write, WriteMail,
+};
 pub(crate) use self::meter::Meter;
 pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};
 use self::peer_restarts::PeerRestarts;

@@ -9,7 +9,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use pawl_core::{Micros, ShardId};
+use pawl_core::{Micros, OfferId, ShardId, Write};
 
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 4 * pawl_core::TARGET;
@@ -19,7 +19,7 @@ const LONG_TURN: Micros = pawl_core::GRANULE;
 const COMFORTABLE_PERCENT: u64 = 56;
 /// Long, because every change moves clients, and that shows in the tail.
 const WORKERS_REVIEW: Micros = 10 * pawl_core::TICK;
-/// Nothing moves when a write loop is stood down, and one too many costs each write more packets.
+/// No connection moves when a write loop is stood down, and one too many costs each write more packets.
 const WRITE_LOOPS_REVIEW: Micros = 2 * pawl_core::INTERVAL;
 /// A client moves with its next request, so newcomers take about this long to feel their share.
 const SETTLING_TIME: Micros = pawl_core::INTERVAL * 3 / 2;
@@ -79,9 +79,21 @@ impl WorkerCount {
         self.is_strained.load(Relaxed)
     }
 
+    /// The write loop that is to coordinate this. A shard's writes all go to one, or they would outbid each other.
+    ///
+    /// But the shard may have moved since an offer was made. Any other loop would take the acceptance for a new write,
+    /// and that would then wait behind the offer.
+    pub fn loop_for(&self, shard: ShardId, write: &Write) -> usize {
+        write.accepts().map_or_else(|| self.place_of(shard), |offer| self.loop_of(offer))
+    }
+
+    pub fn loop_of(&self, offer: OfferId) -> usize {
+        usize::from(offer.coordinator()) % self.most
+    }
+
     /// Which of the active threads has this shard. Clients choose a coordinator by the shard's number too,
     /// so the number is scrambled first.
-    pub fn place_of(&self, shard: ShardId) -> usize {
+    fn place_of(&self, shard: ShardId) -> usize {
         const GOLDEN_RATIO: ShardId = 40_503;
         (usize::from(shard.wrapping_mul(GOLDEN_RATIO)) * self.active()) >> ShardId::BITS
     }
@@ -177,6 +189,17 @@ mod tests {
             (0..100).for_each(|shard| shards[count.place_of(shard * stride)] += 1);
             assert!(shards.iter().all(|it| (15..=25).contains(it)), "{shards:?}");
         }
+    }
+
+    #[test]
+    fn an_acceptance_goes_to_the_loop_of_its_offer_though_its_shard_has_moved() {
+        let (count, new) = (WorkerCount::of_write_loops(9, 0, 3), Write::new(b"key", 0, None));
+        let offer = OfferId { proposal: Default::default(), slot: 7, place: 0 };
+        let relayed = pawl_core::Relayed { accepts: Some(offer.into()), ..Default::default() };
+        let acceptance = Write { relayed: Some(relayed), ..new.clone() };
+        assert_eq!(count.loop_for(1, &new), usize::from(offer.coordinator()));
+        work(&count, 2_000, 1..2);
+        assert_eq!([&new, &acceptance].map(|it| count.loop_for(1, it)), [1, 0]);
     }
 
     #[test]

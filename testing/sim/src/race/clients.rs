@@ -13,7 +13,7 @@ use crate::calls::{command_of, reply_of};
 pub struct Clients {
     /// Requests begin together, this often.
     beat: Micros,
-    families: &'static [Family],
+    families: Vec<Family>,
     deletes: Option<Deletes>,
     /// Requests that began earlier are left out of the tally, though their answers are checked.
     pub excused_until: Micros,
@@ -22,8 +22,8 @@ pub struct Clients {
 }
 
 /// The writes that a register gets.
-#[derive(Clone, Copy, Debug)]
-enum Family {
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Family {
     /// Rival values for a version, which rises with each beat.
     Versioned,
     Conditional,
@@ -45,10 +45,11 @@ impl Clients {
     pub fn new(race: Race) -> Clients {
         use Family::*;
         let beat = (25 + 3 * Micros::from(race.round_trip_ms)) * MILLISECOND;
-        let families: &[Family] = match race.upset {
+        let families = match (race.only, race.upset) {
+            (Some(family), _) => vec![family],
             // Only a very hot register suffers from having two coordinators.
-            Upset::Stall => &[Conditional],
-            _ => &[Versioned, Conditional, Hash, Plain, Fresh],
+            (_, Upset::Stall) => vec![Conditional],
+            _ => vec![Versioned, Conditional, Hash, Plain, Fresh],
         };
         Clients { beat, families, deletes: race.deletes, excused_until: 0, requests: Vec::new() }
     }
@@ -56,7 +57,7 @@ impl Clients {
     pub fn begin(&mut self, now: Micros, dice: &mut Dice) -> (Ticket, Operation) {
         use Family::*;
         let (ticket, beat) = (self.requests.len() as Ticket, now / self.beat + 1);
-        let (family, number) = (dice.pick(self.families), ticket + 1);
+        let (family, number) = (dice.pick(&self.families), ticket + 1);
         let value = Held::String(number);
         let command = match family {
             _ if dice.chance(0.25) => Command::Read,

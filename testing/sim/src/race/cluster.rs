@@ -10,6 +10,7 @@ use pawl_operator_core::{Goal, Issuer, Ledger, MoveStep, Mover, Procedure, Step}
 
 use super::clients::Clients;
 use super::forwarding::{Forwarding, Frame};
+use super::proxy::{self, Proxy};
 use super::{FIRST_REPLICAS, MILLISECOND, NODES, Race, WITH_DISKS};
 use crate::agenda::Agenda;
 use crate::node::{Node, Sent};
@@ -38,6 +39,7 @@ pub struct Cluster {
 struct Machine {
     node: Node,
     forwarding: Forwarding,
+    proxy: Proxy,
     settings: Arc<Settings>,
     /// What has come while it stands still.
     backlog: Option<Vec<Event>>,
@@ -112,6 +114,8 @@ impl Cluster {
             for machine in &mut self.machines {
                 machine.node.coordinator.on_unreachable(id, now);
                 machine.forwarding.forwarder.on_link_failed(id);
+                machine.proxy.client.on_disconnected(id, now, &mut machine.proxy.calls);
+                machine.proxy.client.on_connected(id);
             }
         }
         self.operate(|cluster, _, _| {
@@ -180,7 +184,8 @@ impl Cluster {
     }
 
     fn delay(&mut self) -> Micros {
-        Micros::from(self.race.round_trip_ms) * MILLISECOND / 2 + self.dice.span(4 * MILLISECOND)
+        Micros::from(self.race.round_trip_ms) * MILLISECOND / 2
+            + self.dice.span((4 + self.race.queue_ms) * MILLISECOND)
     }
 
     fn handle(&mut self, id: NodeId, event: Event) {
@@ -204,6 +209,13 @@ impl Cluster {
         }
         match event {
             Event::Message(from, _, message) => machine.node.receive(from, message, now, &mut out),
+            Event::Forwarded(from, Frame::Call(call)) => {
+                let Machine { node, forwarding, settings, .. } = machine;
+                proxy::answer((from, *call), node, forwarding, settings, now, &mut out)
+            }
+            Event::Forwarded(from, Frame::Reply(call, reply)) => {
+                machine.proxy.client.on_reply(from, call, *reply, now, &mut machine.proxy.calls)
+            }
             Event::Forwarded(from, frame) => machine.forwarding.receive(
                 from,
                 frame,
@@ -214,6 +226,10 @@ impl Cluster {
             Event::Manifest(_) => {}
             Event::Order(order) => machine.node.obey(&order, now),
             Event::Request if self.is_ending => {}
+            Event::Request if id >= WITH_DISKS - self.race.proxies => {
+                let (ticket, operation) = self.clients.begin(agenda.now(), &mut self.dice);
+                machine.proxy.submit(ticket, operation, now);
+            }
             Event::Request => {
                 let (ticket, operation) = self.clients.begin(agenda.now(), &mut self.dice);
                 machine.forwarding.submit(
@@ -254,9 +270,12 @@ impl Cluster {
             peers.retain(|&(peer, _)| peer != id);
             machine.node.poll(0, now, &peers, &mut out);
         }
-        for (ticket, outcome) in
-            machine.forwarding.end_turn(&mut machine.node.coordinator, now, &mut out)
-        {
+        let mut outcomes =
+            machine.forwarding.end_turn(&mut machine.node.coordinator, now, &mut out);
+        machine.proxy.end_turn(&mut outcomes, now);
+        let calls = machine.proxy.calls.drain(..).map(|(to, call)| (to, Frame::Call(call.into())));
+        machine.forwarding.sent.extend(calls);
+        for (ticket, outcome) in outcomes {
             let pause = self.clients.end(ticket, outcome, agenda.now(), &mut self.dice);
             agenda.add(pause, (id, Event::Request));
         }
@@ -275,7 +294,8 @@ impl Cluster {
         if machine.node.disk.unflushed() > 0 && !std::mem::replace(&mut machine.is_flushing, true) {
             self.agenda.add(MILLISECOND + self.dice.span(8 * MILLISECOND), (id, Event::Flush));
         }
-        if let Some(at) = machine.node.coordinator.wake_at()
+        let timers = [machine.node.coordinator.wake_at(), machine.proxy.client.wake_at()];
+        if let Some(at) = timers.into_iter().flatten().min()
             && machine.tick_at.is_none_or(|set| at < set)
         {
             machine.tick_at = Some(at);
@@ -297,7 +317,17 @@ impl Machine {
         node.load(settings);
         let settings = Arc::clone(settings);
         let forwarding = Forwarding::new(id, settings.deadline);
+        let proxy = Proxy::new(&settings, entropy as u64, CLOCK_AT_START);
         let (backlog, tick_at, is_flushing, disk_stalls_until) = Default::default();
-        Machine { node, forwarding, settings, backlog, tick_at, is_flushing, disk_stalls_until }
+        Machine {
+            node,
+            forwarding,
+            proxy,
+            settings,
+            backlog,
+            tick_at,
+            is_flushing,
+            disk_stalls_until,
+        }
     }
 }

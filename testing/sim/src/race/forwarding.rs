@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use pawl_core::{
-    Coordinator, Forward, Forwarder, HandedOver, Micros, NodeId, OfferId, Operation, Outcome,
-    Ticket,
+    Call, CallId, CallReply, Coordinator, Forward, Forwarder, HandedOver, Micros, NodeId, OfferId,
+    Operation, Outcome, Ticket,
 };
 
 use crate::node::Sent;
@@ -13,6 +13,14 @@ pub enum Frame {
     Write(Box<Forward>),
     Answer(u64, Outcome),
     Decline(OfferId),
+    Call(Box<Call>),
+    Reply(CallId, Box<CallReply>),
+}
+
+/// Who waits for an outcome, other than a client of this machine.
+enum Sender {
+    Peer(u64),
+    Proxy(CallId),
 }
 
 pub struct Forwarding {
@@ -21,8 +29,8 @@ pub struct Forwarding {
     pub writers: Vec<NodeId>,
     pub forwarder: Forwarder,
     pub sent: Vec<(NodeId, Frame)>,
-    /// The peer and the number of each write that has come, by its ticket. Those count down, and the clients' up.
-    received: BTreeMap<Ticket, (NodeId, u64)>,
+    /// What has come from other machines, by its ticket. Those count down, and the clients' up.
+    received: BTreeMap<Ticket, (NodeId, Sender)>,
     last_ticket: Ticket,
 }
 
@@ -58,9 +66,8 @@ impl Forwarding {
     ) {
         match frame {
             Frame::Write(forward) => {
-                self.last_ticket -= 1;
-                self.received.insert(self.last_ticket, (from, forward.number));
-                coordinator.submit(self.last_ticket, 0, forward.write.into(), now, out);
+                let ticket = self.take_on(from, Sender::Peer(forward.number));
+                coordinator.submit(ticket, 0, forward.write.into(), now, out);
             }
             Frame::Answer(number, outcome) => {
                 let offer = self.forwarder.offer_to_answer(number, &outcome);
@@ -69,7 +76,12 @@ impl Forwarding {
                 self.sent.extend(frame.map(|it| (from, it)));
             }
             Frame::Decline(offer) => coordinator.on_declined(offer, now, out),
+            Frame::Call(_) | Frame::Reply(..) => unreachable!("those are of the proxies"),
         }
+    }
+
+    pub fn take_on_call(&mut self, from: NodeId, id: CallId) -> Ticket {
+        self.take_on(from, Sender::Proxy(id))
     }
 
     /// Gives the outcomes of this node's own clients.
@@ -89,12 +101,20 @@ impl Forwarding {
 
         let mut outcomes = Vec::new();
         coordinator.take_outcomes(&mut outcomes);
-        for (ticket, outcome) in outcomes.extract_if(.., |it| it.0 >= self.last_ticket) {
-            let (peer, number) = self.received.remove(&ticket).expect("it has one outcome");
-            self.sent.push((peer, Frame::Answer(number, outcome)));
-        }
         self.forwarder.take_outcomes(&mut outcomes);
+        for (ticket, outcome) in outcomes.extract_if(.., |it| it.0 >= self.last_ticket) {
+            self.sent.push(match self.received.remove(&ticket).expect("it has one outcome") {
+                (to, Sender::Peer(number)) => (to, Frame::Answer(number, outcome)),
+                (to, Sender::Proxy(id)) => (to, Frame::Reply(id, CallReply::Ran(outcome).into())),
+            });
+        }
         outcomes
+    }
+
+    fn take_on(&mut self, from: NodeId, sender: Sender) -> Ticket {
+        self.last_ticket -= 1;
+        self.received.insert(self.last_ticket, (from, sender));
+        self.last_ticket
     }
 
     fn peer(&self, now: Micros) -> Option<NodeId> {

@@ -6,6 +6,7 @@
 mod clients;
 mod cluster;
 mod forwarding;
+mod proxy;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,6 +14,7 @@ use std::ops::Range;
 
 use pawl_core::{Micros, NodeId, QuorumRule, Side};
 
+pub use self::clients::Family;
 use self::cluster::Cluster;
 
 const MILLISECOND: Micros = 1_000;
@@ -36,6 +38,15 @@ pub struct Race {
     /// The register of plain SETs also gets DELs
     #[arg(long)]
     pub deletes: Option<Deletes>,
+    /// Each message may also wait this long, as behind a busy relay. The plan knows nothing of it
+    #[arg(long, default_value_t = 0)]
+    pub queue_ms: u64,
+    /// So many of the twelve clients go through a proxy of their own
+    #[arg(long, default_value_t = 0)]
+    pub proxies: NodeId,
+    /// All requests are for one register, of this family
+    #[arg(long)]
+    pub only: Option<Family>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -76,6 +87,11 @@ pub struct Tally {
 }
 
 impl Race {
+    pub fn new(upset: Upset, quorums: Quorums) -> Race {
+        let (round_trip_ms, stall_ms, deletes, queue_ms, proxies, only) = Default::default();
+        Race { upset, quorums, round_trip_ms, stall_ms, deletes, queue_ms, proxies, only }
+    }
+
     pub fn play(self, seeds: Range<u64>) -> Tally {
         let mut tally = Tally::default();
         for seed in seeds {

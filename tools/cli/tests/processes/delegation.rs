@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
-use pawl_core::{Failure, Outcome, Relayed, ShardId, Write};
+use pawl_core::{Accepted, Failure, Outcome, Relayed, ShardId, Write};
 use pawl_trust::NodeFolder;
 use pawl_wire::{Channel, Frame, Hello, Lane};
 
@@ -124,6 +124,42 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
         "it gave no answer"
     );
     assert!(took >= Duration::from_secs(1), "it exited after {took:?}");
+}
+
+/// The test plays node 1, whose own loops have the shards divided in every way that they can be.
+#[test]
+fn a_peers_writes_of_a_shard_meet_at_one_write_loop_whichever_link_they_come_by() {
+    let cluster = Cluster::launch(&Plan { shards: 2, ..plan(&["--write-loops=3"]) }).unwrap();
+    let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    let mut links = [96, 97, 98].map(|index| {
+        let hello = Hello {
+            manifest_serial: 0,
+            incarnation: 1,
+            lane: Lane::Writes(index),
+            access: None,
+            outlook: Default::default(),
+        };
+        let link = Channel::dial(&peer, 0, &hello).unwrap().0;
+        link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        link
+    });
+    let mut delegate = |link: usize, write: Write| {
+        let (write, access_version) = (Box::new(write), peer.access.version);
+        links[link].send(&Frame::Delegate { number: 7, shard: 1, access_version, write }).unwrap();
+        loop {
+            if let Frame::Delegated { number: 7, outcome } = links[link].receive().unwrap() {
+                return *outcome;
+            }
+        }
+    };
+
+    let plain = Write { version: 0, last_epoch: None, ..forwarded() };
+    for link in 0..3 {
+        let Outcome::Offer(offer) = delegate(link, plain.clone()) else { panic!("no offer came") };
+        assert_eq!(offer.id.coordinator(), 1);
+        let acceptance = Accepted::default().accept(&plain, *offer).unwrap();
+        assert_eq!(delegate((link + 1) % 3, acceptance), Outcome::Written { existed: link > 0 });
+    }
 }
 
 fn forwarded() -> Write {

@@ -113,15 +113,15 @@ fn one_that_does_not_answer_that_write_is_shunned_for_a_minute() {
 }
 
 #[test]
-fn a_very_late_answer_ends_the_shunning_unless_another_has_just_done_so() {
-    for (gap, expected) in [(2 * SECOND, Some(PEER)), (HEALING, None)] {
+fn one_that_answers_each_late_is_shunned_once_its_time_outs_outlast_the_time_to_heal() {
+    for delay in [100 * MILLISECOND, SECOND] {
         let mut forwarder = Forwarder::new(DEADLINE);
-        let shunned = [2 * SECOND, 2 * SECOND + gap].map(|now| {
-            let number = time_out(&mut forwarder, now);
-            forwarder.on_answer(PEER, number, NO_QUORUM, 0, now + SECOND);
-            forwarder.shunned(now + SECOND)
+        let shunned = [2, 7, 11, 12, 40, 100].map(|seconds| {
+            let (number, now) = (time_out(&mut forwarder, seconds * SECOND), seconds * SECOND);
+            forwarder.on_answer(PEER, number, NO_QUORUM, 0, now + delay);
+            forwarder.shunned(now + delay).is_some()
         });
-        assert_eq!(shunned, [None, expected]);
+        assert_eq!(shunned, [false, false, false, true, true, false]);
     }
 }
 

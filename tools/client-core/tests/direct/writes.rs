@@ -121,19 +121,28 @@ fn a_plain_write_stays_with_a_slow_node_that_is_alive() {
     assert_eq!((rig.outcomes(), rig.coordinators()), (vec![NO_QUORUM], vec![]));
 }
 
-/// An open bug: see `journal/bug-hot-key-splits-after-a-stall.md`.
+/// A blind write has no turn to wait for, and another coordinator would not outbid it.
 #[test]
-#[should_panic = "it goes to a rival"]
 fn so_does_the_next_of_its_key_if_it_has_only_waited_for_its_round() {
-    let mut rig = advised();
-    rig.submit(write(0));
-    answer_peeks(&mut rig, 500);
-    rig.end(0, WRITTEN);
-    rig.asked.clear();
+    let other = Operation::write(b"other", 0, None);
+    for (is_a_change, next, stays) in
+        [(true, write(0), true), (true, other, false), (false, write(0), false)]
+    {
+        let mut rig = advised();
+        rig.submit(write(0));
+        answer_peeks(&mut rig, 500);
+        let Outcome::Offer(mut late) = offer(1, 40, &[]) else { unreachable!() };
+        if is_a_change {
+            late.id.proposal = Proposal::for_a_change(40, 0);
+        }
+        rig.end(0, Outcome::Offer(late));
+        rig.end(0, WRITTEN);
+        rig.asked.clear();
 
-    rig.submit(write(0));
-    answer_peeks(&mut rig, 50);
-    assert_eq!(rig.coordinators(), [0], "it goes to a rival");
+        rig.submit(next);
+        answer_peeks(&mut rig, 50);
+        assert_eq!(rig.coordinators() == [0], stays, "{:?}", rig.coordinators());
+    }
 }
 
 #[test]

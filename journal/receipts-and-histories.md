@@ -22,7 +22,7 @@ To hand a receipt over is to move its file, so there is no command for it. `pawl
 
 **The cost.** Every script that restores now needs `--accept-old-folder`, as does the resume after a stop by 0.4.1. A refusal of the first kind had been built once before, and taken out because three scripts of independent testing then failed. This time the scripts were changed.
 
-**What is left.** A colleague who resumes with the flag leaves the first machine's receipt unspent. If the folder and every disk in sight then go back, that machine sees exactly an ordinary resume. Only a witness that no host can roll back could tell.
+**What is left.** A colleague who resumes with the flag leaves the first machine's receipt unspent, until a command there that takes a turn sees that its folder is old. If the folder and every disk in sight then go back, that machine sees exactly an ordinary resume. Only a witness that no host can roll back could tell.
 
 ## No clock ranks two histories
 

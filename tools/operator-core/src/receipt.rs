@@ -51,6 +51,13 @@ impl Receipt {
         self.shards = ledgers.iter().map(|it| vec![Position::of(it)]).collect();
     }
 
+    /// For ledgers that the nodes have shown to be old. The host could otherwise hide those nodes from the next try.
+    pub fn revoke(&mut self, ledgers: &[Ledger]) {
+        if self.allows(Goal::Salvage, ledgers, false) {
+            self.shards.clear();
+        }
+    }
+
     /// The result must be on disk before the `new` ledgers are, or a crash in between would leave them with no receipt.
     pub fn before_saving(&mut self, old: &[Ledger], new: &[Ledger]) {
         self.shards.resize(new.len(), Vec::new());
@@ -148,6 +155,16 @@ mod tests {
         assert!(receipt.allows(Goal::Salvage, &vouched, false));
         save(&mut receipt, &vouched, &vouched);
         assert!(!receipt.allows(Goal::Resume, &stop, false));
+    }
+
+    #[test]
+    fn a_folder_that_is_shown_to_be_old_loses_its_own_receipt_and_no_other() {
+        let mut receipt = Receipt::default();
+        receipt.accept(&[stopped(9, 10)]);
+        receipt.revoke(&[stopped(1, 5)]);
+        assert!(receipt.allows(Goal::Resume, &[stopped(9, 10)], false));
+        receipt.revoke(&[stopped(9, 10)]);
+        assert!(!receipt.allows(Goal::Resume, &[stopped(9, 10)], false));
     }
 
     #[test]

@@ -36,6 +36,9 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
             "This folder's ledger was behind, and has been brought up to date from the nodes."
         );
     }
+    if ledgers.saved().is_behind(survey) {
+        ledgers.revoke_receipt()?;
+    }
     ledgers.saved().refuse_if_old(survey)?;
     if survey.has_all_witnesses() && ledgers.shards().iter().all(|it| it.stopped().is_none()) {
         ledgers.take_as_newest()?;

@@ -166,6 +166,10 @@ impl Ledgers {
         Ok(())
     }
 
+    pub fn revoke_receipt(&mut self) -> anyhow::Result<()> {
+        self.receipt.change(|it| it.revoke(&self.saved.shards))
+    }
+
     /// For display only, since it takes no lock. Indexed by shard.
     pub fn read(folder: &OperatorFolder) -> anyhow::Result<Vec<Ledger>> {
         Ok(Stored::read(folder)?.shards)

@@ -18,6 +18,8 @@ The ledger and the receipt are two files, so a crash can come between them. The 
 
 A command that sees too few members of some shard signs no new history, since they may be serving elsewhere under a later manifest. A restore used to go on then, with a warning, and a node of the lost history could bring its manifest to the shards that had opened. Now the flag counts only with every shard in sight.
 
+Independent testing found two gaps. Snapshots of a cluster that had never been stopped matched the receipt, so a plain `salvage --yes` brought back a revoked password on the machine that had revoked it. The machine now also notes the last manifest and list that it handed out. And a home that was read-only for a while hid its receipt, which was then never spent. A receipt is now used where it lies.
+
 To hand a receipt over is to move its file, so there is no command for it. `pawl dev` keeps its disks in the folder, and may get a new container each time, so it needs none. It still refuses a folder that this machine knows to be old.
 
 **The cost.** Every script that restores now needs `--accept-old-folder`, as does the resume after a stop by 0.4.1. A refusal of the first kind had been built once before, and taken out because three scripts of independent testing then failed. This time the scripts were changed.
@@ -34,6 +36,8 @@ A manifest lists the histories that it replaces, and a node takes no other. An i
 - Elsewhere, `resume --accept-old-folder` draws one more id, which lists the histories of the nodes in sight. The order is an ordinary manifest, so nodes have no second rule for it, and pass it on.
 
 Serials, epochs and lists of users are still compared by size within a history. So a node also stays out if its numbers are above the new history's. A clock thus decides only whether a node waits, and never which side wins. The order signs above a node's serial and list. It leaves out a node with later epochs, which the ledger would take for its own, and that node must be emptied.
+
+A manifest need not list the last epoch on its node's disk, as independent testing and the seeded chains both showed. After a restore by a slow clock, such a disk made the only folder look old, and the advised flag took up the lost epoch. We found no fact that decides this: a colleague's reset that was cut short looks the same, if three disks have gone back. So the refusal gives both readings, and the flag does not catch up with a mere disk while the folder has the receipt.
 
 A folder never adopts a manifest that does not descend from its own, even with the flag. It did before, if that had the higher serial. A folder from before two histories that are both in sight follows neither.
 

@@ -105,6 +105,15 @@ impl Ledger {
             || !may_have_written(report.highest_epoch)
     }
 
+    /// Whether only this member's disk says so. That may instead be left from before a restore, whose clock was
+    /// behind and so gave it lower epochs. Nothing tells the two apart.
+    pub fn is_behind_only_by_disk(&self, report: &Report) -> bool {
+        let has_obeyed =
+            matches!(report.standing, Standing::Fenced { .. } | Standing::Serving { .. })
+                && report.obeyed_ballot() > self.ballot;
+        self.is_behind(report) && report.opened_epoch() <= self.last_epoch() && !has_obeyed
+    }
+
     /// Takes up what another copy has ordered of a shard in which a read quorum serves.
     pub fn follow(&mut self, reports: Reports, is_clone_safe: bool) {
         let opened = reports.iter().map(|it| it.1.opened_epoch());

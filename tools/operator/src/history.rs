@@ -18,7 +18,7 @@ use crate::{consent, words};
 
 const ADOPTION_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
-pub(crate) const RESTORE: &str = "This folder and these disks are from before a stop, resume, salvage or reset that \
+pub(crate) const RESTORE: &str = "This folder and these disks are from before a command that \
      this machine has seen. To go on is a RESTORE, which loses every write since.";
 
 /// Brings the ledgers up to what the nodes serve. If some shard is down, the newest copy may have
@@ -36,7 +36,7 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
             "This folder's ledger was behind, and has been brought up to date from the nodes."
         );
     }
-    if ledgers.saved().is_behind(survey) {
+    if ledgers.saved().is_behind(survey) && ledgers.saved().disks_in_doubt(survey).is_none() {
         ledgers.revoke_receipt()?;
     }
     ledgers.saved().refuse_if_old(survey)?;
@@ -142,11 +142,10 @@ pub(crate) fn confirm_if_restoring(
     has_asked: bool,
 ) -> anyhow::Result<()> {
     ledgers.saved().refuse_if_old(&fleet.survey)?;
-    let receipt = ledgers.receipt.get();
-    if receipt.allows(goal, ledgers.shards(), !fleet.survey.is_down()) {
+    if ledgers.may_open(fleet.folder(), goal, !fleet.survey.is_down()) {
         return Ok(());
     }
-    let (doubt, remedy) = match receipt.knows_later_than(ledgers.shards()) {
+    let (doubt, remedy) = match ledgers.is_known_to_be_old(fleet.folder()) {
         true => {
             (RESTORE, "Use the newest copy of the operator's folder, and the nodes' latest disks.")
         }

@@ -5,9 +5,9 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Epoch, Report, ShardId};
+use pawl_core::{Epoch, NodeId, Report, ShardId};
 use pawl_operator_core::legacy;
-use pawl_operator_core::{Ledger, Past, Removals, date_of};
+use pawl_operator_core::{Goal, Ledger, Past, Removals, date_of};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use pawl_trust::files::{self, Header, Visibility};
@@ -29,6 +29,16 @@ pub fn is_initialised(folder: &OperatorFolder) -> anyhow::Result<bool> {
 pub(crate) fn old_folder_advice(survey: &Survey) -> String {
     let accept = words::command("resume --accept-old-folder", &survey.roster.dir);
     format!("Use the newest copy. Only if that is lost, run `{accept}`.")
+}
+
+pub(crate) fn doubt_about_disks(survey: &Survey, nodes: Vec<NodeId>) -> String {
+    format!(
+        "{} is an old copy of the operator's folder, unless a restore has left behind the disk of {nodes}, which \
+         has a later epoch.\n  If this folder made the last restore, stop {nodes}, delete its state folder, and \
+         start it again.",
+        survey.roster.dir.display(),
+        nodes = words::list("node", nodes)
+    )
 }
 
 /// The ledgers, held for one command.
@@ -121,7 +131,32 @@ impl Stored {
             || survey.present().any(|(_, status)| status.reports.iter().any(is_ahead))
     }
 
+    /// The nodes whose disks have later epochs, if nothing else shows the folder to be old.
+    pub fn disks_in_doubt(&self, survey: &Survey) -> Option<Vec<NodeId>> {
+        let (manifest, mut nodes) = (&survey.roster.manifest, Vec::new());
+        if self.is_behind_manifest(manifest) || self.has_missed_stop(manifest) {
+            return None;
+        }
+        for (node, status) in survey.present() {
+            for report in &status.reports {
+                let ledger = self.shards.get(usize::from(report.shard));
+                if let Some(ledger) = ledger.filter(|it| it.is_behind(report)) {
+                    nodes.push(ledger.is_behind_only_by_disk(report).then_some(node)?);
+                }
+            }
+        }
+        nodes.dedup();
+        Some(nodes).filter(|it| !it.is_empty())
+    }
+
     pub fn refuse_if_old(&self, survey: &Survey) -> anyhow::Result<()> {
+        if let Some(nodes) = self.disks_in_doubt(survey) {
+            bail!(
+                "{}\n  Otherwise: {}",
+                doubt_about_disks(survey, nodes),
+                old_folder_advice(survey)
+            );
+        }
         ensure!(
             !self.is_behind(survey),
             "{} is an old copy of the operator's folder: it lacks a stop, resume, salvage or reset that \
@@ -162,8 +197,23 @@ impl Ledgers {
     /// Gives these ledgers this machine's receipt, in place of any other copy.
     pub fn take_as_newest(&mut self) -> anyhow::Result<()> {
         self.receipt.change(|it| it.accept(&self.saved.shards))?;
-        Seen::change(&self.folder, |it| it.epochs.clear());
+        Seen::change(&self.folder, |seen| {
+            seen.epochs.clear();
+            (seen.manifest, seen.users) = (self.folder.manifest.serial, self.folder.access.version);
+        });
         Ok(())
+    }
+
+    /// Whether this machine has seen the cluster go on from where this folder stands.
+    pub fn is_known_to_be_old(&self, folder: &OperatorFolder) -> bool {
+        self.receipt.get().knows_later_than(self.shards())
+            || Seen::read(folder).is_later_than(folder)
+    }
+
+    /// Whether it may open halted shards without the operator's word.
+    pub fn may_open(&self, folder: &OperatorFolder, goal: Goal, some_shard_serves: bool) -> bool {
+        self.receipt.get().allows(goal, self.shards(), some_shard_serves)
+            && (some_shard_serves || !Seen::read(folder).is_later_than(folder))
     }
 
     pub fn revoke_receipt(&mut self) -> anyhow::Result<()> {

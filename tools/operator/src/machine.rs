@@ -55,14 +55,18 @@ impl ReceiptFile {
     }
 }
 
-/// What a history that begins on this machine takes the place of. Without it, the nodes that a restore leaves behind
-/// wait for the operator's order, so a failure to save it costs nothing else.
+/// What any command notes, without the ledgers' lock. It allows nothing by itself, so a failure to save it stops none.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Seen {
+    /// A history that begins on this machine takes the place of these.
     pub histories: BTreeSet<u64>,
     /// No number that this machine has issued has a later one.
     pub date: Micros,
+    /// The highest serial of a manifest that this machine has handed out, since it last accepted a folder.
+    pub manifest: u64,
+    /// The same for the version of the list of users.
+    pub users: u64,
     /// What the release before receipts recorded: the last epoch of each copy of the folder.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub epochs: BTreeMap<String, Epoch>,
@@ -78,6 +82,18 @@ impl Seen {
             seen.date = seen.date.max(date);
             seen.histories.extend(folder.manifest.ancestors.iter().chain([&history]));
         });
+    }
+
+    pub fn note_statements(folder: &OperatorFolder) {
+        Seen::change(folder, |seen| {
+            seen.manifest = seen.manifest.max(folder.manifest.serial);
+            seen.users = seen.users.max(folder.access.version);
+        });
+    }
+
+    /// A move or a revocation opens no epoch, so a backup from before one still matches the receipt.
+    pub fn is_later_than(&self, folder: &OperatorFolder) -> bool {
+        self.manifest > folder.manifest.serial || self.users > folder.access.version
     }
 
     pub fn change(folder: &OperatorFolder, change: impl FnOnce(&mut Seen)) {
@@ -102,8 +118,15 @@ fn path(folder: &OperatorFolder, extension: &str) -> Option<PathBuf> {
         fs::symlink_metadata(dir)
             .is_ok_and(|it| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0)
     };
-    let shared =
-        || Some(format!("/var/tmp/pawl-{user}").into()).filter(is_usable).filter(is_private);
-    let dir = home.map(|it| it.join("pawl")).filter(is_usable).or_else(shared)?;
-    Some(dir.join(format!("{}.{extension}", folder.manifest.cluster)))
+    let (home, shared) =
+        (home.map(|it| it.join("pawl")), PathBuf::from(format!("/var/tmp/pawl-{user}")));
+    let file =
+        |dir: &PathBuf, extension| dir.join(format!("{}.{extension}", folder.manifest.cluster));
+    // A receipt must be spent where it is, even if that fails. One that was passed over would work again later.
+    let has_receipt = |dir: &PathBuf| file(dir, "receipt").exists();
+    let dir = (home.clone().filter(has_receipt))
+        .or_else(|| Some(shared.clone()).filter(is_private).filter(has_receipt))
+        .or_else(|| home.filter(is_usable))
+        .or_else(|| Some(shared).filter(is_usable).filter(is_private))?;
+    Some(file(&dir, extension))
 }

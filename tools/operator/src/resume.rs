@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use pawl_core::{Report, ShardId};
 use pawl_operator_core::{Goal, Ledger, Obstacle, Step};
 use pawl_plan::{CLONE_SAFE_FORMAT, CloneGuard, OperatorFolder};
@@ -13,7 +13,7 @@ use pawl_wire::Status;
 
 use crate::drive::{advice, await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, doubt_about_disks};
 use crate::output::{eprintln, println};
 use crate::survey::Survey;
 use crate::{Start, Unread, distrust, history, leases, lost, moves, words};
@@ -70,7 +70,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "this cluster has never served: run `{}`",
         words::command("init", &fleet.folder().dir)
     );
-    let is_restore = ledgers.receipt.get().knows_later_than(ledgers.shards());
+    let is_restore = ledgers.is_known_to_be_old(fleet.folder());
     if accept_old_folder && is_restore && fleet.survey.is_down() {
         eprintln!("{}", history::RESTORE);
     }
@@ -87,7 +87,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let is_plain = !has_chosen
         && !accept_old_folder
         && fleet.folder().clone_guard()? != CloneGuard::Undecided
-        && ledgers.receipt.get().allows(Goal::Resume, ledgers.shards(), false);
+        && ledgers.may_open(fleet.folder(), Goal::Resume, false);
     while is_plain && let Some(shards) = await_some_shards(&mut fleet, &ledgers, deadline) {
         history::catch_up(&mut fleet, &mut ledgers)?;
         refuse_mistakes(&mut fleet, &mut ledgers, args)?;
@@ -240,6 +240,18 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
             "No node shows that this folder is an old copy, so it keeps its planned stop if it has one."
         );
         return Ok(());
+    }
+    // To catch up with such a disk would put its history in the place of the restored one.
+    if let Some(nodes) = ledgers.saved().disks_in_doubt(survey)
+        && ledgers.receipt.get().allows(Goal::Salvage, ledgers.shards(), false)
+        && let Some(receipt) = ledgers.receipt.path()
+    {
+        bail!(
+            "{}\n  This machine knows no later copy, so nothing was changed. If one has given a command \
+             since and is lost, delete {} and run this again.",
+            doubt_about_disks(survey, nodes),
+            receipt.display()
+        );
     }
     ensure!(
         survey.has_write_quorums(),

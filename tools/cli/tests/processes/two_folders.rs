@@ -156,6 +156,50 @@ fn a_receipt_that_is_handed_over_works_there_once_and_no_longer_here() {
 }
 
 #[test]
+fn snapshots_from_before_a_revocation_are_a_restore_though_no_epoch_has_ended() {
+    let cluster = launch();
+    let (backup, old) = (copy_of(&cluster), snapshots(&cluster));
+    succeeds(&cluster, "user remove reader");
+    cluster.kill(&ALL);
+    for dir in cluster.nodes().map(|node| cluster.node_dir(node)).chain([cluster.dir()]) {
+        fs::copy(backup.path().join("access.json"), dir.join("access.json")).unwrap();
+    }
+    halt_on(&cluster, &old);
+    assert_says(&fails(&cluster, "salvage --yes"), "RESTORE");
+    succeeds(&cluster, "salvage --yes --accept-old-folder");
+    halt_on(&cluster, &snapshots(&cluster));
+    succeeds(&cluster, "salvage --yes");
+}
+
+#[test]
+fn the_folder_that_has_the_receipt_does_not_catch_up_with_a_disk_that_a_restore_has_left_behind() {
+    let cluster = launch();
+    let (lost, old) = (copy_of(&cluster), snapshots(&cluster));
+    take_turn(&cluster, Dates { poll: minutes_from_now(10), signature: 0 });
+    run(lost.path(), "reset key lost --version 1 --yes");
+    cluster.wait_until_whole().unwrap();
+    cluster.kill(&ALL);
+    for name in ["manifest.json", "access.json"] {
+        fs::remove_file(cluster.state_dir(4).join(name)).ok();
+    }
+    (0..4).for_each(|node| cluster.restart(node, &old[node]).unwrap());
+    await_halt(&cluster);
+    succeeds(&cluster, "salvage --yes --accept-old-folder");
+    heals(&mut connect(&cluster, 0), "SET key restored", "OK");
+
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    await_halt(&cluster);
+    for command in ["salvage --yes", "resume --accept-old-folder --no-clone-safe"] {
+        assert_says(&fails(&cluster, command), "left behind the disk of node 4");
+    }
+    cluster.kill(&[4]);
+    cluster.restart(4, &Disk::Empty).unwrap();
+    succeeds(&cluster, "salvage --yes");
+    heals(&mut connect(&cluster, 4), "GET key", "restored");
+}
+
+#[test]
 fn the_record_of_the_release_before_receipts_stands_in_for_one_if_it_has_the_last_epoch() {
     let cluster = launch();
     stop_and_start(&cluster);

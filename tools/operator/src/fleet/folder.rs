@@ -353,6 +353,9 @@ impl Fleet {
     }
 
     fn follow(&mut self, folder: OperatorFolder) -> io::Result<()> {
+        if self.credential.hands_out {
+            Seen::note_statements(&folder);
+        }
         self.credential = self.credential.with(folder);
         self.open_lines()
     }

@@ -37,6 +37,8 @@ A manifest lists the histories that it replaces, and a node takes no other. An i
 
 Serials, epochs and lists of users are still compared by size within a history. So a node also stays out if its numbers are above the new history's. A clock thus decides only whether a node waits, and never which side wins. The order signs above a node's serial and list. It leaves out a node with later epochs, which the ledger would take for its own, and that node must be emptied.
 
+We first guarded only a *node's* list of users. Independent testing let a colleague's folder, with a fast clock, follow the restored manifest and then hand out its lost list. A folder is now kept apart by the same rule.
+
 A manifest need not list the last epoch on its node's disk, as independent testing and the seeded chains both showed. After a restore by a slow clock, such a disk made the only folder look old, and the advised flag took up the lost epoch. We found no fact that decides this: a colleague's reset that was cut short looks the same, if three disks have gone back. So the refusal gives both readings, and the flag does not catch up with a mere disk while the folder has the receipt.
 
 A folder never adopts a manifest that does not descend from its own, even with the flag. It did before, if that had the higher serial. A folder from before two histories that are both in sight follows neither.

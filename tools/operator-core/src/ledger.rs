@@ -117,8 +117,13 @@ impl Ledger {
     /// Takes up what another copy has ordered of a shard in which a read quorum serves.
     pub fn follow(&mut self, reports: Reports, is_clone_safe: bool) {
         let opened = reports.iter().map(|it| it.1.opened_epoch());
-        if opened.fold(self.past.last_opened(None), Epoch::max) > self.last_epoch() {
-            self.catch_up(reports, is_clone_safe);
+        let latest = opened.fold(self.past.last_opened(None), Epoch::max);
+        // What serves is the last epoch. A higher one, here or on a disk, is of a history that a restore has left behind.
+        if latest != self.last_epoch() {
+            let mut reports = reports.to_vec();
+            reports.retain(|(_, it)| it.highest_epoch.max(it.disk_epoch) <= latest);
+            self.vouch = None;
+            self.catch_up(&reports, is_clone_safe);
         }
         self.past.extend_to(self.last_epoch(), self.era_began());
         self.ballot = reports.iter().map(|it| it.1.obeyed_ballot()).fold(self.ballot, Epoch::max);

@@ -74,6 +74,8 @@ pub(crate) struct Caller {
     known_serial: u64,
     /// That process's, until it has first been handed anything.
     greeting: Option<Greeting>,
+    /// The history that it named.
+    greeted_in: u64,
 }
 
 impl Credential {
@@ -93,8 +95,11 @@ impl Credential {
     /// Such a node counts as absent. It is handed nothing, and nothing is taken from it.
     pub fn is_apart_from(&self, Greeting { outlook, list }: &Greeting) -> bool {
         let (own, theirs) = (self.roster.manifest.lineage(), &outlook.lineage);
-        let has_lost_list =
-            |it: &Arc<OperatorFolder>| own.is_outranked_by_list(it.access.serial, theirs, *list);
+        // A folder that followed the nodes into a later history would hand them its own list, too.
+        let has_lost_list = |it: &Arc<OperatorFolder>| {
+            own.is_outranked_by_list(it.access.serial, theirs, *list)
+                || theirs.is_outranked_by_list(*list, &own, it.access.serial)
+        };
         own.is_apart_from(theirs) || self.folder.as_ref().is_some_and(has_lost_list)
     }
 }
@@ -112,6 +117,7 @@ impl Caller {
             channel: None,
             known_serial: 0,
             greeting: None,
+            greeted_in: 0,
         }
     }
 
@@ -237,7 +243,11 @@ impl Caller {
             match channel.receive()? {
                 Frame::Manifest(manifest) => {
                     let own = self.credential.roster.manifest.lineage();
-                    if own.is_apart_from(&manifest.claimed_lineage()) {
+                    // Only a hello has all that it takes to judge another history.
+                    let theirs = manifest.claimed_lineage();
+                    if own.is_apart_from(&theirs)
+                        || ![own.history, self.greeted_in].contains(&theirs.history)
+                    {
                         return Err(io::Error::other(OF_ANOTHER_HISTORY));
                     }
                     self.news.manifest = Some(*manifest)
@@ -273,6 +283,7 @@ impl Caller {
                     hello
                 })?;
                 let list = theirs.access.as_ref().map_or(0, SignedAccess::claimed_serial);
+                self.greeted_in = theirs.outlook.lineage.history;
                 let greeting = Greeting { outlook: theirs.outlook, list };
                 if !self.credential.is_apart_from(&greeting) {
                     self.news.access = theirs.access;

@@ -21,6 +21,14 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING / 2)
 pub(crate) const RESTORE: &str = "This folder and these disks are from before a command that \
      this machine has seen. To go on is a RESTORE, which loses every write since.";
 
+/// To open the shards may be a restore, and nobody has asked for one.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no shard was opened. {0}\n  If this is the newest copy of the folder, or you mean to restore a backup, \
+     run this again with --accept-old-folder."
+)]
+pub struct Unasked(&'static str);
+
 /// Brings the ledgers up to what the nodes serve. If some shard is down, the newest copy may have
 /// a stop or a reset on record that no node can tell of, so this one is refused.
 pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
@@ -165,11 +173,7 @@ pub(crate) fn confirm_if_restoring(
         words::list("shard", unseen),
         words::list("node", fleet.survey.absent())
     );
-    ensure!(
-        has_asked || consent::is_typed("go on from this folder")?,
-        "no shard was opened. {remedy}\n  If this is the newest copy of the folder, or you mean to restore \
-         a backup, run this again with --accept-old-folder."
-    );
+    ensure!(has_asked || consent::is_typed("go on from this folder")?, Unasked(remedy));
     ledgers.take_as_newest()
 }
 

@@ -5,7 +5,7 @@ use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Epoch, NodeId, Report, ShardId};
+use pawl_core::{Epoch, Membership, NodeId, Report, ShardId};
 use pawl_operator_core::legacy;
 use pawl_operator_core::{Goal, Ledger, Past, Removals, date_of};
 use pawl_plan::OperatorFolder;
@@ -34,7 +34,7 @@ pub(crate) fn old_folder_advice(survey: &Survey) -> String {
 pub(crate) fn doubt_about_disks(survey: &Survey, nodes: Vec<NodeId>) -> String {
     format!(
         "{} is an old copy of the operator's folder, unless a restore has left behind the disk of {nodes}, which \
-         has a later epoch.\n  If this folder made the last restore, stop {nodes}, delete its state folder, and \
+         has a later epoch.\n  If this folder made the last restore, stop {nodes}, move its state folder aside, and \
          start it again.",
         survey.roster.dir.display(),
         nodes = words::list("node", nodes)
@@ -131,7 +131,8 @@ impl Stored {
             || survey.present().any(|(_, status)| status.reports.iter().any(is_ahead))
     }
 
-    /// The nodes whose disks have later epochs, if nothing else shows the folder to be old.
+    /// The nodes whose disks have later epochs, if nothing else shows the folder to be old. A restore takes a write
+    /// quorum of every shard, so it leaves none behind.
     pub fn disks_in_doubt(&self, survey: &Survey) -> Option<Vec<NodeId>> {
         let (manifest, mut nodes) = (&survey.roster.manifest, Vec::new());
         if self.is_behind_manifest(manifest) || self.has_missed_stop(manifest) {
@@ -146,7 +147,8 @@ impl Stored {
             }
         }
         nodes.dedup();
-        Some(nodes).filter(|it| !it.is_empty())
+        let is_quorum = |it: &Membership| it.is_write_quorum(|node| nodes.contains(&node));
+        (!nodes.is_empty() && !manifest.memberships().iter().any(is_quorum)).then_some(nodes)
     }
 
     pub fn refuse_if_old(&self, survey: &Survey) -> anyhow::Result<()> {

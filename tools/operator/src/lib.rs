@@ -55,6 +55,7 @@ pub mod user;
 mod words;
 
 pub use consent::{Consent, NoConsent};
+pub use history::Unasked;
 pub use ledgers::{Busy, is_initialised};
 pub use new_value::NewValue;
 pub use start::Start;

@@ -48,7 +48,7 @@ impl ReceiptFile {
             && path.exists()
         {
             fs::remove_file(path)
-                .with_context(|| format!("cannot replace or remove {}", path.display()))?;
+                .with_context(|| format!("the receipt must be spent, so make its folder writable and run this again: cannot remove {}", path.display()))?;
             files::flush(path.parent().expect("it is in a folder"))?;
         }
         Ok(())

@@ -119,6 +119,13 @@ fn check_free<'a>(addresses: impl IntoIterator<Item = (&'a str, u16)>) -> anyhow
 }
 
 fn explain_the_choice(dir: &Path, refusal: &anyhow::Error) {
+    if refusal.is::<pawl_operator::Unasked>() {
+        let restore = command_line("resume --accept-old-folder", dir);
+        return println!(
+            "No shard was opened. To restore this folder, leave this running, and in another terminal run\n\
+             \x20   {restore}\n"
+        );
+    }
     let (salvage, dir) = (command_line("salvage", dir), dir.display());
     println!(
         "{refusal}\n\n\

@@ -80,6 +80,7 @@ fn a_command_outranks_what_another_copy_has_signed_and_not_sent_though_shards_ar
 fn what_a_lost_copy_with_a_fast_clock_signed_replaces_no_restore_and_gives_way_on_an_order() {
     let cluster = launch();
     let (copy, old) = (copy_of(&cluster), snapshots(&cluster));
+    let planned = fs::read(copy.path().join("manifest.json")).unwrap();
     let mut lost = OperatorFolder::open(copy.path()).unwrap().dated(minutes_from_now(29));
     lost.add_user("unwanted", pawl_trust::Role::Reader, Vec::new()).unwrap();
     let lost = lost.change_manifest(|_| Ok(())).unwrap();
@@ -99,6 +100,12 @@ fn what_a_lost_copy_with_a_fast_clock_signed_replaces_no_restore_and_gives_way_o
     succeeds(&cluster, "resume");
     assert!(!attempt(copy.path(), "resume --accept-old-folder --wait 1").status.success());
     assert_eq!(restored().manifest.serial, serial);
+    // Nor does a copy that has only the lost list bring that along into the restored history.
+    fs::write(copy.path().join("manifest.json"), planned).unwrap();
+    cluster.kill(&[4]);
+    assert!(!attempt(copy.path(), "resume --wait 1").status.success());
+    cluster.start(4).unwrap();
+    eventually("a node that is kept apart", || status().contains("another history"));
 
     succeeds(&cluster, "resume --accept-old-folder");
     cluster.wait_until_whole().unwrap();

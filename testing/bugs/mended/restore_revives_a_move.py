@@ -31,7 +31,7 @@ def scenario(rig):
     rig.restore("backup", *restored)
     rig.dir = backup
     rig.start(*restored)
-    assert until(lambda: "Salvaged" in rig.pawl("salvage", "--yes")[1], 30)
+    assert until(lambda: "Salvaged" in rig.pawl("salvage", "--yes", "--accept-old-folder")[1], 30)
     for key in KEYS:
         rig.put(0, key, 2, "current")
 

@@ -38,6 +38,12 @@ Links are read only when a salvage asks, so no other start pays for them. They h
 
 A first version compared every kept disk in every redo. The seeded chains showed that a disk which a restore had left behind then undid that restore, in the redo of a much later salvage. To ignore such disks would silently skip the right one, if some node had only missed a later, sound salvage. So they win nothing, and still dispute what looks like a lost write.
 
+## How it was checked
+
+[The seeded chains](../testing/sim/src/salvages.rs) found one more wrong value. A redo leaves an equal key its old tag, and a second mistake then made a value from in between look like the later one. So a lower tag counts as earlier only if its disk's epoch did not open after the higher was written.
+
+Independent testing played ten random chains on real processes, and killed a redo of 300,000 keys part of the way through. It found no wrong answer.
+
 ## What it costs
 
 A redo cannot tell a plain key that only the base has changed from one that both have. So all those are `LOST`, and the number grows with the time since the mistake. `pawl lost --export 1` and `pawl import` put them back. To tell them apart would take the base's state at the mistake, which would mean keeping every disk.

@@ -202,7 +202,7 @@ impl Histories<'_> {
         let seen = if is_base {
             highest.record.first_tag.epoch
         } else {
-            highest.epoch.max(highest.missed - 1)
+            highest.epoch.max(highest.missed.saturating_sub(1))
         };
         let yields = |(other, side): (usize, &Side)| {
             let since = if other == 0 || is_base { seen } else { highest.epoch };

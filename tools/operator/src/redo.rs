@@ -1,7 +1,6 @@
 //! What `--redo` and `--no-redo` add to a salvage.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -44,16 +43,16 @@ pub(crate) fn compare(
     Ok(disputes)
 }
 
-/// After a salvage.
-pub(crate) fn mention_kept(survey: &Survey, dir: &Path) {
+/// Says which nodes keep a disk, if any do. Otherwise nobody would know that an erasure ends the chance of a redo.
+pub(crate) fn describe_kept(survey: &Survey) -> Option<String> {
     let nodes = keepers(survey, &Vec::from_iter(survey.roster.manifest.shard_ids()));
-    if !nodes.is_empty() {
-        println!(
+    (!nodes.is_empty()).then(|| {
+        format!(
             "Files from before a salvage are kept for --redo, on {}. If it was right, `{} --no-redo --yes` frees them.",
             words::list("node", nodes.into_keys()),
-            words::command("salvage", dir)
-        );
-    }
+            words::command("salvage", &survey.roster.dir)
+        )
+    })
 }
 
 /// The operator says that the salvages of these serving shards were right, or of all if none is named.

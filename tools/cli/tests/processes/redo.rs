@@ -43,6 +43,7 @@ fn a_node_that_has_rejoined_after_a_mistake_still_has_what_that_lost() {
 #[test]
 fn the_operators_word_frees_the_kept_files_while_the_shards_serve() {
     let cluster = rejoined();
+    assert_says(&succeeds(&cluster, "status"), "kept for --redo, on node 4");
     lacks_consent(&cluster, "salvage --no-redo");
     assert!(kept_files(&cluster) > 0);
     assert_says(&succeeds(&cluster, "salvage --no-redo --yes"), "Deleted");

@@ -144,7 +144,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         history::conclude(&mut fleet, &ledgers);
         println!("Salvaged, and serving: {}.", words::some("shard", salvaged));
         lost::mention(&fleet.survey);
-        redo::mention_kept(&fleet.survey, &args.dir);
+        redo::describe_kept(&fleet.survey).inspect(|it| println!("{it}"));
     }
     ensure!(withheld.reasons.is_empty(), withheld.reasons.join("\n"));
     kept_halted

@@ -30,6 +30,8 @@ pub struct Health {
     #[serde(skip)]
     pub(super) lost_command: String,
     #[serde(skip)]
+    pub(super) kept: Option<String>,
+    #[serde(skip)]
     pub(super) cuts: Option<String>,
     #[serde(skip)]
     pub(super) racks: String,
@@ -181,6 +183,7 @@ impl Health {
             alarms: alarms.iter().map(Raised::of).collect(),
             racks: words::racks(&folder.manifest),
             lost_command: words::command("lost", &folder.dir),
+            kept: crate::redo::describe_kept(survey),
             cuts: reach::describe(survey.all_broken_links()),
             can_stop: folder.manifest.shard_ids().all(can_stop),
         })

@@ -32,6 +32,9 @@ impl Display for Health {
         }
         self.write_shards(f)?;
         self.write_lost(f)?;
+        if let Some(kept) = &self.kept {
+            write!(f, "\n{kept}")?;
+        }
         self.write_moves(f)?;
         self.write_nodes(f)
     }

@@ -46,7 +46,9 @@ impl Histories<'_> {
             let sides = self.sides(key, &holdings);
             // Tags say nothing of a base that this ledger never opened.
             let is_unknown = self.salvage.latest > self.ledger.last_epoch();
-            let more = sides[1..].iter().filter(|it| is_unknown || it.may_be_lost_from(&sides[0]));
+            let more = sides[1..]
+                .iter()
+                .filter(|it| is_unknown || it.may_be_lost_from(&sides[0], self.ledger));
             found.extend(more.flat_map(|it| &it.holders).map(|it| it.node));
         })?;
         Ok(Vec::from_iter(found))
@@ -65,7 +67,8 @@ impl Histories<'_> {
         compare(&disks, self.ledger, ask, |key, holdings| {
             let mut sides = self.sides(key, &holdings);
             let others = sides.split_off(1).into_iter();
-            let others = others.filter(|it| !is_earlier(it) || it.may_be_lost_from(&sides[0]));
+            let others =
+                others.filter(|it| !is_earlier(it) || it.may_be_lost_from(&sides[0], self.ledger));
             sides.extend(Vec::from_iter(others));
             match self.winner(key, &sides).filter(|&it| !is_earlier(&sides[it])) {
                 Some(0) => {}
@@ -279,9 +282,11 @@ impl<'a> Side<'a> {
         contents(self) == contents(other)
     }
 
-    /// A plain record that the base has since replaced is just what any old disk has, and no cause to ask.
-    fn may_be_lost_from(&self, base: &Side) -> bool {
-        let is_rival = self.version() >= base.version().max(1) && !base.record.tag.is_disputed();
+    /// A plain record that the base has since replaced, or a version from before a reset, is just what any old disk has, and no cause to ask.
+    fn may_be_lost_from(&self, base: &Side, ledger: &Ledger) -> bool {
+        let is_rival = self.version() >= base.version().max(1)
+            && !base.record.tag.is_disputed()
+            && !ledger.may_have_removed(&self.record.key, self.epoch, base.record.tag.epoch);
         self.record.tag > base.record.tag
             || self.epoch > base.record.tag.epoch
             || base.record.tag.is_horizon()

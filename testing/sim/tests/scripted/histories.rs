@@ -1,6 +1,6 @@
 //! Restores, and what a salvage makes of the disks and the resets of other times.
 
-use pawl_core::{Membership, Record, Tag};
+use pawl_core::{Entry, Membership, Record, Tag};
 use pawl_operator_core::Goal::{Resume, Salvage, Stop};
 use pawl_operator_core::{Procedure, Step};
 use pawl_sim::script::*;
@@ -42,6 +42,18 @@ fn a_salvage_drops_a_lost_historys_write_even_from_a_disk_that_has_later_ones() 
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     crate::redo_salvage(&mut redone);
     assert_eq!([shard.read(&[E, A]), redone.read(&[E, A])], [value("nine"), value("nine")]);
+}
+
+#[test]
+fn it_does_so_though_the_other_disks_are_from_before_the_restore() {
+    let (mut shard, lost) = restored();
+    let mut disks = shard.disks();
+    let is_of_the_restore =
+        |it: &(_, Entry)| matches!(it.1, Entry::Stamp(it) if it.epoch.max(it.gathered) > 1);
+    disks.iter_mut().for_each(|disk| disk.retain(|it| !is_of_the_restore(it)));
+    disks[usize::from(E)].clone_from(&lost[usize::from(E)]);
+    salvage(&mut shard, &disks);
+    assert_eq!(shard.read(&[E, A]), value("nine"));
 }
 
 #[test]

@@ -137,6 +137,32 @@ fn a_horizon_is_dropped_with_its_history() {
     });
 }
 
+/// A had all but finished a recovery in that history, so its disk still names the epoch of the others.
+#[test]
+fn so_is_one_on_a_disk_of_the_base_epoch() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Goal::Stop, &ALL), Step::Done);
+    let (ledger, backups) = (shard.ledger.clone(), shard.disks());
+    assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
+    put(&mut shard, KEY, None, &ALL);
+    collect_among(&mut shard, &ALL);
+    shard.roll_back(&[A], &backups);
+    shard.recover(A, &[B, C]);
+    shard.collect(A, &[B]);
+    let mut disks = ALL.map(|node| (node, backups[usize::from(node)].clone()));
+    disks[0].1 = shard.disk(A);
+    for (_, entry) in &mut disks[0].1 {
+        if let Entry::Stamp(stamp) = entry {
+            stamp.epoch = stamp.epoch.min(1);
+        }
+    }
+    shard.ledger = ledger;
+    shard.roll_back(&ALL, &backups);
+    assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
+    salvage(&mut shard, &disks);
+    assert_eq!(shard.read(&ALL), value("old"));
+}
+
 /// A salvage of empty disks has lost the key, and E's right disk has now turned up.
 fn after_a_mistaken_salvage(version: u64) -> Script {
     let mut shard = Script::serving(5, 4);

@@ -258,6 +258,11 @@ fn salvage_some_of(states: &[Vec<Image>], shard: &mut Script, dice: &mut Dice, s
             shard.roll_back(&ALL, &shard.disks());
         }
     }
+    // It must ask before it drops a version that a member's own disk has.
+    let mut asked = shard.clone();
+    mend(&mut asked);
+    let found = asked.read(&[A, E]).map(|it| it.parse().unwrap_or(0));
+    assert!(found.map_or(version > on_own_disks, |it| it >= on_own_disks), "seed {seed}");
     crate::redo_salvage(shard);
     // A disk that was kept for an earlier salvage wins nothing.
     if version > on_own_disks && crate::is_lost(shard, KEY) {

@@ -136,6 +136,7 @@ fn a_version_does_not_win_over_one_that_may_follow_a_reset() {
             shard.ledger = copy;
         }
         cut_power_with(&mut shard, &[D, E], &right);
+        assert_eq!(shard.objections(SalvageChoices::default(), &ALL), []);
         redo_salvage(&mut shard);
         assert_eq!(shard.read(&ALL), value("reset").filter(|_| knows_the_reset));
         assert_eq!(is_lost(&mut shard, KEY), !knows_the_reset);
@@ -242,7 +243,9 @@ fn a_second_mistake_does_not_pass_an_older_value_off_as_the_later() {
             assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
             cut_power_with(&mut shard, &[D, E], &right);
             redo_salvage(&mut shard);
+            // Without the disks that the first redo has kept.
             right = shard.disks();
+            right.iter_mut().for_each(|disk| disk.retain(|it| it.0 == 0));
         }
         assert!(is_lost(&mut shard, KEY));
     }

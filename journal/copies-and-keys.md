@@ -51,7 +51,7 @@ Keeping only the node's host would have mended the first of these. Names now sta
 | Find | Mend |
 |---|---|
 | An old copy rebuilt a dead node without the balancer's name. A dead node shows no certificate | A node that does not answer gets the names that the running ones share |
-| With no node in sight, an old copy issued certificates, and said nothing | It needs the operator's word, or a planned stop for which this machine has the receipt |
+| With no node in sight, an old copy issued certificates, and said nothing | It needs the operator's word. At first its own planned stop also counted, but a copy that lacked a name could stop the cluster, and then take that name off every certificate |
 | After a restore, a copy from the lost history finished its own rotation and cut off every client. It kept every number that it had signed, so the restored one was among them. That was a wrong guess: a copy that is ahead of a restore is as bad as one that is behind | It keeps only the last |
 | Such a copy certified the key of a node that the restore had undone | The node's keys must be those of the manifest |
 | A copy that had caught up on the users kept a revoked password in `clients`, and said nothing | The check compares the password files with the list |

@@ -29,7 +29,7 @@ def scenario(rig, is_signed_later=False):
     rig.kill(*machines)
     for node in 3, 4:
         old = machines[node]
-        assert rig.tell("certificate", "--node", node, "--host", ip(50 + node)) == 1
+        assert rig.tell("certificate", "--node", node, "--host", ip(50 + node), "--accept-old-folder") == 1
         install(node, 50 + node)
         for path in [rig.dir / "addresses.toml"] if is_signed_later else rig.root.rglob("addresses.toml"):
             text = path.read_text()

@@ -7,13 +7,12 @@ use std::path::Path;
 
 use anyhow::{bail, ensure};
 use pawl_core::NodeId;
-use pawl_operator_core::{Goal, Ledger};
+use pawl_operator_core::Ledger;
 use pawl_plan::{KeyReports, Missed, OperatorFolder};
 use pawl_trust::VerifiedAccess;
 
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, Stored};
-use crate::machine::ReceiptFile;
 use crate::output::eprintln;
 use crate::{key_reports, words};
 
@@ -30,16 +29,12 @@ pub(crate) fn refuse_if_shut_out(fleet: &mut Fleet) -> anyhow::Result<()> {
     fleet.refuse_if_shut_out(|survey| survey.present().count())
 }
 
-/// Each step of a rotation needs every node, so any one that answers shows it. If none does, only a planned stop
-/// that this machine could resume speaks for the folder.
+/// Each step of a rotation needs every node, so any one that answers shows it. If none does, nothing speaks for
+/// the folder. Not even its own stop does, since a copy that lacks a certificate may stop the cluster.
 pub(crate) fn refuse_if_unchecked(fleet: &Fleet) -> anyhow::Result<()> {
-    let (folder, ledgers) = (fleet.folder(), Ledgers::read(fleet.folder())?);
-    let has_stopped_it = ledgers.iter().all(|it| it.stopped().is_some())
-        && ReceiptFile::open(folder).get().allows(Goal::Resume, &ledgers, false);
+    let ledgers = Ledgers::read(fleet.folder())?;
     ensure!(
-        fleet.survey.present().next().is_some()
-            || has_stopped_it
-            || !ledgers.iter().any(Ledger::is_initialised),
+        fleet.survey.present().next().is_some() || !ledgers.iter().any(Ledger::is_initialised),
         "no node answers, so nothing shows that this is the newest copy of the operator's folder. Nothing was \
          changed.\n  Start or reconnect any node. Or, if you know it to be the newest, add --accept-old-folder."
     );

@@ -117,7 +117,7 @@ fn a_copy_lists_the_users_that_are_in_force_or_fails() {
 }
 
 #[test]
-fn a_copy_that_no_node_answers_issues_a_certificate_only_on_the_operators_word_or_after_its_own_stop()
+fn a_copy_that_no_node_answers_issues_a_certificate_only_on_the_operators_word_even_after_its_own_stop()
  {
     let cluster = launch_secure();
     let copy = copy_of(&cluster.dir());
@@ -128,7 +128,7 @@ fn a_copy_that_no_node_answers_issues_a_certificate_only_on_the_operators_word_o
     assert!(code == 1 && said.contains("no node answers"), "{said}");
     assert!(contents(copy.path(), ".pem") == before);
     assert_eq!(attempt(copy.path(), &format!("{command} --accept-old-folder")).0, 0);
-    succeeds(&cluster, command);
+    assert_says(&attempt(&cluster.dir(), command).1, "no node answers");
 }
 
 #[test]

@@ -138,6 +138,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Testing watches, salvages and large recoveries](testing-watches-and-salvages.md): the same for those.
 - [A scan during a catch-up](scan-during-a-catch-up.md): its own later listings made its first one late.
 - [A test that raced its own pipeline](flaky-pipeline-test.md): why it failed once in CI, and what replaced it.
+- [Each test has cores of its own](pinned-tests.md): what the jobs of CI take, and how they are budgeted.
 
 ## Bugs
 

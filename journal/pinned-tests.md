@@ -1,0 +1,62 @@
+# Each test has cores of its own
+
+**The problem.** CI took 35 minutes on 32 cores, and refused three of five changes, each for one job that fails now and then. About 800 jobs start processes, so one failure in 900 is enough.
+The runner counted cores but did not assign them. Each script's node took the machine for its own, and started 71 event loops. The build was barely optimised, and the deadlines are those of production.
+Six jobs ran alone, the jobs began strictly in order, and the checks and builds ran one after another.
+
+## What was measured
+
+Every job but the upgrade ran once, pinned, on an optimised build: most scripts on 2 cores, the tests of commands on 3, and trials and loaded scripts on 4. That was on 14 cores of a machine that was also compiling.
+
+| | |
+|---|---|
+| Jobs | 820, of which 818 passed |
+| Their times, added up | 9,080 s |
+| Their CPU | 7,059 s |
+| Stolen from their cores by the hypervisor | 494 s, and up to 0.9 s in one second from a job of two cores |
+| Jobs that never took over 1.6 cores for two seconds | 710 |
+
+So most jobs wait for a timer, and the run's length is set by the cores that they hold meanwhile.
+
+| Cores for a job, from 2 to 8 | Core-seconds in all | Minutes on 32 cores, by division |
+|---|---|---|
+| Its peak over 2 s | 21,608 | 11.3 |
+| **1.25 times that** | 23,520 | 12.3 |
+| 1.5 times that | 25,483 | 13.3 |
+| 1.25 times its peak over 1 s | 24,177 | 12.6 |
+
+The audit's trials and `grow-and-shrink` get 8 cores whatever their peaks, since [they failed on too few](chance-failures.md). A peak cannot exceed the cores that it was measured on, so a job that fills its cores gets more after each measurement, up to 8.
+
+The builds and static checks of a fresh clone took 4,000 s of CPU, and 301 s side by side on 14 cores. Half of that is the tests' build, and a quarter the upgrade's second program. The upgrade used to make two release builds. Its older program is now the one that all the tests use.
+
+## The two failures
+
+- **`backlog_dropped_by_move` missed its trigger.** It needs over 512 KB to wait in the log when a disk fills. Ten runs left 0.4 to 3.7 MB, and fewer cores left less. With flushes of 0.1 s during the burst, 12 runs left 8.4 to 10.0 MB. With 0.4 s, eight runs left 10.8 to 10.9 MB, and the script now has that.
+- **The test of what `pawl-node` links** found two names from the operator's logic. Both were of code that drops a value, which the optimiser had probably merged with its like. That logic has since left the node's crates.
+
+## Whether two cores hide bugs
+
+On two cores a node has one worker, one write loop and two recovery loops. On one it has no write loop, so no job gets one core.
+
+- The tests of commands pass `--workers=2`, and those of write loops pass `--write-loops`. An import has two lanes at least.
+- A node calls in a second worker or write loop only under load. A job with load has more cores, and so has those loops.
+- We played 25 scripts of mended bugs, which get two cores, against `d3928c8a`. There 23 showed their bugs. The other two held on six cores too.
+- The scripts of open bugs show them on their budgets, or CI would fail.
+
+The scripts of bugs that were mended before `d3928c8a` were not played against older builds. Nothing in CI now runs a node with more than seven workers by default.
+
+## Disks
+
+All jobs used to flush to one file system. Beside builds, a flush of 4 KB there took 3 ms at the median, 22 ms at p99 and 143 ms at most, in 4,040 tries. We did not see that fail a job, and did not run the pinned suite that way.
+It is a wait that one job causes another, so each job's `$TMPDIR` is now in memory. A test of a slow or failing disk injects that fault, as before.
+
+The cost is that few clusters in CI write to a real disk. The tests of `enclave/disk` and of the order of flushes still do.
+
+## What we did not choose
+
+- **Sharing cores among the jobs that wait.** It would save most of the time, but a burst in one would be a wait in another, and a failure could not be laid at one job's door.
+- **Moving scripts out of CI.** None had to go.
+
+## A wrong guess
+
+`nice` did not make the checks yield to the main build. Each had a session of its own, and the kernel divides the CPU among sessions first. They now stay in the runner's session, where `sudo` can also ask for a password.

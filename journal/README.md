@@ -480,7 +480,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Four jobs of CI that failed now and then](chance-failures.md): acceptances that went to the wrong write loop, and proxies that left a slow coordinator.
 - [An early commit loses a horizon that is in an unread file](bug-early-commit-misses-unread-horizon.md).
 - [After a stall, a hot key's writes failed for over a minute](bug-hot-key-splits-after-a-stall.md), which is mended but for bad links.
-- [A salvage of whole disks blames an earlier one](bug-old-mark-makes-salvage-ask.md), which is open.
+- [A salvage of whole disks blamed an earlier one](bug-old-mark-makes-salvage-ask.md).
 - [In a quiet shard, failed disks leave changes `UNCERTAIN`](bug-quiet-shard-trusts-failed-disks.md).
 - [A `SET` behind failed `DEL`s replaced a later write](bug-write-behind-failed-dels.md).
 - [A revoked login's long request was called too large](bug-revoked-request-too-large.md).

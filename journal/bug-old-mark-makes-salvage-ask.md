@@ -1,4 +1,4 @@
-# A salvage of whole disks blames an earlier one
+# A salvage of whole disks blamed an earlier one
 
 **Found by** independent testing. It is mended, and release 0.4.1 does not have it.
 

@@ -61,7 +61,7 @@ pub enum Refusal {
     )]
     BehindHalt,
     #[error(
-        "LOST the current value of a register in shard {0} is on no disk that Pawl has; nothing \
+        "LOST the current value of a register in shard {0} is not known; nothing \
          was written. Writing the register anew mends it, with a higher version if it has one"
     )]
     Lost(ShardId),

@@ -14,7 +14,7 @@ pub enum Error {
     #[error("the shard is halted or not initialised, and `pawl status` says what it needs")]
     Halted,
     #[error(
-        "the register's value is on no disk that Pawl has; writing it anew mends it, with a higher \
+        "the register's value is not known; writing it anew mends it, with a higher \
          version if it has one"
     )]
     Lost,

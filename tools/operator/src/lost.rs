@@ -15,7 +15,7 @@ use crate::output::{eprintln, println};
 use crate::survey::{Contact, Survey};
 use crate::{behind, words};
 
-/// Print the keys of the registers whose current value is on no serving replica
+/// Print the keys of the registers whose current value is not known
 ///
 /// Each key has a line. In it, a backslash is written as \\, and a byte that is not printable
 /// UTF-8 as \xNN. Remarks go to standard error. It fails only if some shard cannot be judged.

@@ -82,7 +82,7 @@ pub enum Failure {
     Overloaded,
     /// Too few replicas remember the shard, so it waits for the operator.
     Halted,
-    /// The register's current value is on no disk. A write that ranks above it mends it.
+    /// The register's current value is on no disk, or two histories disagree about it. A write that ranks above it mends it.
     Lost,
     /// Enough replicas and notaries answered, but too many of them are at their memory quota.
     OutOfMemory,

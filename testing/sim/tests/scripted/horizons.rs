@@ -139,12 +139,17 @@ fn a_horizon_is_dropped_with_its_history() {
 
 /// A had all but finished a recovery in that history, so its disk still names the epoch of the others.
 #[test]
-fn so_is_one_on_a_disk_of_the_base_epoch() {
+fn so_are_a_record_and_a_horizon_on_a_disk_of_the_base_epoch() {
+    [Some("new"), None].into_iter().for_each(assert_base_disk_of_other_history_deletes_nothing);
+}
+
+fn assert_base_disk_of_other_history_deletes_nothing(written: Option<&str>) {
     let mut shard = Script::serving(5, 4);
+    raise_horizons(&mut shard, &ALL);
     assert_eq!(shard.operate(Goal::Stop, &ALL), Step::Done);
     let (ledger, backups) = (shard.ledger.clone(), shard.disks());
     assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
-    put(&mut shard, KEY, None, &ALL);
+    put(&mut shard, KEY, written, &ALL);
     collect_among(&mut shard, &ALL);
     shard.roll_back(&[A], &backups);
     shard.recover(A, &[B, C]);

@@ -179,9 +179,8 @@ fn an_erasure_is_repeated_only_in_the_shards_that_it_reached() {
     let mut ledgers = [reached.ledger, other.ledger.clone()];
     Arc::<Past>::default().share(&mut ledgers);
     [_, other.ledger] = ledgers;
-    other.roll_back(&ALL, &other.disks());
-    other.roll_back(&[E], &old);
-    redo_salvage(&mut other);
+    other.roll_back(&ALL, &old);
+    assert_eq!(other.operate(Salvage, &ALL), Step::Done);
     assert_eq!(other.read(&ALL), value("old"));
 }
 

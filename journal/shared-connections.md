@@ -21,6 +21,8 @@ A bare `PING` now only keeps its place among the replies. node-redis sends one e
 
 **What went wrong first.** A deep pipeline of one key was taken in whole, so an overload that was noticed later had nothing left to shed, and the test of shedding failed in one run of two. A waiting command can now be shed at its turn, and in a crowd only 16 reads share an outcome, as before.
 
+Independent testing then found two more. A value that was discarded for want of memory got `TRYAGAIN` after the next write of its key had run, so a second try read that write. Such a read now gets an error that nobody sends again. To keep those values would let any client escape the budget. And the names of an `HMGET` were not counted while it waited for its reply, so a proxy grew by 65 MB for each connection. All that an ended command holds now takes room.
+
 **What is left.** RESP answers in order, so a slow command still delays the replies behind it.
 
 **The tests** are in [`turns.rs`](../enclave/resp/tests/session/turns.rs), at a node and at a proxy.

@@ -163,6 +163,11 @@ pub enum Refusal {
     InsideMulti,
     #[error("ERR not run, since an earlier command on this key failed; send them again in order")]
     OutOfOrder,
+    #[error(
+        "ERR the value was discarded for want of memory while it waited for earlier replies, and later \
+         commands on this key go ahead; nothing was written"
+    )]
+    Discarded,
     #[error("EXECABORT Pawl has no transactions; nothing that followed MULTI was written")]
     AfterMulti,
 }

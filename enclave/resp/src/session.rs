@@ -479,7 +479,7 @@ impl Session {
         self.pipeline.record_bytes()
     }
 
-    /// Frees that memory. The commands that those values were for are refused, as in an overload.
+    /// Frees that memory. The commands that those values were for are refused.
     pub fn discard_waiting(&mut self) {
         self.pipeline.discard_records();
     }
@@ -718,8 +718,11 @@ impl Session {
         server: &mut impl Server,
     ) -> Result<(), NotRun> {
         let keys = verb.keys(arguments);
-        let argument_bytes = arguments.iter().map(|it| it.len()).sum();
-        let shape = Shape { writes: verb.writes(), reads: verb.reads(arguments), argument_bytes };
+        let argument_bytes = arguments.iter().map(|it| it.len() + size_of::<u32>()).sum();
+        let kept = if verb.writes() { keys } else { arguments };
+        let kept_bytes = kept.iter().map(|it| it.len() + size_of::<u32>()).sum();
+        let (writes, reads) = (verb.writes(), verb.reads(arguments));
+        let shape = Shape { writes, reads, argument_bytes, kept_bytes };
         if let Some(refusal) = self.reason_to_put_off(verb, arguments, server) {
             let was_barred = matches!(
                 refusal,

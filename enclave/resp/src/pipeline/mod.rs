@@ -2,10 +2,10 @@
 
 mod turns;
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 
-use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, Write};
+use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, Record, ShardId, Write};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +26,8 @@ pub struct Pipeline<T> {
     /// How many more it has kept room for.
     reserved: u32,
     record_bytes: u32,
+    /// What else the commands that have ended hold until their replies. It cannot be discarded.
+    kept_bytes: u32,
     /// How many commands have left it. That is the number of the first.
     answered: u64,
     turns: Box<Turns>,
@@ -38,6 +40,8 @@ struct Entry<T> {
     steps: u32,
     /// How many of those have no outcome.
     unfinished: u32,
+    /// What it holds once it has ended, beside the records that it has read.
+    kept_bytes: u32,
     /// It [takes turns](turns) with others.
     is_keyed: bool,
     waiting: Option<Box<Waiting>>,
@@ -94,6 +98,7 @@ impl<T: From<Refusal>> Pipeline<T> {
             under_way: 0,
             reserved: 0,
             record_bytes: 0,
+            kept_bytes: 0,
             answered: 0,
             turns: Box::default(),
             bars: None,
@@ -193,6 +198,7 @@ impl<T: From<Refusal>> Pipeline<T> {
             first_ticket,
             steps,
             unfinished,
+            kept_bytes: 0,
             is_keyed,
             waiting,
             writes,
@@ -269,6 +275,7 @@ impl<T: From<Refusal>> Pipeline<T> {
             let steps: SmallVec<[Step; 4]> = self.steps.drain(..entry.steps as usize).collect();
             self.record_bytes -=
                 steps.iter().map(|it| record_bytes(it.outcome()) as u32).sum::<u32>();
+            self.kept_bytes -= entry.kept_bytes;
             self.answered += 1;
             self.front_ticket = self.front_ticket.wrapping_add(entry.steps);
             answer(entry.command, &steps);
@@ -280,17 +287,32 @@ impl<T: From<Refusal>> Pipeline<T> {
         self.record_bytes as usize
     }
 
-    /// The commands that they were for are refused, so their keys are barred.
+    /// The commands that they were for are refused. One is told to try again only if no later command on its keys
+    /// stands, since its second try would then see what it had come before.
     pub fn discard_records(&mut self) {
-        for index in 0..self.steps.len() {
-            let number = self.number_of(self.front_ticket.wrapping_add(index as u32));
-            let Step { outcome, key_hash, .. } = &mut self.steps[index];
-            if matches!(outcome, Some(Outcome::Read(Some(_)))) {
-                *outcome = Some(Outcome::Failed(Failure::Overloaded));
-                if self.commands[(number - self.answered) as usize].is_keyed {
-                    let bars = self.bars.get_or_insert_default();
-                    bars.set(*key_hash, End::AfterAnswers(number + 1), Cause::default());
-                }
+        let mut later_keys = HashSet::new();
+        for (index, entry) in self.commands.iter_mut().enumerate().rev() {
+            let start = entry.first_ticket.wrapping_sub(self.front_ticket) as usize;
+            let steps = start..start + entry.steps as usize;
+            let has_record = |step: &Step| matches!(step.outcome, Some(Outcome::Read(Some(_))));
+            let keys = Vec::from_iter(self.steps.range(steps.clone()).map(|it| it.key_hash));
+            let stand_in =
+                if !self.steps.range(steps.clone()).any(has_record) || entry.writes.is_some() {
+                    // Reads that come before writes need no value.
+                    later_keys.extend(keys);
+                    Outcome::Read(None)
+                } else if keys.iter().any(|it| later_keys.contains(it)) {
+                    entry.command = Refusal::Discarded.into();
+                    Outcome::Read(None)
+                } else {
+                    let end = End::AfterAnswers(self.answered + index as u64 + 1);
+                    for key in keys.into_iter().filter(|_| entry.is_keyed) {
+                        self.bars.get_or_insert_default().set(key, end, Cause::default());
+                    }
+                    Outcome::Failed(Failure::Overloaded)
+                };
+            for step in self.steps.range_mut(steps).filter(|it| has_record(it)) {
+                step.outcome = Some(stand_in.clone());
             }
         }
         self.record_bytes = 0;
@@ -305,8 +327,17 @@ impl<T: From<Refusal>> Pipeline<T> {
 
     fn set_outcome(&mut self, ticket: u32, outcome: Outcome) {
         self.record_bytes += record_bytes(&outcome) as u32;
+        let kept_bytes = match &outcome {
+            Outcome::Changed { old, .. } => old.as_deref().map_or(0, <[u8]>::len),
+            Outcome::Inspected { record, .. } => record.as_ref().map_or(0, Record::size_bytes),
+            _ => 0,
+        };
         assert!(self.step(ticket).outcome.replace(outcome).is_none(), "a ticket is completed once");
-        self.entry(self.number_of(ticket)).unfinished -= 1;
+        let entry = self.entry(self.number_of(ticket));
+        entry.unfinished -= 1;
+        entry.kept_bytes += kept_bytes as u32;
+        let has_ended = entry.unfinished == 0 && entry.writes.is_none();
+        self.kept_bytes += if has_ended { entry.kept_bytes } else { 0 };
     }
 
     fn index_of(&self, ticket: u32) -> usize {

@@ -40,6 +40,8 @@ pub struct Shape {
     /// What it does depends on the value that it finds.
     pub reads: bool,
     pub argument_bytes: usize,
+    /// Of the keys and the names of fields, which it holds until its reply.
+    pub kept_bytes: usize,
 }
 
 /// What is done for a command's operations.
@@ -146,6 +148,7 @@ impl<T: From<Refusal>> Pipeline<T> {
         }
         let entry = self.entry(number);
         (entry.is_keyed, entry.writes) = (true, writes);
+        entry.kept_bytes = shape.kept_bytes as u32;
         if blockers == 0 {
             return self.take_turn(number, operations, false, server);
         }
@@ -283,7 +286,8 @@ impl<T: From<Refusal>> Pipeline<T> {
     fn refuse(&mut self, number: u64, refusal: Refusal, bars_its_keys: bool) {
         self.stop_waiting(number);
         let (first, count) = self.entry(number).span();
-        self.entry(number).command = refusal.into();
+        let entry = self.entry(number);
+        (entry.command, entry.writes) = (refusal.into(), None);
         let mut causes = SmallVec::<[Cause; 4]>::new();
         for ticket in tickets(first, count) {
             causes.push(self.step(ticket).link.behind.unwrap_or_default());
@@ -336,8 +340,8 @@ impl<T: From<Refusal>> Pipeline<T> {
     }
 
     fn has_room_for(&self, steps: usize) -> bool {
-        let taken =
-            (self.under_way + self.reserved) as usize + self.record_bytes() / MAX_VALUE_BYTES;
+        let taken = (self.under_way + self.reserved) as usize
+            + (self.record_bytes + self.kept_bytes) as usize / MAX_VALUE_BYTES;
         taken + steps <= MAX_UNDER_WAY
     }
 }

@@ -121,6 +121,46 @@ fn an_overload_that_begins_while_they_wait_sheds_all_but_a_share() {
 }
 
 #[test]
+fn so_is_what_has_ended_and_waits_for_its_reply() {
+    let names = vec!["n".repeat(4000); 4].join(" ");
+    for command in [
+        format!("HMGET hash {names}"),
+        format!("SET a {} GET", "v".repeat(4096)),
+        "PAWL.INFO a".into(),
+    ] {
+        let [_, mut client] = node_and_proxy();
+        client.ask(&format!("SET a {}", "v".repeat(4096)));
+        client.send(encode("GET slow"));
+        while client.session.wants_input() {
+            client.send(encode(&command));
+            (1..client.node.running.len()).for_each(|_| client.apply(1));
+            assert!(client.session.unanswered() <= 256 + 16, "{command:.10}");
+        }
+    }
+}
+
+#[test]
+fn a_discarded_read_is_told_to_try_again_only_if_nothing_behind_it_on_its_key_runs() {
+    for (commands, ended, expected) in [
+        ("GET a;SET b 2", 2, "-TRYAGAIN +OK"),
+        ("GET a;GET a", 1, "-TRYAGAIN -TRYAGAIN"),
+        ("GET a;SET a 2", 2, "-ERR +OK"),
+        ("GET a;SET a 2", 1, "-ERR +OK"),
+        ("GET a;DEL a slow", 1, "-ERR :2"),
+        ("MGET a b;SET b 2", 1, "-ERR +OK"),
+    ] {
+        for mut client in node_and_proxy() {
+            client.ask("SET a 1");
+            client.send(encode(&format!("SET slow 1;{commands}")));
+            (0..ended).for_each(|_| client.apply(1));
+            client.session.discard_waiting();
+            assert_eq!(client.session.waiting_bytes(), 0);
+            assert_eq!(words(&mut client), format!("+OK {expected}"), "{commands}");
+        }
+    }
+}
+
+#[test]
 fn a_deaf_client_is_given_few_copies_of_a_large_value() {
     let mut client = Client::new();
     client.ask(&format!("SET a {}", "v".repeat(4096)));

@@ -179,7 +179,9 @@ impl Clients {
             let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
             let coordinated = self.requests.coordinated;
             self.buffers.lend(&mut client.output);
-            let is_read_due = !client.session.waits_for_output();
+            // One that goes on with the input that it has is read in its next turn. Any other that can be read must be,
+            // or it would be queued for ever.
+            let is_read_due = client.is_unpaused || !client.can_resume();
             if client.can_resume() {
                 client.is_unpaused = false;
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);

@@ -108,6 +108,8 @@ pub enum Frame {
     Leaving,
     /// The sender will never accept this offer, which came in a `Delegated`. There is no reply.
     Decline(Box<pawl_core::OfferId>),
+    /// The sender has gone over to this history, whose manifest the receiver has already.
+    Lineage(Box<pawl_core::Lineage>),
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.

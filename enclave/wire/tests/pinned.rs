@@ -85,6 +85,7 @@ fn name(frame: &Frame) -> &'static str {
         Frame::AskKeys => "ask-keys",
         Frame::Keys(_) => "keys",
         Frame::KeyProof(_) => "key-proof",
+        Frame::Lineage(_) => "lineage",
     }
 }
 
@@ -157,6 +158,7 @@ fn frames() -> Vec<Frame> {
         Frame::Delegated { number: 1, outcome: Box::new(Outcome::Offer(Box::new(offer))) },
         Frame::Delegated { number: 1, outcome: Box::new(Outcome::Resolved(Some(proposal))) },
         Frame::AskKeys,
+        Frame::Lineage(Box::new(manifest(7).lineage())),
         Frame::Keys(Some(Box::new(pawl_trust::KeyReport {
             operator: pawl_trust::PublicKey([1; 32]),
             next_operator: Some(pawl_trust::PublicKey([2; 32])),

@@ -29,6 +29,8 @@ pub(crate) struct Link {
     pub owed_since: Option<Micros>,
     /// How many clearings this node had begun before the handshake did.
     pub clearings: u64,
+    /// The highest serial of a list of users that the peer has sent.
+    pub list: u64,
     format: u32,
     /// The last key that this end has proved.
     own_key: Option<PublicKey>,
@@ -37,7 +39,9 @@ pub(crate) struct Link {
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
     /// The last that the peer has told of.
-    lineage: Lineage,
+    pub lineage: Lineage,
+    /// The last that this node has told of.
+    told_history: u64,
     /// Its manifest is to go ahead of the next frame.
     unannounced: Option<Arc<Layout>>,
     input: Vec<u8>,
@@ -52,6 +56,8 @@ impl Link {
         lane: Lane,
         process: ProcessId,
         lineage: Lineage,
+        list: u64,
+        told_history: u64,
         clearings: u64,
     ) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
@@ -67,6 +73,8 @@ impl Link {
             output: Vec::new(),
             owed_since: None,
             clearings,
+            list,
+            told_history,
             format: channel.format,
             own_key: channel.shown,
             later_keys: [None; 2],
@@ -95,11 +103,12 @@ impl Link {
         manifest.history != self.lineage.history && manifest.lineage().is_apart_from(&self.lineage)
     }
 
-    /// Says whether the frame brings a manifest.
+    /// Says whether the frame tells of one.
     pub fn note_lineage(&mut self, frame: &Frame) -> bool {
         self.lineage = match frame {
             Frame::Manifest(manifest) => manifest.claimed_lineage(),
             Frame::Amendment(amendment) => amendment.lineage.clone(),
+            Frame::Lineage(lineage) => Lineage::clone(lineage),
             _ => return false,
         };
         true
@@ -121,11 +130,18 @@ impl Link {
 
     /// Queues the manifest if the peer may lack it. It is never dropped, since nothing resends it.
     pub fn announce(&mut self) {
-        let Some(layout) = self.unannounced.take().filter(|it| self.known_serial < it.serial())
-        else {
+        let Some(layout) = self.unannounced.take() else { return };
+        let (is_node, history) =
+            (matches!(self.peer, Identity::Node(_)), layout.manifest().history);
+        let is_news = std::mem::replace(&mut self.told_history, history) != history;
+        if self.known_serial >= layout.serial() {
+            // The peer would otherwise take this node's later lists of users for those of its old history.
+            if is_news && is_node {
+                let frame = Frame::Lineage(Box::new(layout.manifest().lineage()));
+                pawl_wire::encode(&frame, &mut self.output);
+            }
             return;
-        };
-        let is_node = matches!(self.peer, Identity::Node(_));
+        }
         match layout.amendments_since(self.known_serial).filter(|_| is_node) {
             Some(frames) => frames.for_each(|frame| self.output.extend_from_slice(frame)),
             None => self.output.extend_from_slice(&layout.announcement),
@@ -171,6 +187,9 @@ impl Link {
             Frame::Amendment(amendment) => amendment.lineage.serial,
             _ => 0,
         });
+        if let Frame::Access(access) = &frame {
+            self.list = self.list.max(access.claimed_serial());
+        }
         if let (Frame::KeyProof(proof), Identity::Node(_)) = (&frame, self.peer) {
             let key = self.stream.tls().and_then(|tls| proof.verify(tls));
             self.later_keys = [self.later_keys[1], key];

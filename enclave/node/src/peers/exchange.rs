@@ -376,15 +376,17 @@ impl Exchange {
                         self.wake_watchers(shard);
                     }
                 }
-                (Identity::Node(_) | Identity::Operator, Frame::Access(access)) => {
-                    self.node.offer_access(*access)
+                (Identity::Operator, Frame::Access(access)) => self.node.offer_access(*access),
+                (Identity::Node(_), Frame::Access(access)) => {
+                    self.links.offer(route, |node, peer, _| node.offer_peers_access(*access, peer))
                 }
                 (Identity::Node(_) | Identity::Operator, Frame::Manifest(manifest)) => {
-                    self.node.offer_manifest(*manifest);
+                    self.links
+                        .offer(route, |node, _, list| node.offer_manifest(*manifest, Some(list)));
                     self.follow_manifest();
                 }
                 (Identity::Node(_), Frame::Amendment(amendment)) => {
-                    self.node.offer_amendment(&amendment);
+                    self.links.offer(route, |node, _, list| node.offer_amendment(&amendment, list));
                     self.follow_manifest();
                 }
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),

@@ -77,7 +77,7 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
         let receive = move || {
             caller.socket.set_nonblocking(false)?;
             let manifest = introduction::receive(&caller.socket, &layout.roster)?;
-            manifest.into_iter().for_each(|manifest| node.offer_manifest(manifest));
+            manifest.into_iter().for_each(|manifest| _ = node.offer_manifest(manifest, None));
             Ok(None)
         };
         return spawn_blocking(receive).await.map_err(io::Error::from)?;
@@ -217,8 +217,8 @@ fn admit(
     // Only the end that is ahead can tell whether the other's list of users is of a lost history. If it is not, that
     // end's own list follows its manifest.
     let (mut is_other_history, is_ahead) = (false, layout.serial() > hello.manifest_serial);
+    let list = hello.access.as_ref().map_or(0, |it| it.claimed_serial());
     if let Identity::Node(peer) = channel.peer {
-        let list = hello.access.as_ref().map_or(0, |it| it.claimed_serial());
         if own.is_apart_from(&theirs.lineage)
             || own.is_outranked_by_list(node.access().serial, &theirs.lineage, list)
         {
@@ -236,12 +236,17 @@ fn admit(
         lane = hello.lane;
     }
     let counts = channel.peer != Identity::Observer && (is_ahead || !is_other_history);
-    if let Some(access) = hello.access.filter(|_| counts) {
-        node.offer_access(access);
+    match (hello.access.filter(|_| counts), channel.peer) {
+        (Some(access), Identity::Node(_)) => {
+            node.offer_peers_access(access, &theirs.lineage).map_err(|_| Error::OtherHistory)?
+        }
+        (Some(access), _) => node.offer_access(access),
+        (None, _) => {}
     }
     let process = hello.incarnation as ProcessId;
     let known = Lineage { serial: hello.manifest_serial, ..hello.outlook.lineage };
-    let mut link = Box::new(Link::new(channel, lane, process, known, clearings)?);
+    let mut link =
+        Box::new(Link::new(channel, lane, process, known, list, own.history, clearings)?);
     if is_ahead && is_other_history {
         link.queue(&Frame::Access(Box::new(node.access().signed().clone())));
     }

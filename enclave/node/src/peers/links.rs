@@ -7,7 +7,7 @@ use std::sync::Arc;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{
-    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Outbox,
+    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Lineage, Marks, Message, Micros, NodeId, Outbox,
     ProcessId, SLOW_ROUND,
 };
 use pawl_trust::Identity;
@@ -17,7 +17,7 @@ use slab::Slab;
 use super::handshake;
 use crate::connection::{Link, OwedReplies};
 use crate::layout::Layout;
-use crate::state::{Mail, Node};
+use crate::state::{LostList, Mail, Node};
 
 /// The tokens below this are left to the event loop's other sockets.
 pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
@@ -465,6 +465,7 @@ impl Links {
                 {
                     self.close(slot, &"it is of another history")
                 }
+                Ok(Some(Frame::Lineage(_))) => {}
                 Ok(Some(frame)) => {
                     if let Frame::Message(message) = &frame {
                         owed.on_received(message);
@@ -543,6 +544,29 @@ impl Links {
         for slot in Vec::from_iter(asked.map(|(slot, _)| slot)) {
             self.open[slot].marks_owed += 1;
             self.queue(slot, frame);
+        }
+    }
+
+    /// Has the node take a manifest or a list of users, by what their sender has told of, and ends the link if it refuses.
+    pub(super) fn offer(
+        &mut self,
+        route: Route,
+        take: impl FnOnce(&Node, &Lineage, u64) -> Result<(), LostList>,
+    ) {
+        let is_open = |&(slot, serial): &(usize, _)| {
+            self.open.get(slot).is_some_and(|it| it.serial == serial)
+        };
+        let slot = route.link.filter(is_open).map(|it| it.0);
+        let outcome = match slot.map(|it| &self.open[it].link) {
+            Some(link) => take(&self.node, &link.lineage, link.list),
+            // The sender could be of any history.
+            None => take(&self.node, &Lineage::default(), 0),
+        };
+        if outcome.is_err() {
+            slot.into_iter().for_each(|it| self.close(it, &"a list of users of another history"));
+            // What followed may rely on it. The frames are counted, and this one does nothing on a closed link.
+            let rest = self.inbox.iter_mut().filter(|it| it.0.link == route.link);
+            rest.for_each(|it| it.1 = Frame::Marked);
         }
     }
 

@@ -104,6 +104,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 ## Looking for bugs
 
 - [The simulator's findings](simulator-findings.md): bugs in the protocol, and in the simulator.
+- [Seeded chains of commands](seeded-chains.md): what a salvage, a redo and a restore may leave in a register, and seven faults in their new designs.
 - [Mutation testing](mutation-testing.md): whether the tests notice a wrong protocol.
 - [The harness's findings](harness-findings.md): what rolling back real nodes showed, and what is still open.
 - [Earlier runs of the fault tests](earlier-fault-runs.md): every full-size run before the current ones.

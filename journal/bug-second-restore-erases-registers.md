@@ -8,4 +8,4 @@
 
 **The fix.** A copy that catches up takes the manifest's [log of epochs](epoch-log.md), and keeps none of its own. A fence drops nothing that the latest epoch in sight opened with.
 
-**The test.** [`second_restore_erases_registers`](../testing/bugs/mended/second_restore_erases_registers.py), and the seeded chains of `testing/sim/src/salvages.rs`.
+**The test.** [`second_restore_erases_registers`](../testing/bugs/mended/second_restore_erases_registers.py), and [the seeded chains](seeded-chains.md).

@@ -16,7 +16,7 @@
 
 **The cost.** Ledger format 3 and manifest format 4. A reset or an erasure signs a manifest. A salvage with an older disk lists its keys first, which was not timed.
 
-**The tests.** `testing/sim/src/salvages.rs` and `scripted/objections.rs`.
+**The tests.** [The seeded chains](seeded-chains.md) and `scripted/objections.rs`.
 
 **Its size.** A synthesised log of 10,000 commands on 16,384 shards adds 144 KB to `manifest.json`. The frame has 0.94 MB of its 8 MiB, and a copy's ledger 5.0 MB. To make that ledger took 0.17 s in one run, with no nodes:
 `cargo test -p pawl-operator ten_thousand -- --nocapture`.

@@ -29,6 +29,13 @@ enum Command {
     },
     /// Run one seed and print every event
     Replay { seed: u64 },
+    /// Play seeded chains of writes, commands and outages, and count the hard states that they reach
+    Chains {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+    },
     /// Explore every state of one write, some restarts and some reads
     Model(pawl_sim::Case),
     /// Put a crowd of quiet clients through one case, and print what was served in each second
@@ -54,6 +61,14 @@ fn main() {
             println!("{seeds} seeds passed in {:.1?} on {threads} threads", began.elapsed());
         }
         Command::Replay { seed } => print!("{}", pawl_sim::simulate(seed, true)),
+        Command::Chains { from, seeds } => {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+            let chains = || pawl_sim::chains::run(from..from.saturating_add(seeds));
+            for (met, count) in pool.expect("threads can be started").install(chains) {
+                println!("{count:>9} {met:?}");
+            }
+            println!("{seeds} seeds passed in {:.1?} on {threads} threads", began.elapsed());
+        }
         Command::Crowd(trial) => print!("{}", trial.play()),
         Command::Races { race, from, seeds } => print!("{}", race.play(from..from + seeds)),
         Command::Model(case) => {

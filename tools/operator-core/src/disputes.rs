@@ -186,10 +186,8 @@ impl Histories<'_> {
 
     fn salvage_missed_by(&self, holding: &Holding, base: Epoch) -> Option<Epoch> {
         let (disk, epoch) = (holding.disk, holding.epoch());
-        let missed = self
-            .ledger
-            .opening_that_may_have_lost(epoch, epoch, self.salvage.latest)
-            .filter(|&it| it <= base);
+        let missed =
+            self.ledger.past.salvage_that_may_have_lost(epoch, epoch).filter(|&it| it <= base);
         match disk.kept {
             // The salvage that it was kept for may never have been vouched for.
             Some(kept) => missed.or((epoch >= self.salvage.latest).then_some(kept.salvage)),
@@ -209,8 +207,11 @@ impl Histories<'_> {
         };
         let yields = |(other, side): (usize, &Side)| {
             let since = if other == 0 || is_base { seen } else { highest.epoch };
+            // But its disk may be older than that history's end, and so than a reset that the base has been through.
+            let mut missed_resets = self.ledger.unknown_resets_after(highest.epoch);
             other == place
                 || (side.version() < highest.version()
+                    && !missed_resets.any(|it| it <= side.epoch)
                     && !self.ledger.may_have_removed(key, since, side.epoch))
         };
         // The write of a revoked password may never have taken effect.

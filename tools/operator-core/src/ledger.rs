@@ -101,6 +101,8 @@ impl Ledger {
         };
         report.opened_epoch() > self.last_epoch()
             || report.written_epoch > self.last_epoch()
+            // A salvage would take that disk for its base, though a restore by a slow clock may have left it behind.
+            || report.disk_epoch > self.last_epoch().max(self.past.last_epoch())
             || report.obeyed_ballot() > self.ballot
             || !may_have_written(report.highest_epoch)
     }
@@ -145,6 +147,8 @@ impl Ledger {
         let era = serving.map(|it| it.1.era).max().unwrap_or(0);
         let vouch =
             Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era, confirmed: 0 };
+        // A later reset is of a history that a restore has left behind, and a salvage would repeat it.
+        self.past_resets.retain(|it| it.0.tag().epoch <= epoch);
         *self = Ledger {
             ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot)),
             vouch: (epoch > 0).then_some(vouch),
@@ -265,18 +269,6 @@ impl Ledger {
         past.map(|it| it.0.clone()).chain(self.pending_reset(ballot)).collect()
     }
 
-    /// The first salvage after the epoch `served` that may have lost a write of the epoch `written`. A base that this
-    /// ledger never opened counts as one, since it may be of a history that a restore by a slow clock has left behind.
-    pub(super) fn opening_that_may_have_lost(
-        &self,
-        written: Epoch,
-        served: Epoch,
-        base: Epoch,
-    ) -> Option<Epoch> {
-        let is_unknown = base > self.last_epoch().max(served);
-        self.past.salvage_that_may_have_lost(written, served).or(is_unknown.then_some(base))
-    }
-
     /// Whether the disks have missed a reset or an erasure that this ledger cannot repeat.
     pub(super) fn lacks_a_reset(&self, salvage: &Salvage) -> bool {
         let are_old = salvage.latest < self.last_stamped(None);
@@ -305,7 +297,7 @@ impl Ledger {
     }
 
     /// The epochs of the later resets and erasures of which this ledger does not have the keys.
-    fn unknown_resets_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
+    pub(super) fn unknown_resets_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
         let is_kept = |epoch| {
             self.past_resets.iter().any(|it| it.0.tag().epoch == epoch)
                 || self.replaced_resets.get(&epoch).is_some_and(|&by| !self.past.has_skipped(by))

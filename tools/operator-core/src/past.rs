@@ -232,7 +232,7 @@ impl ShardPast {
         shared.filter(|it| it.shards.contains(self.shard)).chain(recent)
     }
 
-    fn last_epoch(&self) -> Epoch {
+    pub fn last_epoch(&self) -> Epoch {
         let shared = self.shared.epochs.since(self.shard, 0).next_back();
         shared.map_or(0, |it| it.last).max(self.recent.epochs.last_epoch())
     }

@@ -44,7 +44,7 @@ impl Salvage {
             // It is 0 for a damaged disk, which may have files of any age.
             let served = ledger.epoch_of(report);
             let lost_by =
-                ledger.opening_that_may_have_lost(served.max(report.highest_epoch), served, latest);
+                ledger.past.salvage_that_may_have_lost(served.max(report.highest_epoch), served);
             if past.has_skipped(if served == 0 { report.highest_epoch } else { served }) {
                 left_behind.insert(*node);
             } else if lost_by.is_some_and(|it| it <= last_seen) {

@@ -71,7 +71,7 @@ pub struct Script {
     saved: Vec<MembershipNumber>,
     /// Shared, so that the model checker copies only the node that a step changes.
     nodes: Vec<Arc<Node>>,
-    lives: Vec<u8>,
+    lives: Vec<u16>,
     clients: Vec<Arc<Client>>,
     pub(crate) in_flight: Vec<Envelope>,
     now: Micros,
@@ -437,14 +437,14 @@ impl Hash for Script {
     }
 }
 
-fn boot(settings: &Arc<Settings>, id: NodeId, life: u8, disk: Image) -> Arc<Node> {
+fn boot(settings: &Arc<Settings>, id: NodeId, life: u16, disk: Image) -> Arc<Node> {
     let mut node = Node::start(settings, id, entropy(id, life), disk);
     node.load(settings);
     Arc::new(node)
 }
 
 /// Distinct for each life, and the same however a run came to it, so that equal states merge.
-fn entropy(id: NodeId, life: u8) -> u128 {
+fn entropy(id: NodeId, life: u16) -> u128 {
     u128::from(id) << 96 | u128::from(life) << 64
 }
 

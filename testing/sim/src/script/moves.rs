@@ -18,16 +18,23 @@ impl Script {
 
     /// Each of `nodes` saves the latest membership and takes it up.
     pub fn announce(&mut self, nodes: &[NodeId]) {
-        let (settings, number, now) = (self.settings.clone(), self.membership().number(), self.now);
         for &id in nodes {
-            let (index, mut out) = (usize::from(id), Sent::new());
-            if std::mem::replace(&mut self.saved[index], number) < number {
-                self.lives[index] += 1;
-                let entropy = entropy(id, self.lives[index]);
-                self.node(id).adopt(&settings, entropy, now, &mut out);
-                flush(self.node(id), &mut out);
-                self.post(id, out);
+            if self.saved[usize::from(id)] < self.membership().number() {
+                self.impose(id);
             }
+        }
+    }
+
+    /// The same even if the node has a higher number, as it may have from a history that a restore has left behind.
+    pub fn impose(&mut self, id: NodeId) {
+        let (settings, number, now) = (self.settings.clone(), self.membership().number(), self.now);
+        let (index, mut out) = (usize::from(id), Sent::new());
+        if std::mem::replace(&mut self.saved[index], number) != number {
+            self.lives[index] += 1;
+            let entropy = entropy(id, self.lives[index]);
+            self.node(id).adopt(&settings, entropy, now, &mut out);
+            flush(self.node(id), &mut out);
+            self.post(id, out);
         }
     }
 

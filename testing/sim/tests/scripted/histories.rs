@@ -1,33 +1,90 @@
 //! Restores, and what a salvage makes of the disks and the resets of other times.
 
-use pawl_core::{Entry, Membership, Record, Tag};
-use pawl_operator_core::Goal::{Resume, Salvage, Stop};
-use pawl_operator_core::{Procedure, Step};
-use pawl_sim::script::*;
-use pawl_sim::{Image, folders, salvages};
+use std::slice;
+use std::sync::Arc;
 
+use pawl_core::{Entry, MINUTE, Membership, Prefixes, Record, Tag};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
+use pawl_operator_core::{Issuer, Ledger, Obstacle, Past, Procedure, SalvageChoices, Step};
+use pawl_sim::script::*;
+use pawl_sim::{Image, chains};
+
+use crate::tombstones::collect_among;
 use crate::{WRITTEN, abandon_salvage, reset_to_version_1, value};
 
+/// `pawl-sim chains` plays as many as you like.
 #[test]
-fn two_folders_and_their_backups_keep_to_one_history() {
-    let mut it = folders::Tally::default();
-    let seeds = std::env::var("FOLDER_SEEDS").map_or(100, |count| count.parse().unwrap());
-    (0..seeds).for_each(|seed| folders::run(seed, &mut it));
-    let counts =
-        [it.catch_ups, it.refusals, it.lost_moves, it.lost_lists, it.salvages_with_a_lost_disk];
-    println!("{it:?}");
-    assert!(counts.iter().all(|&count| count >= 20));
+fn chains_of_commands_from_two_folders_leave_each_register_as_it_must_be() {
+    let tally = chains::run(0..150);
+    assert!(tally.values().all(|&count| count >= 5), "{tally:#?}");
 }
 
 #[test]
-fn chains_of_commands_from_two_folders_leave_each_register_as_it_must_be() {
-    let mut it = salvages::Tally::default();
-    let seeds = std::env::var("SALVAGE_SEEDS").map_or(150, |count| count.parse().unwrap());
-    (0..seeds).for_each(|seed| salvages::run(seed, &mut it));
-    println!("{it:?}");
-    let asked = [it.older_disks_asked_about, it.older_disks_not_asked_about, it.keys_in_doubt];
-    let others = [it.catch_ups, it.restores, it.proven_losses, it.registers_mended];
-    assert!(asked.iter().chain(&others).all(|&count| count >= 20));
+fn a_disk_that_a_restore_by_a_slow_clock_left_behind_is_not_taken_for_the_latest() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    let (disks, backup) = (shard.disks(), shard.ledger.clone());
+    shard.shared_issuer = Some(Issuer::new(60 * MINUTE, 0));
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    let lost = shard.disks();
+    shard.roll_back(&ALL, &disks);
+    (shard.ledger, shard.shared_issuer) = (backup, None);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.write(0, "restored", &ALL), WRITTEN);
+
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[E], &lost);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Blocked(Obstacle::OldLedger));
+    shard.restart(E, EMPTY);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[E, A]), value("restored"));
+}
+
+#[test]
+fn a_folder_that_a_restore_left_behind_repeats_none_of_its_resets_whatever_the_clocks_said() {
+    for minutes in [30, 90] {
+        let mut shard = Script::serving(5, 4);
+        assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+        let mut restored = shard.clone();
+        shard.shared_issuer = Some(Issuer::new(60 * MINUTE, 0));
+        assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+        reset_to_version_1(&mut shard);
+        restored.shared_issuer = Some(Issuer::new(minutes * MINUTE, 0));
+        assert_eq!(restored.operate(Resume, &ALL), Step::Done);
+
+        restored.ledger = caught_up(shard.ledger, &mut restored);
+        let disks = restored.disks();
+        salvage(&mut restored, &disks);
+        assert_eq!(restored.read(&[A, B]), value("old"));
+    }
+}
+
+#[test]
+fn a_folder_that_lacks_an_erasure_does_not_take_it_for_a_salvage() {
+    let (mut shard, old, colleague) = erased();
+    collect_among(&mut shard, &ALL);
+    shard.ledger = caught_up(colleague, &mut shard);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[E], &old);
+    assert!(shard.objections(SalvageChoices::default(), &ALL).is_empty());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[E, A]), value("nil"));
+}
+
+#[test]
+fn nor_does_its_redo_revive_an_erased_version() {
+    let (mut shard, old, colleague) = erased();
+    salvage(&mut shard, &old);
+    assert!(shard.write(0, "since", &ALL).is_success());
+    assert!(shard.delete(0, &ALL).is_success());
+    collect_among(&mut shard, &ALL);
+
+    shard.ledger = caught_up(colleague, &mut shard);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[E], &old);
+    crate::redo_salvage(&mut shard);
+    assert!(shard.is_serving(A));
+    assert_eq!(shard.read(&ALL), None, "it is lost");
 }
 
 #[test]
@@ -178,6 +235,25 @@ fn restored() -> (Script, Vec<Image>) {
     shard.ledger = backup;
     assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     (shard, lost)
+}
+
+/// With the disks and the ledger from before the erasure, when the key had a version.
+fn erased() -> (Script, Vec<Image>, Ledger) {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(9, "nine", &ALL), WRITTEN);
+    let (disks, ledger) = (shard.disks(), shard.ledger.clone());
+    let mut erase = Procedure::erase(shard.membership(), 0, Prefixes::from_iter(["k"]));
+    assert_eq!(shard.carry_on(&mut erase, &ALL), Step::Done);
+    (shard, disks, ledger)
+}
+
+/// By the shard's log of epochs, as from a manifest that has no room for resets and erasures.
+fn caught_up(mut ledger: Ledger, shard: &mut Script) -> Ledger {
+    let newest = Arc::<Past>::default().share(slice::from_mut(&mut shard.ledger));
+    let own = Arc::<Past>::default().share(slice::from_mut(&mut ledger));
+    own.with_epochs(newest.epochs.clone()).share(slice::from_mut(&mut ledger));
+    ledger.follow(&shard.reports(&ALL), false);
+    ledger
 }
 
 fn salvage(shard: &mut Script, disks: &[Image]) {

@@ -76,10 +76,11 @@ fn a_backup_from_the_middle_of_a_salvage_is_found_out_by_the_writes_after_it() {
 fn a_ledger_that_an_old_copy_has_overtaken_neither_stops_nor_overwrites_its_writes() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
-    let backup = shard.ledger.clone();
+    let (backup, disks) = (shard.ledger.clone(), shard.disks());
     assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
     shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[A, B, C, D], &disks);
     let main = std::mem::replace(&mut shard.ledger, backup);
     assert_eq!(shard.operate(Resume, &[A, B, C, D]), Step::Done);
     assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
@@ -99,10 +100,10 @@ fn a_ledger_with_no_stop_on_record_loses_no_write_of_another_copys_epoch() {
     for goals in [&[Resume, Stop, Resume][..], &[Salvage]] {
         let mut shard = Script::serving(5, 4);
         assert_eq!(shard.operate(Stop, &ALL), Step::Done);
-        let backup = shard.ledger.clone();
+        let (backup, disks) = (shard.ledger.clone(), shard.disks());
         assert_eq!(shard.operate(Resume, &ALL), Step::Done);
         // E stays in the epoch that this ledger opened, out of the other's sight.
-        shard.roll_back(&[A, B, C, D], &shard.disks());
+        shard.roll_back(&[A, B, C, D], &disks);
         let main = std::mem::replace(&mut shard.ledger, backup);
         assert_eq!(shard.operate(Resume, &[A, B, C, D]), Step::Done);
         assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);

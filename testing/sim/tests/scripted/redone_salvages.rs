@@ -217,17 +217,6 @@ fn a_disk_that_was_kept_for_an_earlier_salvage_wins_nothing_and_disputes_no_late
     }
 }
 
-#[test]
-fn a_disk_of_an_epoch_that_the_ledger_never_opened_drops_no_write_unasked() {
-    let mut shard = Script::serving(5, 4);
-    let mut other_history = shard.clone();
-    open_an_epoch(&mut other_history);
-    put(&mut shard, KEY, Some("new"), &ALL);
-    cut_power_with(&mut shard, &[E], &other_history.disks());
-    let objections = shard.objections(SalvageChoices::default(), &ALL);
-    assert_eq!(objections, [Objection::OlderDisksHaveMore(ALL_BUT_E.into())]);
-}
-
 /// The first redo finds the key equal, and so leaves it a tag below that of the value in between.
 #[test]
 fn a_second_mistake_does_not_pass_an_older_value_off_as_the_later() {

@@ -1,0 +1,51 @@
+# Seeded chains of commands
+
+## The problem
+
+The bugs of salvages and restores needed five or six steps in a particular order, and each script played one such order. Two seeded runs existed. One had a single shard and its own model of how folders rank manifests. The other had no moves, `UNCERTAIN` writes, clocks or commands that were cut short, and it rewrote every doubtful key straight after a redo.
+
+## What replaced them
+
+[One chain](../testing/sim/src/chains) has three shards on eight nodes, one shard with notaries, and two folders on two machines. Each of its 24 steps is drawn from writes, deletes, conditional and `UNCERTAIN` writes, resets, erasures, moves, stops, power cuts with old disks, restores, mistaken salvages and redos. Any command may be cut short at any step, with its last orders reaching only some nodes. Clocks are set back and put right.
+
+The replicas, procedures, ledgers, receipts and lineage are the shipped code. [`desk.rs`](../testing/sim/src/chains/desk.rs) stands in for the files and for the order in which a command calls them, so a fault in `pawl-operator` itself is not seen. Nor are leases, clones, unreadable files or revoked passwords.
+
+[The model](../testing/sim/src/chains/model.rs) was written from the promises, and knows nothing of tags, epochs or disks.
+
+| Always | Sometimes, or the test fails |
+|---|---|
+| Within the static bound a key has its last acknowledged value, or a later `UNCERTAIN` one | Three disks are old, and an `UNCERTAIN` write is in force |
+| After a redo it has the value that it would have had without the mistake. It may be `LOST` only if two histories may differ about it | A redo brings a value back, with snapshots and without. A key is `LOST` |
+| Two values of one version give `LOST` | Both histories used that version |
+| A `LOST` key refuses a retired version, and a write mends it | Both are tried on one |
+| A salvage asks before it drops an acknowledged write, and asks nothing without cause | It asks, and it has an older disk and does not |
+| A reset or an erasure that is cut short takes effect in a shard wholly or not at all | Both happen |
+| A folder opens a halted cluster unasked only on a machine that last saw it there | A machine that knows later refuses, and so does a new one |
+| No node of a lost history spreads its manifest or its users, and every other node takes the manifest | A restore undoes a move, and is dated before the lost history |
+
+## What it found
+
+All are in the first forms of the new designs, and all are mended.
+
+| The chain | What went wrong | The rule now |
+|---|---|---|
+| A restore, a node that keeps its later disk, and then a redo of some other salvage | The kept disk's higher version undid the restore | A disk that was kept for an earlier salvage wins nothing |
+| Two mistakes, each redone | Every plain key that was written in between read `LOST` | Such a disk counts only where it seems to have a lost write |
+| A key goes from x to y and back, and two mistakes are redone | The first redo left x its old tag, so the second kept y | A lower tag is not taken for the earlier write if its history's epoch opened without the other |
+| An erasure, a salvage from disks before it, and a redo from a folder that never heard of the erasure | The erased version won | A version wins only if no reset can lie between its disk and the base |
+| A restore by a slow clock, and then one disk of the lost history | That disk had the highest epoch, so it became the base. Four intact disks lost every write since the restore | A ledger takes no disk of an epoch above its last. The command refuses and names the node |
+| The same restore, and a folder of the lost history that catches up | Its ledger kept the lost epoch, and refused a sound salvage | A ledger that catches up takes the epoch that serves |
+| The same, after a reset in the lost history | That folder's salvage repeated the reset, on five intact disks | It also forgets any reset of a later epoch |
+
+**A wrong guess.** The slow clock first seemed to need a host that mixes old segments with a new manifest. But a manifest names only the cluster's highest epoch. One reset in one shard lifts that past the lost epochs of every other, and the lost node is then let in whole.
+The first fix had the salvage ask about such a base. That failed too: the question went by tags, which the clock had also dated, and `--no-redo` chose the lost history.
+
+With those mended, `pawl-sim chains --from 20000 --seeds 20000` passes. The rarest had shown in about one chain of 10,000, so CI's 150 would miss them, and each has a scripted test.
+
+## What the model excuses
+
+- After a slow restore, a command refuses until the operator empties the node with the later epoch. That is a refusal within the static bound, though no key is wrong.
+- If a node still keeps a disk from an earlier salvage, a redo may leave any key of that shard `LOST`.
+- `--redo` is of the last salvage that was finished in each shard. If the mistake was cut short before it opened a shard, that may be a restore, and a kept disk's higher version then wins. The chains discard kept disks before they give up a mistake.
+- No node keeps a disk from before an erasure, so after one a redo needs snapshots.
+- A machine whose receipt is as old as its folder asks for no flag, whatever another machine has done since.

@@ -23,6 +23,19 @@ A bare `PING` now only keeps its place among the replies. node-redis sends one e
 
 Independent testing then found two more. A value that was discarded for want of memory got `TRYAGAIN` after the next write of its key had run, so a second try read that write. Such a read now gets an error that nobody sends again. To keep those values would let any client escape the budget. And the names of an `HMGET` were not counted while it waited for its reply, so a proxy grew by 65 MB for each connection. All that an ended command holds now takes room.
 
+**On a quiet machine.** Commits `9b1ae835` and `60fe31b2` took turns, four runs of 5 s each, on nine default nodes of two cores with TLS, and a proxy of four. The load had the customer's mix and skew, for 50,000 merchants.
+No request failed, and no answer was wrong. The later commit also has every other change between the two, and lacks the two fixes above. An earlier set of runs is left out, since the machine waited 11 to 299 s for its cores in each, and both builds varied by a factor of three or more.
+
+| | Before | After |
+|---|---|---|
+| 63,000 a second on 2,000 connections to the nodes: read p99, ms | 3.3-5.7 | 3.8-4.9 |
+| 200 pipelines of 16 to the nodes: thousands a second | 187-225 | 210-267 |
+| 20,000 a second on 200 connections to the proxy: read p99, ms | 3.8-7.0 | 4.8-10.4 |
+| The same on six shared connections | 8.3-12.2 | 5.8-7.3 |
+| 50 pipelines of 16 to the proxy: thousands a second | 79-100 | 96-119 |
+
+Only the shared connections' ranges do not overlap. The third row was worse in three turns of four, which may be a cost.
+
 **What is left.** RESP answers in order, so a slow command still delays the replies behind it.
 
 **The tests** are in [`turns.rs`](../enclave/resp/tests/session/turns.rs), at a node and at a proxy.

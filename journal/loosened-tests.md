@@ -113,3 +113,16 @@ Independent readings found these two less strict.
 - The rig's relays no longer add to their stated delay, and none of 21,600 samples was early. `distant_leases_fail_in_a_restart` now shows its bug on the old code in 4 of 6 runs, where it did in all 6. Eight of the other scripts were not confirmed on old code.
 
 These have had no independent reading: `members_that_a_resume_cannot_do_without_turn_to_another_disk`, `a_password_is_called_wrong_only_once_a_quorum_has_answered`, the restore in `erase.rs` that now passes `--accept-old-folder`, the chains' use of `revive_deleted`, and `empty_disk_vouches_for_unread`, which now resumes from a machine that knows no later folder.
+
+## Changed with receipts, lost keys and turns
+
+Independent testing read each replacement, and found it as strict as the test before it, but for these.
+
+- **Put right.** The test of a lost copy of the folder always gave that copy a later manifest, which hid that a later list of users could still outrank a restore. That bug is mended. `any_series_of_mistakes` had stopped showing that a plain salvage asks before it drops a higher version, and shows it again.
+- **A redo's tests expect `LOST`** where they expected a plain key's lost value, and most then import that value. `assert_deletes_nothing` takes either `LOST` or the value.
+- **At a proxy, redis-py's cluster client** is recognised by its connection and no longer by its address. A pipeline whose first command arrives alone is an expected failure.
+- **A slow coordinator** now keeps a key's writes for up to 10 s, and its test says so.
+- **`restore_elsewhere_with_clocks_set_back`** no longer compares the manifests after the lost node has met the salvaged cluster. It still checks the values and the users.
+- **The suite** flushes to memory and makes no release build, so a slow flush is met only where a test injects one.
+
+Tests that restore a backup gained `--accept-old-folder`. The chains that replaced the simulator's `salvages.rs` and `folders.rs` have had no second reader.

@@ -17,4 +17,4 @@
 
 **The cost.** A byte in each report, and memory for those records until the shard serves. A salvage after a right one asks for `--no-redo`, if such a file has a key that was since deleted and forgotten. As with any right disk, a node that recovers in a serving cluster gives the files up, at its next checkpoint.
 
-**The tests** are [`erase_makes_redo_lose_mended_files`](../testing/bugs/mended/erase_makes_redo_lose_mended_files.py), [`redo_lacks_keys_of_mended_files`](../testing/bugs/mended/redo_lacks_keys_of_mended_files.py), [unsalvaged.rs](../testing/sim/tests/scripted/unsalvaged.rs) and one in [unread.rs](../enclave/disk/tests/log/unread.rs).
+**The tests** are [`erase_makes_redo_lose_mended_files`](../testing/bugs/mended/erase_makes_redo_lose_mended_files.py), [`redo_lacks_keys_of_mended_files`](../testing/bugs/mended/redo_lacks_keys_of_mended_files.py), [unread_files.rs](../testing/sim/tests/scripted/unread_files.rs) and one in [unread.rs](../enclave/disk/tests/log/unread.rs).

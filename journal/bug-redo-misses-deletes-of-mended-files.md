@@ -8,7 +8,7 @@
 
 **The fix.** The files are loaded with all that is left of the disk from before the salvage. If that is whole, it is dated by its last stamp, as any disk is. If it is not, the tombstones in its log count though they were later forgotten.
 
-**The tests** are [`redo_misses_deletes_of_mended_files`](../testing/bugs/mended/redo_misses_deletes_of_mended_files.py), three in [unsalvaged.rs](../testing/sim/tests/scripted/unsalvaged.rs) and one in [unread.rs](../enclave/disk/tests/log/unread.rs).
+**The tests** are [`redo_misses_deletes_of_mended_files`](../testing/bugs/mended/redo_misses_deletes_of_mended_files.py), those in [unread_files.rs](../testing/sim/tests/scripted/unread_files.rs) and one in [unread.rs](../enclave/disk/tests/log/unread.rs).
 
 ## What is still open
 

@@ -466,7 +466,7 @@ A clearing gives no order and holds up no request. All that it can do is drop a 
 
 A record that is gone for good may still be on an old disk, where a salvage would find it. So each record names the password that wrote it, outside its tag. The node that checks the login sets that, whatever the client has sent.
 
-No true disk has such a record, and a salvage assumes that a read quorum of the disks is true. So before it fences anything, the command [lists](../enclave/core/src/protocol/revival.rs) each record for which all of this holds:
+No true disk has such a record, and a salvage assumes that a read quorum of the disks is true. So before it fences anything, the command [lists](../tools/operator-core/src/revival.rs) each record for which all of this holds:
 
 - A revoked password wrote it.
 - The replicas that lack it or are left out are a read quorum, and some copy in sight lacks it.

@@ -40,7 +40,7 @@ A first version compared every kept disk in every redo. The seeded chains showed
 
 ## How it was checked
 
-[The seeded chains](../testing/sim/src/salvages.rs) found one more wrong value. A redo leaves an equal key its old tag, and a second mistake then made a value from in between look like the later one. So a lower tag counts as earlier only if its disk's epoch did not open after the higher was written.
+[The seeded chains](../testing/sim/src/chains) found one more wrong value. A redo leaves an equal key its old tag, and a second mistake then made a value from in between look like the later one. So a lower tag counts as earlier only if its disk's epoch did not open after the higher was written.
 
 Independent testing played ten random chains on real processes, and killed a redo of 300,000 keys part of the way through. It found no wrong answer.
 

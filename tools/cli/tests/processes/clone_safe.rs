@@ -121,11 +121,13 @@ fn a_resume_that_cannot_begin_does_not_change_the_choice() {
 #[test]
 fn the_option_is_not_turned_on_while_a_member_may_yet_be_vouched_into_the_last_epoch() {
     let cluster = launch();
-    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
-    let report = || survey(&mut link_to(&folder, 4).unwrap()).reports[0];
+    // A stop signs a manifest, which a node would send to a caller that lacked it.
+    let open = || OperatorFolder::open(&cluster.dir()).unwrap();
+    let report = || survey(&mut link_to(&open(), 4).unwrap()).reports[0];
     cluster.wait_until_whole().unwrap();
     let ballot = report().standing.serving_epoch().unwrap();
     stop_and_start(&cluster);
+    let folder = open();
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
     eventually("node 4 to be fenced", || {
         let Ok(mut link) = link_to(&folder, 4) else { return false };

@@ -86,3 +86,11 @@ None of these is traced.
 - A node that returns on an older disk during `salvage --yes` is accepted, though the command has seen its better one.
 - node-redis's offline queue may send a write after the caller's own deadline.
 - `PawlWrongPasswords` may count a good password at a node that is cut off, and the 64 KB that a node reads ahead are outside the budget of slow clients.
+
+## From the testing of receipts and histories
+
+- Once in 18 restores of nine nodes with leases, on busy cores, a node that had not been restored still refused reads 10 s after its start.
+- `init` from a copy of the folder that was made before the first `init` is not refused, if every disk is blank.
+- A manifest that arrives in an introduction may skip the check of its sender's list of users. That is from reading.
+- `resume --accept-old-folder` says twice that it is waiting for a node, and waits twice. A `stop` from an old folder says that it has stopped the cluster.
+- `certificate --host` with a load balancer's name is taken for a move if that node is off, unless another node has the name.

@@ -24,7 +24,7 @@ use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
-pub const DIRECT_FORMAT: &str = "5";
+pub const DIRECT_FORMAT: &str = "6";
 
 /// Room for the largest write, and its attempts.
 const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (3 << 10);

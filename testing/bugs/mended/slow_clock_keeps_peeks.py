@@ -46,7 +46,7 @@ def scenario(rig):
     assert rig.await_ready(CUT_OFF)
     rig.put(CUT_OFF, "key", 1, VALUE)
     thief = rig.client(CUT_OFF, "reader", timeout=30)
-    thief.send("PAWL.DIRECT", 5)
+    thief.send("PAWL.DIRECT", 6)
     thief.file.read(int(thief.file.readline()[1:]) + 2)
     assert until(lambda: is_shown(thief), 20)
     if not CONTROL:

@@ -59,7 +59,7 @@ def set_if_absent(client, number, accepts=b"", attempts=()):
     key = b"tenant:key"
     call = struct.pack("<QHQBBH", number, 0, 0, 1, 1, len(key)) + key + struct.pack("<Q", 0)
     call += struct.pack("<BBBI", 1, 1, 1, 1) + b"v\0" + bytes(16) + struct.pack("<BQQ", 1, 1, 1)
-    call += b"\1" + bytes([bool(accepts)]) + accepts + struct.pack("<I", len(attempts)) + b"".join(attempts) + b"\0"
+    call += b"\1" + bytes([bool(accepts)]) + accepts + struct.pack("<I", len(attempts)) + b"".join(attempts)
     client.sock.sendall(struct.pack("<I", len(call)) + call)
     while True:
         reply = client.file.read(struct.unpack("<I", client.file.read(4))[0])
@@ -70,7 +70,7 @@ def set_if_absent(client, number, accepts=b"", attempts=()):
 def forge(rig):
     rig.must("user", "add", "tenant", "--role", "writer", "--prefix", "tenant:")
     client, numbers = rig.client(0, "tenant", timeout=30), iter(range(1, 1 << 30))
-    client.send("PAWL.DIRECT", 5)
+    client.send("PAWL.DIRECT", 6)
     client.file.read(int(client.file.readline()[1:]) + 2)
     forged = struct.pack("<Q", int(time.time() * 1e6) if CONTROL else 1 << 63) + os.urandom(16)
 

@@ -19,7 +19,7 @@ const FORBIDDEN: CallReply = CallReply::Ran(Outcome::Failed(Failure::Forbidden))
 const OVERLOADED: CallReply = CallReply::Ran(Outcome::Failed(Failure::Overloaded));
 
 fn entered(mut client: Client) -> Client {
-    client.expect(&[("PAWL.DIRECT 5", "$")]);
+    client.expect(&[("PAWL.DIRECT 6", "$")]);
     client.node.peeked = Some(peeked(false));
     client
 }
@@ -90,7 +90,7 @@ fn replies(client: &mut Client) -> Vec<CallReply> {
 #[test]
 fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
     let mut client = Client::new();
-    client.send([encode("PAWL.DIRECT 5"), frames(&[peek("k")])].concat());
+    client.send([encode("PAWL.DIRECT 6"), frames(&[peek("k")])].concat());
     assert!(matches!(client.node.running[..], [(_, _, Operation::Read { .. })]));
     assert_eq!(client.out, b"");
 
@@ -108,7 +108,7 @@ fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
 #[test]
 fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
     let mut client = Client::new();
-    client.send(encode("PAWL.DIRECT 5"));
+    client.send(encode("PAWL.DIRECT 6"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
     assert!(client.settle().starts_with("-TRYAGAIN"));
     client.expect(&[("PAWL.DIRECT 0", "-ERR"), ("PAWL.DIRECT", "-ERR"), ("PING", "+PONG")]);
@@ -117,15 +117,15 @@ fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
 #[test]
 fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
     let (mut client, password, mut operator, _dir) = secured(Role::Reader);
-    client.expect(&[("PAWL.DIRECT 5", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
-    client.send(encode("PAWL.DIRECT 5"));
+    client.expect(&[("PAWL.DIRECT 6", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
+    client.send(encode("PAWL.DIRECT 6"));
     revoke(&mut client, &mut operator);
     assert!(client.settle().starts_with("-NOAUTH"));
 }
 
 /// Enters as a client that has a map already.
 fn rejoin(client: &mut Client, digest: &str) -> Welcome {
-    client.send(encode(&format!("PAWL.DIRECT 5 {digest}")));
+    client.send(encode(&format!("PAWL.DIRECT 6 {digest}")));
     let Ok(Some((Reply::Bulk(welcome), _))) = parse_reply(&client.out) else { panic!() };
     let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
     client.out.clear();
@@ -215,7 +215,7 @@ fn new_addresses_come_once_ahead_of_a_move() {
 #[test]
 fn advice_comes_ahead_of_a_reply_when_it_has_changed() {
     let mut client = Client::new();
-    client.expect(&[("PAWL.DIRECT 5", "$")]);
+    client.expect(&[("PAWL.DIRECT 6", "$")]);
     for advice in [Advice::from_iter([(3, Condition::AWAY)]), Advice::default()] {
         client.node.advice = advice.clone().into();
         client.send(frames(&[peek("k"), peek("k")]));
@@ -226,8 +226,8 @@ fn advice_comes_ahead_of_a_reply_when_it_has_changed() {
 
 #[test]
 fn an_older_library_is_told_which_format_is_spoken() {
-    for greeting in ["PAWL.DIRECT 2", "PAWL.DIRECT 3", "PAWL.DIRECT 3 0", "PAWL.DIRECT 4"] {
-        Client::new().expect(&[(greeting, "-ERR this node speaks only format 5")]);
+    for greeting in ["PAWL.DIRECT 2", "PAWL.DIRECT 3", "PAWL.DIRECT 3 0", "PAWL.DIRECT 5"] {
+        Client::new().expect(&[(greeting, "-ERR this node speaks only format 6")]);
     }
 }
 
@@ -438,7 +438,7 @@ fn a_client_that_reads_no_replies_is_not_read_either() {
 #[test]
 fn a_client_is_let_in_although_a_write_of_the_empty_key_has_been_caught() {
     let mut client = Client::new();
-    client.send(encode("PAWL.DIRECT 5"));
+    client.send(encode("PAWL.DIRECT 6"));
     match &client.node.running[0].2 {
         Operation::Read { key } if key.is_empty() => {
             client.end(0, Outcome::Failed(Failure::NoQuorum))

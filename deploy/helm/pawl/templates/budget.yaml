@@ -14,12 +14,12 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
     matchExpressions: [{key: pawl/node, operator: In, values: {{ toJson $active }}}]
+---
 {{- /*
 A rollback leaves the nodes that were added since, which the budget above does not count, so they must not be evicted.
 Kubernetes evicts no pod that has two budgets. One with `maxUnavailable: 0` would do that too, but AKS then refuses every upgrade.
 */}}
 {{- range list "unlisted" "unlisted-twin" }}
----
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -31,4 +31,5 @@ spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
     matchExpressions: [{key: pawl/node, operator: NotIn, values: {{ toJson $active }}}]
+---
 {{- end }}

@@ -24,6 +24,9 @@ LARGEST_KEPT_BYTES = 4 << 20
 
 
 def main(folder: Path, command: list[str]) -> int:
+    # Under nohup or in the background these are ignored. The job would inherit that, and a test that sends one would hang.
+    for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
+        signal.signal(number, signal.SIG_DFL)
     job = subprocess.Popen(command)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
     limit_s = float(os.environ.get("SUITE_LIMIT_S", LIMIT_S))

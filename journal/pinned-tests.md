@@ -29,6 +29,10 @@ The audit's trials and `grow-and-shrink` get 8 cores whatever their peaks, since
 
 The builds and static checks of a fresh clone took 4,000 s of CPU, and 301 s side by side on 14 cores. Half of that is the tests' build, and a quarter the upgrade's second program. The upgrade used to make two release builds. Its older program is now the one that all the tests use.
 
+## The whole run
+
+At `5b2bedc3`, `.ci/run` passed its 882 jobs in a fresh clone in 1,135 s on 32 cores, of which the builds and checks took 208 s. The hypervisor stole 4.8 cores meanwhile. The newest tests had no measurement yet, and so four cores each.
+
 ## The two failures
 
 - **`backlog_dropped_by_move` missed its trigger.** It needs over 512 KB to wait in the log when a disk fills. Ten runs left 0.4 to 3.7 MB, and fewer cores left less. With flushes of 0.1 s during the burst, 12 runs left 8.4 to 10.0 MB. With 0.4 s, eight runs left 10.8 to 10.9 MB, and the script now has that.

@@ -21,7 +21,7 @@ So most jobs wait for a timer, and the run's length is set by the cores that the
 | Cores for a job, from 2 to 8 | Core-seconds in all | Minutes on 32 cores, by division |
 |---|---|---|
 | Its peak over 2 s | 21,608 | 11.3 |
-| **1.25 times that** | 23,520 | 12.3 |
+| 1.25 times that, our first choice | 23,520 | 12.3 |
 | 1.5 times that | 25,483 | 13.3 |
 | 1.25 times its peak over 1 s | 24,177 | 12.6 |
 
@@ -32,6 +32,9 @@ The builds and static checks of a fresh clone took 4,000 s of CPU, and 301 s sid
 ## The whole run
 
 At `5b2bedc3`, `.ci/run` passed its 882 jobs in a fresh clone in 1,135 s on 32 cores, of which the builds and checks took 208 s. The hypervisor stole 4.8 cores meanwhile. The newest tests had no measurement yet, and so four cores each.
+
+The next run, of nearly the same code, failed `upgrade`, which had 26 requests refused and 7,275 unsent. Its five cores came from a peak that had been measured on four, and so was too low. The hypervisor stole 308 of their 634 seconds, and its threads waited 3,519 s for a core. No answer was wrong.
+Several other loaded jobs lost over half of their cores in that run, and passed. So a quarter's headroom was a wrong guess. **A job now gets twice its peak,** and the upgrade has the twelve cores that it had before. No limit or load changed, and the run takes longer for it.
 
 ## The two failures
 

@@ -21,7 +21,7 @@ So most jobs wait for a timer, and the run's length is set by the cores that the
 | Cores for a job, from 2 to 8 | Core-seconds in all | Minutes on 32 cores, by division |
 |---|---|---|
 | Its peak over 2 s | 21,608 | 11.3 |
-| 1.25 times that, our first choice | 23,520 | 12.3 |
+| **1.25 times that** | 23,520 | 12.3 |
 | 1.5 times that | 25,483 | 13.3 |
 | 1.25 times its peak over 1 s | 24,177 | 12.6 |
 
@@ -34,7 +34,12 @@ The builds and static checks of a fresh clone took 4,000 s of CPU, and 301 s sid
 At `5b2bedc3`, `.ci/run` passed its 882 jobs in a fresh clone in 1,135 s on 32 cores, of which the builds and checks took 208 s. The hypervisor stole 4.8 cores meanwhile. The newest tests had no measurement yet, and so four cores each.
 
 The next run, of nearly the same code, failed `upgrade`, which had 26 requests refused and 7,275 unsent. Its five cores came from a peak that had been measured on four, and so was too low. The hypervisor stole 308 of their 634 seconds, and its threads waited 3,519 s for a core. No answer was wrong.
-Several other loaded jobs lost over half of their cores in that run, and passed. So a quarter's headroom was a wrong guess. **A job now gets twice its peak,** and the upgrade has the twelve cores that it had before. No limit or load changed, and the run takes longer for it.
+We guessed that it lacked cores, and gave every job twice its peak and the upgrade twelve. It failed again, with 3,206 requests unsent, and now eight of the twelve cores were stolen, though the rest of the machine was nearly idle.
+
+So the time was lost in waking: a virtual core that has gone idle waits for its host each time. Two upgrades then ran side by side on twelve cores each, one of them beside a spinning process of idle priority on every core.
+In two stretches of 12 s, the plain one had 82 and 74 s stolen, and the other 10 and 3 s. **Every timed job now has such spinners.** The headroom is a quarter again, and the upgrade has eight cores. No limit or load changed.
+
+In the second failure, the unsent requests that we sampled were all for two shards, from the end of the rebalance on. Why slowness has that effect on the load generator has not been traced.
 
 ## The two failures
 

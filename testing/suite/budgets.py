@@ -9,8 +9,8 @@ from schedule import Budget, Job, Result
 FILE = Path(__file__).with_suffix(".tsv")
 HEADING = "# Written by `testing/suite/run --measure`: a job's seconds, the cores that it took at its peak, and its name."
 PEAK_WINDOW_S = 2
-# For bursts that are shorter than that, and for what a hypervisor steals, which can be half.
-HEADROOM = 2
+# For bursts that are shorter than that, and for what a hypervisor steals.
+HEADROOM = 1.25
 # On one core a node has no write loop. A test that needs several workers or write loops asks for them, with the node's flags.
 FEWEST_CORES = 2
 # A load that sends as fast as it is answered takes all that it is given, so its budget would grow with each measurement.
@@ -19,7 +19,7 @@ UNMEASURED = Budget(cores=4, seconds=30)
 # By how their names begin, the jobs that need more than their peaks say.
 FLOORS = {
     # Ten to fourteen nodes under load, which may fail no request.
-    "upgrade": 12,
+    "upgrade": 8,
     "audit ": 8,
     "grow-and-shrink ": 8,
     "chaos/": 4,

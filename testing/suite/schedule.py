@@ -73,7 +73,7 @@ class Running:
             self.process = subprocess.Popen(
                 [*pinned, *isolated, *watched, *job.command],
                 cwd=job.folder,
-                env={**os.environ, "TMPDIR": self.scratch, **job.environment},
+                env={**os.environ, "TMPDIR": self.scratch, "SUITE_IS_TIMED": "1" * is_timed, **job.environment},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=subprocess.STDOUT,

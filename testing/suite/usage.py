@@ -23,9 +23,10 @@ class Sample(NamedTuple):
 
 
 class Meter:
-    """Of this process's descendants."""
+    """Of this process's descendants, but for those `left_out`."""
 
-    def __init__(self) -> None:
+    def __init__(self, left_out: set[int]) -> None:
+        self.left_out = left_out
         self.began, self.stolen_before_s = time.monotonic(), stolen_s()
         self.waited_ns: dict[str, int] = {}
         self.samples = [Sample(0, 0, 0, 0)]
@@ -37,6 +38,8 @@ class Meter:
         ours = os.times()
         cpu_s = ours.children_user + ours.children_system
         for process, ticks in descendants():
+            if process in self.left_out:
+                continue
             cpu_s += ticks / TICKS_PER_S
             with suppress(OSError):
                 for thread in os.listdir(f"/proc/{process}/task"):

@@ -37,7 +37,10 @@ The next run, of nearly the same code, failed `upgrade`, which had 26 requests r
 We guessed that it lacked cores, and gave every job twice its peak and the upgrade twelve. It failed again, with 3,206 requests unsent, and now eight of the twelve cores were stolen, though the rest of the machine was nearly idle.
 
 So the time was lost in waking: a virtual core that has gone idle waits for its host each time. Two upgrades then ran side by side on twelve cores each, one of them beside a spinning process of idle priority on every core.
-In two stretches of 12 s, the plain one had 82 and 74 s stolen, and the other 10 and 3 s. **Every timed job now has such spinners.** The headroom is a quarter again, and the upgrade has eight cores. No limit or load changed.
+In two stretches of 12 s, the plain one had 82 and 74 s stolen, and the other 10 and 3 s. The headroom is a quarter again, and the upgrade has eight cores.
+
+Spinners for every job were the next wrong guess. With all 32 cores spinning, the host took 36 to 43% of their time, and the audit's `replaced-while-running` had three writes `UNCERTAIN`, with 159 of its 444 core-seconds stolen. The host seems to give the machine a share, which the spinners used up.
+**So only jobs of four cores or more have spinners, and each leaves as many cores idle.** No limit or load changed. The run is longer for it.
 
 In the second failure, the unsent requests that we sampled were all for two shards, from the end of the rebalance on. Why slowness has that effect on the load generator has not been traced.
 

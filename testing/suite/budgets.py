@@ -15,6 +15,7 @@ HEADROOM = 1.25
 FEWEST_CORES = 2
 # A load that sends as fast as it is answered takes all that it is given, so its budget would grow with each measurement.
 MOST_CORES = 8
+LOADED_CORES = 4
 UNMEASURED = Budget(cores=4, seconds=30)
 # By how their names begin, the jobs that need more than their peaks say.
 FLOORS = {
@@ -45,7 +46,8 @@ def budget_of(job: Job, measured: Measurement | None) -> Budget:
     floor = max([FEWEST_CORES, *(cores for start, cores in FLOORS.items() if job.name.startswith(start))])
     if not measured:
         return Budget(max(floor, UNMEASURED.cores), UNMEASURED.seconds)
-    return Budget(max(floor, min(math.ceil(measured.peak_cores * HEADROOM), MOST_CORES)), measured.seconds)
+    cores = max(floor, min(math.ceil(measured.peak_cores * HEADROOM), MOST_CORES))
+    return Budget(cores, measured.seconds, is_loaded=cores >= LOADED_CORES)
 
 
 def load() -> dict[str, Measurement]:

@@ -44,6 +44,13 @@ class Job:
 class Budget:
     cores: int
     seconds: float
+    # Its cores are then kept awake, and as many again are left idle. A busy host gives a machine only a share of
+    # its cores' time, and spinning on all of them would use that up.
+    is_loaded: bool = False
+
+    @property
+    def held(self) -> int:
+        return self.cores * (2 if self.is_loaded else 1)
 
 
 @dataclass(frozen=True)
@@ -59,26 +66,29 @@ class Result:
 
 
 class Running:
-    def __init__(self, job: Job, cores: list[int], is_timed: bool) -> None:
-        self.job, self.cores, self.began = job, cores, time.monotonic()
+    def __init__(self, job: Job, held: list[int], budget: Budget | None) -> None:
+        """A job with no budget is not timed."""
+        cores = held[: budget.cores] if budget else held
+        self.job, self.held, self.cores, self.began = job, held, cores, time.monotonic()
+        spins = "1" if budget and budget.is_loaded else ""
         shutil.rmtree(job.logs, ignore_errors=True)
         job.logs.mkdir(parents=True)
         # Its path is short, since tests put sockets there, and open, since some of them change their user.
         self.scratch = tempfile.mkdtemp(prefix="pawl-")
         os.chmod(self.scratch, 0o1777)
         pinned = ["taskset", "-c", ",".join(map(str, cores))]
-        isolated = isolation(job.is_on_disk) if is_timed and can_isolate() else []
+        isolated = isolation(job.is_on_disk) if budget and can_isolate() else []
         watched = [sys.executable, "-B", str(Path(__file__).with_name("watch.py")), str(job.logs)]
         with open(job.logs / "output.log", "w") as output:
             self.process = subprocess.Popen(
                 [*pinned, *isolated, *watched, *job.command],
                 cwd=job.folder,
-                env={**os.environ, "TMPDIR": self.scratch, "SUITE_IS_TIMED": "1" * is_timed, **job.environment},
+                env={**os.environ, "TMPDIR": self.scratch, "SUITE_SPINS": spins, **job.environment},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=subprocess.STDOUT,
                 # The others keep the terminal, where sudo may ask for a password.
-                start_new_session=is_timed,
+                start_new_session=budget is not None,
             )
 
     def end(self) -> None:
@@ -113,7 +123,7 @@ def run_together(jobs: list[Job]) -> Iterator[Result]:
     cores = sorted(os.sched_getaffinity(0))
     running: list[Running] = []
     try:
-        running.extend(Running(job, cores, is_timed=False) for job in jobs)
+        running.extend(Running(job, cores, None) for job in jobs)
         while running:
             yield next_to_end(running)[0]
     finally:
@@ -124,13 +134,13 @@ def run_pinned(jobs: list[Job], budgets: dict[str, Budget]) -> Iterator[Result]:
     """Whenever cores are free, the first job that fits in them begins."""
     free = sorted(os.sched_getaffinity(0))
     waiting = in_order(jobs, budgets, len(free))
-    cores = {job.name: min(budgets[job.name].cores, len(free)) for job in jobs}
+    cores = {job.name: min(budgets[job.name].held, len(free)) for job in jobs}
     running: list[Running] = []
     try:
         while waiting or running:
             for job in list(waiting):
                 if (count := cores[job.name]) <= len(free):
-                    running.append(Running(job, free[:count], is_timed=True))
+                    running.append(Running(job, free[:count], budgets[job.name]))
                     waiting.remove(job)
                     free = free[count:]
             result, freed = next_to_end(running)
@@ -153,11 +163,11 @@ def in_order(jobs: list[Job], budgets: dict[str, Budget], cores: int) -> list[Jo
 
     A job that takes much of the whole run comes before both, or the run would end with it alone.
     """
-    whole_s = sum(budgets[job.name].seconds * min(budgets[job.name].cores, cores) for job in jobs) / cores
+    whole_s = sum(budgets[job.name].seconds * min(budgets[job.name].held, cores) for job in jobs) / cores
 
     def place(job: Job) -> tuple[bool, int, float]:
         budget = budgets[job.name]
-        return budget.seconds < whole_s / 4, -budget.cores, -budget.seconds
+        return budget.seconds < whole_s / 4, -budget.held, -budget.seconds
 
     return sorted(jobs, key=place)
 
@@ -168,4 +178,4 @@ def next_to_end(running: list[Running]) -> tuple[Result, list[int]]:
     running.remove(ended)
     ended.process.returncode = status
     ended.end()
-    return Result(ended.job, status == 0, len(ended.cores), time.monotonic() - ended.began, Usage(ended.job.logs)), ended.cores
+    return Result(ended.job, status == 0, len(ended.cores), time.monotonic() - ended.began, Usage(ended.job.logs)), ended.held

@@ -27,7 +27,7 @@ def main(folder: Path, command: list[str]) -> int:
     # Under nohup or in the background these are ignored. The job would inherit that, and a test that sends one would hang.
     for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
         signal.signal(number, signal.SIG_DFL)
-    spinners = set(map(keep_awake, os.sched_getaffinity(0))) if os.environ.pop("SUITE_IS_TIMED", "") else set()
+    spinners = set(map(keep_awake, os.sched_getaffinity(0))) if os.environ.pop("SUITE_SPINS", "") else set()
     job = subprocess.Popen(command)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
     limit_s = float(os.environ.get("SUITE_LIMIT_S", LIMIT_S))

@@ -26,10 +26,11 @@ mod replica;
 mod table;
 mod watch;
 
+pub use cell::cells::{Cell, CellId, Cells, Defence, UnsoundCells, Voter};
 pub use cell::clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use cell::lease::{
-    Check, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
-    LeaseState, ProcessId, Released, Term, Unchecked, Voter,
+    Check, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport, LeaseState,
+    ProcessId, Released, Term, Unchecked,
 };
 pub use cell::logins::{LOGIN_LEASE, Logins};
 pub use cell::roll::{Life, Roll};

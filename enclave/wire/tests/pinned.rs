@@ -112,8 +112,9 @@ fn hellos() -> [Hello; 5] {
 }
 
 fn lease(node: u16) -> pawl_core::Lease {
-    let electorate = pawl_core::Electorate::new(vec![pawl_core::Voter { node: 2, votes: 1 }]);
-    pawl_core::Lease::new(node, u128::from(node) + 5, &electorate, 9)
+    let cell = pawl_core::Cell { nodes: vec![1, 2, node], ..pawl_core::Cell::of_equals([2]) };
+    let cells = pawl_core::Cells::new(pawl_core::Defence::Majority, vec![cell]);
+    pawl_core::Lease::new(node, u128::from(node) + 5, &cells, 9)
 }
 
 fn frames() -> Vec<Frame> {

@@ -1,8 +1,8 @@
 //! One process's lease, and the clock that it goes by.
 
 use pawl_core::{
-    Advice, Check, Electorate, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId,
-    ProcessId, Term, Voter,
+    Advice, Cell, Cells, Check, Defence, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros,
+    NodeId, ProcessId, Term,
 };
 
 #[derive(Clone, Hash)]
@@ -19,9 +19,9 @@ pub struct Leasing {
 }
 
 /// Of all the nodes, in order. Each has one vote.
-pub fn begin_first_generation<'a>(all: impl Iterator<Item = &'a mut Leasing>) -> Electorate {
+pub fn begin_first_generation<'a>(all: impl Iterator<Item = &'a mut Leasing>) -> Cells {
     let mut all = Vec::from_iter((0..).zip(all));
-    let planned = Electorate::new(all.iter().map(|it| Voter { node: it.0, votes: 1 }).collect());
+    let planned = Cells::new(Defence::Majority, vec![Cell::of_equals(all.iter().map(|it| it.0))]);
     all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, &planned, 0));
     let reports = Vec::from_iter(all.iter().filter_map(|it| Some((it.0, it.1.report()?))));
     let first = planned.with_new_generation(&reports, 0);
@@ -34,9 +34,9 @@ impl Leasing {
         Leasing { process, lease: None, rate: 100, unheard_by: Vec::new(), clock: (0, 0) }
     }
 
-    pub fn adopt(&mut self, node: NodeId, electorate: &Electorate, unix_time: Micros) {
-        let new = || Box::new(Lease::new(node, self.process.into(), electorate, unix_time));
-        self.lease.get_or_insert_with(new).adopt(electorate);
+    pub fn adopt(&mut self, node: NodeId, cells: &Cells, unix_time: Micros) {
+        let new = || Box::new(Lease::new(node, self.process.into(), cells, unix_time));
+        self.lease.get_or_insert_with(new).adopt(cells);
     }
 
     pub fn on_advice(&mut self, advice: &Advice) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, NodeId, Voter};
+use pawl_core::{Cell, Cells, Defence, Epoch, LEASE_WAIT, LeaseReport, LeaseState, NodeId};
 use pawl_operator_core::{Ledger, Obstacle};
 
 use crate::drive::advice;
@@ -22,8 +22,8 @@ pub(crate) const ASSUMPTION: &str =
     "that no node is running twice, and that no running process has ever been replaced";
 
 impl Survey {
-    pub fn electorate(&self) -> Option<&Electorate> {
-        self.roster.manifest.electorate.as_ref()
+    pub fn cells(&self) -> Option<&Cells> {
+        self.roster.manifest.cells.as_ref().filter(|it| it.defence != Defence::TrustSingleCopies)
     }
 
     /// `None` if the node does not answer, or has no leases.
@@ -43,7 +43,7 @@ impl Survey {
 
     /// Any nodes are, in a cluster without leases.
     pub fn is_majority(&self, has: impl Fn(NodeId) -> bool) -> bool {
-        self.electorate().is_none_or(|electorate| electorate.is_majority(has))
+        self.cells().is_none_or(|cells| cells.ids().all(|cell| cells.is_check(cell, &has)))
     }
 
     pub fn has_majority_in_sight(&self) -> bool {
@@ -58,7 +58,7 @@ impl Survey {
     pub fn is_quorate_with(&self, stays: impl Fn(NodeId) -> bool) -> bool {
         let mut reports = self.lease_reports();
         reports.retain(|&(node, _)| stays(node));
-        self.electorate().is_none_or(|electorate| electorate.is_quorate(&reports))
+        self.cells().is_none_or(|cells| cells.without_quorum(&reports).is_empty())
     }
 
     /// The processes that no majority has admitted.
@@ -146,8 +146,8 @@ fn may_begin_generation(survey: &Survey, ledgers: &Ledgers) -> bool {
 
 fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
     let now = Duration::from_micros(fleet.date());
-    admit(fleet, ledgers, |electorate, reports| {
-        Some(electorate.with_new_generation(&reports, now.as_secs() as Epoch))
+    admit(fleet, ledgers, |cells, reports| {
+        Some(cells.with_new_generation(&reports, now.as_secs() as Epoch))
     })
 }
 
@@ -173,34 +173,34 @@ pub(crate) fn readmit(
         words::list("node", twice)
     );
     let shown = shown.lease_reports();
-    admit(fleet, ledgers, |electorate, mut reports| {
+    admit(fleet, ledgers, |cells, mut reports| {
         reports.retain(|(node, report)| {
             shown.iter().any(|it| it.0 == *node && it.1.process() == report.process())
                 && (report.state.is_admitted() || named.is_empty() || named.contains(node))
         });
-        electorate.readmitting(&reports)
+        cells.readmitting(&reports)
     })
 }
 
 fn admit(
     fleet: &mut Fleet,
     ledgers: &Ledgers,
-    next: impl Fn(&Electorate, Vec<(NodeId, LeaseReport)>) -> Option<Electorate>,
+    next: impl Fn(&Cells, Vec<(NodeId, LeaseReport)>) -> Option<Cells>,
 ) -> anyhow::Result<()> {
     for _ in 0..MOST_ATTEMPTS {
         let survey = &fleet.survey;
-        let Some(electorate) = survey.electorate().filter(|_| !survey.is_quorate()) else {
+        let Some(cells) = survey.cells().filter(|_| !survey.is_quorate()) else {
             return Ok(());
         };
         ledgers.saved().refuse_if_old(survey)?;
-        match next(electorate, survey.lease_reports()) {
+        match next(cells, survey.lease_reports()) {
             Some(next) if survey.has_majority_in_sight() => issue(fleet, next)?,
             _ => break,
         }
         let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
         fleet.poll();
         // A new generation makes the processes of the last one start afresh, and may need them for a majority.
-        let will_do = fleet.survey.electorate().is_some_and(Electorate::admits_a_majority);
+        let will_do = fleet.survey.cells().is_some_and(Cells::admits_anybody);
         let awaited = if will_do { LeaseState::Held } else { LeaseState::Unadmitted };
         fleet
             .wait_until(PATIENCE, |it| present.iter().all(|&node| it.lease(node) == Some(awaited)));
@@ -215,26 +215,26 @@ pub(crate) fn refuse(survey: &Survey) -> anyhow::Result<()> {
 
 /// The voters that the cluster is to have, unless it has them. A node that holds nothing may never have
 /// been started, so it must answer to be one.
-pub(crate) fn due_voters(survey: &Survey, leaving: &BTreeSet<NodeId>) -> Option<Vec<Voter>> {
-    let (manifest, electorate) = (&survey.roster.manifest, survey.electorate()?);
+pub(crate) fn due_voters(survey: &Survey, leaving: &BTreeSet<NodeId>) -> Option<Vec<Cell>> {
+    let (manifest, cells) = (&survey.roster.manifest, survey.cells()?);
     let is_member = |node| manifest.memberships().iter().any(|it| it.contains(node));
-    let due = pawl_plan::choose_voters(manifest, |node| {
+    let due = vec![pawl_plan::one_cell(manifest, |node| {
         !leaving.contains(&node) && (survey.status(node).is_ok() || is_member(node))
-    });
-    (electorate.is_changing() || due != electorate.voters()).then_some(due)
+    })];
+    (cells.is_changing() || due != cells.cells()).then_some(due)
 }
 
 /// It first finishes any change that was cut short. The ledgers must be locked.
 pub(crate) fn change_voters(fleet: &mut Fleet, leaving: &BTreeSet<NodeId>) -> anyhow::Result<()> {
     let step = |survey: &Survey| {
-        let (electorate, reports) = (survey.electorate()?, survey.lease_reports());
-        if electorate.is_changing() {
-            return electorate.changed(&reports);
+        let (cells, reports) = (survey.cells()?, survey.lease_reports());
+        if cells.is_changing() {
+            return cells.changed(&reports);
         }
         // Otherwise every lease would lapse.
         let is_held = |node| survey.lease(node).is_some_and(LeaseState::is_granted);
-        Some(electorate.changing_to(due_voters(survey, leaving)?))
-            .filter(|it| it.is_majority(is_held))
+        Some(cells.changing_to(due_voters(survey, leaving)?))
+            .filter(|it| it.ids().all(|cell| it.is_admission(cell, is_held)))
     };
     while due_voters(&fleet.survey, leaving).is_some() {
         fleet.wait_until(2 * PATIENCE, |survey| step(survey).is_some());
@@ -250,10 +250,10 @@ pub(crate) fn change_voters(fleet: &mut Fleet, leaving: &BTreeSet<NodeId>) -> an
     Ok(())
 }
 
-fn issue(fleet: &mut Fleet, next: Electorate) -> anyhow::Result<()> {
-    let before = fleet.survey.electorate().cloned();
+fn issue(fleet: &mut Fleet, next: Cells) -> anyhow::Result<()> {
+    let before = fleet.survey.roster.manifest.cells.clone();
     fleet.change_manifest(|manifest| {
-        if manifest.electorate.replace(next) == before {
+        if manifest.cells.replace(next) == before {
             return Ok(());
         }
         Err(pawl_trust::Error::Request("another command has just run: run this again".into()))

@@ -57,7 +57,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             count - 1
         );
     }
-    if fleet.survey.electorate().is_some() {
+    if fleet.survey.cells().is_some() {
         return readmit_voters(&mut fleet, &ledgers, args);
     }
     ensure!(

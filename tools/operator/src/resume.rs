@@ -333,7 +333,7 @@ fn change_guard(fleet: &mut Fleet, ledgers: &Ledgers, guard: CloneGuard) -> anyh
 
     // A process that has held a lease starts afresh when leases end.
     fleet.wait_until(GRACE, |survey| {
-        let follows = |it: &Status| it.lease.is_some() == (guard == CloneGuard::Leases);
+        let follows = |it: &Status| it.lease.is_some() == survey.cells().is_some();
         present.iter().all(|&node| survey.status(node).is_ok_and(follows))
     });
     await_disks(fleet, ledgers, Goal::Resume);

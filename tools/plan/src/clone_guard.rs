@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{Electorate, Membership, NodeId, RackId, Voter};
+use pawl_core::{Cell, Cells, Defence, Membership, NodeId, RackId, Voter};
 use pawl_trust::{Manifest, NodeAddresses};
 
 /// With fewer, three restarts at once would leave no majority.
@@ -35,15 +35,26 @@ impl CloneGuard {
 
     /// Writes the part of this choice that the nodes read.
     pub fn apply_to(self, manifest: &mut Manifest) {
-        let kept = manifest.electorate.take();
-        manifest.electorate = (self == CloneGuard::Leases)
-            .then(|| kept.unwrap_or_else(|| Electorate::new(choose_voters(manifest, |_| true))));
+        let defence = match self {
+            CloneGuard::Leases => Defence::Majority,
+            CloneGuard::CloneSafe => Defence::CloneSafe,
+            CloneGuard::SingleCopies | CloneGuard::Undecided => Defence::TrustSingleCopies,
+        };
+        let planned = || Cells::new(defence, vec![one_cell(manifest, |_| true)]);
+        let mut cells = manifest.cells.clone().unwrap_or_else(planned);
+        cells.defence = defence;
+        manifest.set_cells(cells);
     }
+}
+
+/// Of every node.
+pub fn one_cell(manifest: &Manifest, may_vote: impl Fn(NodeId) -> bool) -> Cell {
+    Cell { nodes: manifest.active_node_ids().collect(), voters: choose_voters(manifest, may_vote) }
 }
 
 /// Takes them from each rack in turn. A node that is only a notary has two votes, so that three such nodes
 /// outvote five replicas that restart together.
-pub fn choose_voters(manifest: &Manifest, may_vote: impl Fn(NodeId) -> bool) -> Vec<Voter> {
+fn choose_voters(manifest: &Manifest, may_vote: impl Fn(NodeId) -> bool) -> Vec<Voter> {
     let racks = manifest.rack_ids();
     let mut nodes = Vec::from_iter(manifest.active_node_ids().filter(|&node| may_vote(node)));
     // By the golden ratio, which also spreads them over racks that were not named, however those are listed.
@@ -60,24 +71,27 @@ pub fn choose_voters(manifest: &Manifest, may_vote: impl Fn(NodeId) -> bool) -> 
         BTreeSet::from_iter(manifest.memberships().iter().flat_map(part).copied())
     };
     let only_notaries = &all(Membership::notaries) - &all(Membership::replicas);
-    let voter = |(_, node)| Voter { node, votes: 1 + u8::from(only_notaries.contains(&node)) };
+    let voter = |(_, node)| Voter {
+        node,
+        votes: 1 + u8::from(only_notaries.contains(&node)),
+        rack: racks[usize::from(node)],
+    };
     let mut voters = Vec::from_iter(turns.into_iter().take(MOST_VOTERS).map(voter));
     voters.sort_by_key(|voter| voter.node);
-    outvote_largest_rack(&mut voters, &racks);
+    outvote_largest_rack(&mut voters);
     voters
 }
 
 /// Of three or more racks, none is to have half of the votes.
-fn outvote_largest_rack(voters: &mut [Voter], racks: &[RackId]) {
-    let rack = |voter: &Voter| racks[usize::from(voter.node)];
+fn outvote_largest_rack(voters: &mut [Voter]) {
     loop {
         let mut votes = BTreeMap::<RackId, u32>::new();
-        voters.iter().for_each(|it| *votes.entry(rack(it)).or_default() += u32::from(it.votes));
+        voters.iter().for_each(|it| *votes.entry(it.rack).or_default() += u32::from(it.votes));
         let total: u32 = votes.values().sum();
         if votes.len() < 3 || votes.values().all(|&of_rack| 2 * of_rack < total) {
             return;
         }
-        let weakest = voters.iter_mut().min_by_key(|it| (votes[&rack(it)], it.votes));
+        let weakest = voters.iter_mut().min_by_key(|it| (votes[&it.rack], it.votes));
         weakest.expect("there are three racks").votes += 1;
     }
 }

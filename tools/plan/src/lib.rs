@@ -23,7 +23,7 @@ mod users;
 mod vault;
 
 pub use certification::{NEXT_REQUEST, REQUEST, read_authority};
-pub use clone_guard::{CloneGuard, choose_voters};
+pub use clone_guard::{CloneGuard, one_cell};
 pub use folder::{OBSERVER, node_dir};
 pub use observer::{open_observer, update_observer};
 pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};

@@ -195,7 +195,9 @@ impl OperatorFolder {
     pub fn clone_guard(&self) -> Result<CloneGuard, Error> {
         Ok(match self.read_record::<Options>(OPTIONS)?.unwrap_or_default() {
             Options { clone_safe: true, .. } => CloneGuard::CloneSafe,
-            _ if self.manifest.electorate.is_some() => CloneGuard::Leases,
+            _ if self.manifest.defence() == Some(pawl_core::Defence::Majority) => {
+                CloneGuard::Leases
+            }
             _ if self.manifest.trusts_single_copies => CloneGuard::SingleCopies,
             Options { trust_single_copies: true, .. } => CloneGuard::SingleCopies,
             _ => CloneGuard::Undecided,
@@ -251,6 +253,8 @@ impl OperatorFolder {
         let mut manifest = before.clone();
         manifest.set_epochs(before.epochs().into_owned());
         change(&mut manifest)?;
+        let active = manifest.active_node_ids().collect();
+        manifest.cells.iter_mut().for_each(|cells| cells.seat(&active));
         if !manifest.fits_in_a_frame() {
             let reason = "the change is refused: the manifest would be too large to send";
             return Err(Error::Request(reason.into()));

@@ -27,10 +27,6 @@ pub fn check(before: &Manifest, after: &Manifest) -> Result<(), String> {
     if after.nodes[before.nodes.len()..].iter().any(|added| added.addresses.is_none()) {
         return Err("an added node needs addresses, or its peers could not find it".into());
     }
-    let mut voters = after.electorate.iter().flat_map(|electorate| electorate.nodes());
-    if let Some(node) = voters.find(|&node| after.is_retired(node)) {
-        return Err(format!("node {node} votes on leases, and cannot be retired"));
-    }
     for (shard, (new, old)) in after.memberships().iter().zip(before.memberships()).enumerate() {
         if !old.may_lead_to(new) {
             return Err(format!("shard {shard}: a new membership needs a higher number"));

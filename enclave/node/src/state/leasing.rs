@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Check, Electorate, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId,
+    Cells, Check, Defence, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId,
     ProcessId, Term,
 };
 
@@ -100,17 +100,16 @@ impl Leasing {
         self.report().map(|report| report.state)
     }
 
-    /// It must come before anything is done under the manifest that has this electorate.
-    pub fn adopt(&self, electorate: Option<&Electorate>, unix_time: Micros) {
+    /// It must come before anything is done under the manifest that has this cells.
+    pub fn adopt(&self, cells: Option<&Cells>, unix_time: Micros) {
+        let cells = cells.filter(|it| it.defence != Defence::TrustSingleCopies);
         let held = &mut *self.held.lock();
-        match (&mut held.lease, electorate) {
-            (Some(lease), Some(electorate)) if lease.can_follow(electorate) => {
-                lease.adopt(electorate)
-            }
+        match (&mut held.lease, cells) {
+            (Some(lease), Some(cells)) if lease.can_follow(cells) => lease.adopt(cells),
             // It may have been replaced, and without a lease nothing would tell it so.
             (Some(lease), _) if lease.has_begun() => lease.end(),
             (lease, _) => {
-                *lease = electorate.map(|it| {
+                *lease = cells.map(|it| {
                     Lease::new(self.me, self.process, it, unix_time).replacing(lease.as_ref())
                 });
                 if std::mem::take(&mut held.version) > 0 {

@@ -192,7 +192,7 @@ impl Node {
                 .map_or(0, |since| since.as_micros() as Micros),
             folder,
         };
-        node.leasing.adopt(node.folder.manifest.electorate.as_ref(), node.now());
+        node.leasing.adopt(node.folder.manifest.cells.as_ref(), node.now());
         (node, adoptions)
     }
 
@@ -367,7 +367,7 @@ impl Node {
         if senders_list.is_some_and(|it| later.is_outranked_by_list(it, &own, access.serial)) {
             return Err(LostList);
         }
-        self.leasing.adopt(layout.manifest().electorate.as_ref(), self.now());
+        self.leasing.adopt(layout.manifest().cells.as_ref(), self.now());
         *self.layout.write() = Arc::clone(&layout);
         drop(access);
         self.layout_edition.store(layout.edition, SeqCst);

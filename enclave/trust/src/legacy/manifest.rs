@@ -116,6 +116,7 @@ impl From<Format2> for Written {
             lowest_peer_format: old.lowest_peer_format,
             observer: old.observer,
             electorate: None,
+            cells: None,
             spare_keys: None,
             nodes: old.nodes,
             shards: old.shards.into_iter().map(shard).collect(),

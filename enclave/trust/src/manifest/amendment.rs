@@ -5,7 +5,7 @@
 //! signature on that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, Epoch, EpochLog, Lineage, NodeId, ShardId};
+use pawl_core::{Cells, Epoch, EpochLog, Lineage, NodeId, ShardId};
 
 use super::written::Shard;
 use super::{ClientKey, Manifest, Member, positions_of};
@@ -23,7 +23,7 @@ pub struct Amendment {
     /// The same.
     removals: Option<Option<Sealed>>,
     /// The same.
-    electorate: Option<Option<Electorate>>,
+    cells: Option<Option<Cells>>,
     /// Those that are new.
     client_keys: Vec<ClientKey>,
     /// Those that have changed, and then those that have been added.
@@ -41,6 +41,7 @@ impl Amendment {
             && after.nodes.len() >= before.nodes.len()
             && after.skipped_epochs == before.skipped_epochs
             && after.trusts_single_copies == before.trusts_single_copies
+            && after.electorate == before.electorate
             && after.relocations == before.relocations
             && after.spare_keys == before.spare_keys
             && after.client_keys.is_superset(&before.client_keys)
@@ -52,7 +53,7 @@ impl Amendment {
             last_stop: after.last_stop,
             epochs: (after.epochs != before.epochs).then(|| after.epochs.clone()),
             removals: (after.removals != before.removals).then(|| after.removals.clone()),
-            electorate: (after.electorate != before.electorate).then(|| after.electorate.clone()),
+            cells: (after.cells != before.cells).then(|| after.cells.clone()),
             client_keys: after.client_keys.difference(&before.client_keys).cloned().collect(),
             nodes: changed(&before.nodes, &after.nodes, Member::clone),
             shards: changed(&before.memberships, &after.memberships, Shard::of),
@@ -80,8 +81,8 @@ impl Amendment {
         if let Some(removals) = &self.removals {
             after.removals.clone_from(removals);
         }
-        if let Some(electorate) = &self.electorate {
-            after.electorate.clone_from(electorate);
+        if let Some(cells) = &self.cells {
+            after.cells.clone_from(cells);
         }
         for (node, member) in &self.nodes {
             match after.nodes.get_mut(usize::from(*node)) {

@@ -14,10 +14,11 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::legacy::log_of_manifest;
 use pawl_core::{
-    Electorate, Epoch, EpochLog, Lineage, Membership, NodeId, QuorumRule, RackId, ShardId, Side,
+    Cells, Defence, Epoch, EpochLog, Lineage, Membership, NodeId, QuorumRule, RackId, ShardId, Side,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::legacy::electorate::Electorate;
 use crate::legacy::manifest::{Format1, Format2};
 use crate::{
     Authority, ClusterId, Error, NodeAddresses, PublicKey, Sealed, Signable, Signed, Verified,
@@ -30,7 +31,7 @@ use written::Written;
 pub const MAX_SHARDS: usize = 16384;
 /// Of a manifest as it is sent. It leaves room in a frame.
 pub const MAX_MANIFEST_BYTES: usize = 7 << 20;
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// A shard of the most members takes under 2 KiB while it moves, and all may move at once.
 const MAX_FILE_BYTES: u64 = MAX_SHARDS as u64 * (4 << 10);
 
@@ -64,8 +65,10 @@ pub struct Manifest {
     pub lowest_peer_format: u32,
     /// The key that may look at the cluster, and change nothing. Release 0.1 planned none.
     pub observer: Option<PublicKey>,
-    /// Who votes on leases, in a cluster that has them.
-    pub electorate: Option<Electorate>,
+    /// `None` in a manifest from before cells, under which no process is admitted.
+    pub cells: Option<Cells>,
+    /// Formats 3 to 5 had this in their place. It is kept because the signature covers it.
+    electorate: Option<Electorate>,
     /// Only during a rotation.
     pub spare_keys: Option<SpareKeys>,
     /// A random number for the last step of a rotation of keys, or 0. A copy of the operator's folder that has
@@ -168,7 +171,7 @@ impl Signed<Manifest> {
 impl Manifest {
     /// What a round of requests may take. With leases, each answer also waits for a round trip to the voters.
     pub fn round_ms(&self) -> u16 {
-        self.round_trip_ms.saturating_mul(if self.electorate.is_some() { 2 } else { 1 })
+        self.round_trip_ms.saturating_mul(if self.has_checks() { 2 } else { 1 })
     }
 
     pub fn new(
@@ -191,6 +194,7 @@ impl Manifest {
             round_trip_ms: 0,
             lowest_peer_format: 0,
             observer: None,
+            cells: None,
             electorate: None,
             spare_keys: None,
             rotation_step: 0,
@@ -210,7 +214,22 @@ impl Manifest {
     }
 
     pub fn generation(&self) -> Option<Epoch> {
-        self.electorate.as_ref().map(|it| it.generation)
+        let before_cells = self.electorate.as_ref().map(|it| it.generation);
+        self.cells.as_ref().map(|it| it.generation).or(before_cells)
+    }
+
+    /// `None` in a manifest from before cells that had no leases. Only the operator's folder knows its defence.
+    pub fn defence(&self) -> Option<Defence> {
+        let before_cells = self.electorate.as_ref().map(|_| Defence::Majority);
+        self.cells.as_ref().map(|it| it.defence).or(before_cells)
+    }
+
+    fn has_checks(&self) -> bool {
+        self.defence().is_some_and(|it| it != Defence::TrustSingleCopies)
+    }
+
+    pub fn set_cells(&mut self, cells: Cells) {
+        (self.cells, self.electorate) = (Some(cells), None);
     }
 
     pub fn lineage(&self) -> Lineage {

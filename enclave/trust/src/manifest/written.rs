@@ -6,19 +6,22 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Electorate, Epoch, EpochLog, Membership, MembershipNumber, MoveStage, NodeId, RackId, Side,
+    Cells, Epoch, EpochLog, Membership, MembershipNumber, MoveStage, NodeId, RackId, Side,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
     ClientKey, Manifest, Member, Position, ShardEntry, SpareKeys, for_each_shard, positions_of,
 };
+use crate::legacy::electorate::Electorate;
 use crate::legacy::manifest::Format2;
 use crate::{ClusterId, PublicKey, Sealed};
 
 /// Comes first in the signed bytes, where format 2 has the cluster's random name.
-const MARK: [u8; 16] = *b"pawl manifest 5\n";
-/// The same for a manifest that says nothing in the fields of [`Format5`].
+const MARK: [u8; 16] = *b"pawl manifest 6\n";
+/// The same for a manifest from before cells.
+const MARK_5: [u8; 16] = *b"pawl manifest 5\n";
+/// And for one that says nothing in the fields of [`Format5`].
 const MARK_4: [u8; 16] = *b"pawl manifest 4\n";
 /// Nor in those of [`Format4`].
 const MARK_3: [u8; 16] = *b"pawl manifest 3\n";
@@ -57,6 +60,10 @@ pub struct Written {
     #[serde(flatten)]
     #[borsh(skip)]
     pub(crate) format_5: Format5,
+    /// And then this, which format 6 has added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub(crate) cells: Option<Cells>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) skipped_epochs: Vec<Range<Epoch>>,
     pub(crate) insecure_clients: bool,
@@ -64,6 +71,7 @@ pub struct Written {
     pub(crate) round_trip_ms: u16,
     pub(crate) lowest_peer_format: u32,
     pub(crate) observer: Option<PublicKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) electorate: Option<Electorate>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) spare_keys: Option<SpareKeys>,
@@ -170,6 +178,7 @@ impl From<Manifest> for Written {
             round_trip_ms: manifest.round_trip_ms,
             lowest_peer_format: manifest.lowest_peer_format,
             observer: manifest.observer,
+            cells: manifest.cells,
             electorate: manifest.electorate,
             spare_keys: manifest.spare_keys,
             shards: manifest.memberships.iter().map(Shard::of).collect(),
@@ -183,7 +192,7 @@ impl TryFrom<Written> for Manifest {
 
     fn try_from(written: Written) -> Result<Manifest, String> {
         let nodes = positions_of(&written.nodes);
-        Ok(Manifest {
+        let manifest = Manifest {
             cluster: written.cluster,
             serial: written.serial,
             made_from: written.format_4.made_from,
@@ -201,11 +210,16 @@ impl TryFrom<Written> for Manifest {
             round_trip_ms: written.round_trip_ms,
             lowest_peer_format: written.lowest_peer_format,
             observer: written.observer,
+            cells: written.cells,
             electorate: written.electorate,
             spare_keys: written.spare_keys,
             memberships: for_each_shard(&written.shards, |shard| shard.membership(&nodes))?,
             nodes: written.nodes,
-        })
+        };
+        if let Some(cells) = &manifest.cells {
+            cells.validate(&manifest.active_node_ids().collect()).map_err(|it| it.to_string())?;
+        }
+        Ok(manifest)
     }
 }
 
@@ -214,11 +228,12 @@ impl TryFrom<Written> for Manifest {
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let written = Written::from(self.clone());
+        let format_5 = (&written, &written.format_4, &written.format_5);
+        if let Some(cells) = &written.cells {
+            return borsh::to_writer(writer, &(MARK, format_5, cells));
+        }
         if written.format_5 != Format5::default() {
-            return borsh::to_writer(
-                writer,
-                &(MARK, &written, &written.format_4, &written.format_5),
-            );
+            return borsh::to_writer(writer, &(MARK_5, format_5));
         }
         match Format2::of(&written) {
             Some(old) => borsh::to_writer(writer, &old),
@@ -234,6 +249,11 @@ impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Manifest> {
         let written = match <[u8; 16]>::deserialize_reader(reader)? {
             MARK => {
+                let (written, format_4, format_5, cells) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                Written { format_4, format_5, cells: Some(cells), ..written }
+            }
+            MARK_5 => {
                 let (written, format_4, format_5) = BorshDeserialize::deserialize_reader(reader)?;
                 Written { format_4, format_5, ..written }
             }

@@ -42,8 +42,7 @@ impl Script {
             Some(earlier) => self.client(earlier).coordinator.clone(),
             None => Coordinator::new(&self.settings_with(number), home, entropy(job.0, 0)),
         };
-        let home_with_lease =
-            self.nodes.get(usize::from(home)).filter(|_| self.electorate.is_some());
+        let home_with_lease = self.nodes.get(usize::from(home)).filter(|_| self.cells.is_some());
         let process = home_with_lease.map(|node| node.leasing.process);
         let time = std::mem::take(&mut self.next_time);
         self.clients.push(Arc::new(Client { home, process, coordinator, time, outcome: None }));

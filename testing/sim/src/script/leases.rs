@@ -12,7 +12,7 @@ impl Script {
         let all = Vec::from_iter(0..self.nodes.len() as NodeId);
         let first =
             begin_first_generation(self.nodes.iter_mut().map(|it| &mut Arc::make_mut(it).leasing));
-        self.electorate = Some(first);
+        self.cells = Some(first);
         self.renew_leases(&all, INTERVAL);
         self
     }
@@ -38,7 +38,7 @@ impl Script {
         (asker, process): (NodeId, Option<ProcessId>),
         reply: Message,
     ) -> Option<Message> {
-        if self.electorate.is_none() || !reply.needs_a_check(asker == node && process.is_some()) {
+        if self.cells.is_none() || !reply.needs_a_check(asker == node && process.is_some()) {
             return Some(reply);
         }
         let has_passed = self.passes_a_check(node);

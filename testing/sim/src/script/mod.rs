@@ -15,8 +15,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Confirmation, Electorate, Membership, MembershipNumber, Message, Micros, NodeId, Page,
-    PasswordId, Pull, Report, Request, Settings, ShardState, Standing, Tag,
+    Cells, Confirmation, Membership, MembershipNumber, Message, Micros, NodeId, Page, PasswordId,
+    Pull, Report, Request, Settings, ShardState, Standing, Tag,
 };
 use pawl_operator_core::{Issuer, Ledger};
 
@@ -62,7 +62,7 @@ pub struct Script {
     pub cuts: Vec<(NodeId, NodeId)>,
     /// Procedures take their ballots from this, if it is set, as the shards of one command do.
     pub shared_issuer: Option<Issuer>,
-    electorate: Option<Electorate>,
+    cells: Option<Cells>,
     /// The operator's latest.
     settings: Arc<Settings>,
     /// The settings that the operator has replaced.
@@ -125,7 +125,7 @@ impl Script {
             is_clone_safe: false,
             cuts: Vec::new(),
             shared_issuer: None,
-            electorate: None,
+            cells: None,
             replaced: Vec::new(),
             saved: vec![0; count],
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
@@ -171,8 +171,8 @@ impl Script {
         let life = &mut self.lives[usize::from(node)];
         *life += 1;
         self.nodes[usize::from(node)] = boot(&settings, node, *life, disk);
-        if let Some(electorate) = self.electorate.clone() {
-            self.node(node).leasing.adopt(node, &electorate, 0);
+        if let Some(cells) = self.cells.clone() {
+            self.node(node).leasing.adopt(node, &cells, 0);
         }
         self.in_flight.retain(|envelope| envelope.from != node);
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Electorate, LeaseEcho, LeaseProbe, LeaseReport, LeaseState, Life, Micros, NodeId, Voter,
+    Cell, Cells, Defence, LeaseEcho, LeaseProbe, LeaseReport, LeaseState, Life, Micros, NodeId,
+    Voter,
 };
 
 use super::calm::PROMISE;
@@ -15,7 +16,7 @@ use crate::dice::Dice;
 #[derive(Default)]
 pub struct Leases {
     /// One for each manifest, in a cluster that has leases.
-    pub electorates: Vec<Electorate>,
+    pub electorates: Vec<Cells>,
     /// For each node, the highest life that has been admitted, and those that have had a lease.
     highest: Vec<Option<Life>>,
     acted: Vec<Vec<Life>>,
@@ -27,7 +28,7 @@ pub struct Leases {
 
 impl Leases {
     pub fn new(nodes: usize, dice: &mut Dice) -> Leases {
-        let electorates = vec![Electorate::new(any_voters(nodes, dice))];
+        let electorates = vec![Cells::new(Defence::Majority, any_voters(nodes, dice))];
         Leases {
             electorates,
             highest: vec![None; nodes],
@@ -44,18 +45,19 @@ impl Leases {
     }
 }
 
-fn any_voters(nodes: usize, dice: &mut Dice) -> Vec<Voter> {
+fn any_voters(nodes: usize, dice: &mut Dice) -> Vec<Cell> {
     let count = dice.pick(&[3, nodes.min(5), nodes, nodes]);
     let chosen = dice.nodes(count, nodes).into_iter();
-    chosen.map(|node| Voter { node, votes: dice.pick(&[1, 1, 1, 2]) }).collect()
+    let voters = chosen.map(|node| Voter { node, votes: dice.pick(&[1, 1, 1, 2]), rack: node });
+    vec![Cell { nodes: (0..nodes as NodeId).collect(), voters: voters.collect() }]
 }
 
 impl World {
-    /// Gives a process the electorate of its manifest.
+    /// Gives a process the cells of its manifest.
     pub fn follow_electorate(&mut self, id: NodeId) {
         let (clock, machine) = (self.clock(id), &mut self.machines[usize::from(id)]);
-        if let Some(electorate) = self.leases.electorates.get(machine.manifest) {
-            machine.node.leasing.adopt(id, electorate, clock);
+        if let Some(cells) = self.leases.electorates.get(machine.manifest) {
+            machine.node.leasing.adopt(id, cells, clock);
         }
     }
 
@@ -134,22 +136,22 @@ impl World {
 
     pub fn change_voters(&mut self) {
         let next = any_voters(self.plan.nodes, &mut self.dice);
-        if let Some(electorate) = self.leases.electorates.last().filter(|it| !it.is_changing()) {
-            self.issue_electorate(electorate.changing_to(next));
+        if let Some(cells) = self.leases.electorates.last().filter(|it| !it.is_changing()) {
+            self.issue_electorate(cells.changing_to(next));
         }
     }
 
     /// Once the faults have stopped, the operator admits nobody unless [`World::demand_leases`] finds it due.
     pub fn step_leases(&mut self) {
-        let Some(electorate) = self.leases.electorates.last().cloned() else { return };
+        let Some(cells) = self.leases.electorates.last().cloned() else { return };
         self.send_manifest();
         let reports = self.lease_reports();
-        if !electorate.is_quorate(&reports) {
+        if !cells.is_quorate(0, &reports) {
             if self.misfortune(0.7) {
-                self.admit(&electorate);
+                self.admit(&cells);
             }
-        } else if electorate.is_changing()
-            && let Some(changed) = electorate.changed(&reports)
+        } else if cells.is_changing()
+            && let Some(changed) = cells.changed(&reports)
         {
             self.coverage.hit(Mark::VotersChanged);
             self.issue_electorate(changed);
@@ -160,24 +162,24 @@ impl World {
     pub fn demand_leases(&mut self) -> Micros {
         let (now, mut since) = (self.agenda.now(), self.plan.calm_at);
         self.wait_for("a majority to be admitted", now + PROMISE, |world| {
-            let Some(electorate) = world.leases.electorates.last().cloned() else { return true };
+            let Some(cells) = world.leases.electorates.last().cloned() else { return true };
             let reports = world.lease_reports();
-            if !electorate.is_quorate(&reports) {
+            if !cells.is_quorate(0, &reports) {
                 since = now;
-                world.admit(&electorate);
+                world.admit(&cells);
             }
             reports.len() == world.plan.nodes && reports.iter().all(|it| it.1.state.is_granted())
         });
         since
     }
 
-    fn admit(&mut self, electorate: &Electorate) {
+    fn admit(&mut self, cells: &Cells) {
         if self.agenda.now() < self.leases.patient_until {
             return;
         }
         self.leases.patient_until = self.agenda.now() + SECOND;
         if self.shards().all(|shard| self.desk(shard).ledger.is_at_rest()) {
-            let next = electorate.with_new_generation(&self.lease_reports(), 0);
+            let next = cells.with_new_generation(&self.lease_reports(), 0);
             self.leases.generation_began = self.manifests.len();
             return self.issue_electorate(next);
         }
@@ -194,17 +196,17 @@ impl World {
                 self.agenda.add(1, Event::Start(id));
             }
         }
-        if let Some(next) = electorate.readmitting(&self.lease_reports()) {
+        if let Some(next) = cells.readmitting(&self.lease_reports()) {
             self.coverage.hit(Mark::VotersReadmitted);
             self.leases.highest.fill(None);
             self.issue_electorate(next);
         }
     }
 
-    fn issue_electorate(&mut self, electorate: Electorate) {
-        self.trace(format_args!("MANIFEST {}: {electorate:x?}", self.manifests.len()));
+    fn issue_electorate(&mut self, cells: Cells) {
+        self.trace(format_args!("MANIFEST {}: {cells:x?}", self.manifests.len()));
         self.manifests.push(Arc::clone(&self.settings));
-        self.leases.electorates.push(electorate);
+        self.leases.electorates.push(cells);
         self.delay_manifest();
         self.send_manifest();
     }

@@ -2,7 +2,8 @@
 //! acts once a later one has.
 
 use pawl_core::{
-    Electorate, LEASE, Lease, LeaseEcho, LeaseProbe, LeaseReport, LeaseState, Micros, NodeId, Voter,
+    Cell, Cells, Defence, LEASE, Lease, LeaseEcho, LeaseProbe, LeaseReport, LeaseState, Micros,
+    NodeId,
 };
 
 const TICK: Micros = 10_000;
@@ -21,7 +22,7 @@ const F: Process = 5;
 const G: Process = 6;
 
 struct Cluster {
-    electorate: Electorate,
+    cells: Cells,
     processes: Vec<Running>,
     /// In the order in which they first acted.
     opened: Vec<Process>,
@@ -36,18 +37,18 @@ struct Running {
     rate: Micros,
 }
 
-fn voters(nodes: impl IntoIterator<Item = Process>) -> Vec<Voter> {
-    nodes.into_iter().map(|node| Voter { node: node as NodeId, votes: 1 }).collect()
+fn voters(nodes: impl IntoIterator<Item = Process>) -> Vec<Cell> {
+    let voting = Cell::of_equals(nodes.into_iter().map(|node| node as NodeId));
+    vec![Cell { nodes: (0..200).collect(), ..voting }]
 }
 
 impl Cluster {
     /// Every node holds its lease. The first `voting` of them are the voters.
     fn new(nodes: usize, voting: usize) -> Cluster {
-        let electorate = Electorate::new(voters(0..voting));
-        let mut cluster =
-            Cluster { electorate, processes: Vec::new(), opened: Vec::new(), probes: 0 };
+        let cells = Cells::new(Defence::Majority, voters(0..voting));
+        let mut cluster = Cluster { cells, processes: Vec::new(), opened: Vec::new(), probes: 0 };
         let all = Vec::from_iter((0..nodes).map(|node| cluster.start(node)));
-        cluster.issue(cluster.electorate.with_new_generation(&cluster.reports(&all), 0), &all);
+        cluster.issue(cluster.cells.with_new_generation(&cluster.reports(&all), 0), &all);
         cluster.run(SECOND, &[&all]);
         assert!(all.iter().all(|&it| cluster.is_open(it)));
         cluster
@@ -59,7 +60,7 @@ impl Cluster {
 
     fn start_at(&mut self, node: Process, unix_time: Micros) -> Process {
         let (node, process) = (node as NodeId, self.processes.len());
-        let lease = Lease::new(node, process as u128 + 1, &self.electorate, unix_time);
+        let lease = Lease::new(node, process as u128 + 1, &self.cells, unix_time);
         self.processes.push(Running { node, lease, clock: 10 * SECOND, rate: 100 });
         process
     }
@@ -72,9 +73,9 @@ impl Cluster {
         self.start(node)
     }
 
-    fn issue(&mut self, electorate: Electorate, to: &[Process]) {
-        to.iter().for_each(|&it| self.processes[it].lease.adopt(&electorate));
-        self.electorate = electorate;
+    fn issue(&mut self, cells: Cells, to: &[Process]) {
+        to.iter().for_each(|&it| self.processes[it].lease.adopt(&cells));
+        self.cells = cells;
     }
 
     /// The processes of each group reach one another, and no others.
@@ -339,14 +340,14 @@ const SEVEN: [Process; 7] = [A, B, C, D, E, F, G];
 
 /// The voters are A, B and C, and are to be D, E and F.
 fn begin_change(cluster: &mut Cluster) {
-    cluster.issue(cluster.electorate.changing_to(voters([D, E, F])), &SEVEN);
+    cluster.issue(cluster.cells.changing_to(voters([D, E, F])), &SEVEN);
 }
 
 #[test]
 fn while_the_voters_change_the_old_ones_admit_nobody_alone() {
     let mut cluster = Cluster::new(7, 3);
     begin_change(&mut cluster);
-    let changed = cluster.electorate.changed(&cluster.reports(&[A, B])).unwrap();
+    let changed = cluster.cells.changed(&cluster.reports(&[A, B])).unwrap();
     let g2 = cluster.replace(G);
     cluster.issue(changed, &[D, E, F, G]);
     cluster.run(TAKEOVER, &[&[A, B, C, g2], &[D, E, F, G]]);
@@ -361,7 +362,7 @@ fn new_voters_are_told_what_a_majority_of_the_old_ones_knew() {
         cluster.run(TAKEOVER, &[&[A, B, g2]]);
         assert!(cluster.is_open(g2));
         begin_change(&mut cluster);
-        if let Some(changed) = cluster.electorate.changed(&cluster.reports(asked)) {
+        if let Some(changed) = cluster.cells.changed(&cluster.reports(asked)) {
             cluster.issue(changed, &SEVEN);
         }
         cluster.run(SECOND, &[&[D, E, F, G]]);
@@ -373,8 +374,8 @@ fn new_voters_are_told_what_a_majority_of_the_old_ones_knew() {
 fn former_voters_renew_no_lease_for_a_life_with_an_old_manifest() {
     let mut cluster = Cluster::new(7, 3);
     let told = [A, B, C, D, E, F];
-    cluster.issue(cluster.electorate.changing_to(voters([D, E, F])), &told);
-    cluster.issue(cluster.electorate.changed(&cluster.reports(&[A, B])).unwrap(), &told);
+    cluster.issue(cluster.cells.changing_to(voters([D, E, F])), &told);
+    cluster.issue(cluster.cells.changed(&cluster.reports(&[A, B])).unwrap(), &told);
     let g2 = cluster.replace(G);
     cluster.run(TAKEOVER, &[&[A, B, C, G], &[D, E, F, g2]]);
     assert!(cluster.is_open(g2));
@@ -386,9 +387,8 @@ fn a_new_generation_opens_at_once_and_ends_every_earlier_life() {
     cluster.run(LEASE, &[]);
     let [a2, b2, c2] = [A, B, C].map(|node| cluster.start(node));
     let all = [a2, b2, c2, D, E];
-    assert!(!cluster.electorate.is_quorate(&cluster.reports(&all)));
-    cluster
-        .issue(cluster.electorate.with_new_generation(&cluster.reports(&all), 0), &[a2, b2, c2, D]);
+    assert!(!cluster.cells.is_quorate(0, &cluster.reports(&all)));
+    cluster.issue(cluster.cells.with_new_generation(&cluster.reports(&all), 0), &[a2, b2, c2, D]);
     cluster.run(TICK, &[&all]);
     assert!(cluster.is_open(a2) && cluster.has_ended(D) && cluster.has_ended(E));
 }
@@ -398,9 +398,9 @@ fn a_second_generation_has_everyone_if_too_few_were_new_for_the_first() {
     let mut cluster = Cluster::new(4, 4);
     let [a2, b2] = [A, B].map(|node| cluster.start(node));
     let all = [a2, b2, C, D];
-    cluster.issue(cluster.electorate.with_new_generation(&cluster.reports(&all), 0), &all);
+    cluster.issue(cluster.cells.with_new_generation(&cluster.reports(&all), 0), &all);
     let all = [a2, b2, cluster.start(C), cluster.start(D)];
-    cluster.issue(cluster.electorate.with_new_generation(&cluster.reports(&all), 0), &all);
+    cluster.issue(cluster.cells.with_new_generation(&cluster.reports(&all), 0), &all);
     cluster.run(TICK, &[&all]);
     assert!(all.iter().all(|&it| cluster.is_open(it)));
 }
@@ -412,8 +412,8 @@ fn a_readmission_takes_a_majority_and_spares_those_that_stayed_up() {
     let all = [a2, b2, c2, D, E];
     cluster.run(TAKEOVER, &[&all]);
     assert!(!all.iter().any(|&it| cluster.is_open(it)));
-    assert_eq!(cluster.electorate.readmitting(&cluster.reports(&[a2, D])), None);
-    cluster.issue(cluster.electorate.readmitting(&cluster.reports(&[a2, D, E])).unwrap(), &all);
+    assert_eq!(cluster.cells.readmitting(&cluster.reports(&[a2, D])), None);
+    cluster.issue(cluster.cells.readmitting(&cluster.reports(&[a2, D, E])).unwrap(), &all);
     cluster.run(TAKEOVER, &[&all]);
     assert!(all.iter().all(|&it| cluster.is_open(it)));
 }
@@ -429,7 +429,7 @@ fn readmitted_behind_the_back_of_e() -> (Cluster, [Process; 4], Process) {
     }
     let four = [A, B, C, D].map(|node| cluster.start(node));
     cluster.run(TAKEOVER, &[&four]);
-    cluster.issue(cluster.electorate.readmitting(&cluster.reports(&four)).unwrap(), &four);
+    cluster.issue(cluster.cells.readmitting(&cluster.reports(&four)).unwrap(), &four);
     cluster.run(TAKEOVER, &[&four]);
     (cluster, four, running[E])
 }
@@ -437,7 +437,7 @@ fn readmitted_behind_the_back_of_e() -> (Cluster, [Process; 4], Process) {
 #[test]
 fn a_voter_that_missed_a_readmission_ends_nobody() {
     let (mut cluster, four, e) = readmitted_behind_the_back_of_e();
-    cluster.issue(cluster.electorate.clone(), &[e]);
+    cluster.issue(cluster.cells.clone(), &[e]);
     let all = [&[e], &four[..]].concat();
     cluster.run(TAKEOVER, &[&all]);
     assert!(all.iter().all(|&it| cluster.is_open(it)));
@@ -449,7 +449,7 @@ fn a_life_that_missed_a_readmission_does_not_outrank_its_successor() {
     let successor = cluster.start(E);
     cluster.run(TAKEOVER, &[&[a, b, c, d, successor]]);
     assert!(cluster.is_open(successor));
-    cluster.issue(cluster.electorate.clone(), &[e]);
+    cluster.issue(cluster.cells.clone(), &[e]);
     cluster.run(TAKEOVER, &[&[a, b, c, d, e]]);
     assert!(cluster.has_ended(e));
 }
@@ -458,7 +458,7 @@ fn a_life_that_missed_a_readmission_does_not_outrank_its_successor() {
 fn a_readmission_that_comes_late_ends_none_of_the_lives_that_it_names() {
     let mut cluster = Cluster::new(5, 5);
     let [a2, b2] = [A, B].map(|node| cluster.replace(node));
-    let late = cluster.electorate.readmitting(&cluster.reports(&[a2, b2, C])).unwrap();
+    let late = cluster.cells.readmitting(&cluster.reports(&[a2, b2, C])).unwrap();
     let all = [a2, b2, C, D, E];
     cluster.run(TAKEOVER, &[&all]);
     cluster.issue(late, &all);

@@ -339,7 +339,10 @@ fn a_copy_that_catches_up_keeps_the_choice_to_trust_single_copies() {
     cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
     cluster.nodes().for_each(|node| cluster.start(node).unwrap());
     run(copy.path(), "resume");
-    assert_eq!(OperatorFolder::open(copy.path()).unwrap().manifest.electorate, None);
+    assert_eq!(
+        OperatorFolder::open(copy.path()).unwrap().manifest.defence(),
+        Some(pawl_core::Defence::TrustSingleCopies)
+    );
 }
 
 #[test]

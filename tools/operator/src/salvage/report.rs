@@ -190,7 +190,7 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
     }
     if !survey.is_quorate() {
         println!("Too few voters stayed up, so it also ASSUMES {}.", leases::ASSUMPTION);
-    } else if survey.electorate().is_some() {
+    } else if survey.cells().is_some() {
         // A resume may have begun a generation among second copies.
         println!("It also ASSUMES {}.", leases::ASSUMPTION);
     }

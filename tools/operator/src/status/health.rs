@@ -141,7 +141,8 @@ impl Health {
         let (folder, alarms) = (&survey.roster, survey.alarms());
         let broken_links = BTreeMap::from_iter(survey.all_broken_links());
         let votes = |counts: &dyn Fn(NodeId) -> bool| {
-            let voters = survey.electorate().into_iter().flat_map(|it| it.voters());
+            let voters =
+                survey.cells().into_iter().flat_map(|it| it.cells()).flat_map(|it| &it.voters);
             voters.filter(|it| counts(it.node)).map(|it| u32::from(it.votes)).sum::<u32>()
         };
         let node = |node: NodeId| Node {
@@ -171,7 +172,7 @@ impl Health {
         let guard = fleet.credential().folder.as_ref().map(|it| it.clone_guard()).transpose()?;
         Ok(Health {
             folder_is_behind: behind::describe(fleet)?,
-            votes: survey.electorate().map(|_| Votes {
+            votes: survey.cells().map(|_| Votes {
                 total: votes(&|_| true),
                 needed: votes(&|_| true) / 2 + 1,
                 admitted: votes(&|node| survey.lease(node).is_some_and(LeaseState::is_admitted)),

@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{DEADLINE, LONGEST_UNREAD, Membership, NodeId, QuorumRule, deadline_for};
+use pawl_core::{
+    DEADLINE, Defence, LONGEST_UNREAD, Membership, NodeId, QuorumRule, Voter, deadline_for,
+};
 use pawl_trust::Manifest;
 
 use crate::clone_guard::{CloneGuard, FEWEST_NODES_FOR_LEASES};
@@ -65,7 +67,7 @@ pub(super) fn distance(manifest: &Manifest) -> Option<String> {
 
 /// What a second copy of a node can do, and what that costs.
 pub fn second_copies(manifest: &Manifest, guard: CloneGuard) -> String {
-    let voters = manifest.electorate.iter().flat_map(|electorate| electorate.voters());
+    let voters = voters(manifest);
     let votes: u32 = voters.clone().map(|voter| u32::from(voter.votes)).sum();
     match guard {
         CloneGuard::Leases => format!(
@@ -84,6 +86,10 @@ pub fn second_copies(manifest: &Manifest, guard: CloneGuard) -> String {
         CloneGuard::SingleCopies => SINGLE_COPIES.into(),
         CloneGuard::Undecided => ON_LOOPBACK.into(),
     }
+}
+
+fn voters(manifest: &Manifest) -> impl Iterator<Item = &Voter> + Clone {
+    manifest.cells.iter().flat_map(|it| it.cells()).flat_map(|cell| &cell.voters)
 }
 
 const CLONE_SAFE: &str = "No second copy of a node can cause a wrong answer. In return, a shard heals by \
@@ -117,8 +123,10 @@ impl Outcome {
     }
 
     fn for_leases(manifest: &Manifest, is_off: impl Fn(NodeId) -> bool) -> Outcome {
-        let has_majority =
-            manifest.electorate.iter().all(|it| it.is_majority(|node| !is_off(node)));
+        let has_majority = manifest.cells.iter().all(|it| {
+            it.defence != Defence::Majority
+                || it.ids().all(|cell| it.is_admission(cell, |node| !is_off(node)))
+        });
         if has_majority { Outcome::Serves } else { Outcome::LeasesLapse }
     }
 }
@@ -133,7 +141,7 @@ fn worst_loss<G: Ord>(manifest: &Manifest, most: usize, group: impl Fn(NodeId) -
         let outcome = |lost: [&G; 2]| outcome(&|node| lost.contains(&&group(node)));
         losses.map(outcome).max().unwrap_or(Outcome::Serves)
     };
-    let voters = Vec::from_iter(manifest.electorate.iter().flat_map(|it| it.nodes()));
+    let voters = Vec::from_iter(voters(manifest).map(|it| it.node));
     let for_all = among(&voters, &|is_off| Outcome::for_leases(manifest, is_off));
     worst(manifest, |shard| {
         among(shard.members(), &|is_off| Outcome::of(shard, is_off)).max(for_all)

@@ -68,6 +68,8 @@ fn adding_a_node_changes_no_membership() {
         Cluster::planned_with(|args| use_racks(args, "bbbcccdd")).node(0).manifest.clone();
     let mut grown = manifest.clone().into_body();
     grown.nodes.push(Member { rack: "a".into(), ..grown.nodes[0].clone() });
+    let active = grown.active_node_ids().collect();
+    grown.cells.as_mut().unwrap().seat(&active);
     let grown: Manifest = serde_json::from_value(json!(grown)).unwrap();
     assert_eq!(grown.memberships(), manifest.memberships());
 }

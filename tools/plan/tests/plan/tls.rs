@@ -96,7 +96,7 @@ fn a_listener_rejects_a_key_that_is_not_in_the_manifest() {
     let mut manifest = theirs.operator().manifest.clone().into_body();
     manifest.nodes[1] = ours.operator().manifest.nodes[1].clone();
     let mut file = serde_json::to_value(theirs.operator().sign(manifest)).unwrap();
-    file["format"] = 2.into();
+    file["format"] = 6.into();
     for path in ["manifest.json", "node-0/manifest.json"] {
         theirs.write(path, &file.to_string());
     }

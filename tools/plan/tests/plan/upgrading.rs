@@ -54,5 +54,5 @@ fn an_old_manifest_cannot_be_edited() {
 #[test]
 fn a_new_manifest_has_a_later_format() {
     let file: Value = serde_json::from_str(&Cluster::new().read("manifest.json")).unwrap();
-    assert_eq!(file["format"], 5);
+    assert_eq!(file["format"], 6);
 }

@@ -42,8 +42,8 @@ pub(super) struct Vote {
     pub check: Check,
     pub voter: Life,
     pub is_admitted: bool,
-    /// The number of the voter's electorate.
-    pub electorate: u64,
+    /// The number of the voter's cells.
+    pub cells: u64,
     /// Another life of the asker's node has lately answered at its address, or else asked for this vote.
     pub hears_another: bool,
 }

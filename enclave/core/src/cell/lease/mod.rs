@@ -9,8 +9,6 @@
 //! `docs/protocol.md` has the argument.
 
 mod checks;
-mod election;
-mod electorate;
 mod gate;
 mod gossip;
 
@@ -19,11 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::checks::{Check, Released, Unchecked};
-pub use self::electorate::{Electorate, Voter};
 pub use self::gate::{Gate, Term};
 pub use self::gossip::{LeaseEcho, LeaseProbe};
 use self::gossip::{Version, VersionedRoll, Vote};
-use crate::{Advice, Condition, Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, Roll};
+use crate::{Advice, Cells, Condition, Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, Roll};
 
 /// How long a vote counts, from when it was asked for.
 pub const LEASE: Micros = 2_000_000;
@@ -53,7 +50,7 @@ pub struct Lease {
     started_at: Micros,
     stage: Stage,
     term: Term,
-    electorate: Electorate,
+    cells: Cells,
     /// A generation that this process knew of before it heard of a restore. Its peers may not have heard yet.
     left_behind: Option<Epoch>,
     roll: VersionedRoll,
@@ -99,9 +96,9 @@ struct Contact {
 pub struct LeaseReport {
     pub state: LeaseState,
     pub life: Life,
-    electorate: u64,
+    pub(super) cells: u64,
     /// Only while the voters change, and only to the operator.
-    roll: Option<Roll>,
+    pub(super) roll: Option<Roll>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -159,12 +156,7 @@ impl LeaseReport {
 }
 
 impl Lease {
-    pub fn new(
-        me: NodeId,
-        process: Incarnation,
-        electorate: &Electorate,
-        unix_time: Micros,
-    ) -> Lease {
+    pub fn new(me: NodeId, process: Incarnation, cells: &Cells, unix_time: Micros) -> Lease {
         let mut lease = Lease {
             me,
             own: Life::after(None, 0, 0, process),
@@ -172,7 +164,7 @@ impl Lease {
             stage: Stage::Asking,
             term: Term::NOT_BEGUN,
             left_behind: None,
-            electorate: Electorate::default(),
+            cells: Cells::default(),
             roll: VersionedRoll::default(),
             voters: BTreeMap::new(),
             askers: BTreeMap::new(),
@@ -183,7 +175,7 @@ impl Lease {
             round_trip: 0,
             busiest: 0,
         };
-        lease.adopt(electorate);
+        lease.adopt(cells);
         lease
     }
 
@@ -231,37 +223,38 @@ impl Lease {
             _ if !gate.has_opened => LeaseState::Waiting,
             _ => LeaseState::Held,
         };
-        let roll = self.electorate.is_changing().then(|| self.roll.whole());
-        LeaseReport { state, life: self.own, electorate: self.electorate.number, roll }
+        let roll = self.cells.is_changing().then(|| self.roll.whole());
+        LeaseReport { state, life: self.own, cells: self.cells.number, roll }
     }
 
     /// Whether it can [adopt](Self::adopt) this one. A restore may have gone back to an earlier generation.
-    pub fn can_follow(&self, electorate: &Electorate) -> bool {
-        electorate.generation >= self.electorate.generation
+    pub fn can_follow(&self, cells: &Cells) -> bool {
+        cells.generation >= self.cells.generation
     }
 
     /// For a new one, in the place of one that has not begun and could not follow.
     pub fn replacing(self, before: Option<&Lease>) -> Lease {
-        Lease { left_behind: before.map(|it| it.electorate.generation), ..self }
+        Lease { left_behind: before.map(|it| it.cells.generation), ..self }
     }
 
-    /// Takes up the electorate of a newer manifest.
-    pub fn adopt(&mut self, electorate: &Electorate) {
-        if *electorate == self.electorate {
+    /// Takes up the cells of a newer manifest.
+    pub fn adopt(&mut self, cells: &Cells) {
+        if *cells == self.cells {
             return;
         }
-        self.electorate = electorate.clone();
-        self.left_behind.take_if(|it| *it <= electorate.generation);
+        self.cells = cells.clone();
+        self.left_behind.take_if(|it| *it <= cells.generation);
         let contact = |node| (node, self.voters.get(&node).copied().unwrap_or_default());
-        self.voters = electorate.nodes().filter(|&node| node != self.me).map(contact).collect();
+        let voters = cells.cell_of(self.me).into_iter().flat_map(|it| cells.voters_of(it));
+        self.voters = voters.filter(|&node| node != self.me).map(contact).collect();
         self.ask_everyone();
-        self.enter(electorate.generation);
-        // It must outrank the lives that only those voters know which this electorate did without.
+        self.enter(cells.generation);
+        // It must outrank the lives that only those voters know which this cells did without.
         if !self.has_begun() {
             self.give_way(self.own.epoch);
         }
-        self.merge(electorate.roll.entries());
-        if let Some(life) = electorate.admitted.of(self.me)
+        self.merge(cells.vector.entries());
+        if let Some(life) = cells.admitted.of(self.me)
             && life.process() == self.own.process()
             && !self.has_begun()
             && self.is_latest(self.me, life)
@@ -372,7 +365,7 @@ impl Lease {
             check,
             voter: self.own,
             is_admitted: self.stage == Stage::Admitted,
-            electorate: self.electorate.number,
+            cells: self.cells.number,
             hears_another: heard.is_some_and(|it| it.0 != asker.process()),
         };
         let (theirs, ours) =
@@ -394,12 +387,12 @@ impl Lease {
 
         // To announce itself any sooner could only end a life that serves, or begin a duel with it.
         let is_free = |vote: Vote| !vote.hears_another && now < vote.sent_at + LEASE;
-        if self.stage == Stage::Asking && self.has_majority(is_free) {
+        if self.stage == Stage::Asking && self.has_admission(is_free) {
             self.stage = Stage::Announced;
             self.roll.enrol(self.me, self.own);
             self.ask_everyone();
         }
-        if self.stage == Stage::Announced && self.has_majority(|vote| self.is_for_me(vote)) {
+        if self.stage == Stage::Announced && self.has_admission(|vote| self.is_for_me(vote)) {
             self.stage = Stage::Admitted;
         }
         if self.stage == Stage::Admitted {
@@ -443,20 +436,31 @@ impl Lease {
     }
 
     /// A life that is not admitted may have forgotten what its node voted for, so it has no vote. That
-    /// goes for this one too. A voter with a newer electorate may no longer be one that matters.
+    /// goes for this one too. A voter with a newer cells may no longer be one that matters.
     fn has_majority(&self, agrees: impl Fn(Vote) -> bool) -> bool {
-        self.electorate.is_majority(|node| match self.voters.get(&node) {
+        self.is_check(|node| self.has_vote(node, &agrees))
+    }
+
+    fn has_admission(&self, agrees: impl Fn(Vote) -> bool) -> bool {
+        let has = |node| self.has_vote(node, &agrees);
+        self.cells.cell_of(self.me).is_some_and(|cell| self.cells.is_admission(cell, has))
+    }
+
+    fn is_check(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        self.cells.cell_of(self.me).is_some_and(|cell| self.cells.is_check(cell, has))
+    }
+
+    fn has_vote(&self, node: NodeId, agrees: impl Fn(Vote) -> bool) -> bool {
+        match self.voters.get(&node) {
             Some(contact) => {
                 contact.vote.is_some_and(|vote| agrees(vote) && self.counts(node, vote))
             }
             None => self.stage == Stage::Admitted,
-        })
+        }
     }
 
     fn counts(&self, node: NodeId, vote: Vote) -> bool {
-        vote.is_admitted
-            && self.is_latest(node, vote.voter)
-            && vote.electorate <= self.electorate.number
+        vote.is_admitted && self.is_latest(node, vote.voter) && vote.cells <= self.cells.number
     }
 
     fn is_for_me(&self, vote: Vote) -> bool {
@@ -489,7 +493,7 @@ impl Lease {
         if self.has_begun() {
             self.end();
         } else {
-            let least = self.electorate.number_at(self.started_at);
+            let least = self.cells.number_at(self.started_at);
             self.own = self.own.above(self.roll.of(self.me), generation, least);
             self.stage = Stage::Asking;
         }
@@ -508,7 +512,7 @@ impl Lease {
             (lag(*node), busy, asked_at, node.wrapping_sub(self.me))
         });
         let is_enough = |&count: &usize| {
-            self.electorate.is_majority(|node| node == self.me || nodes[..count].contains(&node))
+            self.is_check(|node| node == self.me || nodes[..count].contains(&node))
         };
         nodes.truncate((1..nodes.len()).find(is_enough).unwrap_or(nodes.len()));
         nodes

@@ -1,0 +1,114 @@
+//! The operator's steps. Each gives the cells for the next manifest.
+
+use std::collections::BTreeSet;
+
+use super::cells::in_order;
+use crate::{Cell, CellId, Cells, Epoch, LeaseReport, Life, NodeId, Roll};
+
+/// One for each node that answers.
+type Reports<'a> = &'a [(NodeId, LeaseReport)];
+
+impl Cells {
+    /// Whether the cell needs no operator: enough of these processes have been admitted to pass its checks, and to
+    /// admit any that wait.
+    pub fn is_quorate(&self, cell: CellId, reports: Reports) -> bool {
+        let is_in = |it: &LeaseReport| it.state.is_admitted() && it.life.epoch >= self.generation;
+        let votes = |node| reports.iter().any(|it| it.0 == node && is_in(&it.1));
+        let waits = |it: &(NodeId, LeaseReport)| !is_in(&it.1) && self.cell_of(it.0) == Some(cell);
+        self.is_check(cell, votes) && (self.is_admission(cell, votes) || !reports.iter().any(waits))
+    }
+
+    /// Those that are not [quorate](Self::is_quorate).
+    pub fn without_quorum(&self, reports: Reports) -> Vec<CellId> {
+        self.ids().filter(|&cell| !self.is_quorate(cell, reports)).collect()
+    }
+
+    /// Begins a generation, whose first processes are those that have never been admitted. It assumes
+    /// nothing. But it ends every other process, so it is for a cluster in which no shard has an open epoch.
+    ///
+    /// `fresh` is to be above any generation that a lost copy of the operator's folder may have begun.
+    pub fn with_new_generation(&self, reports: Reports, fresh: Epoch) -> Cells {
+        let seen = reports.iter().map(|it| it.1.life.epoch).fold(self.generation, Epoch::max);
+        let generation = fresh.max(seen + 1);
+        let unspent = reports.iter().filter(|(_, report)| !report.state.is_admitted());
+        let first = Vec::from_iter(unspent.map(|(node, it)| (*node, it.life.process().into())));
+        let is_first = |node| first.iter().any(|it| it.0 == node);
+        // The rest start afresh. If these cannot admit them, the next generation would have to do without these.
+        let can_follow = |node| self.cell_of(node).is_none_or(|it| self.is_admission(it, is_first));
+        let will_do = reports.iter().all(|it| is_first(it.0) || can_follow(it.0))
+            && self.ids().any(|cell| self.is_check(cell, is_first));
+        let admitted = Roll::vouched(generation, if will_do { &first } else { &[] });
+        Cells { generation, vector: admitted.clone(), admitted, ..self.successor() }
+    }
+
+    pub fn admits_anybody(&self) -> bool {
+        !self.admitted.is_empty()
+    }
+
+    /// Admits the processes of each cell that is not quorate, on the operator's word that no replaced process of
+    /// its nodes is running. A cell is left out unless they meet every admission, or the voters that are away
+    /// could go on admitting without word of this. `None` if every cell is.
+    ///
+    /// A voter that is away may know processes with higher numbers. These are therefore given numbers above every
+    /// process of earlier cells.
+    pub fn readmitting(&self, reports: Reports) -> Option<Cells> {
+        let current = reports.iter().filter(|(_, report)| report.life.epoch >= self.generation);
+        let answers = |node| current.clone().any(|it| it.0 == node);
+        let helped =
+            self.without_quorum(reports).into_iter().filter(|&it| self.is_check(it, answers));
+        let nodes = BTreeSet::from_iter(helped.flat_map(|cell| self.concerned(cell)));
+        let seen = current.clone().filter(|it| nodes.contains(&it.0)).map(|it| (it.0, it.1.life));
+        let next = self.successor();
+        let raise = |life: Life| life.max(life.above(None, life.epoch, next.lowest_number()));
+        let others = self.admitted.entries().filter(|it| !nodes.contains(&it.0));
+        let admitted = seen.clone().map(|(node, life)| (node, raise(life))).chain(others).collect();
+        let vector = seen.chain(self.vector.entries()).collect();
+        (!nodes.is_empty()).then_some(Cells { admitted, vector, ..next })
+    }
+
+    /// A cell's nodes, and during a change the other voters that it needs.
+    pub fn concerned(&self, cell: CellId) -> impl Iterator<Item = NodeId> {
+        self.cells[usize::from(cell)].nodes.iter().copied().chain(self.voters_of(cell))
+    }
+
+    /// The first of the two steps that change the cells. A quorum is now one of the new cell, and of each old one
+    /// that gives it a node. No change may be under way.
+    pub fn changing_to(&self, next: Vec<Cell>) -> Cells {
+        assert!(!self.is_changing(), "the old voters of the last change would be forgotten");
+        let cells = in_order(next);
+        let former = self.cells.iter().filter(|&old| !cells.contains(old)).cloned().collect();
+        Cells { cells, former, ..self.successor() }
+    }
+
+    /// The second, which hands the new voters all that the old ones knew. `None` until an admission's quorum of each
+    /// old cell has taken the first. No process is admitted and no check passes without the new voters after that.
+    pub fn changed(&self, reports: Reports) -> Option<Cells> {
+        let is_informed = |it: &LeaseReport| it.cells == self.number && it.state.is_admitted();
+        let informed = reports.iter().filter(|it| is_informed(&it.1));
+        let informed = informed.filter_map(|(node, it)| Some((*node, it.life, it.roll.as_ref()?)));
+        let vectors = informed.clone().map(|it| it.2).chain([&self.vector]);
+        let vector: Roll = vectors.flat_map(Roll::entries).collect();
+        let votes = |node| informed.clone().any(|it| it.0 == node && Some(it.1) == vector.of(node));
+        let has_handed_over = self.former.iter().all(|old| old.is_admission(self.defence, votes));
+        has_handed_over.then(|| Cells { former: Vec::new(), vector, ..self.successor() })
+    }
+
+    /// Puts each new node in the smallest cell, and takes out those that have been retired. No vote changes, so
+    /// this takes one step. It leaves a retired voter in, for [`Cells::validate`] to refuse.
+    pub fn seat(&mut self, active: &BTreeSet<NodeId>) {
+        for Cell { nodes, voters } in self.cells.iter_mut().chain(&mut self.former) {
+            nodes.retain(|node| active.contains(node) || voters.iter().any(|it| it.node == *node));
+        }
+        for &node in active {
+            if self.cell_of(node).is_none()
+                && let Some(cell) = self.cells.iter_mut().min_by_key(|cell| cell.nodes.len())
+            {
+                cell.nodes.insert(cell.nodes.partition_point(|&it| it < node), node);
+            }
+        }
+    }
+
+    fn successor(&self) -> Cells {
+        Cells { number: self.number + 1, ..self.clone() }
+    }
+}

@@ -1,0 +1,30 @@
+//! The voters on leases, as manifests 3 to 5 had them.
+//!
+//! Signatures cover these fields in this order, so they must never change.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::{Epoch, NodeId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub(crate) struct Electorate {
+    number: u64,
+    pub generation: Epoch,
+    voters: Vec<Voter>,
+    next_voters: Vec<Voter>,
+    roll: Vec<(NodeId, Life)>,
+    admitted: Vec<(NodeId, Life)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+struct Voter {
+    node: NodeId,
+    votes: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+struct Life {
+    epoch: Epoch,
+    number: u64,
+    tiebreak: u64,
+}

@@ -11,7 +11,7 @@ HEADING = "# Written by `testing/suite/run --measure`: a job's seconds, the core
 PEAK_WINDOW_S = 2
 # For bursts that are shorter than that, and for what a hypervisor steals.
 HEADROOM = 1.25
-# On one core a node has no write loop. A test that needs several workers or write loops asks for them, with the node's flags.
+# On one core a node has one worker. A test that needs several asks for them, with the node's flags.
 FEWEST_CORES = 2
 # A load that sends as fast as it is answered takes all that it is given, so its budget would grow with each measurement.
 MOST_CORES = 8

@@ -37,6 +37,7 @@ pub use cell::roll::{Life, Roll};
 pub use coordinator::forwarder::{Forward, Forwarder};
 pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket, WriteName};
 pub use flow::contests::{Contest, Contests};
+pub use flow::key_homes::KeyHomes;
 pub use flow::rounds::{Place, Rounds};
 pub use flow::timing::{
     Admission, Advice, BEAT, BRIEF_WAIT, Batching, Beat, Breadth, Budget, CONNECT_WAIT, Condition,

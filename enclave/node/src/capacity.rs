@@ -24,17 +24,15 @@ const FEWEST_CLIENTS: usize = 64;
 const MOST_PLACES: usize = 128;
 const FEWEST_PLACES: usize = 16;
 /// On a crowded host, the node with the hottest keys may use this many, whatever its share.
-const CORES_TO_BORROW: usize = 4;
+const CORES_TO_BORROW: usize = 3;
 /// For the program, its connections and the log's queue. A small container keeps half its memory for them.
 const RESERVED_BYTES: u64 = 256 << 20;
-/// They all feed the log's one writer.
-const MOST_WRITE_LOOPS: usize = 8;
 const RELEASE_INTERVAL: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 
 pub(crate) struct Cores {
     /// Nodes that were planned on one host divide its cores among themselves, unless this one has
     /// been confined to fewer still.
-    pub share: usize,
+    share: usize,
     allowed: usize,
 }
 
@@ -49,18 +47,12 @@ impl Cores {
         }
     }
 
-    /// One for each core that the workers and the write loop may use.
     pub fn recovery_loops(&self, workers: usize) -> usize {
         self.allowed.min(workers + 1)
     }
 
-    pub fn write_loops(&self) -> usize {
-        if self.share > 1 { self.workers().min(MOST_WRITE_LOOPS) } else { 1 }
-    }
-
-    /// The first write loop and the log's writer need a core between them.
     pub fn workers(&self) -> usize {
-        (self.share.max(CORES_TO_BORROW).min(self.allowed) - 1).max(1)
+        self.share.max(CORES_TO_BORROW).min(self.allowed)
     }
 }
 
@@ -137,17 +129,17 @@ fn nodes_on_this_host(folder: &NodeFolder) -> usize {
 pub(crate) struct Files {
     limit: usize,
     loops: usize,
-    pub write_loops: usize,
+
     /// On the peer port.
     pub places: usize,
 }
 
 impl Files {
     /// Raises the open-file limit as far as is allowed.
-    pub fn claim(folder: &NodeFolder, workers: usize, write_loops: usize) -> anyhow::Result<Files> {
+    pub fn claim(folder: &NodeFolder, workers: usize) -> anyhow::Result<Files> {
         let limit = pawl_metrics::process::raise_file_limit();
         let nodes = folder.manifest.active_node_ids().count();
-        Ok(Files::divide(limit, workers, nodes)?.with_write_loops(write_loops, nodes))
+        Files::divide(limit, workers, nodes)
     }
 
     /// How many clients there is room for in a cluster of so many nodes.
@@ -157,8 +149,7 @@ impl Files {
 
     /// The peer port gives way before the clients get less than half.
     fn divide(limit: usize, workers: usize, nodes: usize) -> anyhow::Result<Files> {
-        let mut files =
-            Files { limit, loops: workers + (workers + 1) + 3, write_loops: 1, places: 0 };
+        let mut files = Files { limit, loops: workers + (workers + 1) + 2, places: 0 };
         let least = files.needed(nodes) + FEWEST_PLACES * FILES_PER_PLACE + FEWEST_CLIENTS;
         ensure!(
             limit >= least,
@@ -169,13 +160,6 @@ impl Files {
         let spare = (limit / 2).saturating_sub(files.needed(nodes));
         files.places = (spare / FILES_PER_PLACE).clamp(FEWEST_PLACES, MOST_PLACES);
         Ok(files)
-    }
-
-    /// A node can do with one, so it has more only if the clients keep over half of the files.
-    fn with_write_loops(self, wanted: usize, nodes: usize) -> Files {
-        let spare = self.clients_among(nodes).saturating_sub(self.limit / 2);
-        let more = (wanted - 1).min(spare / files_per_loop(nodes));
-        Files { loops: self.loops + more, write_loops: 1 + more, ..self }
     }
 
     fn needed(self, nodes: usize) -> usize {
@@ -204,15 +188,9 @@ mod tests {
     /// The tests of the clients' covers, in `pawl-plan`, count on these.
     #[test]
     fn a_node_of_four_cores_gives_clients_most_of_20_000_files() {
-        let files = |nodes| Files::divide(20_000, 3, nodes).unwrap().with_write_loops(3, nodes);
+        let files = |nodes| Files::divide(20_000, 4, nodes).unwrap();
         let room = |nodes| files(nodes).clients_among(nodes);
         assert!(room(20) >= 18_300 && room(100) >= 16_400);
-    }
-
-    #[test]
-    fn a_node_that_is_short_of_files_has_one_write_loop() {
-        let loops = |limit| Files::divide(limit, 2, 5).unwrap().with_write_loops(3, 5).write_loops;
-        assert_eq!([1_024, 20_000].map(loops), [1, 3]);
     }
 
     #[test]

@@ -1,10 +1,9 @@
 //! The server: one process that holds replicas and notaries of many shards.
 //!
-//! It has five kinds of event loop, each with its own link to each peer. Replicas are shared among
+//! It has four kinds of event loop, each with its own link to each peer. Replicas are shared among
 //! them, each behind its own lock.
 //!
-//! - Each *worker* has its own clients and coordinates their reads, so no read changes thread.
-//! - The *write loop* coordinates the writes that workers hand to it.
+//! - Each *worker* has its own clients, and coordinates their reads and writes. Only the writes of a hot key change thread.
 //! - The *recovery loops* copy state: for recovery, catch-up and moves.
 //! - The *status loop* watches the cluster, and takes the operator's orders.
 //! - The *lease loop* renews this process's lease, and votes on those of others.
@@ -32,7 +31,6 @@ mod capacity;
 mod clients;
 mod recovery_loop;
 mod status_loop;
-mod write_loop;
 
 mod worker;
 

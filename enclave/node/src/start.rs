@@ -31,7 +31,7 @@ use crate::recovery_loop::RecoveryLoop;
 use crate::state::{Mail, Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
 use crate::status_loop::{CALM_TICK, StatusLoop};
 use crate::worker::Worker;
-use crate::write_loop::WriteLoop;
+
 use crate::{adoption, clients, http, loading, peers, rekeying, retirement};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::EXIT_WAIT);
@@ -61,9 +61,6 @@ pub struct Args {
     // Turn it on where a node has cores to itself. See journal/cheaper-writes.md.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub dedicated_cores: usize,
-    /// Always divide the writes among this many threads, so that a test need not overload the first
-    #[arg(long, hide = true)]
-    write_loops: Option<NonZero<u8>>,
     /// Refuse writes once replicas and notaries would hold more than this [default: about three quarters
     /// of the container's limit, or of this node's share of the machine]
     #[arg(long, value_name = "MIB")]
@@ -140,20 +137,14 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let http_listener = listen(folder.listen.http)?;
     let cores = Cores::of(&folder);
     let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
-    let worker_count = WorkerCount::new(cores.share, args.dedicated_cores, workers);
-    let fixed_loops = args.write_loops.map(|count| usize::from(count.get()));
-    let files = Files::claim(&folder, workers, fixed_loops.unwrap_or(cores.write_loops()))?;
+    let worker_count = WorkerCount::new(args.dedicated_cores, workers);
+    let files = Files::claim(&folder, workers)?;
     let most_asked = args.max_clients.unwrap_or(usize::MAX);
     let max_clients =
         most_asked.min(files.clients_among(folder.manifest.active_node_ids().count()));
 
     let polls = new_polls(workers)?;
     let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
-    let write_polls = new_polls(files.write_loops)?;
-    let write_queues = write_polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
-    let write_loop_count =
-        WorkerCount::of_write_loops(cores.share, fixed_loops.unwrap_or(0), files.write_loops);
-    let write_loops = (write_queues, write_loop_count);
     let (status_poll, lease_poll) = (Poll::new()?, Poll::new()?);
     let mailboxes = [Mailbox::new(&status_poll)?, Mailbox::new(&lease_poll)?];
     let recovery_polls = new_polls(cores.recovery_loops(workers))?;
@@ -162,7 +153,6 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let (mut node, adopted) = Node::new(
         folder,
         (queues, worker_count),
-        write_loops,
         mailboxes,
         recovery_loops,
         peers::new_runtime()?,
@@ -186,17 +176,11 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let notaries = node.shards.held().len() - replicas;
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
 
-    let new_loop = |(index, poll)| WriteLoop::new(Arc::clone(&node), index, poll).map(Arc::new);
-    let write_loops: Vec<_> = (0..).zip(write_polls).map(new_loop).collect::<io::Result<_>>()?;
     for (index, poll) in (0..).zip(polls) {
-        let write_loop = Arc::clone(&write_loops[0]);
-        spawn(&node, "worker", move |node| Worker::new(node, index, poll, write_loop)?.run())?;
+        spawn(&node, "worker", move |node| Worker::new(node, index, poll)?.run())?;
     }
     for (index, poll) in (0..).zip(recovery_polls) {
         spawn(&node, "recovery", move |node| RecoveryLoop::new(node, index, poll)?.run())?;
-    }
-    for write_loop in write_loops {
-        spawn(&node, "writes", move |_| write_loop.run())?;
     }
     let quota_bytes = node.quota_bytes.unwrap_or(u64::MAX);
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;

@@ -38,13 +38,11 @@ pub struct Outlook {
     pub relocations: pawl_trust::Relocations,
 }
 
-/// Which thread a connection is for. Reads have their own, so that none ever queues behind a
-/// write or a bulk transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Which thread a connection is for. Requests have their own, so that none ever queues behind a bulk transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Lane {
-    /// Reads, and the writes of a node that has only one core.
+    /// Reads and writes.
     Worker(u16),
-    Writes(u16),
     /// Status and the operator's orders.
     Status,
     /// Recovery and catch-up.

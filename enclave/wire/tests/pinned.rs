@@ -91,8 +91,8 @@ fn name(frame: &Frame) -> &'static str {
 
 // Neighbouring fields of one type have different values throughout, so that a swap shows.
 
-fn hellos() -> [Hello; 5] {
-    [Lane::Worker(3), Lane::Writes(2), Lane::Status, Lane::Recovery(4), Lane::Lease].map(|lane| {
+fn hellos() -> [Hello; 4] {
+    [Lane::Worker(3), Lane::Status, Lane::Recovery(4), Lane::Lease].map(|lane| {
         let access = (lane == Lane::Status).then(access);
         let [client, peer, http] =
             [6, 7, 8].map(|port| pawl_trust::Address { host: "h".into(), port });

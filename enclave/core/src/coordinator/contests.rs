@@ -24,6 +24,11 @@ impl Coordinator {
         should_forward(write, &mut self.shared.contests, now)
     }
 
+    /// Whether other coordinators have lately outbid this one for the register.
+    pub fn has_rivals(&mut self, key: &crate::Key, now: Micros) -> bool {
+        self.shared.contests.touch(key, now).is_some()
+    }
+
     /// Drops the contested writes of the shards that have a `peer_for` them. One that has stored something stops
     /// bidding, and is dropped by a later call, once a rival's record has shown that it never took effect.
     pub fn hand_over(

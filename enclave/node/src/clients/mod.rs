@@ -119,10 +119,6 @@ impl Clients {
         }
     }
 
-    pub fn on_written(&mut self, ticket: u32, outcome: Outcome) {
-        self.outcomes.push((ticket.into(), outcome));
-    }
-
     pub fn has_work(&self) -> bool {
         !(self.ready.is_empty() && self.touched.is_empty())
     }
@@ -409,7 +405,7 @@ impl Clients {
                 self.ready.push_back((slot, now));
             }
         }
-        self.requests.send_writes();
+
         if let Some(slot) = answered.filter(|_| self.reply_wait.wants_a_reply(now)) {
             let delivery = |slot| Some(self.all.get(slot)?.stream.as_ref()?.delivery());
             self.reply_wait.on_reply(slot, delivery, self.node.now());

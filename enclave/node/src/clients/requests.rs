@@ -20,13 +20,12 @@ use crate::audit::Trail;
 use crate::connection::Client;
 use crate::connection::{Backlog, Shedder};
 use crate::peers::Exchange;
-use crate::state::{Meter, Node, Write, WriteMail};
+use crate::state::{Meter, Node};
 
 pub(super) struct Requests {
     node: Arc<Node>,
     worker: u16,
-    /// This turn's, for each write loop.
-    writes: Vec<Vec<WriteMail>>,
+
     pending: Slab<Pending>,
     /// Counts operations and peeks.
     pub taken_on: u64,
@@ -85,7 +84,7 @@ impl Requests {
         Requests {
             node: Arc::clone(node),
             worker,
-            writes: node.write_loops.iter().map(|_| Vec::new()).collect(),
+
             pending: Slab::new(),
             taken_on: 0,
             coordinated: 0,
@@ -112,13 +111,6 @@ impl Requests {
         }
     }
 
-    pub fn send_writes(&mut self) {
-        for (queue, writes) in self.node.write_loops.iter().zip(&mut self.writes) {
-            queue.post_all(writes);
-        }
-    }
-
-    /// Each write loop hears of it ahead of any later write that takes over one of the tickets.
     pub fn call_off_if_given_up(
         &mut self,
         slot: usize,
@@ -134,9 +126,6 @@ impl Requests {
             .filter(|(_, it)| matches!(it.purpose, Purpose::Client((of, _)) if of == slot));
         let tickets = BTreeSet::from_iter(begun.map(|(ticket, _)| ticket as Ticket));
         exchange.call_off(&tickets);
-        for mail in &mut self.writes {
-            mail.push(WriteMail::CallOff { worker: self.worker, tickets: tickets.clone() });
-        }
     }
 
     pub fn meter(&self) -> &Meter {
@@ -283,23 +272,8 @@ impl Serving<'_> {
                 audit.on_write(ticket, write);
             }
         }
-        let (worker, access_version) = (self.requests.worker, self.requests.access.version);
-        if let Operation::Write(write) = &operation
-            && self.requests.node.write_loop_count.is_worth_a_thread()
-        {
-            let write_loop = self.requests.node.write_loop_count.loop_for(shard, write);
-            self.requests.writes[write_loop].push(WriteMail::Begin(Write {
-                worker,
-                ticket,
-                name,
-                access_version,
-                read_at: self.exchange.links.now,
-                shard,
-                operation,
-            }));
-        } else {
-            self.exchange.submit(ticket.map(Ticket::from), name, shard, operation, access_version);
-        }
+        let access_version = self.requests.access.version;
+        self.exchange.submit(ticket.map(Ticket::from), name, shard, operation, access_version);
     }
 }
 
@@ -402,9 +376,6 @@ impl pawl_resp::Replicas for Serving<'_> {
         let login = self.requests.node.logins.count();
         if login == 1 {
             self.exchange.dial_ahead();
-            if self.requests.node.write_loop_count.is_worth_a_thread() {
-                self.requests.writes[0].push(WriteMail::DialAhead);
-            }
         }
         login
     }

@@ -18,6 +18,17 @@ const RESTING_BYTES: usize = 128 << 10;
 /// The observer is not trusted. An honest one asks one short question, and waits for the answer.
 const OBSERVER_FRAMES_AT_ONCE: usize = 4;
 
+/// Where a frame came from, and so where its reply goes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Route {
+    pub from: Identity,
+    pub process: ProcessId,
+    /// The loop of this node that read the frame, or made it.
+    pub lane: Lane,
+    /// The slot and the serial of the link, since slots are reused. `None` for this node itself.
+    pub link: Option<(usize, u64)>,
+}
+
 pub(crate) struct Link {
     pub peer: Identity,
     /// As the peer's hello gave it.

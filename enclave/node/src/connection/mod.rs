@@ -10,7 +10,7 @@ mod shedder;
 mod stream;
 
 pub(crate) use self::client::Client;
-pub(crate) use self::link::Link;
+pub(crate) use self::link::{Link, Route};
 pub(crate) use self::owed_replies::OwedReplies;
 pub(crate) use self::records::Records;
 pub(crate) use self::shedder::{Backlog, Shedder};

@@ -12,7 +12,8 @@ use mio::{Events, Poll, Token};
 use pawl_core::{
     BEAT, Check, Clearable, Coordinator, Failure, Forward, Forwarder, HandedOver, Hints, Key,
     LeaseReport, Log, LoopClearing, Message, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS,
-    Position, Prospect, Released, Response, ShardId, Ticket, Unchecked, Write, WriteName,
+    Position, Prospect, Released, Response, SLOW_ROUND, ShardId, Ticket, Unchecked, Write,
+    WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -22,7 +23,7 @@ use super::errands::Errands;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
 use crate::layout::Layout;
-use crate::state::{Errand, MAIL, Mail, Mailbox, Node, WorkerCount};
+use crate::state::{MAIL, Mail, Node};
 
 /// Far more than a turn serves, so that the queue of an overloaded node forms here and not in the
 /// kernel, where its peers' events would wait behind every client's.
@@ -39,8 +40,7 @@ pub(crate) struct Exchange {
     pub links: Links,
     /// A recovery loop begins no operations, so its coordinator stays empty.
     pub coordinator: Coordinator,
-    /// Counts frames, for an owner that wants to know how busy it is.
-    pub handled: u64,
+
     /// Store replies that wait for the disk.
     held: Vec<(Route, Response)>,
     /// The earliest position that one of them waits for.
@@ -51,7 +51,7 @@ pub(crate) struct Exchange {
     pub owner_awaits: Option<(Check, Check)>,
     /// Frames that are the owner's to handle.
     others: Vec<(Route, Frame)>,
-    /// Of the operations that were refused without being begun, and of those that another loop has made.
+    /// Of the operations that were refused without being begun.
     refused: Vec<(Ticket, Outcome)>,
     forwarder: Forwarder,
     errands: Errands,
@@ -79,9 +79,9 @@ impl Exchange {
                 node.id,
                 node.folder.enclave.random_u128(),
             )
-            .numbered(if let Lane::Writes(index) = lane { index } else { 0 }),
+            .numbered(if let Lane::Worker(index) = lane { index } else { 0 }),
             layout,
-            handled: 0,
+
             held: Vec::new(),
             awaited: Position::MAX,
             unchecked: Unchecked::default(),
@@ -166,7 +166,8 @@ impl Exchange {
             return self.refused.extend(ticket.map(|ticket| (ticket, Outcome::Failed(failure))));
         }
         if let Some(ticket) = ticket.filter(|_| operation.is_write())
-            && let Some(peer) = self.peer_for(shard, &operation)
+            && let Some(peer) =
+                self.peer_for(shard, &operation).or_else(|| self.own_node_for(&operation))
             && let Operation::Write(write) = operation
         {
             let now = self.links.now;
@@ -268,19 +269,55 @@ impl Exchange {
         }
     }
 
-    /// The chosen write loop, unless that is this loop. A peer divides its shards among its own loops, so
-    /// the link that its write comes by says nothing of where the shard's other writes are.
-    fn other_loop(&self, choose: impl Fn(&WorkerCount) -> usize) -> Option<&Mailbox> {
-        let loops = Some(&self.node.write_loop_count).filter(|it| it.is_worth_a_thread())?;
-        let lane = Lane::Writes(choose(loops) as u16);
-        (lane != self.links.lane()).then(|| self.node.mailbox(lane))
+    /// A write that another of this node's loops is to coordinate is forwarded to the node itself.
+    fn own_node_for(&mut self, operation: &Operation) -> Option<NodeId> {
+        let Operation::Write(write) = operation else { return None };
+        let is_elsewhere = Lane::Worker(self.home_of(write)) != self.links.lane();
+        (is_elsewhere && self.forwarder.has_room()).then_some(self.node.id)
+    }
+
+    /// An acceptance goes to the loop of its offer. Any other would take it for a new write, which would then wait
+    /// behind the offer.
+    fn home_of(&mut self, write: &Write) -> u16 {
+        let Lane::Worker(me) = self.links.lane() else { return 0 };
+        if self.node.workers.len() == 1 {
+            return me;
+        }
+        write.accepts().map(|offer| offer.coordinator()).unwrap_or_else(|| {
+            let (now, deadline) = (self.links.now, self.layout.settings.deadline);
+            let is_slow = self.coordinator.has_rivals(&write.key, now);
+            self.node.key_homes.claim(
+                &write.key,
+                me,
+                if is_slow { deadline } else { SLOW_ROUND },
+                now,
+            )
+        })
+    }
+
+    /// The loop that is to handle a frame, unless that is this one. No frame is passed on twice.
+    fn other_loop_for(&mut self, route: Route, frame: &Frame) -> Option<Lane> {
+        let home = match frame {
+            _ if route.lane != self.links.lane() => return None,
+            Frame::Delegate { write, .. } => self.home_of(write),
+            Frame::Decline(offer) => offer.coordinator(),
+            _ => return None,
+        };
+        Some(Lane::Worker(home % self.node.workers.len() as u16)).filter(|&it| it != route.lane)
     }
 
     /// A peer's write is treated as a client's would be, but is not forwarded again.
-    fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Write, access_version: u64) {
+    fn deputise(
+        &mut self,
+        from: NodeId,
+        ticket: Ticket,
+        shard: ShardId,
+        write: Write,
+        access_version: u64,
+    ) {
         let is_sound =
             usize::from(shard) < self.layout.settings.memberships.len() && write.relayed.is_some();
-        let refusal = if is_sound && !self.node.is_stopping.load(SeqCst) {
+        let refusal = if is_sound && (from == self.node.id || !self.node.is_stopping.load(SeqCst)) {
             self.refusal(shard, true, access_version)
         } else {
             Some(Failure::NoQuorum)
@@ -340,7 +377,11 @@ impl Exchange {
             let Some((route, frame)) = self.links.inbox.pop_front() else { break };
             self.follow_access();
             self.follow_manifest();
-            self.handled += 1;
+
+            if let Some(lane) = self.other_loop_for(route, &frame) {
+                self.node.mailbox(lane).post(Mail::Frame(route, Box::new(frame)));
+                continue;
+            }
             match (route.from, frame) {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
@@ -394,30 +435,18 @@ impl Exchange {
                 (Identity::Node(from), Frame::Leaving) => {
                     self.departures.on_leaving(from, route, &mut self.coordinator, &self.links)
                 }
-                (Identity::Node(_), Frame::Delegate { number, shard, access_version, write })
-                    if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes(_)) =>
-                {
+                (
+                    Identity::Node(from),
+                    Frame::Delegate { number, shard, access_version, write },
+                ) if matches!(self.links.lane(), Lane::Worker(_)) => {
                     let ticket = self.errands.take_on(route, number, &write, &self.node);
-                    match self.other_loop(|loops| loops.loop_for(shard, &write)) {
-                        Some(mailbox) => {
-                            let (from, write) = ((self.links.lane(), ticket), *write);
-                            mailbox.post(Mail::Errand(
-                                Errand { from, shard, write, access_version }.into(),
-                            ));
-                        }
-                        None => self.deputise(ticket, shard, *write, access_version),
-                    }
+                    self.deputise(from, ticket, shard, *write, access_version)
                 }
                 (Identity::Node(from), Frame::Delegated { number, outcome }) => {
                     self.on_forwarded_answer(from, number, *outcome)
                 }
                 (Identity::Node(_), Frame::Decline(offer)) => {
-                    match self.other_loop(|loops| loops.loop_of(*offer)) {
-                        Some(mailbox) => mailbox.post(Mail::Declined(offer)),
-                        None => {
-                            self.coordinator.on_declined(*offer, self.links.now, &mut self.links)
-                        }
-                    }
+                    self.coordinator.on_declined(*offer, self.links.now, &mut self.links)
                 }
                 (_, frame) => self.others.push((route, frame)),
             }
@@ -492,18 +521,11 @@ impl Exchange {
                 Mail::Back(peer) => self.links.dial_again(peer),
                 Mail::Leave(waiting) => self.departures.begin(waiting, &mut self.links),
                 Mail::News(shard) => self.send_hints(shard),
-                Mail::Errand(errand) => {
-                    let Errand { from, shard, write, access_version } = *errand;
-                    // It may rely on a list of users or a manifest that came ahead of it.
+                Mail::Frame(route, frame) => self.links.inbox.push_back((route, *frame)),
+                Mail::Reply(route, frame) => {
                     self.follow_access();
-                    self.follow_manifest();
-                    let ticket = self.errands.take_over(from);
-                    self.deputise(ticket, shard, write, access_version);
+                    self.links.reply(route, *frame)
                 }
-                Mail::Declined(offer) => {
-                    self.coordinator.on_declined(*offer, self.links.now, &mut self.links)
-                }
-                Mail::Outcome(ticket, outcome) => self.refused.push((ticket, *outcome)),
                 Mail::ReleaseMemory => {
                     self.links.shrink_buffers();
                     // No other thread can free the pages that this one has allocated from.

@@ -78,9 +78,8 @@ impl LeaseLoop {
                 Mail::Gone(_)
                 | Mail::Back(_)
                 | Mail::CutOff
-                | Mail::Errand(_)
-                | Mail::Declined(_)
-                | Mail::Outcome(..)
+                | Mail::Frame(..)
+                | Mail::Reply(..)
                 | Mail::Leave(_)
                 | Mail::News(_)
                 | Mail::ReleaseMemory => {}

@@ -15,7 +15,7 @@ use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
 use super::handshake;
-use crate::connection::{Link, OwedReplies};
+use crate::connection::{Link, OwedReplies, Route};
 use crate::layout::Layout;
 use crate::state::{LostList, Mail, Node};
 
@@ -60,15 +60,6 @@ pub(crate) struct Links {
     pub(super) lost: Vec<NodeId>,
     /// The processes whose calls to the lease loop have just ended.
     pub(super) hung_up: Vec<(NodeId, ProcessId)>,
-}
-
-/// Where a frame came from, and so where its reply goes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Route {
-    pub from: Identity,
-    pub process: ProcessId,
-    /// The slot and the serial of the link, since slots are reused. `None` for this node itself.
-    link: Option<(usize, u64)>,
 }
 
 struct Open {
@@ -172,7 +163,9 @@ impl Links {
     pub fn send_frame(&mut self, to: NodeId, frame: Frame) {
         if to == self.node.id {
             let (from, process) = (Identity::Node(to), self.node.incarnation as ProcessId);
-            return self.inbox.push_back((Route { from, process, link: None }, frame));
+            return self
+                .inbox
+                .push_back((Route { from, process, lane: self.lane, link: None }, frame));
         }
         self.follow_manifest();
         let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
@@ -272,6 +265,9 @@ impl Links {
     pub fn reply(&mut self, route: Route, frame: Frame) {
         self.follow_manifest();
         match route.link {
+            _ if route.lane != self.lane => {
+                self.node.mailbox(route.lane).post(Mail::Reply(route, Box::new(frame)))
+            }
             None => self.inbox.push_back((route, frame)),
             Some((slot, _)) if self.is_open(route) => self.queue(slot, &frame),
             Some(_) => {}
@@ -314,9 +310,7 @@ impl Links {
         }
         // Two loops of one kind share a link, so that a packet carries both requests and replies.
         let sharer = match (link.peer, link.lane) {
-            (Identity::Node(peer), Lane::Worker(_) | Lane::Writes(_)) if link.lane == self.lane => {
-                Some(peer)
-            }
+            (Identity::Node(peer), Lane::Worker(_)) if link.lane == self.lane => Some(peer),
             _ => None,
         };
         let slot = self.add(link, false);
@@ -393,8 +387,7 @@ impl Links {
         let open = &mut self.open[slot];
         let pace = match open.link.peer {
             Identity::Node(peer)
-                if matches!(self.lane, Lane::Worker(_) | Lane::Writes(_))
-                    && open.frames < ENOUGH_FRAMES =>
+                if matches!(self.lane, Lane::Worker(_)) && open.frames < ENOUGH_FRAMES =>
             {
                 self.advice.pace_between(self.node.id, peer)
             }
@@ -457,8 +450,12 @@ impl Links {
             && let Some(&slot) = self.undecoded.front()
         {
             let Open { link, serial, owed, .. } = &mut self.open[slot];
-            let route =
-                Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
+            let route = Route {
+                from: link.peer,
+                process: link.process,
+                lane: self.lane,
+                link: Some((slot, *serial)),
+            };
             match link.next_frame() {
                 Ok(Some(frame))
                     if link.note_lineage(&frame) && link.is_apart_from(&self.layout) =>
@@ -565,7 +562,7 @@ impl Links {
         if outcome.is_err() {
             slot.into_iter().for_each(|it| self.close(it, &"a list of users of another history"));
             // What followed may rely on it. The frames are counted, and this one does nothing on a closed link.
-            let rest = self.inbox.iter_mut().filter(|it| it.0.link == route.link);
+            let rest = self.inbox.iter_mut().filter(|it| it.0 == route);
             rest.for_each(|it| it.1 = Frame::Marked);
         }
     }

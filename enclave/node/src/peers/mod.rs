@@ -13,4 +13,6 @@ mod porch;
 pub(crate) use exchange::Exchange;
 pub(crate) use handshake::{FILES_PER_PLACE, accept, new_runtime};
 pub(crate) use lease_loop::{LeaseLoop, Replaced};
-pub(crate) use links::{Links, Route};
+pub(crate) use links::Links;
+
+pub(crate) use crate::connection::Route;

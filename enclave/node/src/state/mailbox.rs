@@ -1,18 +1,15 @@
 //! How other threads reach an event loop.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst, fence};
 use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{
-    Check, Gate, Micros, NodeId, OfferId, Operation, Outcome, Position, ShardId, Ticket, WriteName,
-};
-use pawl_wire::Lane;
+use pawl_core::{Check, Gate, NodeId, Position};
+use pawl_wire::Frame;
 
-use crate::connection::{Client, Link};
+use crate::connection::{Client, Link, Route};
 
 pub(crate) const MAIL: Token = Token(usize::MAX);
 
@@ -44,50 +41,19 @@ pub(crate) enum Mail {
     News(pawl_core::ShardId),
     /// The node holds much more or much less than it did.
     ReleaseMemory,
-    /// A peer's write has come by another loop's link.
-    Errand(Box<Errand>),
-    /// So has its refusal of one of this loop's offers.
-    Declined(Box<OfferId>),
-    /// Of an errand that this loop passed on.
-    Outcome(Ticket, Box<Outcome>),
+    /// Another loop has read this frame, which is about a write that this one is to coordinate.
+    Frame(Route, Box<Frame>),
+    /// The answer to a frame that this loop has passed on.
+    Reply(Route, Box<Frame>),
 }
 
-pub(crate) struct Errand {
-    /// The loop that will answer the peer, and its name for the write.
-    pub from: (Lane, Ticket),
-    pub shard: ShardId,
-    pub write: pawl_core::Write,
-    pub access_version: u64,
-}
-
-/// What other threads ask of a worker. Each is a connection or an operation, and those are bounded.
+/// What other threads ask of a worker.
 pub(crate) enum WorkerMail {
     /// From the listener, or from another worker.
     Serve(Box<Client>),
-    /// From a write loop.
-    Written(u32, Outcome),
+
     /// Take no more requests, and drop this once those under way have been answered.
     Drain(Sender<()>),
-}
-
-#[expect(clippy::large_enum_variant, reason = "nearly all are writes")]
-pub(crate) enum WriteMail {
-    Begin(Write),
-    DialAhead,
-    CallOff { worker: u16, tickets: BTreeSet<Ticket> },
-}
-
-/// A client's write, on its way from a worker.
-pub(crate) struct Write {
-    pub worker: u16,
-    /// `None` if it is only announced.
-    pub ticket: Option<u32>,
-    pub name: Option<WriteName>,
-    /// Of the access list that allowed it.
-    pub access_version: u64,
-    pub read_at: Micros,
-    pub shard: ShardId,
-    pub operation: Operation,
 }
 
 /// A mailbox, with a queue for work of the loop's own kind.
@@ -108,13 +74,6 @@ impl<T> WorkQueue<T> {
         drop(work);
         if was_empty {
             self.mailbox.wake();
-        }
-    }
-
-    /// Empties `batch`. The loop is woken once at most.
-    pub fn post_all(&self, batch: &mut Vec<T>) {
-        if !batch.is_empty() {
-            self.post(batch.drain(..));
         }
     }
 

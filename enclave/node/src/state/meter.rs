@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use pawl_core::{Failure, Micros, Outcome, ReadCounts};
 use pawl_metrics::{Count, Durations};
 
-/// The requests of one worker's clients, with the writes that it handed to the write loop.
+/// The requests of one worker's clients.
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct Meter {

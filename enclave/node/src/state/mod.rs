@@ -35,9 +35,7 @@ use pawl_wire::{Hello, Lane, Outlook};
 
 use self::copy_turns::CopyTurns;
 use self::leasing::Leasing;
-pub(crate) use self::mailbox::{
-    Errand, MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write, WriteMail,
-};
+pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail};
 pub(crate) use self::meter::Meter;
 pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};
 use self::peer_restarts::PeerRestarts;
@@ -57,8 +55,7 @@ pub(crate) struct Node {
     pub shards: Arc<Shards>,
     pub workers: Vec<WorkQueue<WorkerMail>>,
     pub worker_count: WorkerCount,
-    pub write_loops: Vec<WorkQueue<WriteMail>>,
-    pub write_loop_count: WorkerCount,
+    pub key_homes: pawl_core::KeyHomes,
     pub status_loop: Mailbox,
     pub recovery_loops: Vec<Mailbox>,
     pub lease_loop: Mailbox,
@@ -131,7 +128,7 @@ impl Node {
     pub fn new(
         folder: NodeFolder,
         (workers, worker_count): (Vec<WorkQueue<WorkerMail>>, WorkerCount),
-        (write_loops, write_loop_count): (Vec<WorkQueue<WriteMail>>, WorkerCount),
+
         [status_loop, lease_loop]: [Mailbox; 2],
         recovery_loops: Vec<Mailbox>,
         handshakes: tokio::runtime::Runtime,
@@ -162,8 +159,7 @@ impl Node {
             flushes: Durations::default(),
             worker_count,
             workers,
-            write_loops,
-            write_loop_count,
+            key_homes: Default::default(),
             status_loop,
             recovery_loops,
             view: RwLock::new(View::new(folder.node, &folder.eras)),
@@ -204,9 +200,6 @@ impl Node {
     pub fn mailbox(&self, lane: Lane) -> &Mailbox {
         match lane {
             Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()].mailbox,
-            Lane::Writes(index) => {
-                &self.write_loops[usize::from(index) % self.write_loops.len()].mailbox
-            }
             Lane::Status => &self.status_loop,
             Lane::Lease => &self.lease_loop,
             Lane::Recovery(index) => {
@@ -226,8 +219,7 @@ impl Node {
 
     /// Of the loops that carry the shards' messages.
     pub fn mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
-        (self.write_loops.iter().map(|queue| &queue.mailbox))
-            .chain([&self.status_loop])
+        std::iter::once(&self.status_loop)
             .chain(&self.recovery_loops)
             .chain(self.workers.iter().map(|queue| &queue.mailbox))
     }

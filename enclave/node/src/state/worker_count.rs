@@ -1,4 +1,4 @@
-//! How many workers take clients: as few as can keep up. The write loops have a count of their own.
+//! How many workers take clients: as few as can keep up.
 //!
 //! Waking a thread and sending a packet cost far more than answering a read. One busy worker shares
 //! those costs among several requests, where four idle ones would each pay them in full.
@@ -9,7 +9,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use pawl_core::{Micros, OfferId, ShardId, Write};
+use pawl_core::Micros;
 
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 4 * pawl_core::TARGET;
@@ -19,17 +19,14 @@ const LONG_TURN: Micros = pawl_core::GRANULE;
 const COMFORTABLE_PERCENT: u64 = 56;
 /// Long, because every change moves clients, and that shows in the tail.
 const WORKERS_REVIEW: Micros = 10 * pawl_core::TICK;
-/// No connection moves when a write loop is stood down, and one too many costs each write more packets.
-const WRITE_LOOPS_REVIEW: Micros = 2 * pawl_core::INTERVAL;
 /// A client moves with its next request, so newcomers take about this long to feel their share.
 const SETTLING_TIME: Micros = pawl_core::INTERVAL * 3 / 2;
 
 pub(crate) struct WorkerCount {
-    cores: usize,
     /// These always take clients, and never sleep.
     dedicated: usize,
     most: usize,
-    is_of_write_loops: bool,
+
     active: AtomicUsize,
     is_strained: AtomicBool,
     /// Of all workers together, since the last review.
@@ -48,25 +45,19 @@ pub(crate) struct WorkerLoad {
 }
 
 impl WorkerCount {
-    pub fn new(cores: usize, dedicated: usize, most: usize) -> WorkerCount {
+    pub fn new(dedicated: usize, most: usize) -> WorkerCount {
         let (dedicated, zero) = (dedicated.min(most), || AtomicU64::new(0));
         let active = AtomicUsize::new(dedicated.max(1));
         WorkerCount {
-            cores,
             dedicated,
             most,
-            is_of_write_loops: false,
+
             active,
             is_strained: AtomicBool::new(false),
             load: zero(),
             changed_at: zero(),
             reviewed_at: zero(),
         }
-    }
-
-    /// The `fixed` ones always have shards.
-    pub fn of_write_loops(cores: usize, fixed: usize, most: usize) -> WorkerCount {
-        WorkerCount { is_of_write_loops: true, ..WorkerCount::new(cores, fixed, most) }
     }
 
     /// Workers with an index below this take clients. The others still answer peers.
@@ -79,39 +70,14 @@ impl WorkerCount {
         self.is_strained.load(Relaxed)
     }
 
-    /// The write loop that is to coordinate this. A shard's writes all go to one, or they would outbid each other.
-    ///
-    /// But the shard may have moved since an offer was made. Any other loop would take the acceptance for a new write,
-    /// and that would then wait behind the offer.
-    pub fn loop_for(&self, shard: ShardId, write: &Write) -> usize {
-        write.accepts().map_or_else(|| self.place_of(shard), |offer| self.loop_of(offer))
-    }
-
-    pub fn loop_of(&self, offer: OfferId) -> usize {
-        usize::from(offer.coordinator()) % self.most
-    }
-
-    /// Which of the active threads has this shard. Clients choose a coordinator by the shard's number too,
-    /// so the number is scrambled first.
-    fn place_of(&self, shard: ShardId) -> usize {
-        const GOLDEN_RATIO: ShardId = 40_503;
-        (usize::from(shard.wrapping_mul(GOLDEN_RATIO)) * self.active()) >> ShardId::BITS
-    }
-
     pub fn is_dedicated(&self, worker: usize) -> bool {
         worker < self.dedicated
-    }
-
-    /// Whether writes are worth a thread of their own.
-    pub fn is_worth_a_thread(&self) -> bool {
-        self.cores > 1 || self.most > 1
     }
 
     /// Stands down the workers that can be spared. Call it regularly, from one thread.
     pub fn review(&self, now: Micros) {
         let last_review = self.reviewed_at.load(Relaxed);
-        let interval = if self.is_of_write_loops { WRITE_LOOPS_REVIEW } else { WORKERS_REVIEW };
-        if now - last_review < interval {
+        if now - last_review < WORKERS_REVIEW {
             return;
         }
         self.reviewed_at.store(now, Relaxed);
@@ -125,9 +91,6 @@ impl WorkerCount {
         }
         if needed < self.active() && self.changed_at.load(Relaxed) <= last_review {
             self.resize(needed, now);
-        } else if self.is_of_write_loops && needed > self.active() {
-            // A peer's loops get their work as its senders divide it, and the peer may be the slower.
-            self.grow(now);
         }
     }
 
@@ -182,40 +145,8 @@ mod tests {
     }
 
     #[test]
-    fn one_coordinators_shards_are_spread_over_the_active_threads() {
-        assert!((0..200).all(|shard| WorkerCount::new(9, 0, 5).place_of(shard) == 0));
-        for stride in [1, 2, 3, 5] {
-            let (count, mut shards) = (WorkerCount::new(9, 5, 5), [0; 5]);
-            (0..100).for_each(|shard| shards[count.place_of(shard * stride)] += 1);
-            assert!(shards.iter().all(|it| (15..=25).contains(it)), "{shards:?}");
-        }
-    }
-
-    #[test]
-    fn an_acceptance_goes_to_the_loop_of_its_offer_though_its_shard_has_moved() {
-        let (count, new) = (WorkerCount::of_write_loops(9, 0, 3), Write::new(b"key", 0, None));
-        let offer = OfferId { proposal: Default::default(), slot: 7, place: 0 };
-        let relayed = pawl_core::Relayed { accepts: Some(offer.into()), ..Default::default() };
-        let acceptance = Write { relayed: Some(relayed), ..new.clone() };
-        assert_eq!(count.loop_for(1, &new), usize::from(offer.coordinator()));
-        work(&count, 2_000, 1..2);
-        assert_eq!([&new, &acceptance].map(|it| count.loop_for(1, it)), [1, 0]);
-    }
-
-    #[test]
-    fn write_loops_follow_their_load_within_a_second() {
-        let count = WorkerCount::of_write_loops(9, 0, 3);
-        work(&count, 2_000, 1..2);
-        assert_eq!(count.active(), 3);
-        work(&count, 40, 2..3);
-        assert_eq!(count.active(), 1);
-        work(&count, 90, 3..4);
-        assert_eq!(count.active(), 2);
-    }
-
-    #[test]
     fn the_count_follows_the_load_up_and_down() {
-        let worker_count = WorkerCount::new(9, 0, 8);
+        let worker_count = WorkerCount::new(0, 8);
         work(&worker_count, 90, 1..5);
         assert_eq!(worker_count.active(), 1);
         work(&worker_count, 2_000, 5..6);

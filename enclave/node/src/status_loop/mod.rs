@@ -420,7 +420,6 @@ impl StatusLoop {
         }
         self.log_wrong_passwords();
         self.node.worker_count.review(self.ticked_at);
-        self.node.write_loop_count.review(self.ticked_at);
     }
 
     fn expire_peers(&mut self) {

@@ -1,4 +1,4 @@
-//! The event loop that serves clients, and other nodes' reads.
+//! The event loop that serves clients, and other nodes' reads and writes.
 //!
 //! Each turn reads all that has arrived and then writes once to each socket. So the busier a worker
 //! is, the more reads share a packet, and none ever waits for a batch to fill.
@@ -9,17 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 
 use mio::Poll;
-use pawl_core::{Micros, TARGET};
+use pawl_core::TARGET;
 use pawl_wire::Lane;
 
 use crate::clients::Clients;
 use crate::peers::Exchange;
 use crate::state::{Node, WorkerLoad, WorkerMail};
-use crate::write_loop::WriteLoop;
-
-/// A worker whose turn was shorter than this is keeping up, and has time for the write loop's turn
-/// too.
-const SHORT_TURN: Micros = 50;
 
 pub(crate) struct Worker {
     node: Arc<Node>,
@@ -28,17 +23,11 @@ pub(crate) struct Worker {
     clients: Clients,
     load: WorkerLoad,
 
-    write_loop: Arc<WriteLoop>,
     draining: Option<Sender<()>>,
 }
 
 impl Worker {
-    pub fn new(
-        node: Arc<Node>,
-        index: u16,
-        poll: Poll,
-        write_loop: Arc<WriteLoop>,
-    ) -> io::Result<Worker> {
+    pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<Worker> {
         Ok(Worker {
             clients: Clients::new(&node, index, poll.registry().try_clone()?),
             exchange: Exchange::new(&node, Lane::Worker(index), poll)?,
@@ -46,7 +35,6 @@ impl Worker {
             load: WorkerLoad::default(),
 
             draining: None,
-            write_loop,
             node,
         })
     }
@@ -65,15 +53,11 @@ impl Worker {
             if was_called {
                 self.read_mail();
             }
-            let ended = self.take_turn();
-            if ended - self.exchange.links.now < SHORT_TURN {
-                self.write_loop.take_spare_turn(ended)?;
-            }
+            self.take_turn();
         }
     }
 
-    /// Returns when it ended.
-    fn take_turn(&mut self) -> Micros {
+    fn take_turn(&mut self) {
         self.exchange.receive();
         let peers_heard = self.node.now();
         self.clients.receive(&mut self.exchange);
@@ -102,14 +86,13 @@ impl Worker {
         if self.node.is_stopping.load(Relaxed) && self.clients.close_answered() {
             self.draining = None;
         }
-        now
     }
 
     fn read_mail(&mut self) {
         for mail in self.node.workers[self.index].collect() {
             match mail {
                 WorkerMail::Serve(client) => self.clients.add(*client),
-                WorkerMail::Written(ticket, outcome) => self.clients.on_written(ticket, outcome),
+
                 WorkerMail::Drain(busy) => self.draining = Some(busy),
             }
         }

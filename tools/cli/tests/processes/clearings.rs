@@ -126,7 +126,7 @@ fn a_store_that_waits_for_a_dial_does_not_outlast_a_clearing() {
     let (writer, mut operator) = (&mut log_in(&cluster, 0, "writer"), operator(&cluster));
     cluster.kill(&[4]);
     // It keeps the loop that writes from doing its part before there is a store.
-    let mut held = link_from(&cluster, 4, Lane::Writes(0), || {});
+    let mut held = link_from(&cluster, 4, Lane::Worker(0), || {});
     let (begun, _) = clear(&mut operator, true);
     await_mark(&mut held);
     let listener = TcpListener::bind(cluster.peer_address(4)).unwrap();

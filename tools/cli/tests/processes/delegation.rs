@@ -126,16 +126,18 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
     assert!(took >= Duration::from_secs(1), "it exited after {took:?}");
 }
 
-/// The test plays node 1, whose own loops have the shards divided in every way that they can be.
+/// The test plays node 1, with a link to each of three workers.
 #[test]
-fn a_peers_writes_of_a_shard_meet_at_one_write_loop_whichever_link_they_come_by() {
-    let cluster = Cluster::launch(&Plan { shards: 2, ..plan(&["--write-loops=3"]) }).unwrap();
+fn an_acceptance_reaches_the_worker_of_its_offer_whichever_link_it_comes_by() {
+    let cluster =
+        Cluster::launch(&Plan { shards: 2, node_args: vec!["--workers=3".into()], ..plan(&[]) })
+            .unwrap();
     let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
     let mut links = [96, 97, 98].map(|index| {
         let hello = Hello {
             manifest_serial: 0,
             incarnation: 1,
-            lane: Lane::Writes(index),
+            lane: Lane::Worker(index),
             access: None,
             outlook: Default::default(),
         };
@@ -153,12 +155,13 @@ fn a_peers_writes_of_a_shard_meet_at_one_write_loop_whichever_link_they_come_by(
         }
     };
 
-    let plain = Write { version: 0, last_epoch: None, ..forwarded() };
     for link in 0..3 {
+        let key = pawl_core::Key::new(&[link as u8]);
+        let plain = Write { key, version: 0, last_epoch: None, ..forwarded() };
         let Outcome::Offer(offer) = delegate(link, plain.clone()) else { panic!("no offer came") };
-        assert_eq!(offer.id.coordinator(), 1);
+        assert_eq!(usize::from(offer.id.coordinator()), link);
         let acceptance = Accepted::default().accept(&plain, *offer).unwrap();
-        assert_eq!(delegate((link + 1) % 3, acceptance), Outcome::Written { existed: link > 0 });
+        assert_eq!(delegate((link + 1) % 3, acceptance), Outcome::Written { existed: false });
     }
 }
 

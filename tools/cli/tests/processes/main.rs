@@ -58,4 +58,4 @@ mod support;
 mod two_folders;
 mod upgrade;
 #[cfg(target_os = "linux")]
-mod write_loops;
+mod workers;

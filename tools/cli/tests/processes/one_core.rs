@@ -1,4 +1,4 @@
-//! Nodes with one core, whose workers coordinate their own writes.
+//! Nodes with one core.
 
 use std::thread;
 

@@ -129,7 +129,7 @@ fn serve(mut replica: Replica) -> Replica {
             may_open: true,
             any_will_do: false,
         },
-        Action::Vouch { digest, lives: None, era: FIRST_ERA, keeping: Default::default() },
+        Action::Vouch { digest, era: FIRST_ERA, keeping: Default::default() },
     ] {
         replica.obey(&Order { shard: 0, incarnation, ballot: EPOCH, action }, 0, &NoDisk);
         while replica.wants_another_turn(&NoDisk) {

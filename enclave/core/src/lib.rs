@@ -81,8 +81,7 @@ pub use protocol::record::{
     Parts, PasswordId, Record, Tag,
 };
 pub use protocol::report::{
-    Report, ShardState, Standing, awaiting_readmission, commonest_roll, is_partly_frozen,
-    is_remembered, latest_lives, lost_registers, serving_peers,
+    Report, ShardState, Standing, is_remembered, lost_registers, serving_peers,
 };
 pub use protocol::rotation::{ListedKeys, TrustedKeys};
 pub use protocol::settings::{BUCKETS, Settings};

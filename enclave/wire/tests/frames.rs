@@ -65,8 +65,7 @@ fn page() -> impl Strategy<Value = Vec<u8>> {
 
 #[test]
 fn two_vouches_for_each_of_the_most_shards_of_twelve_members_go_in_parts_that_fit() {
-    let lives = Some(Vec::from_iter((0..12).map(|node| (node, 1))));
-    let action = Action::Vouch { digest: 1, lives, era: 1, keeping: Default::default() };
+    let action = Action::Vouch { digest: 1, era: 1, keeping: Default::default() };
     let order = |shard| Order { shard, incarnation: 1, ballot: 1, action: action.clone() };
     let orders = Orders { replicas: (0..16_384).chain(0..16_384).map(order).collect() };
     let fits = |it: &Orders| borsh::object_length(it).unwrap() < MAX_FRAME_BYTES - 512;

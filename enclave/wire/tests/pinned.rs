@@ -236,7 +236,6 @@ fn messages() -> impl Iterator<Item = Message> {
             Source::Fenced { ballot: 5 },
             Pull::Ranges(vec![(HashRange::new(1 << 63, 6), Question::Parts { bits: 2 })], 2),
         ),
-        (Source::Any, Pull::Sponsor { epoch: 7, membership: 3 }),
         (Source::Any, Pull::Promise(5)),
         (Source::Any, Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: vec![7] })], 2)),
     ];
@@ -374,7 +373,6 @@ fn status() -> Status {
         is_disk_behind: true,
         era: 19,
         fingerprint: 20,
-        roll: 21,
     };
     let standings = [
         Standing::Loading,
@@ -425,12 +423,7 @@ fn orders() -> Orders {
             may_open: true,
             any_will_do: false,
         },
-        Action::Vouch {
-            digest: 7,
-            lives: Some(vec![(10, 11)]),
-            era: 12,
-            keeping: Default::default(),
-        },
+        Action::Vouch { digest: 7, era: 12, keeping: Default::default() },
         Action::Resolve { from: 5, outcomes: vec![record()] },
         Action::Discard,
         Action::Confirm { membership: 8 },

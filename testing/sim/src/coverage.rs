@@ -114,17 +114,8 @@ marks! {
     LeaseLapsed,
     VotersChanged,
     VotersReadmitted,
-/// A member that served found that a later life had taken its place.
-Outlived,
-/// Some lives were a read quorum that had missed a write, and only their rolls gave that away.
-StaleQuorumOfGhosts,
-/// A new life began to serve in a shard that is safe against clones.
-Admitted,
-Readmitted,
-/// The operator's word let a frozen shard be resumed.
-ResumedByReadmission,
-MovedWhileCloneSafe,
-HealedAlone,
+    MovedAmongClones,
+    HealedAlone,
     HealedByOperator,
     Hinted,
     /// A follow named the registers that had changed.

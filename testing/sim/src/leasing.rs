@@ -1,8 +1,8 @@
 //! One process's lease, and the clock that it goes by.
 
 use pawl_core::{
-    Advice, Cell, Cells, Check, Defence, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros,
-    NodeId, ProcessId, Term,
+    Advice, Cells, Check, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId,
+    ProcessId, Term,
 };
 
 #[derive(Clone, Hash)]
@@ -18,11 +18,13 @@ pub struct Leasing {
     clock: (u64, Micros),
 }
 
-/// Of all the nodes, in order. Each has one vote.
-pub fn begin_first_generation<'a>(all: impl Iterator<Item = &'a mut Leasing>) -> Cells {
+/// Of all the nodes, in order.
+pub fn begin_first_generation<'a>(
+    all: impl Iterator<Item = &'a mut Leasing>,
+    planned: &Cells,
+) -> Cells {
     let mut all = Vec::from_iter((0..).zip(all));
-    let planned = Cells::new(Defence::Majority, vec![Cell::of_equals(all.iter().map(|it| it.0))]);
-    all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, &planned, 0));
+    all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, planned, 0));
     let reports = Vec::from_iter(all.iter().filter_map(|it| Some((it.0, it.1.report()?))));
     let first = planned.with_new_generation(&reports, 0);
     all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, &first, 0));

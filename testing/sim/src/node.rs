@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Outbox, PasswordId, Peeked, ProcessId, Replica, Report, Request, Response, Roll, RoundId,
-    Settings, ShardId, Source, Tag,
+    Outbox, PasswordId, Peeked, ProcessId, Replica, Report, Request, Response, RoundId, Settings,
+    ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -21,7 +21,6 @@ pub struct View {
     pub epoch: Epoch,
     pub membership: MembershipNumber,
     pub exposed: Tag,
-    pub roll: Option<Roll>,
 }
 
 #[derive(Clone, Hash)]
@@ -115,11 +114,10 @@ impl Node {
         let Message::Reply { reply: Ok((epoch, answer)), .. } = response.message else {
             return None;
         };
-        let (Answer::Read(reading) | Answer::AtRest(reading, _)) = answer.without_roll() else {
+        let (Answer::Read(reading) | Answer::AtRest(reading, _)) = answer else {
             unreachable!("it was asked to read")
         };
-        let roll = if let Answer::WithRoll(roll, _) = &answer { Some(roll.clone()) } else { None };
-        Some(View { epoch, membership, exposed: reading.exposed.highest(), roll })
+        Some(View { epoch, membership, exposed: reading.exposed.highest() })
     }
 
     pub fn wants_another_turn(&self, shard: ShardId) -> bool {
@@ -168,8 +166,7 @@ impl Node {
         let Some(shard) = message.shard() else { return };
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
         let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
-        let refusal = replica.refuse_revoked(from, &message, |it| self.revoked == Some(it));
-        let Some(response) = refusal.or_else(|| replica.receive(from, message, &self.disk)) else {
+        let Some(response) = replica.receive(from, message, &self.disk) else {
             return;
         };
         let has_answered = match &response.message {

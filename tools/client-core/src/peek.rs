@@ -1,11 +1,10 @@
 //! A read by the client itself: peek at a read quorum of replicas, and apply the read rule.
 
 use pawl_core::{
-    Ask, BRIEF_WAIT, DEADLINE, INTERVAL, Key, Micros, NodeId, Peeked, Period, Readings, Roll,
-    SLOW_ROUND, Verdict, Voters,
+    Ask, BRIEF_WAIT, DEADLINE, INTERVAL, Key, Micros, NodeId, Peeked, Period, Readings, SLOW_ROUND,
+    Verdict, Voters,
 };
 
-use super::nodes::Fault;
 use super::{Context, Hedged};
 
 #[derive(Clone)]
@@ -14,8 +13,6 @@ pub(super) struct Peek {
     /// False if the floor alone is wanted.
     needs_value: bool,
     pub readings: Readings,
-    /// What the replies have shown of their senders' lives, if the shard is safe against clones.
-    roll: Option<Roll>,
     latest: Period,
     asked: Voters,
     /// Those that owe a reply, and have not been hedged.
@@ -58,7 +55,6 @@ impl Peek {
             key,
             needs_value: false,
             readings: Readings::default(),
-            roll: None,
             latest: Period::default(),
             asked: Voters::default(),
             awaited: Voters::default(),
@@ -93,15 +89,7 @@ impl Peek {
         for set in [&mut self.awaited, &mut self.late, &mut self.settling] {
             set.remove(from);
         }
-        let mut peeked = peeked.filter(|it| it.membership == context.membership.number());
-        let roll = peeked.as_mut().and_then(|it| it.roll.take());
-        let hearing = Roll::hear_in_a_round(&mut self.roll, from, roll);
-        if hearing.renewed.iter().any(|node| self.readings.includes(node)) {
-            return self.begin_again(context);
-        }
-        if peeked.take_if(|_| hearing.is_outlived).is_some() {
-            context.nodes.blame(from, Fault::Refused, context.now);
-        }
+        let peeked = peeked.filter(|it| it.membership == context.membership.number());
         if let Some(Peeked { epoch, mut reading, is_settling, .. }) = peeked {
             reading.settled.take_if(|record| record.is_bare());
             if is_settling {

@@ -206,7 +206,7 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
             may_open: true,
             any_will_do: false,
         },
-        Action::Vouch { digest: 0, lives: None, era: FIRST_ERA, keeping: Default::default() },
+        Action::Vouch { digest: 0, era: FIRST_ERA, keeping: Default::default() },
     ] {
         let incarnation = replica.report(&Disk).incarnation;
         replica.obey(&Order { shard: 0, incarnation, ballot: 1, action }, 0, &Disk);

@@ -174,7 +174,6 @@ async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u
                         reading,
                         is_settling,
                         is_read_only,
-                        roll: None,
                     };
                     if matches!(call.ask, pawl_core::Ask::Peek { .. }) {
                         let reply = (call.id, CallReply::Peeked(Some(peeked)));

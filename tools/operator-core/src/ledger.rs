@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_core::{
     Abandoned, Action, Cause, Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation,
-    Keep, Keeping, Membership, Micros, NodeId, Prefixes, Record, Report, Roll, Standing,
-    StoredRecord, Tag,
+    Keep, Keeping, Membership, Micros, NodeId, Prefixes, Record, Report, Standing, StoredRecord,
+    Tag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +41,6 @@ pub struct Ledger {
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
     pub(super) unvouched: Vec<Epoch>,
-    /// The lives that have been let in on the operator's word since the last vouch.
-    #[serde(default, skip_serializing_if = "Roll::is_empty")]
-    pub(super) readmitted: Roll,
     /// A reset whose record may be on some disk. Every gathering adds it, until one is vouched for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) reset: Option<StoredRecord>,
@@ -66,8 +63,6 @@ pub(crate) struct Vouch {
     /// Empty if another copy of the ledger made it. Its epoch is then only the highest that was seen.
     pub members: Vec<(NodeId, Incarnation)>,
     pub digest: Digest,
-    #[serde(default)]
-    pub is_clone_safe: bool,
     /// 0 if another copy made it, and no member said.
     #[serde(default)]
     pub era: Era,
@@ -84,11 +79,6 @@ impl Ledger {
 
     pub fn is_initialised(&self) -> bool {
         self.vouch.is_some()
-    }
-
-    /// Whether its present epoch is safe against clones. A stopped shard has none.
-    pub fn is_clone_safe(&self) -> bool {
-        self.stopped.is_none() && self.vouch.as_ref().is_some_and(|vouch| vouch.is_clone_safe)
     }
 
     /// Whether a member shows something that this ledger has not ordered. A ledger is saved before
@@ -117,7 +107,7 @@ impl Ledger {
     }
 
     /// Takes up what another copy has ordered of a shard in which a read quorum serves.
-    pub fn follow(&mut self, reports: Reports, is_clone_safe: bool) {
+    pub fn follow(&mut self, reports: Reports) {
         let opened = reports.iter().map(|it| it.1.opened_epoch());
         let latest = opened.fold(self.past.last_opened(None), Epoch::max);
         // What serves is the last epoch. A higher one, here or on a disk, is of a history that a restore has left behind.
@@ -125,7 +115,7 @@ impl Ledger {
             let mut reports = reports.to_vec();
             reports.retain(|(_, it)| it.highest_epoch.max(it.disk_epoch) <= latest);
             self.vouch = None;
-            self.catch_up(&reports, is_clone_safe);
+            self.catch_up(&reports);
         }
         self.past.extend_to(self.last_epoch(), self.era_began());
         self.ballot = reports.iter().map(|it| it.1.obeyed_ballot()).fold(self.ballot, Epoch::max);
@@ -133,8 +123,7 @@ impl Ledger {
 
     /// Brings an old copy up to what the members show, and never back. It forgets the stop, the vouch
     /// and any reset under way, since each may have been carried out long ago or undone by a restore.
-    /// Whether the shard is safe against clones may have changed too, and the caller must find that out.
-    pub fn catch_up(&mut self, reports: Reports, is_clone_safe: bool) {
+    pub fn catch_up(&mut self, reports: Reports) {
         let highest =
             |of: fn(&Report) -> Epoch| reports.iter().map(|it| of(&it.1)).fold(0, Epoch::max);
         // No record is made under a ballot until the epochs before it have ended.
@@ -145,8 +134,7 @@ impl Ledger {
             .max(highest(|it| it.highest_epoch));
         let serving = reports.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
         let era = serving.map(|it| it.1.era).max().unwrap_or(0);
-        let vouch =
-            Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era, confirmed: 0 };
+        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, era, confirmed: 0 };
         // A later reset is of a history that a restore has left behind, and a salvage would repeat it.
         self.past_resets.retain(|it| it.0.tag().epoch <= epoch);
         *self = Ledger {
@@ -252,13 +240,12 @@ impl Ledger {
     }
 
     pub(super) fn vouch_action(&self, vouch: &Vouch) -> Action {
-        let lives = vouch.is_clone_safe.then(|| vouch.members.clone());
         let keeping = Keeping {
             salvage: self.past.last_salvage(),
             confirmed: vouch.confirmed,
             erased: self.past.erasures_after(0).last().map_or(0, |it| it.0),
         };
-        Action::Vouch { digest: vouch.digest, lives, era: vouch.era, keeping }
+        Action::Vouch { digest: vouch.digest, era: vouch.era, keeping }
     }
 
     /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.
@@ -372,7 +359,7 @@ impl Ledger {
         has_outcomes: bool,
     ) {
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
-        (self.stopped, self.readmitted) = (None, Roll::default());
+        self.stopped = None;
         let mut absent = BTreeSet::from_iter(membership.members().iter().copied());
         absent.retain(|node| vouch.members.iter().all(|it| it.0 != *node));
         if let Some(salvage) = salvage {

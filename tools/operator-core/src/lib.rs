@@ -24,7 +24,6 @@ mod links;
 mod mover;
 mod objections;
 mod past;
-mod readmission;
 mod receipt;
 mod removals;
 mod revival;
@@ -35,8 +34,7 @@ mod wait;
 
 use pawl_core::{
     Action, Digest, Epoch, Incarnation, LATE_MEMBER_WAIT, Membership, Micros, NodeId, Order,
-    Prefixes, Record, Report, ShardId, Standing, StoredRecord, commonest_roll, is_partly_frozen,
-    latest_lives, serving_peers,
+    Prefixes, Record, Report, ShardId, Standing, StoredRecord, serving_peers,
 };
 
 pub use self::disputes::Dispute;
@@ -72,9 +70,6 @@ pub enum Goal {
     /// Gathers as a stop does, then again with some registers replaced, and vouches.
     /// See [`Procedure::reset`] and [`Procedure::erase`].
     Reset,
-    /// Lets in the new lives of nodes that have no other. If a stop has frozen the shard, resumes it as
-    /// well. See [`Procedure::readmit`].
-    Readmit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -97,10 +92,6 @@ pub enum Obstacle {
     NotRemembered,
     #[error("no disk matches the digest recorded at the planned stop")]
     NoMatchingDisk,
-    #[error(
-        "too few of its members have stayed up to be sure that no other copy of a node still serves it"
-    )]
-    NotAdmitted,
     #[error("it has been stopped")]
     Stopped,
     #[error(
@@ -127,10 +118,6 @@ pub struct Procedure {
     /// epoch could go on, a record left on some disk would outrank the writes that came after it.
     /// The record then goes into the ledger.
     has_ended_epoch: bool,
-    /// Whether the epoch that it opens is to be safe against clones.
-    is_clone_safe: bool,
-    /// The nodes of which the operator says that no other copy is running.
-    alone: Vec<NodeId>,
     /// The operator says that the earlier salvages were right.
     confirms: bool,
     /// Of a redone salvage's disputes.
@@ -183,8 +170,6 @@ impl Procedure {
             reset: None,
             erased: Prefixes::default(),
             has_ended_epoch: false,
-            is_clone_safe: false,
-            alone: Vec::new(),
             confirms: false,
             outcomes: Vec::new(),
             shown: Vec::new(),
@@ -211,11 +196,6 @@ impl Procedure {
         Procedure { erased, ..Procedure::new(membership, shard, Goal::Reset) }
     }
 
-    /// On the operator's word that, from now until it ends, each of `alone` is running only once.
-    pub fn readmit(membership: &Membership, shard: ShardId, alone: Vec<NodeId>) -> Procedure {
-        Procedure { alone, ..Procedure::new(membership, shard, Goal::Readmit) }
-    }
-
     /// Makes a salvage a redo.
     pub fn resolving(self, disputes: &[Dispute]) -> Procedure {
         Procedure { outcomes: disputes.iter().map(|it| it.outcome.clone()).collect(), ..self }
@@ -226,11 +206,6 @@ impl Procedure {
         if self.goal != Goal::Init {
             self.issuer = issuer;
         }
-    }
-
-    /// It does not matter what the epoch before was. That is ended by its own rules.
-    pub fn set_clone_safe(&mut self, is_clone_safe: bool) {
-        self.is_clone_safe = is_clone_safe;
     }
 
     /// For the steps from now on. Time only decides how long to wait for a member, so a wrong one is safe.
@@ -281,7 +256,7 @@ impl Procedure {
         let is_awaited = |node| match self.goal {
             Goal::Init => true,
             Goal::Salvage => !self.failing.contains(node),
-            Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit => false,
+            Goal::Stop | Goal::Resume | Goal::Reset => false,
         };
         let replicas = self.membership.replicas();
         if !self.spent && loading.iter().any(|it| replicas.contains(&it.0) && is_awaited(&it.0)) {
@@ -293,7 +268,7 @@ impl Procedure {
         let may_help = |obstacle| match obstacle {
             Obstacle::NoWriteQuorum | Obstacle::FailingDisks => true,
             Obstacle::NoMatchingDisk => true,
-            Obstacle::NotRemembered | Obstacle::NotAdmitted => {
+            Obstacle::NotRemembered => {
                 self.membership.is_read_quorum(|node| serving.contains(&node))
             }
             _ => false,
@@ -311,15 +286,13 @@ impl Procedure {
         let needs_fence = self.goal == Goal::Stop || (self.goal == Goal::Reset && !self.spent);
         // The ledger knows that this epoch has ended, so the reports are late.
         let is_outdated = ledger.has_ended(epoch);
-        let latest = latest_lives(reports);
         let is_open =
-            self.membership.is_write_quorum(|node| latest.contains(&node)) && !is_outdated;
+            self.membership.is_write_quorum(|node| serving.contains(&node)) && !is_outdated;
         if is_open && !needs_fence {
-            // A new life may be unable to reach enough of those that serve.
-            let mut orders = readmission::orders(ledger, self.shard, &self.alone, reports);
-            if matches!(self.goal, Goal::Resume | Goal::Readmit) {
-                orders.extend(self.call_off_fences(ledger, &latest, reports));
-            }
+            let orders = match self.goal {
+                Goal::Resume => self.call_off_fences(ledger, &serving, reports),
+                _ => Vec::new(),
+            };
             return Ok(if orders.is_empty() { Step::Done } else { Step::Send(orders) });
         }
         if self.goal == Goal::Stop && ledger.stopped.is_some() {
@@ -332,7 +305,7 @@ impl Procedure {
             return Err(Obstacle::Resetting);
         }
         // A reset that was cut short would leave no disk that matches the stop's digest.
-        if matches!(self.goal, Goal::Reset | Goal::Readmit) && ledger.stopped.is_some() {
+        if self.goal == Goal::Reset && ledger.stopped.is_some() {
             return Err(Obstacle::Stopped);
         }
         let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
@@ -341,12 +314,7 @@ impl Procedure {
         if self.goal == Goal::Salvage && !self.spent && !has_witnesses {
             undelivered.clear();
         }
-        undelivered.extend(readmission::orders(ledger, self.shard, &self.alone, reports));
-        if undelivered.is_empty() {
-            readmission::check(&self.membership, &self.alone, &self.failing, reports)?;
-        }
-        let is_healing =
-            has_witnesses && !needs_fence && !is_partly_frozen(&self.membership, reports);
+        let is_healing = has_witnesses && !needs_fence;
         if !undelivered.is_empty() || is_healing {
             return Ok(Step::Send(undelivered));
         }
@@ -365,10 +333,7 @@ impl Procedure {
             // The fence will undo what an earlier release lifted in a salvage, and a disk may match after that.
             Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
-            Err(_)
-                if are_comparing_rolls(reports)
-                    || (has_witnesses && reports.iter().any(is_recovering)) =>
-            {
+            Err(_) if has_witnesses && reports.iter().any(is_recovering) => {
                 return Ok(Step::Send(Vec::new()));
             }
             sources => drop(sources?),
@@ -463,10 +428,7 @@ impl Procedure {
                 attempt.has_left_out_laggards |= present.len() < attempt.members.len();
                 attempt.members.retain(|(node, _)| present.iter().any(|it| it.0 == *node));
             }
-            attempt.sources = match self.sources(ledger, &present) {
-                Err(_) if are_comparing_rolls(&present) => None,
-                sources => Some(sources?),
-            };
+            attempt.sources = Some(self.sources(ledger, &present)?);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let salvage = attempt.salvage.as_ref();
@@ -532,10 +494,9 @@ impl Procedure {
             return Ok(Step::Send(Vec::new()));
         }
         let era = ledger.next_era(self.goal, attempt.ballot);
-        let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
+        let epoch = attempt.ballot;
         let confirmed = if self.confirms { ledger.last_epoch() } else { 0 };
-        let vouch =
-            Vouch { epoch, members: attempt.members, digest, is_clone_safe, era, confirmed };
+        let vouch = Vouch { epoch, members: attempt.members, digest, era, confirmed };
         ledger.record_vouch(
             vouch,
             &self.membership,
@@ -594,30 +555,19 @@ impl Procedure {
                 self.matching_disks(ledger, reports).ok_or(Obstacle::NoMatchingDisk)
             }
             // A read quorum that has never forgotten holds every complete write.
-            (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {
+            (Goal::Stop | Goal::Resume | Goal::Reset, _) => {
                 let latest =
                     reports.iter().filter_map(|(_, report)| report.remembered_epoch()).max();
                 // What the last vouch did not see may stand in for records that clients have read since.
                 let latest = latest.filter(|&latest| latest >= ledger.last_epoch());
                 let remembers = |it: &Report| latest.is_some() && it.remembered_epoch() == latest;
-                // Members with one roll know no later life of one another. It is 0 if there are no rolls.
-                let roll =
-                    commonest_roll(reports.iter().map(|it| &it.1).filter(|it| remembers(it)));
-                let is_intact = |it: &Report| remembers(it) && it.roll == roll;
-                let mut intact = among(replicas, &is_intact);
+                let mut intact = among(replicas, &remembers);
                 if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
                     // They would have brought the replicas back, but for the fence.
-                    intact = among(self.membership.notaries(), &is_intact);
+                    intact = among(self.membership.notaries(), &remembers);
                 }
-                let mut admitted = among(members, &|report| report.roll == roll);
-                admitted.extend(among(&self.alone, &|_| true));
                 if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
                     Err(Obstacle::NotRemembered)
-                } else if roll != 0
-                    && !self.membership.is_write_quorum(|node| admitted.contains(&node))
-                {
-                    // A fence around a life that was never admitted does not stop the one before it.
-                    Err(Obstacle::NotAdmitted)
                 } else {
                     Ok(Sources::all_of(self.without_passed_over(intact)))
                 }
@@ -650,17 +600,6 @@ impl Procedure {
             |incarnation| Order { shard: self.shard, incarnation, ballot, action: action.clone() };
         to.iter().map(|&(node, incarnation)| (node, order(incarnation))).collect()
     }
-}
-
-/// The rolls of one epoch soon agree, unless some member finds that it has been outlived.
-fn are_comparing_rolls(reports: Reports) -> bool {
-    let latest = reports.iter().filter_map(|(_, report)| report.remembered_epoch()).max();
-    let reports = reports
-        .iter()
-        .map(|it| &it.1)
-        .filter(|it| latest.is_some() && it.remembered_epoch() == latest);
-    let roll = commonest_roll(reports.clone());
-    reports.into_iter().any(|report| report.roll != roll)
 }
 
 fn has_gathered(report: &Report) -> bool {

@@ -15,7 +15,7 @@
 
 use pawl_core::{
     Action, Epoch, Incarnation, Membership, MoveStage, NodeId, Order, Report, ShardId, Standing,
-    latest_lives,
+    serving_peers,
 };
 
 use super::{Issuer, Ledger, Reports};
@@ -84,7 +84,7 @@ impl Mover {
         membership: &Membership,
         reports: Reports,
     ) -> MoveStep {
-        let serving = latest_lives(reports);
+        let (_, serving) = serving_peers(reports);
         let is_current = |(node, report): &&(NodeId, Report)| {
             serving.contains(node) && report.membership == membership.number()
         };
@@ -124,12 +124,7 @@ impl Mover {
             (Some(_), Some(Round::Copying { ballot })) => {
                 let has_copied =
                     |node| current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot);
-                // With rolls, the new side's other members stop serving at the handover, and may need admitting.
-                let new = membership.destination().members();
-                let carries_on = |node| has_copied(node) || (is_up(node) && !new.contains(&node));
                 is_ready(&has_copied)
-                    && (current.iter().all(|it| it.1.roll == 0)
-                        || membership.is_write_quorum(carries_on))
             }
         };
         if is_time {

@@ -111,7 +111,6 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         is_disk_behind: false,
         era: 0,
         fingerprint: 0,
-        roll: 0,
     };
     nodes.iter().map(|&node| (node, report)).collect()
 }

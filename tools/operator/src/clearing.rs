@@ -4,7 +4,6 @@
 //! or hold a write that has been begun, and only that node can say that it does not. Nothing here
 //! gives an order or holds up a request. `docs/protocol.md` has the argument.
 
-use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -39,7 +38,6 @@ struct Life {
     shard: ShardId,
     incarnation: Incarnation,
     epoch: Epoch,
-    roll: u64,
 }
 
 /// Finds out whether every node has the folder's list, and so has logged the password out. If it `may_have_written`,
@@ -59,8 +57,6 @@ pub(crate) fn conclude(
         })?;
         if may_have_written {
             require(Cause::NotServing, &|status| lives(status).is_some())?;
-            let all = survey.present().filter_map(|(node, status)| Some((node, lives(status)?)));
-            have_one_roll(&Vec::from_iter(all))?;
         }
         Ok(())
     };
@@ -80,7 +76,6 @@ fn clear_twice(fleet: &Fleet) -> Result<(), Holdup> {
         _ => None,
     };
     let before = with_each(&mut callers, Cause::NotServing, look)?;
-    have_one_roll(&Vec::from_iter(callers.iter().map(|it| it.0).zip(before.iter().cloned())))?;
     for _ in 0..2 {
         with_each(&mut callers, Cause::Uncleared, clear)?;
     }
@@ -104,19 +99,11 @@ fn clear(caller: &mut Caller) -> Option<()> {
 
 /// Of the node's members, if they all serve.
 fn lives(status: &Status) -> Option<Vec<Life>> {
-    let life = |&Report { shard, incarnation, roll, standing, .. }: &Report| {
+    let life = |&Report { shard, incarnation, standing, .. }: &Report| {
         let epoch = standing.serving_epoch().filter(|_| status.is_open())?;
-        Some(Life { shard, incarnation, epoch, roll })
+        Some(Life { shard, incarnation, epoch })
     };
     status.reports.iter().map(life).collect()
-}
-
-/// In a clone-safe shard, a member that has not heard of a later life would still copy from the earlier one.
-fn have_one_roll(nodes: &[(NodeId, Vec<Life>)]) -> Result<(), Holdup> {
-    let rolls =
-        BTreeMap::from_iter(nodes.iter().flat_map(|it| &it.1).map(|it| (it.shard, it.roll)));
-    let differs = |life: &Life| rolls[&life.shard] != life.roll;
-    none_of(Cause::NotServing, nodes.iter().filter(|it| it.1.iter().any(differs)).map(|it| it.0))
 }
 
 fn with_each<T: Send>(

@@ -44,7 +44,7 @@ pub(crate) fn drive_procedures(
     goal: Goal,
     mut running: Procedures,
 ) -> anyhow::Result<()> {
-    let (shown, is_clone_safe) = (fleet.survey.clone(), fleet.folder().is_clone_safe()?);
+    let shown = fleet.survey.clone();
     if goal == Goal::Salvage {
         leases::readmit(fleet, ledgers, &shown, &[])?;
         fleet.survey = shown.clone();
@@ -54,12 +54,7 @@ pub(crate) fn drive_procedures(
     // The shards get the same ballots, and so share an entry in the log of epochs.
     let issuer =
         fleet.issuer().above(ledgers.shards().iter().map(Ledger::last_ballot).fold(0, u64::max));
-    for (&shard, procedure) in &mut running {
-        procedure.set_issuer(issuer);
-        // Only a planned stop may turn it off, even if the record of the choice is lost.
-        procedure
-            .set_clone_safe(is_clone_safe || ledgers.shards()[usize::from(shard)].is_clone_safe());
-    }
+    running.values_mut().for_each(|procedure| procedure.set_issuer(issuer));
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     let mut held_up_at = None::<Instant>;
     let mut most_done = vec![0; ledgers.shards().len()];
@@ -357,7 +352,6 @@ fn refuse_if_blocked(
         Goal::Resume => "resume",
         Goal::Salvage => "salvage",
         Goal::Reset => "reset or erase registers of",
-        Goal::Readmit => "readmit enough members of",
     };
     let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {
         let shards = words::list("shard", shards);
@@ -368,8 +362,8 @@ fn refuse_if_blocked(
 
 /// `again` names the command that is to be run once the obstacle is gone.
 pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String {
-    let [status, salvage, resume, readmit] = ["status", "salvage", "resume", "readmit"]
-        .map(|name| words::command(name, &survey.roster.dir));
+    let [status, salvage, resume] =
+        ["status", "salvage", "resume"].map(|name| words::command(name, &survey.roster.dir));
     match obstacle {
         Obstacle::NoWriteQuorum => {
             let loading = survey.loading(&Vec::from_iter(survey.roster.manifest.shard_ids()));
@@ -418,9 +412,6 @@ pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String
         Obstacle::NoMatchingDisk => format!(
             "Start a node with the disk that it stopped with, and run {again}. \
              If there is none, `{salvage}` shows what the disks hold."
-        ),
-        Obstacle::NotAdmitted => format!(
-            "Bring back any node that is only cut off. `{readmit}` names those that have restarted, and lets them in."
         ),
         Obstacle::Interrupted => format!("Once the nodes are steady, run {again}."),
     }

@@ -35,10 +35,7 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
     fleet.learn_from_nodes()?;
     let (survey, manifest) = (&fleet.survey, &fleet.folder().manifest);
     if ledgers.saved().is_behind(survey) && survey.has_all_witnesses() {
-        fleet.folder().set_clone_safe(manifest.shard_ids().any(|it| survey.is_clone_safe(it)))?;
-        ledgers.catch_up(fleet.folder(), |shard, ledger| {
-            ledger.follow(&survey.reports(shard), survey.is_clone_safe(shard))
-        })?;
+        ledgers.catch_up(fleet.folder(), |shard, ledger| ledger.follow(&survey.reports(shard)))?;
         crate::command_log::note_folder_was_behind();
         eprintln!(
             "This folder's ledger was behind, and has been brought up to date from the nodes."

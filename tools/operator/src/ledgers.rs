@@ -342,7 +342,7 @@ mod tests {
 
         let began = Instant::now();
         let mut ledgers = Ledgers::lock(&folder).unwrap();
-        ledgers.catch_up(&folder, |_, ledger| ledger.follow(&[], false)).unwrap();
+        ledgers.catch_up(&folder, |_, ledger| ledger.follow(&[])).unwrap();
         let (took, grown) = (began.elapsed(), bytes("manifest.json") - planned);
         let ledger = bytes("operator/ledgers.json");
         println!("frame {}, manifest +{grown}, ledger {ledger}, {took:?}", frame.len());

@@ -3,7 +3,7 @@
 //! The operator may reach nodes that cannot reach one another. Each of those reports that it serves,
 //! and none can find a quorum, so the members' states alone do not say what a shard can do.
 
-use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, Standing, awaiting_readmission};
+use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, Standing};
 
 use crate::survey::Survey;
 use crate::words;
@@ -64,22 +64,6 @@ impl Survey {
             && !self.is_left_out(node)
             && !self.is_cut_off(node, shard)
             && !self.is_out_of_reach(node, shard)
-    }
-
-    /// The reports of the members that are not cut off. The others are as good as unreachable.
-    pub fn connected_reports(&self, shard: ShardId) -> Vec<(NodeId, Report)> {
-        let mut reports = self.reports(shard);
-        reports.retain(|&(node, _)| !self.is_cut_off(node, shard));
-        reports
-    }
-
-    /// The nodes that wait for `pawl readmit`. A member that is cut off will not come to their help.
-    pub fn unadmitted(&self, shard: ShardId) -> Vec<NodeId> {
-        awaiting_readmission(
-            self.membership(shard),
-            &self.connected_reports(shard),
-            &self.failing_disks(),
-        )
     }
 
     /// The members that say that they lack witnesses, though enough are in the operator's sight.

@@ -260,7 +260,7 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     );
     // The choice may have changed since this copy was made, and no disk records it.
     let mut shards = survey.roster.manifest.shard_ids();
-    let clone_safe = if survey.roster.manifest.shard_ids().any(|it| survey.is_clone_safe(it)) {
+    let clone_safe = if survey.is_clone_safe() {
         true
     } else if survey.roster.manifest.lowest_peer_format < CLONE_SAFE_FORMAT
         || shards.any(|it| survey.has_witnesses(it))
@@ -274,9 +274,7 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     };
     moves::forget_intent(fleet.folder())?;
     fleet.folder().set_clone_safe(clone_safe)?;
-    ledgers.catch_up(fleet.folder(), |shard, ledger| {
-        ledger.catch_up(&survey.reports(shard), clone_safe)
-    })?;
+    ledgers.catch_up(fleet.folder(), |shard, ledger| ledger.catch_up(&survey.reports(shard)))?;
     println!("This folder is now the newest. Back it up.");
     Ok(())
 }

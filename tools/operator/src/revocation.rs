@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{NodeId, ShardId, latest_lives};
+use pawl_core::{NodeId, ShardId};
 use pawl_operator_core::Ledger;
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
@@ -127,7 +127,7 @@ fn round(
     Ok(fleet)
 }
 
-/// A process may be a decoy beside the life that answers clients, unless its lease or the rolls say otherwise.
+/// A process may be a decoy beside the life that answers clients, unless its lease says otherwise.
 fn unconfirmed_shards(
     survey: &Survey,
     ledgers: &[Ledger],
@@ -136,13 +136,7 @@ fn unconfirmed_shards(
     let is_at_rest = ledgers.iter().all(Ledger::is_at_rest);
     let is_alone = |node| is_at_rest || survey.status(node).is_ok_and(Status::is_open);
     let is_confirmed = |shard: ShardId| {
-        let mut reports = survey.reports(shard);
-        reports.retain(|(_, report)| report.membership == survey.membership(shard).number());
-        let latest = latest_lives(&reports);
-        let is_true = |node| !ledgers[usize::from(shard)].is_clone_safe() || latest.contains(&node);
-        survey
-            .membership(shard)
-            .is_write_quorum(|node| counts(node) && is_true(node) && is_alone(node))
+        survey.membership(shard).is_write_quorum(|node| counts(node) && is_alone(node))
     };
     survey.roster.manifest.shard_ids().filter(|&shard| !is_confirmed(shard)).collect()
 }

@@ -196,8 +196,8 @@ impl Survey {
             && membership.is_read_quorum(|node| remembers(node) || self.status(node).is_err())
     }
 
-    pub fn is_clone_safe(&self, shard: ShardId) -> bool {
-        self.reports(shard).iter().any(|(_, report)| report.roll != 0)
+    pub fn is_clone_safe(&self) -> bool {
+        self.roster.manifest.defence() == Some(pawl_core::Defence::CloneSafe)
     }
 
     pub fn lost_registers(&self, shard: ShardId) -> u64 {

@@ -1,20 +1,10 @@
-//! Which life of each member is the latest, in a shard that is safe against clones.
-//!
-//! A host can start a node twice, and keep both lives running. So in such a shard every reply carries
-//! its sender's *roll*: the highest life of each member that it has heard of. **Replies are a quorum only
-//! if none of them knows a later life of another.** A life serves only once a write quorum of the others
-//! has it on their rolls, so every quorum that an earlier life could be in has a member that knows better.
-//!
-//! [`Roll::hear`] is that rule. A coordinator's task, a client's peek and a member that copies each keep
-//! a roll of their own, and pass every reply through it before they count the reply.
+//! A crash vector: the latest process of each node that has been heard of.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::protocol::voters::Voters;
 use crate::{Epoch, Incarnation, Micros, NodeId, ProcessId};
 
 /// Later lives are higher.
@@ -55,15 +45,6 @@ pub struct Life {
     Deserialize,
 )]
 pub struct Roll(Arc<Vec<(NodeId, Life)>>);
-
-/// What one reply's roll has shown.
-#[derive(Default)]
-pub struct Hearing {
-    /// A later life of the sender is known, so this reply must not count.
-    pub is_outlived: bool,
-    /// These members have later lives than was known, so their earlier replies must count no longer.
-    pub renewed: Voters,
-}
 
 impl Life {
     /// The clock is only a hint. It ranks this above an earlier life that died before anyone who has
@@ -116,43 +97,12 @@ impl Roll {
         self.0.iter().find(|entry| entry.0 == node).map(|entry| entry.1)
     }
 
-    /// Members with equal digests know no later life of one another. It is never 0.
-    pub(crate) fn digest(&self) -> u64 {
-        xxh3_64(&borsh::to_vec(self).expect("it is plain data")) | 1
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     pub(crate) fn entries(&self) -> impl Iterator<Item = (NodeId, Life)> {
         self.0.iter().copied()
-    }
-
-    /// A round begins with no roll, and costs nothing unless its replies have one. None outlasts its round:
-    /// it could hold on to a life that was never admitted and that every member has since forgotten, and
-    /// would then refuse the member's true life for ever.
-    pub fn hear_in_a_round(
-        known: &mut Option<Roll>,
-        from: NodeId,
-        theirs: Option<Roll>,
-    ) -> Hearing {
-        match (known.as_mut(), theirs) {
-            (Some(known), Some(theirs)) => return known.hear(from, &theirs),
-            (None, theirs) => *known = theirs,
-            (Some(_), None) => {}
-        }
-        Hearing::default()
-    }
-
-    /// Takes in the roll that came with a reply.
-    pub(crate) fn hear(&mut self, from: NodeId, theirs: &Roll) -> Hearing {
-        if self == theirs {
-            return Hearing::default();
-        }
-        let renewed = theirs.entries().filter(|&(node, life)| self.enrol(node, life));
-        let renewed = renewed.map(|(node, _)| node).collect();
-        Hearing { is_outlived: theirs.of(from) < self.of(from), renewed }
     }
 
     /// True if this takes the place of an earlier life. One that is lower changes nothing.

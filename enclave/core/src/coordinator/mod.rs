@@ -39,7 +39,7 @@ use crate::protocol::unique::Unique;
 use crate::protocol::voters::Voters;
 use crate::{
     Advice, Answer, Contests, Epoch, Failure, Limits, Membership, Message, Micros, NodeId,
-    Operation, Outbox, Outcome, PREFETCH_KEYS, Record, Refusal, Roll, RoundId, Settings, ShardId,
+    Operation, Outbox, Outcome, PREFETCH_KEYS, Record, Refusal, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
@@ -118,8 +118,6 @@ struct Task {
     is_patient: bool,
     retry: Retry,
     stranded: Voters,
-    /// What its replies have shown of their senders' lives, if the shard is safe against clones.
-    roll: Option<Roll>,
     is_marked: bool,
     /// See [`Coordinator::call_off`].
     is_called_off: bool,
@@ -249,10 +247,6 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        let (roll, mut reply) = match reply {
-            Ok((epoch, Answer::WithRoll(roll, answer))) => (Some(roll), Ok((epoch, *answer))),
-            reply => (None, reply),
-        };
         self.shared.choice.on_reply(from, round, now);
         match reply {
             Ok((_, Answer::Stored { lacks_room, .. })) => {
@@ -269,13 +263,6 @@ impl Coordinator {
         let membership = self.settings.membership(task.shard);
         if !membership.contains(from) {
             return;
-        }
-        let hearing = Roll::hear_in_a_round(&mut task.roll, from, roll);
-        if !hearing.renewed.is_empty() {
-            return self.begin_again(slot, now, out);
-        }
-        if hearing.is_outlived {
-            reply = Err(Refusal::Recovering);
         }
         match reply {
             Ok((_, Answer::Stored { .. })) => {
@@ -589,7 +576,7 @@ impl Coordinator {
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
         let work =
             work(&mut self.shared.context(&self.settings, slot, shard, &mut retry, now, out));
-        let (riders, stranded, roll, is_marked) = Default::default();
+        let (riders, stranded, is_marked) = Default::default();
         self.tasks.insert(Task {
             ticket,
             riders,
@@ -599,7 +586,6 @@ impl Coordinator {
             is_patient: false,
             retry,
             stranded,
-            roll,
             is_marked,
             is_called_off: false,
             has_old_rights: false,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Advice, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, Period, Reading,
-    Record, Roll, ShardId,
+    Record, ShardId,
 };
 
 /// Never used for two operations by one client. Replies repeat it, and may come in any order.
@@ -81,14 +81,12 @@ pub struct Peeked<R = Record> {
     pub is_settling: bool,
     /// The client's user may not write, so its writes must go to a node to be refused.
     pub is_read_only: bool,
-    /// If the shard is safe against clones.
-    pub roll: Option<Roll>,
 }
 
 impl<R> Peeked<R> {
     pub fn map<'a, T>(&'a self, convert: impl Fn(&'a R) -> T) -> Peeked<T> {
         let Peeked { epoch, membership, is_settling, is_read_only, .. } = *self;
-        let (reading, roll) = (self.reading.map(convert), self.roll.clone());
-        Peeked { epoch, membership, reading, is_settling, is_read_only, roll }
+        let reading = self.reading.map(convert);
+        Peeked { epoch, membership, reading, is_settling, is_read_only }
     }
 }

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Era, Fingerprint, HashRange, Incarnation, Key, Life, Limits,
-    MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Proposal, Reading, Record, Roll,
+    Confirmation, Digest, Epoch, Era, Fingerprint, HashRange, Incarnation, Key, Limits,
+    MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Proposal, Reading, Record,
     RoundId, ShardId, Tag, Usage,
 };
 
@@ -141,8 +141,6 @@ pub enum Answer {
     /// In place of `Read`, to the replica's own node, if no write of the register is under way. The
     /// digest is of the whole shard.
     AtRest(Reading, Digest),
-    /// Any of the above, from a shard that is safe against clones.
-    WithRoll(Roll, Box<Answer>),
     /// In place of `Stored`, for a record below a promise.
     Outbid(Promised),
     Excerpt(Box<crate::Excerpt>),
@@ -196,10 +194,6 @@ pub enum Pull {
     /// The page answers the first of these, and as many more as it has room for. With them is how
     /// often the transfer has had to begin again, because the peer's horizon had moved.
     Ranges(Vec<(HashRange, Question)>, u8),
-    /// Asks for the roll, and that the sender's life be put on it.
-    Enrol(Option<Life>),
-    /// Asks for the roll, if that has every life which the shard's earlier sides admitted.
-    Sponsor { epoch: Epoch, membership: MembershipNumber },
     /// As `Fingerprint`, from a replica that first promises to store no plain record up to this counter.
     Promise(u64),
 }
@@ -210,10 +204,6 @@ pub enum Page {
     Fingerprint { fingerprint: Fingerprint, usage: Usage, limits: Limits, horizon: Tag },
     /// With the sender's horizon.
     Ranges(Vec<RangeAnswer>, Tag),
-    /// The reply to an `Enrol` or a `Sponsor`, which says nothing but for its roll.
-    Enrolled,
-    /// Any other, from a shard that is safe against clones.
-    WithRoll(Roll, Box<Page>),
 }
 
 /// A short hash of a register's key and tags. Two may well collide, so it only says what not to send.
@@ -295,16 +285,11 @@ impl Message {
             self,
             Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
                 | Message::Settle { .. }
-        ) || matches!(self, Message::Reply { reply: Ok((_, answer)), .. } if matches!(answer.without_roll(), Answer::Read(_)))
+                | Message::Reply { reply: Ok((_, Answer::Read(_))), .. }
+        )
     }
 
     pub fn expects_reply(&self) -> bool {
         matches!(self, Message::Request { .. } | Message::Pull { .. })
-    }
-}
-
-impl Answer {
-    pub fn without_roll(&self) -> &Answer {
-        if let Answer::WithRoll(_, answer) = self { answer } else { self }
     }
 }

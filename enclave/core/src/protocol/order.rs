@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::flow::timing::INTERVAL;
 use crate::{
     Digest, Epoch, Era, Incarnation, Keep, Keeping, MembershipNumber, Micros, NodeId, Prefixes,
-    Record, Roll, ShardId,
+    Record, ShardId,
 };
 
 /// Once a write quorum has gathered, the rest have this long. They can recover afterwards.
@@ -43,18 +43,14 @@ pub enum Action {
     },
     /// Add these [outcomes](Base::outcomes), of which so many came before.
     Resolve { from: u64, outcomes: Vec<Record> },
-    /// Serve in this era, if what you have gathered has this digest. With `lives`, the epoch is safe against
-    /// clones, and they are its roll.
-    Vouch { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era, keeping: Keeping },
+    /// Serve in this era, if what you have gathered has this digest.
+    Vouch { digest: Digest, era: Era, keeping: Keeping },
     /// The salvages up to this ballot were right, so the disks that were kept for them may go.
     Discard,
     /// Report that you serve, and have this membership. From now on, refuse any fence up to this ballot.
     Confirm { membership: MembershipNumber },
     /// Under this membership, copy a read quorum afresh, flush, expose and report.
     Copy { membership: MembershipNumber },
-    /// No other life of yours is running, so recover in this epoch though too few serve to admit you.
-    /// `reported` is the digest in the report that this answers.
-    Readmit { readmitted: Roll, reported: u64 },
 }
 
 /// What a salvage builds on.

@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Era, Fingerprint, Incarnation, Keeping, Life, Membership, MembershipNumber,
-    NodeId, Period, ShardId, Usage,
+    Digest, Epoch, Era, Fingerprint, Incarnation, Keeping, Membership, MembershipNumber, NodeId,
+    Period, ShardId, Usage,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -30,8 +30,6 @@ pub struct Report {
     pub lost: u64,
     /// How many values a notary holds, settled or not. A replica reports none.
     pub kept_values: u64,
-    /// The digest of its roll, or 0 if it has none.
-    pub roll: u64,
     /// The highest epoch of the records that clients wrote. It is 0 if the member serves, which says more.
     pub written_epoch: Epoch,
     /// Of what `digest` covers, and of its horizon.
@@ -73,13 +71,6 @@ pub enum Standing {
         ballot: Epoch,
         intact: Option<Epoch>,
         gathered: bool,
-    },
-    /// In a shard that is safe against clones, too few members serve to admit this life. It could
-    /// recover, if the operator said that no other life of its node is running.
-    Unadmitted {
-        life: Life,
-        /// The digest of the roll by which it counts its enrollers.
-        roll: u64,
     },
 }
 
@@ -139,7 +130,6 @@ impl Report {
     pub fn opened_epoch(&self) -> Epoch {
         match self.standing {
             Standing::Serving { epoch, .. } | Standing::Fenced { intact: Some(epoch), .. } => epoch,
-            Standing::Unadmitted { life, .. } => life.epoch,
             Standing::Loading | Standing::Recovering { .. } | Standing::Fenced { .. } => 0,
         }
     }
@@ -149,7 +139,7 @@ impl Report {
             Standing::Fenced { ballot, .. } => ballot,
             Standing::Serving { .. } => self.obeyed,
             _ if self.last_gathering() > self.disk_epoch => self.last_gathering(),
-            Standing::Loading | Standing::Recovering { .. } | Standing::Unadmitted { .. } => 0,
+            Standing::Loading | Standing::Recovering { .. } => 0,
         }
     }
 
@@ -180,20 +170,6 @@ impl Standing {
     }
 }
 
-/// The members that serve in the highest epoch, and with the roll that most of them have. None knows a later
-/// life of another, so the operator may count them as a quorum. The rest will soon agree, or stop serving.
-pub fn latest_lives(reports: &[(NodeId, Report)]) -> Vec<NodeId> {
-    let (_, serving) = serving_peers(reports);
-    let serving = reports.iter().filter(|(node, _)| serving.contains(node));
-    let roll = commonest_roll(serving.clone().map(|(_, report)| report));
-    serving.filter(|(_, report)| report.roll == roll).map(|(node, _)| *node).collect()
-}
-
-pub fn commonest_roll<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> u64 {
-    let rolls = reports.map(|report| report.roll);
-    rolls.clone().max_by_key(|&one| rolls.clone().filter(|&it| it == one).count()).unwrap_or(0)
-}
-
 /// The highest epoch in which a replica serves (0 if none does), and the nodes that serve in it.
 pub fn serving_peers(reports: &[(NodeId, Report)]) -> (Epoch, Vec<NodeId>) {
     let epochs =
@@ -208,34 +184,6 @@ pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> 
     let (_, serving) = serving_peers(reports);
     let counts = |node: &NodeId| serving.contains(node) && membership.is_replica(*node);
     reports.iter().filter(|(node, _)| counts(node)).map(|(_, it)| it.lost).min().unwrap_or(0)
-}
-
-/// The members that wait to be admitted, if the shard will not write again without the operator or a
-/// member that is out of reach. One that is recovering may have been admitted already. But a recovery
-/// ends with a flush, so a replica among `failing_disks` is not on its way.
-pub fn awaiting_readmission(
-    membership: &Membership,
-    reports: &[(NodeId, Report)],
-    failing_disks: &[NodeId],
-) -> Vec<NodeId> {
-    let (_, serving) = serving_peers(reports);
-    let is_on_its_way = |node| {
-        let standing = reports.iter().find(|it| it.0 == node).map(|it| it.1.standing);
-        matches!(standing, Some(Standing::Recovering { .. }))
-            && !(failing_disks.contains(&node) && membership.is_replica(node))
-    };
-    let will_write = membership.is_write_quorum(|it| serving.contains(&it) || is_on_its_way(it));
-    let waiting = reports.iter().filter(|it| matches!(it.1.standing, Standing::Unadmitted { .. }));
-    waiting.filter(|_| !will_write).map(|(node, _)| *node).collect()
-}
-
-/// Whether some members serve with rolls, and lack the fenced ones for a write quorum. Those keep their
-/// fences until the operator ends them, since they could not be admitted again.
-pub fn is_partly_frozen(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
-    let (_, serving) = serving_peers(reports);
-    reports.iter().any(|(node, report)| serving.contains(node) && report.roll != 0)
-        && reports.iter().any(|(_, report)| matches!(report.standing, Standing::Fenced { .. }))
-        && !membership.is_write_quorum(|node| serving.contains(&node))
 }
 
 /// Whether a write quorum answers, of which a read quorum serves in the latest epoch, or did until it was

@@ -40,7 +40,7 @@ pub struct Status {
 /// Something that a node has noticed and the operator should hear of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Alarm {
-    /// Two copies of this node are running. That can give stale reads, unless the cluster has leases or is clone-safe.
+    /// Two copies of this node are running. That can give stale reads, if the cluster trusts single copies.
     Cloned(NodeId),
     /// This node keeps restarting.
     Flapping(NodeId),

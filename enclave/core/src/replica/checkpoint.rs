@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::logged::Logged;
-use super::{Crossing, Fenced, Recovering, Replica, State};
+use super::{Fenced, Recovering, Replica, State};
 use crate::table::Table;
 use crate::{DiskStamp, Position, Record, Usage};
 
@@ -88,7 +88,7 @@ impl Replica {
             _ if self.me.is_notary => Usage::default(),
             State::Recovering(Recovering { rebuild, .. })
             | State::Fenced(Fenced { rebuild, .. }) => rebuild.usage_on_disk(),
-            State::Loading(_) | State::Serving(_) | State::Crossing(_) => self.tables().0.usage(),
+            State::Loading(_) | State::Serving(_) => self.tables().0.usage(),
         }
     }
 
@@ -107,9 +107,7 @@ impl Replica {
             State::Loading(_) => None,
             State::Recovering(Recovering { rebuild, .. })
             | State::Fenced(Fenced { rebuild, .. }) => Some(&rebuild.logged),
-            State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
-                Some(&serving.logged)
-            }
+            State::Serving(serving) => Some(&serving.logged),
         }
     }
 }

@@ -2,7 +2,6 @@
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
 use super::later::Later;
-use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
 use super::serving::Serving;
@@ -23,8 +22,6 @@ pub(super) struct Fenced {
     pub rebuild: Rebuild,
     ballot: Epoch,
     intact: Option<Epoch>,
-    /// Of the epoch that it served in, unless it has been outlived.
-    pub lives: Option<Lives>,
     since: Micros,
     /// When its last order came, if it was serving before the fence.
     ordered_at: Option<Micros>,
@@ -84,18 +81,11 @@ enum Stage {
 }
 
 impl Fenced {
-    pub fn new(
-        rebuild: Rebuild,
-        ballot: Epoch,
-        intact: Option<Epoch>,
-        lives: Option<Lives>,
-        now: Micros,
-    ) -> Fenced {
+    pub fn new(rebuild: Rebuild, ballot: Epoch, intact: Option<Epoch>, now: Micros) -> Fenced {
         Fenced {
             rebuild,
             ballot,
             intact,
-            lives,
             since: now,
             ordered_at: intact.map(|_| now),
             may_be_brief: intact.is_some(),
@@ -125,17 +115,6 @@ impl Fenced {
         if ballot == self.ballot {
             self.ordered_at = self.ordered_at.map(|_| now);
         }
-    }
-
-    /// A later life may have held more. And this one's roll would now pass it off as that one.
-    pub fn on_outlived(&mut self) {
-        (self.intact, self.lives) = (None, None);
-    }
-
-    /// Whether it was admitted to this epoch, or may be about to be vouched into it.
-    pub fn has_a_part_in(&self, epoch: Epoch) -> bool {
-        self.lives.as_ref().is_some_and(|lives| lives.epoch() == epoch)
-            || (self.ballot == epoch && matches!(self.stage, Stage::Gathered))
     }
 
     pub fn wants_another_turn(&self) -> bool {
@@ -427,12 +406,10 @@ impl Fenced {
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every
     /// record counts as settled: the operator has seen a write quorum flush this same state.
     /// The digest is of the union before any reset or outcome, which is the same for every member.
-    pub fn vouch(&mut self, digest: Digest, lives: Option<Lives>) -> Option<Serving> {
+    pub fn vouch(&mut self, digest: Digest) -> Option<Serving> {
         let holds_it = matches!(self.stage, Stage::Gathered)
             && (self.rebuild.cached().digest() == digest || self.former_digests.contains(&digest));
-        holds_it.then(|| {
-            Serving::new(self.ballot, self.rebuild.take_proven(), self.rebuild.logged, lives)
-        })
+        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven(), self.rebuild.logged))
     }
 }
 

@@ -7,8 +7,7 @@
 //!                                  └──(vouch)──┘
 //! ```
 //!
-//! Each state is its own type, and only [`Serving`] has a way to answer a request. In a shard that is
-//! safe against clones, one that has missed a move waits as [`Crossing`] before it serves again.
+//! Each state is its own type, and only [`Serving`] has a way to answer a request.
 //!
 //! A *notary* goes through the same states by the same rules. It differs in one way: its log keeps
 //! nothing, so it holds every record in memory alone.
@@ -16,11 +15,9 @@
 mod cache;
 mod checkpoint;
 mod collector;
-mod crossing;
 mod fenced;
 mod followed;
 mod later;
-mod lives;
 mod logged;
 mod promises;
 mod pull;
@@ -31,7 +28,6 @@ mod recovering;
 mod rekey;
 mod rest;
 mod retention;
-mod revoked;
 mod serving;
 mod source;
 mod successors;
@@ -42,9 +38,7 @@ use std::sync::Arc;
 
 pub use self::cache::{Cache, KeptDisk};
 pub use self::checkpoint::{Scan, ScanPosition};
-use self::crossing::Crossing;
 use self::fenced::Fenced;
-use self::lives::Lives;
 use self::logged::Logged;
 pub use self::quota::Quota;
 use self::rebuild::Rebuild;
@@ -55,14 +49,12 @@ use self::source::serve;
 use self::successors::Successors;
 use crate::protocol::log::NoDisk;
 
-use crate::flow::timing::MEMORY;
 use crate::protocol::unique::Unique;
 use crate::table::Table;
 use crate::{
-    Action, Answer, Entry, Epoch, Finding, HashRange, Held, Incarnation, Inquiry, Keep, Kept, Key,
-    Limits, Log, Membership, Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked,
-    Position, Pull, Record, Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing,
-    Tag, serving_peers,
+    Action, Entry, Epoch, Finding, HashRange, Held, Incarnation, Inquiry, Keep, Kept, Key, Limits,
+    Log, Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Peeked, Position, Pull,
+    Record, Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -70,12 +62,8 @@ pub struct Replica {
     me: Me,
     membership: Arc<Membership>,
     unique: Unique,
-    /// It has been outlived since the last poll, and must pause before it begins again.
-    must_pause: bool,
     /// While reports say that it has been left behind.
     successors: Option<Successors>,
-    /// It has skipped so many memberships that its roll may lack what another side admitted.
-    may_have_missed_moves: bool,
     /// See [`Replica::set_early`].
     is_early: bool,
     state: State,
@@ -102,7 +90,6 @@ enum State {
     Loading(Table),
     Recovering(Recovering),
     Serving(Serving),
-    Crossing(Crossing),
     Fenced(Fenced),
 }
 
@@ -131,16 +118,7 @@ impl Replica {
         } else {
             State::Loading(table)
         };
-        Replica {
-            me,
-            membership,
-            unique,
-            must_pause: false,
-            successors: None,
-            may_have_missed_moves: false,
-            is_early: false,
-            state,
-        }
+        Replica { me, membership, unique, successors: None, is_early: false, state }
     }
 
     /// A notary has no disk, so it begins by recovering, and must not be loaded.
@@ -177,19 +155,9 @@ impl Replica {
             if !matches!(self.state, State::Loading(_)) {
                 self.begin_again();
             }
-        } else if !self.can_carry_on_under(membership) {
-            self.stop_serving();
-        } else if self.membership.may_move_twice_by(membership) {
-            match self.state {
-                State::Serving(_) | State::Fenced(_) => self.may_have_missed_moves = true,
-                State::Recovering(Recovering { lives: Some(_), .. }) => self.begin_again(),
-                _ => {}
-            }
-        } else if self.is_crossed_by(membership) {
-            self.may_have_missed_moves = false;
         }
         // Promises are given by the side that reads.
-        if let State::Serving(serving) | State::Crossing(Crossing { serving, .. }) = &mut self.state
+        if let State::Serving(serving) = &mut self.state
             && (membership.side() != self.membership.side()
                 || self.membership.may_move_twice_by(membership))
         {
@@ -200,53 +168,9 @@ impl Replica {
         match &mut self.state {
             State::Recovering(recovering) => recovering.on_new_membership(),
             State::Serving(serving) => serving.on_new_membership(),
-            State::Crossing(crossing) => crossing.on_new_membership(),
             State::Loading(_) | State::Fenced(_) => {}
         }
         membership.contains(self.me.node) && membership.is_notary(self.me.node) == self.me.is_notary
-    }
-
-    /// Whether this life may go on if it is given a later membership, or must find a sponsor or begin again.
-    ///
-    /// Rolls expose an earlier life only among the quorums that admitted the later one. On a side with
-    /// other quorums, two earlier lives could be a read quorum by themselves. So a life crosses to a new
-    /// side only if it has copied in that very move, which no life can do once it has been outlived.
-    /// To hear the witnesses' rolls is as good, and so is to be admitted by both sides and then recover.
-    ///
-    /// A fenced life takes no part in a move, so the shard has gone on without it. It cannot tell whether
-    /// the epoch that it waits for has rolls, and must not bring its memory or its claim to a vouch along.
-    pub fn can_carry_on_under(&self, next: &Membership) -> bool {
-        let crosses = self.is_crossed_by(next);
-        if crosses && matches!(self.state, State::Fenced(_)) {
-            return false;
-        }
-        let (State::Serving(Serving { lives: Some(lives), .. })
-        | State::Recovering(Recovering { lives: Some(lives), .. })) = &self.state
-        else {
-            return true;
-        };
-        let is_proven = lives.proven_under == Some(self.membership.number());
-        !crosses || (is_proven && self.membership.is_handed_over_by(next))
-    }
-
-    fn is_crossed_by(&self, next: &Membership) -> bool {
-        next.side() != self.membership.side() && next.side().members().contains(&self.me.node)
-    }
-
-    /// A leaver's roll has not had to cross, so it shows nothing about the old side.
-    fn can_sponsor(&self) -> bool {
-        self.membership.side().members().contains(&self.me.node) && !self.may_have_missed_moves
-    }
-
-    /// A fenced life begins again rather than cross to a new side. So its roll is as good as that of a life
-    /// which was paused in its place, and still serves.
-    fn has_roll_of(&self, epoch: Epoch) -> bool {
-        let (State::Serving(Serving { lives: Some(lives), .. })
-        | State::Fenced(Fenced { lives: Some(lives), .. })) = &self.state
-        else {
-            return false;
-        };
-        lives.epoch() == epoch
     }
 
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
@@ -262,43 +186,24 @@ impl Replica {
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
                     }
-                    State::Crossing(crossing) if crossing.lacks_sponsor => Err(Refusal::Stranded),
                     State::Fenced(fenced) if fenced.may_be_brief => Err(Refusal::Recovering),
                     State::Fenced(_) => Err(Refusal::Stranded),
-                    State::Loading(_) | State::Recovering(_) | State::Crossing(_) => {
-                        Err(Refusal::Recovering)
-                    }
+                    State::Loading(_) | State::Recovering(_) => Err(Refusal::Recovering),
                 };
                 let after = result.as_ref().map_or(0, |&(_, _, after)| after);
-                let reply = result.map(|(epoch, answer, _)| match self.roll() {
-                    Some(roll) => (epoch, Answer::WithRoll(roll, Box::new(answer))),
-                    None => (epoch, answer),
-                });
+                let reply = result.map(|(epoch, answer, _)| (epoch, answer));
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
             Message::Pull { round, source, pull, .. } => {
-                Some(self.draft_page(from, round, source, pull).finish())
+                Some(self.draft_page(round, source, pull).finish())
             }
             Message::Page { round, page, shard } => {
                 if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
                     successors.on_page(from, round);
                 }
-                let is_sponsored = match &mut self.state {
-                    State::Crossing(crossing) => crossing.on_page(from, round, page.as_ref()),
-                    _ => false,
-                };
-                let page = match page {
-                    Some(Page::WithRoll(roll, page)) => {
-                        self.hear(from, round, &roll).then_some(*page)
-                    }
-                    page => page,
-                };
-                if is_sponsored {
-                    self.serve_again();
-                }
                 let arrival = &mut pull::Arrival { from, round, page, shard, log };
                 match &mut self.state {
-                    State::Loading(_) | State::Crossing(_) => {}
+                    State::Loading(_) => {}
                     State::Recovering(recovering) => recovering.on_page(arrival),
                     State::Serving(serving) => serving.on_page(arrival),
                     State::Fenced(fenced) => fenced.on_page(arrival),
@@ -328,20 +233,7 @@ impl Replica {
     }
 
     /// What [`Replica::receive`] does with a pull. The rest of the work needs no lock on the replica.
-    pub fn draft_page(
-        &mut self,
-        from: NodeId,
-        round: RoundId,
-        source: Source,
-        pull: Pull,
-    ) -> PageDraft {
-        // Only a member that serves admits another. One that recovers may yet forget it.
-        if let (&Pull::Enrol(Some(life)), State::Serving(Serving { lives: Some(lives), .. })) =
-            (&pull, &mut self.state)
-            && lives.enrol(from, life)
-        {
-            self.forget_witnesses();
-        }
+    pub fn draft_page(&mut self, round: RoundId, source: Source, pull: Pull) -> PageDraft {
         if let (&Pull::Promise(counter), true, State::Serving(serving)) =
             (&pull, self.offer(source).is_some(), &mut self.state)
         {
@@ -350,21 +242,8 @@ impl Replica {
         if let (&Pull::Ranges(_, restarts), State::Serving(serving)) = (&pull, &mut self.state) {
             serving.hold.on_pull(restarts);
         }
-        let is_witnessed = matches!(
-            (source, &pull),
-            (Source::Serving { .. }, _) | (_, Pull::Enrol(_) | Pull::Sponsor { .. })
-        );
-        let is_willing = match pull {
-            Pull::Sponsor { epoch, membership } => {
-                self.has_roll_of(epoch)
-                    && membership == self.membership.number()
-                    && self.can_sponsor()
-            }
-            _ => true,
-        };
-        let mut page = self.offer(source).map(|table| serve(table, self, pull));
-        page.take_if(|_| !is_willing);
-        PageDraft { round, shard: self.me.shard, page, roll: self.roll().filter(|_| is_witnessed) }
+        let page = self.offer(source).map(|table| serve(table, self, pull));
+        PageDraft { round, shard: self.me.shard, page }
     }
 
     /// The reply to a direct client's peek. `None` unless this is a serving replica.
@@ -385,7 +264,6 @@ impl Replica {
         };
         let register = serving.table().get(key);
         let mut peeked = serving.peek(register.as_ref(), wants_value, self.membership.number());
-        peeked.roll = self.roll();
         Some(take(&mut peeked))
     }
 
@@ -416,12 +294,6 @@ impl Replica {
         if self.is_left_behind(now, peers, log, out) {
             self.begin_again();
         }
-        // Two live copies of one node would otherwise do nothing but outlive each other.
-        if let (true, State::Recovering(recovering)) =
-            (std::mem::take(&mut self.must_pause), &mut self.state)
-        {
-            recovering.pause(MEMORY + self.unique.draw() as Micros % (3 * MEMORY), now);
-        }
         let log = self.own(log);
         let context = &mut Context {
             me: self.me,
@@ -440,11 +312,7 @@ impl Replica {
                 }
             }
             State::Serving(serving) => serving.poll(peers, context),
-            State::Crossing(crossing) => crossing.poll(peers, context),
-            State::Fenced(fenced) => {
-                fenced.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
-                fenced.poll(context)
-            }
+            State::Fenced(fenced) => fenced.poll(context),
         }
         if let State::Serving(serving) = &mut self.state {
             serving.learn_era(peers);
@@ -481,12 +349,6 @@ impl Replica {
             (Action::Fence { opened, abandoned }, state) => {
                 let intact = match state {
                     State::Recovering(_) => None,
-                    State::Crossing(crossing) => {
-                        if crossing.puts_off_fence(order.ballot, now) {
-                            return None;
-                        }
-                        None
-                    }
                     // A resume has called it off, and said that the shard serves.
                     State::Serving(serving) if order.ballot <= serving.obeyed => return None,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
@@ -496,8 +358,7 @@ impl Replica {
                     _ => return None,
                 };
                 self.successors = None;
-                let lives = self.roll().and_then(|_| self.lives().cloned());
-                let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, lives, now);
+                let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, now);
                 fenced.rebuild.logged.on_opened(*opened);
                 let is_unread = log.has_unread_files();
                 let must_keep = abandoned.keep == Keep::Always
@@ -523,13 +384,10 @@ impl Replica {
                 serving.keeping.confirmed = serving.keeping.confirmed.max(order.ballot);
                 log.review_kept(self.me.shard, serving.keeping);
             }
-            (Action::Vouch { digest, lives, era, keeping }, State::Fenced(fenced))
+            (Action::Vouch { digest, era, keeping }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
-                let lives = lives.as_ref().map(|members| {
-                    Lives::vouched(self.me.node, order.ballot, Roll::vouched(order.ballot, members))
-                });
-                if let Some(mut serving) = fenced.vouch(*digest, lives) {
+                if let Some(mut serving) = fenced.vouch(*digest) {
                     (serving.era, serving.keeping) = (*era, *keeping);
                     log.review_kept(self.me.shard, *keeping);
                     serving.logged.serve_in(order.ballot, self.me.shard, log);
@@ -540,11 +398,6 @@ impl Replica {
                     let left = std::mem::replace(&mut self.state, State::Serving(serving));
                     return Some(Box::new(left));
                 }
-            }
-            (Action::Readmit { readmitted, reported }, State::Recovering(recovering))
-                if recovering.epoch() == order.ballot =>
-            {
-                recovering.readmit(readmitted, *reported)
             }
             (&Action::Confirm { membership }, State::Serving(serving))
                 if membership == self.membership.number() =>
@@ -568,21 +421,18 @@ impl Replica {
                 State::Recovering(recovering) => recovering.wants_another_turn(),
                 State::Fenced(fenced) => fenced.wants_another_turn(),
                 State::Serving(serving) => serving.collector.is_scanning(),
-                State::Loading(_) | State::Crossing(_) => false,
+                State::Loading(_) => false,
             }
     }
 
     pub fn report(&self, log: &dyn Log) -> Report {
         let standing = match &self.state {
             State::Loading(_) => Standing::Loading,
-            State::Recovering(recovering) => recovering.standing(&self.membership),
+            State::Recovering(recovering) => recovering.standing(),
             State::Serving(serving) => Standing::Serving {
                 epoch: serving.epoch(),
                 writable: !self.own(log).is_backlogged(),
             },
-            State::Crossing(crossing) => {
-                Standing::Recovering { percent: 0, lacks_witnesses: crossing.lacks_sponsor }
-            }
             State::Fenced(fenced) => fenced.standing(),
         };
         let (table, _) = self.tables();
@@ -596,7 +446,7 @@ impl Replica {
             obeyed: match &self.state {
                 State::Serving(serving) => serving.obeyed,
                 State::Fenced(fenced) => fenced.progress,
-                State::Loading(_) | State::Recovering(_) | State::Crossing(_) => 0,
+                State::Loading(_) | State::Recovering(_) => 0,
             },
             lost_page_from: match &self.state {
                 State::Fenced(fenced) => fenced.lost_page_from,
@@ -609,7 +459,6 @@ impl Replica {
             usage: table.usage(),
             highest_epoch: table.highest_epoch(),
             written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
-            roll: self.roll().map_or(0, |roll| roll.digest()),
             fingerprint: table.state_fingerprint(),
             disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
             horizon_epoch: self.logged().map_or(0, |logged| logged.stamp.horizon.epoch),
@@ -629,7 +478,7 @@ impl Replica {
                 State::Serving(serving) => serving.era,
                 State::Recovering(Recovering { rebuild, .. })
                 | State::Fenced(Fenced { rebuild, .. }) => rebuild.logged.stamp.gathered,
-                State::Loading(_) | State::Crossing(_) => 0,
+                State::Loading(_) => 0,
             },
         }
     }
@@ -745,82 +594,18 @@ impl Replica {
     /// As safe as a crash, which is all that this is. The memory now counts as a disk.
     fn begin_again(&mut self) {
         self.me.incarnation = self.unique.draw();
-        self.may_have_missed_moves = false;
         self.state = State::Recovering(Recovering::new(self.dismantle()));
-    }
-
-    /// For a life that may not cross to a new side as it is. One that serves keeps its memory.
-    fn stop_serving(&mut self) {
-        if !self.is_serving() {
-            return self.begin_again();
-        }
-        self.me.incarnation = self.unique.draw();
-        self.change_state(|state| match state {
-            State::Serving(serving) => State::Crossing(Crossing::new(serving)),
-            state => state,
-        });
-    }
-
-    /// It has heard a sponsor's roll, and is still crossing unless that has a later life of it.
-    fn serve_again(&mut self) {
-        self.may_have_missed_moves = false;
-        self.change_state(|state| match state {
-            State::Crossing(crossing) => State::Serving(crossing.serving),
-            state => state,
-        });
-    }
-
-    fn change_state(&mut self, change: impl FnOnce(State) -> State) {
-        let empty = State::Loading(Table::new(self.tables().0.settings()));
-        self.state = change(std::mem::replace(&mut self.state, empty));
-    }
-
-    /// Only a member that serves, or has and is now fenced, shows its roll.
-    fn roll(&self) -> Option<Roll> {
-        match &self.state {
-            State::Serving(Serving { lives, .. }) | State::Fenced(Fenced { lives, .. }) => {
-                lives.as_ref().map(|lives| lives.roll().clone())
-            }
-            State::Loading(_) | State::Recovering(_) | State::Crossing(_) => None,
-        }
     }
 
     fn limits(&self) -> Limits {
         if let State::Serving(it) = &self.state { it.promises.limits } else { Limits::default() }
     }
 
-    fn lives(&mut self) -> Option<&mut Lives> {
-        match &mut self.state {
-            State::Serving(Serving { lives, .. })
-            | State::Crossing(Crossing { serving: Serving { lives, .. }, .. })
-            | State::Fenced(Fenced { lives, .. })
-            | State::Recovering(Recovering { lives, .. }) => lives.as_mut(),
-            State::Loading(_) => None,
-        }
-    }
-
-    /// Takes in the roll that came with a page, and says whether the page may be used.
-    fn hear(&mut self, from: NodeId, round: RoundId, roll: &Roll) -> bool {
-        let Some(lives) = self.lives() else { return false };
-        let finding = lives.hear(from, round, roll);
-        let (is_outlived, is_admitted) = (lives.is_outlived(), lives.is_admitted());
-        match &mut self.state {
-            State::Fenced(fenced) if is_outlived => fenced.on_outlived(),
-            _ if is_outlived => {
-                self.begin_again();
-                self.must_pause = true;
-            }
-            _ if finding.is_news => self.forget_witnesses(),
-            _ => {}
-        }
-        finding.is_from_a_witness && is_admitted
-    }
-
     fn forget_witnesses(&mut self) {
         match &mut self.state {
             State::Recovering(recovering) => recovering.forget_witnesses(),
             State::Serving(serving) => serving.forget_witnesses(self.me.node),
-            State::Loading(_) | State::Crossing(_) | State::Fenced(_) => {}
+            State::Loading(_) | State::Fenced(_) => {}
         }
     }
 
@@ -866,17 +651,8 @@ impl Replica {
         let (epoch, witnesses) = serving_peers(peers);
         self.membership.is_read_quorum(|node| witnesses.contains(&node))
             && match &self.state {
-                State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
-                    serving.epoch() < epoch
-                }
-                State::Fenced(fenced) => {
-                    // It could not be admitted again, and a vouch or a resume can still use it as it is.
-                    let is_needed =
-                        peers.iter().any(|(node, it)| witnesses.contains(node) && it.roll != 0)
-                            && fenced.has_a_part_in(epoch)
-                            && !self.membership.is_write_quorum(|node| witnesses.contains(&node));
-                    !is_needed && (fenced.ballot() <= epoch || fenced.is_forgotten(now))
-                }
+                State::Serving(serving) => serving.epoch() < epoch,
+                State::Fenced(fenced) => fenced.ballot() <= epoch || fenced.is_forgotten(now),
                 State::Loading(_) | State::Recovering(_) => false,
             }
     }
@@ -886,9 +662,7 @@ impl Replica {
         match &mut self.state {
             State::Loading(table) => Rebuild::new(table.take(), Logged::new(table.settings())),
             State::Recovering(recovering) => recovering.rebuild.take(),
-            State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
-                serving.dismantle()
-            }
+            State::Serving(serving) => serving.dismantle(),
             State::Fenced(fenced) => fenced.dismantle(),
         }
     }
@@ -901,9 +675,7 @@ impl Replica {
     fn tables(&self) -> (&Table, Option<&Table>) {
         match &self.state {
             State::Loading(table) => (table, None),
-            State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
-                (serving.table(), None)
-            }
+            State::Serving(serving) => (serving.table(), None),
             State::Recovering(Recovering { rebuild, .. })
             | State::Fenced(Fenced { rebuild, .. }) => (rebuild.cached(), Some(rebuild.proven())),
         }

@@ -5,25 +5,17 @@
 //! whenever it serves. A recovering member may have forgotten, so it is never a witness.
 
 use super::Context;
-use super::lives::Lives;
 use super::pull::Arrival;
 use super::rebuild::Rebuild;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
-use crate::flow::timing::is_due;
-use crate::{
-    Epoch, Keeping, Kept, Membership, Micros, NodeId, Report, Roll, Standing, serving_peers,
-};
+use crate::{Epoch, Keeping, Kept, NodeId, Report, Standing, serving_peers};
 
 #[derive(Clone, Hash)]
 pub(super) struct Recovering {
     pub rebuild: Rebuild,
     /// The epoch that all the witnesses serve in.
     epoch: Epoch,
-    /// Of that epoch, if it is safe against clones.
-    pub lives: Option<Lives>,
-    /// An outlived member does nothing until then, and for no longer than this.
-    pause: Option<(Micros, Micros)>,
     stage: Stage,
 }
 
@@ -40,8 +32,7 @@ enum Stage {
 impl Recovering {
     pub fn new(mut rebuild: Rebuild) -> Recovering {
         rebuild.may_defer = true;
-        let mut recovering =
-            Recovering { rebuild, epoch: 0, lives: None, pause: None, stage: Stage::Restarting };
+        let mut recovering = Recovering { rebuild, epoch: 0, stage: Stage::Restarting };
         recovering.restart();
         recovering
     }
@@ -50,14 +41,6 @@ impl Recovering {
     fn restart(&mut self) {
         let is_done = self.rebuild.restart();
         self.stage = if is_done { Stage::Copying(Witnesses::default()) } else { Stage::Restarting };
-    }
-
-    pub fn pause(&mut self, time: Micros, now: Micros) {
-        self.pause = Some((now.saturating_add(time), time));
-    }
-
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
     }
 
     pub fn wants_another_turn(&self) -> bool {
@@ -70,16 +53,7 @@ impl Recovering {
 
     /// The witnesses so far answered under another membership, and may be no quorum of this one.
     pub fn on_new_membership(&mut self) {
-        self.lives.iter_mut().for_each(Lives::on_new_membership);
         self.forget_witnesses();
-    }
-
-    /// Once it is admitted it has begun to count witnesses, by a roll that only their pages may change.
-    pub fn readmit(&mut self, readmitted: &Roll, reported: u64) {
-        self.lives
-            .iter_mut()
-            .filter(|it| !it.is_admitted())
-            .for_each(|it| it.readmit(readmitted, reported));
     }
 
     pub fn forget_witnesses(&mut self) {
@@ -88,11 +62,7 @@ impl Recovering {
         }
     }
 
-    pub fn standing(&self, membership: &Membership) -> Standing {
-        let waiting = self.lives.as_ref().and_then(|lives| lives.unadmitted(membership));
-        if let Some(standing) = waiting.filter(|_| !self.lacks_witnesses()) {
-            return standing;
-        }
+    pub fn standing(&self) -> Standing {
         let percent = match &self.stage {
             Stage::Restarting => 0,
             Stage::Copying(it) => (it.percent() * 9 / 10) as u8,
@@ -118,10 +88,6 @@ impl Recovering {
         if matches!(self.stage, Stage::Restarting) {
             self.restart();
         }
-        self.pause.take_if(|&mut (until, time)| is_due(until, time, context.now));
-        if self.pause.is_some() {
-            return None;
-        }
         self.copy(peers, is_early, context);
         if matches!(self.stage, Stage::Concluding)
             && self.rebuild.conclude(context.me.shard, context.log)
@@ -140,7 +106,7 @@ impl Recovering {
         let mut table = self.rebuild.take_proven();
         // An earlier incarnation may have confirmed any record that is not settled yet.
         table.expose_unsettled();
-        let mut serving = Serving::new(self.epoch, table, self.rebuild.logged, self.lives.take());
+        let mut serving = Serving::new(self.epoch, table, self.rebuild.logged);
         serving.promises.limits = self.rebuild.limits;
         serving.promises.promise_up_to_limits();
         Some(serving)
@@ -148,7 +114,7 @@ impl Recovering {
 
     fn copy(&mut self, peers: &[(NodeId, Report)], is_early: bool, context: &mut Context) {
         let Stage::Copying(witnesses) = &self.stage else { return };
-        let (epoch, serving) = serving_peers(peers);
+        let (epoch, _) = serving_peers(peers);
         // Its disk may have the only copy of a write that a salvage has gone without.
         let (keeping, stamp) = (keeping_of(epoch, peers), self.rebuild.logged.stamp);
         let last = stamp.epoch.max(stamp.gathered).max(self.rebuild.cached().highest_epoch());
@@ -160,25 +126,10 @@ impl Recovering {
         if epoch > self.epoch && witnesses.is_between_passes() {
             self.epoch = epoch;
             self.restart();
-            // A wrong guess is safe. No page with a roll is believed by a life that has none.
-            let has_roll = |(_, report): &(NodeId, Report)| {
-                report.standing.serving_epoch() == Some(epoch) && report.roll != 0
-            };
-            self.lives = peers.iter().any(has_roll).then(|| Lives::new(context.me.node, epoch));
         }
 
         let Stage::Copying(witnesses) = &mut self.stage else { return };
         self.rebuild.update_cache();
-        if let Some(lives) = &mut self.lives {
-            lives.seek_enrolment(peers, context);
-            // With too few to be witnesses it goes on, to find that it is stranded.
-            if !lives.is_admitted()
-                && context.membership.is_read_quorum(|node| serving.contains(&node))
-            {
-                *witnesses = Witnesses::default();
-                return;
-            }
-        }
         if !witnesses.poll(self.epoch, peers, self.rebuild.proven(), context) || is_early {
             return;
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::logged::Logged;
-use super::{Crossing, Fenced, Recovering, Replica, State};
+use super::{Fenced, Recovering, Replica, State};
 use crate::{Log, ScanPosition, Settings, Tag};
 
 impl Replica {
@@ -19,7 +19,7 @@ impl Replica {
         let tables = match &mut self.state {
             State::Loading(table) => vec![table],
             State::Recovering(recovering) => recovering.rebuild.tables_mut(),
-            State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
+            State::Serving(serving) => {
                 vec![&mut serving.table]
             }
             State::Fenced(fenced) => {
@@ -51,7 +51,7 @@ impl Replica {
             State::Loading(_) => {}
             State::Recovering(Recovering { rebuild, .. })
             | State::Fenced(Fenced { rebuild, .. }) => rebuild.logged.rekey(recounted),
-            State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
+            State::Serving(serving) => {
                 serving.logged.rekey(recounted);
                 serving.logged.restamp(self.me.shard, log);
             }

@@ -9,8 +9,7 @@ impl Replica {
     pub fn is_at_rest(&self, own: &Report, reports: &[(NodeId, Report)]) -> bool {
         let contents = |it: &Report| (it.serving_period(), it.digest, it.lost, it.keeping);
         let agrees = |(_, it): &(NodeId, Report)| {
-            [0, own.roll].contains(&it.roll)
-                && (it.serving_period().is_none() || contents(it) == contents(own))
+            it.serving_period().is_none() || contents(it) == contents(own)
         };
         matches!(&self.state, State::Serving(serving) if serving.is_idle())
             && self.successors.is_none()
@@ -27,8 +26,6 @@ impl Replica {
                 Standing::Recovering { lacks_witnesses: true, .. }
                     | Standing::Fenced { gathered: true, .. }
             )
-            && peers
-                .iter()
-                .all(|(_, it)| it.serving_period().is_none() && [0, own.roll].contains(&it.roll))
+            && peers.iter().all(|(_, it)| it.serving_period().is_none())
     }
 }

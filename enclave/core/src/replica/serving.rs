@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::collector::Collector;
-use super::lives::Lives;
 use super::logged::Logged;
 use super::promises::Promises;
 use super::pull::{Arrival, Progress, Puller};
@@ -48,8 +47,6 @@ pub(super) struct Serving {
     pub hold: Hold,
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
-    /// A member that has a record which this one may only copy.
-    pub catch_up_with: Option<NodeId>,
     catch_ups: usize,
     /// The last few that a poll has found. A peer that reports one of them had nothing that this member lacks.
     recent_digests: VecDeque<Digest>,
@@ -66,7 +63,6 @@ pub(super) struct Serving {
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
-    pub lives: Option<Lives>,
     /// Only while somebody watches the shard.
     pub feed: Option<Box<Feed>>,
 }
@@ -82,7 +78,7 @@ struct Copying {
 
 impl Serving {
     /// `logged` is of `table`.
-    pub fn new(epoch: Epoch, table: Table, logged: Logged, lives: Option<Lives>) -> Serving {
+    pub fn new(epoch: Epoch, table: Table, logged: Logged) -> Serving {
         let mut collector = Collector::default();
         collector.has_tombstones = table.size().live < table.size().registers;
         Serving {
@@ -97,7 +93,6 @@ impl Serving {
             hold: Hold::default(),
             catch_up: None,
             catch_up_at: None,
-            catch_up_with: None,
             catch_ups: 0,
             recent_digests: VecDeque::new(),
             digest_at_catch_up: None,
@@ -107,7 +102,6 @@ impl Serving {
             obeyed: 0,
             copy: None,
             feed: None,
-            lives,
         }
     }
 
@@ -249,7 +243,6 @@ impl Serving {
             self.copy = Some(Box::new(Copying { ballot, witnesses, logged: None }));
             self.promises.copied = self.promises.limits.of_earlier_memberships;
             self.promises.has_copied_all = false;
-            self.lives.iter_mut().for_each(Lives::forget_enrollers);
         }
     }
 
@@ -274,15 +267,11 @@ impl Serving {
         if let Some(copy) = self.copy.as_mut().filter(|copy| copy.logged.is_none()) {
             copy.witnesses = Witnesses::including(me);
         }
-        if self.copy.is_some() {
-            self.lives.iter_mut().for_each(Lives::forget_enrollers);
-        }
     }
 
     /// Whether it has no background work, unless a peer's report gives it some.
     pub fn is_idle(&self) -> bool {
         self.catch_up.is_none()
-            && self.catch_up_with.is_none()
             && self.copy.is_none()
             && self.collector.is_idle()
             && self.promises.is_empty()
@@ -295,7 +284,6 @@ impl Serving {
         self.feed.take_if(|feed| !feed.poll(self.table.settings().memberships.len(), context.now));
         self.hold.poll(self.table.settings().collection_period, context.now);
         self.carry_on_copying(peers, context);
-        self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
         self.collect(peers, context);
     }
@@ -340,7 +328,6 @@ impl Serving {
             reading,
             is_settling,
             is_read_only: false,
-            roll: None,
         }
     }
 
@@ -397,7 +384,6 @@ impl Serving {
 
     fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
-        self.lives.iter_mut().for_each(|lives| lives.seek_proof(peers, context));
         if copy.logged.is_none() && copy.witnesses.poll(self.epoch, peers, &self.table, context) {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();
@@ -410,8 +396,6 @@ impl Serving {
         {
             self.obeyed = self.obeyed.max(copy.ballot);
             self.copy = None;
-            let number = context.membership.number();
-            self.lives.iter_mut().for_each(|lives| lives.proven_under = Some(number));
         }
     }
 
@@ -420,9 +404,6 @@ impl Serving {
         if !self.recent_digests.contains(&self.table.digest()) {
             self.recent_digests.truncate(RECENT_DIGESTS - 1);
             self.recent_digests.push_front(self.table.digest());
-        }
-        if let Some(peer) = self.catch_up_with.take_if(|_| self.catch_up.is_none()) {
-            self.catch_up = Some(self.transfer_from(peer, peers, context));
         }
         // Shards start at different points of the interval, so that they do not all go at once.
         let stagger = Micros::from(context.me.shard) * 37_000 % CATCH_UP_INTERVAL;

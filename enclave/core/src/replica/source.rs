@@ -5,7 +5,7 @@ use crate::table::Table;
 use crate::table::register::Register;
 use crate::{
     Checksum, Difference, HashRange, Message, Page, Pull, Question, RangeAnswer, RecordWriter,
-    Roll, RoundId, Run, Settings, ShardId,
+    RoundId, Run, Settings, ShardId,
 };
 
 /// One answer divides a range by at most so many bits.
@@ -22,7 +22,6 @@ pub struct PageDraft {
     pub(super) round: RoundId,
     pub(super) shard: ShardId,
     pub(super) page: Option<Draft>,
-    pub(super) roll: Option<Roll>,
 }
 
 pub(super) enum Draft {
@@ -32,16 +31,12 @@ pub(super) enum Draft {
 
 impl PageDraft {
     pub fn finish(self) -> Response {
-        let PageDraft { round, shard, page, roll } = self;
+        let PageDraft { round, shard, page } = self;
         let page = page.map(|draft| match draft {
             Draft::Done(page) => page,
             Draft::Ranges(table, questions) => {
                 Page::Ranges(answer(&table, questions), table.horizon())
             }
-        });
-        let page = page.map(|page| match roll {
-            Some(roll) => Page::WithRoll(roll, Box::new(page)),
-            None => page,
         });
         Response { message: Message::Page { round, shard, page }, after: 0 }
     }
@@ -59,7 +54,6 @@ pub(super) fn serve(table: &Table, replica: &Replica, pull: Pull) -> Draft {
             questions.truncate(most_questions(table.settings()));
             Draft::Ranges(table.share(questions.iter().map(|it| it.0.positions())), questions)
         }
-        Pull::Enrol(_) | Pull::Sponsor { .. } => Draft::Done(Page::Enrolled),
     }
 }
 

@@ -132,7 +132,6 @@ impl Rig {
             EPOCH,
             Action::Vouch {
                 digest: rig.report().digest,
-                lives: None,
                 era: pawl_core::FIRST_ERA,
                 keeping: Default::default(),
             },

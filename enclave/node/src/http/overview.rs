@@ -3,8 +3,7 @@
 use std::rc::Rc;
 
 use pawl_core::{
-    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, View, awaiting_readmission,
-    lost_registers, serving_peers,
+    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, View, lost_registers, serving_peers,
 };
 use pawl_wire::Alarm;
 use serde::Serialize;
@@ -152,12 +151,12 @@ impl Shard {
         let can_recover = membership.is_read_quorum(|node| serving.contains(&node));
         let member =
             |&node: &NodeId| Member::of(node, view.brief_report(node, shard).as_ref(), can_recover);
-        let is_clone_safe = reports.iter().any(|(_, report)| report.roll != 0);
+        let is_clone_safe = false;
         Shard {
             is_clone_safe,
             is_one_restart_from_readmit: is_clone_safe
                 && membership.is_barely_a_write_quorum(|node| serving.contains(&node)),
-            unadmitted: awaiting_readmission(membership, &reports, &view.failing_disks(membership)),
+            unadmitted: Vec::new(),
             state: ShardState::of(membership, &reports),
             restarts_to_halt: membership.restarts_to_halt(|node| serving.contains(&node)),
             restarts_to_halt_when_whole: membership.restarts_to_halt(|_| true),
@@ -181,7 +180,6 @@ impl Member {
             Some(Standing::Serving { .. }) => "serving",
             // One that has just started says that it lacks witnesses until it has met them.
             Some(standing) if standing.is_stranded() && !can_recover => "stranded",
-            Some(Standing::Unadmitted { .. }) => "unadmitted",
             Some(_) => "recovering",
         };
         Member { node, state, percent: standing.map_or(0, percent_recovered) }
@@ -206,6 +204,6 @@ pub(super) fn percent_recovered(standing: Standing) -> u8 {
     match standing {
         Standing::Serving { .. } => 100,
         Standing::Recovering { percent, .. } => percent,
-        Standing::Loading | Standing::Fenced { .. } | Standing::Unadmitted { .. } => 0,
+        Standing::Loading | Standing::Fenced { .. } => 0,
     }
 }

@@ -406,8 +406,7 @@ impl Exchange {
                     if self.hints.on_message(route, &message).is_some() {
                         self.send_hints(shard);
                     }
-                    let is_revoked = |password| self.node.is_revoked(password);
-                    let response = self.node.shards.receive(from, shard, message, is_revoked);
+                    let response = self.node.shards.receive(from, shard, message);
                     if let Some(response) = response {
                         // Since the check above, another thread may have learnt a newer list from
                         // a witness and put this replica into service.

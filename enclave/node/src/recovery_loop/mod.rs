@@ -108,7 +108,7 @@ impl RecoveryLoop {
             (from, frame)
         {
             give_way();
-            self.node.shards.receive(from, shard, page, |_| false);
+            self.node.shards.receive(from, shard, page);
             self.pacer.on_page(&self.node, &self.exchange.links, from, shard, round);
             self.agenda.put_back(shard);
             let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);
@@ -125,7 +125,6 @@ impl RecoveryLoop {
         }
         let shards = share_of(&self.node, self.index, &node.recovery_plan.read().moves);
         self.move_at = (!shards.is_empty()).then_some(now + MOVE_INTERVAL);
-        // A replica then asks for no page, but must still ask for the rolls that let it cross to the new side.
         let is_behind =
             node.shards.log.0.get().is_some_and(|log| log.backlog_bytes() > MOVE_BACKLOG_BYTES);
         for _ in 0..shards.len().min(MOVES_TRIED) {

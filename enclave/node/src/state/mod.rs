@@ -22,8 +22,8 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use pawl_core::{
-    Clearable, Incarnation, Lineage, Logins, Membership, Micros, NodeId, PasswordId, Prospect,
-    Replica, RoundId, ShardId, View,
+    Clearable, Incarnation, Lineage, Logins, Membership, Micros, NodeId, Prospect, Replica,
+    RoundId, ShardId, View,
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
@@ -418,10 +418,6 @@ impl Node {
 
     pub fn access(&self) -> Arc<VerifiedAccess> {
         Arc::clone(&self.access.read())
-    }
-
-    pub fn is_revoked(&self, password: PasswordId) -> bool {
-        self.access.read().is_revoked(password)
     }
 
     pub fn access_version(&self) -> u64 {

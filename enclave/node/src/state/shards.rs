@@ -7,8 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_core::{
     Cache, Digest, DiskStamp, Entry, Epoch, Gate, Held, Keeping, Kept, KeptDisk, Log, Membership,
-    Message, NodeId, PREFETCH_KEYS, Parts, PasswordId, Peeked, Position, Record, Refusal, Replica,
-    Report, Request, Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
+    Message, NodeId, PREFETCH_KEYS, Parts, Peeked, Position, Record, Refusal, Replica, Report,
+    Request, Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -287,16 +287,10 @@ impl Shards {
         })
     }
 
-    pub fn receive(
-        &self,
-        from: NodeId,
-        shard: ShardId,
-        message: Message,
-        is_revoked: impl FnOnce(PasswordId) -> bool,
-    ) -> Option<Response> {
+    pub fn receive(&self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {
         if let Message::Pull { round, source, pull, .. } = message {
             give_way();
-            return Some(self.with(shard, |it| it.draft_page(from, round, source, pull))?.finish());
+            return Some(self.with(shard, |it| it.draft_page(round, source, pull))?.finish());
         }
         let slot = self.slot(shard)?;
         // Recovery holds the lock for long, and a worker must not wait to be refused.
@@ -324,10 +318,7 @@ impl Shards {
             _ => self.active.set(shard, true),
         }
         let replica = replica.as_mut()?;
-        let refusal = replica.refuse_revoked(from, &message, is_revoked);
-        let response = refusal.or_else(|| {
-            self.within_quota(slot, replica, |it| it.receive(from, message, &self.log))
-        });
+        let response = self.within_quota(slot, replica, |it| it.receive(from, message, &self.log));
         if response.is_none() && replica.take_news() {
             slot.has_news.store(true, Relaxed);
         }

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
 use pawl_core::{
-    Epoch, Membership, Micros, NodeId, Report, ShardId, ShardState, Standing, awaiting_readmission,
-    serving_peers,
+    Epoch, Membership, Micros, NodeId, Report, ShardId, ShardState, Standing, serving_peers,
 };
 
 use crate::state::Node;
@@ -37,8 +36,6 @@ enum Condition {
     #[default]
     HasSpareWitness,
     AtTheBound,
-    /// It is clone-safe, and too few members stayed up to admit the others.
-    AwaitsReadmission,
     /// Its members reopen together, but their reports come one by one and would look like danger.
     Reopening,
     Halted(Cause),
@@ -59,8 +56,7 @@ impl DangerLog {
         for shard in std::mem::take(&mut self.due) {
             let reports = node.view.read().reports(shard, settings);
             let membership = settings.membership(shard);
-            let failing = node.view.read().failing_disks(membership);
-            let Some(condition) = Condition::of(membership, &reports, &failing) else { continue };
+            let Some(condition) = Condition::of(membership, &reports) else { continue };
             let (epoch, _) = serving_peers(&reports);
             let history = self.histories.entry(shard).or_default();
             if let Some(news) = history.look(condition, epoch, now) {
@@ -77,13 +73,6 @@ impl DangerLog {
                 Condition::AtTheBound => {
                     tracing::warn!(?shards, count, "one more restart halts these shards")
                 }
-                Condition::AwaitsReadmission => tracing::error!(
-                    ?shards,
-                    count,
-                    "too few of the members that this node can reach have stayed up to admit those \
-                     that restarted; mend any cut link, or else run `pawl readmit`, since these \
-                     shards may take no writes until then"
-                ),
                 Condition::Reopening => {}
                 Condition::Halted(Cause::Fenced) => tracing::warn!(
                     ?shards,
@@ -125,9 +114,7 @@ impl History {
             self.seen_since = now;
         }
         let is_ripe = match condition {
-            Condition::Halted(_) | Condition::AwaitsReadmission => {
-                now >= self.seen_since + HALT_GRACE
-            }
+            Condition::Halted(_) => now >= self.seen_since + HALT_GRACE,
             Condition::Reopening => false,
             Condition::HasSpareWitness | Condition::AtTheBound => true,
         };
@@ -137,16 +124,9 @@ impl History {
 
 impl Condition {
     /// `None` if too few members can be reached to say.
-    fn of(
-        membership: &Membership,
-        reports: &[(NodeId, Report)],
-        failing_disks: &[NodeId],
-    ) -> Option<Condition> {
+    fn of(membership: &Membership, reports: &[(NodeId, Report)]) -> Option<Condition> {
         let (_, serving) = serving_peers(reports);
         match ShardState::of(membership, reports) {
-            _ if !awaiting_readmission(membership, reports, failing_disks).is_empty() => {
-                Some(Condition::AwaitsReadmission)
-            }
             ShardState::Unavailable => None,
             ShardState::Halted => Some(Condition::Halted(Cause::of(reports))),
             _ if membership.restarts_to_halt(|node| serving.contains(&node)) > 1 => {

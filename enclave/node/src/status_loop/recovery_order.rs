@@ -184,7 +184,6 @@ mod tests {
                 is_disk_behind: false,
                 era: 0,
                 fingerprint: 0,
-                roll: 0,
             };
             (node, report)
         };

@@ -43,7 +43,6 @@ fn peeked(is_settling: bool) -> Peeked {
         reading: Reading::default(),
         is_settling,
         is_read_only: false,
-        roll: None,
     }
 }
 

@@ -153,7 +153,7 @@ impl Desk {
             let past = folder.past.with_epochs(manifest.epochs.clone());
             folder.past = manifest.removals.clone().add_to(past, &mut ledgers);
         }
-        ledgers.iter_mut().zip(reports).for_each(|(it, reports)| it.follow(reports, false));
+        ledgers.iter_mut().zip(reports).for_each(|(it, reports)| it.follow(reports));
         folder.manifest = manifest.clone();
         self.machine.histories.insert(manifest.lineage.history);
         self.save(ledgers);

@@ -8,7 +8,9 @@ use crate::leasing::begin_first_generation;
 
 impl Crowd {
     pub fn use_leases(&mut self) {
-        begin_first_generation(self.machines.iter_mut().map(|it| &mut it.node.leasing));
+        let cell = pawl_core::Cell::of_equals((0..).take(self.machines.len()));
+        let planned = pawl_core::Cells::new(pawl_core::Defence::Majority, vec![cell]);
+        begin_first_generation(self.machines.iter_mut().map(|it| &mut it.node.leasing), &planned);
         (0..NODES).for_each(|id| self.poll_lease(id));
     }
 

@@ -2,16 +2,26 @@
 
 use std::sync::Arc;
 
-use pawl_core::{INTERVAL, Message, Micros, NodeId, ProcessId, Unchecked};
+use pawl_core::{
+    Cell, Cells, Defence, INTERVAL, Message, Micros, NodeId, ProcessId, Report, Unchecked,
+};
 
 use super::Script;
 use crate::leasing::begin_first_generation;
 
 impl Script {
-    pub fn with_leases(mut self) -> Script {
+    /// One cell, in which each node has one vote.
+    pub fn with_leases(self) -> Script {
+        let cell = Cell::of_equals(0..self.nodes.len() as NodeId);
+        self.with_cells(Cells::new(Defence::Majority, vec![cell]))
+    }
+
+    pub fn with_cells(mut self, planned: Cells) -> Script {
         let all = Vec::from_iter(0..self.nodes.len() as NodeId);
-        let first =
-            begin_first_generation(self.nodes.iter_mut().map(|it| &mut Arc::make_mut(it).leasing));
+        let first = begin_first_generation(
+            self.nodes.iter_mut().map(|it| &mut Arc::make_mut(it).leasing),
+            &planned,
+        );
         self.cells = Some(first);
         self.renew_leases(&all, INTERVAL);
         self
@@ -46,6 +56,13 @@ impl Script {
             has_passed,
             process.is_none_or(|it| self.node(node).leasing.is_latest(asker, it)),
         )
+    }
+
+    /// The reports that reach the operator. Each waits for a check of its process.
+    pub(super) fn checked_reports(&mut self, nodes: &[NodeId]) -> Vec<(NodeId, Report)> {
+        let mut reports = self.reports(nodes);
+        reports.retain(|&(node, _)| self.passes_a_check(node));
+        reports
     }
 
     /// Only the lease's own clock moves meanwhile, and only for as long as it takes to try every voter.

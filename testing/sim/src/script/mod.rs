@@ -56,8 +56,6 @@ pub struct Script {
     /// The next request has a copy of this one's coordinator, with all that it has heard.
     pub after: Option<Job>,
     next_time: Micros,
-    /// Whether the operator's procedures open epochs that are safe against clones.
-    pub is_clone_safe: bool,
     /// In each pair, the first node cannot call the second.
     pub cuts: Vec<(NodeId, NodeId)>,
     /// Procedures take their ballots from this, if it is set, as the shards of one command do.
@@ -122,7 +120,6 @@ impl Script {
             behind: None,
             after: None,
             next_time: 0,
-            is_clone_safe: false,
             cuts: Vec::new(),
             shared_issuer: None,
             cells: None,

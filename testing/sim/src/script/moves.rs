@@ -67,7 +67,8 @@ impl Script {
         nodes.dedup();
         self.announce(&nodes);
         (0..30).any(|_| {
-            let orders = self.step_move(mover, &self.reports(&nodes));
+            let reports = self.checked_reports(&nodes);
+            let orders = self.step_move(mover, &reports);
             groups.iter().for_each(|group| self.obey(&orders, group));
             self.membership().number() > number
         })

@@ -78,9 +78,7 @@ impl Script {
     pub fn salvage_with(&mut self, choices: SalvageChoices, nodes: &[NodeId]) -> Procedure {
         let (disputes, reports) = (self.disputes(choices, nodes), self.reports(nodes));
         choices.tell(&mut self.ledger, &reports);
-        let mut procedure = choices.procedure(self.membership(), 0, &reports).resolving(&disputes);
-        procedure.set_clone_safe(self.is_clone_safe);
-        procedure
+        choices.procedure(self.membership(), 0, &reports).resolving(&disputes)
     }
 
     /// The members that a salvage would keep, if it would rather do without the `unwanted`.
@@ -104,9 +102,7 @@ impl Script {
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {
-        let mut procedure = Procedure::new(self.membership(), 0, goal);
-        procedure.set_clone_safe(self.is_clone_safe);
-        procedure
+        Procedure::new(self.membership(), 0, goal)
     }
 
     /// A whole command, by an operator who can reach only `nodes`.
@@ -195,7 +191,7 @@ impl Script {
     pub fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
         self.tick(procedure);
         procedure.set_issuer(self.shared_issuer.unwrap_or(Issuer::new(self.operators_clock, 0)));
-        let reports = self.reports(nodes);
+        let reports = self.checked_reports(nodes);
         procedure.set_broken_links(self.cuts.iter().copied());
         procedure.step(&mut self.ledger, &reports)
     }

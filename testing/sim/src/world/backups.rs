@@ -16,8 +16,6 @@ pub struct Backups {
     mislaid: Option<(Ledger, Epoch)>,
     /// The ballots of salvages that have ordered a gathering, and have not been vouched for.
     pub unvouched: Vec<Epoch>,
-    /// Since the last vouch.
-    pub has_readmitted: bool,
     /// The highest that a lost ledger had issued.
     lost_ballot: Epoch,
 }
@@ -57,7 +55,7 @@ impl World {
 
         if !self.has_loose_ends(shard) && self.dice.chance(0.5) {
             self.trace(format_args!("the newest ledger of shard {shard} is lost"));
-            ledger.catch_up(&reports, self.plan.is_clone_safe);
+            ledger.catch_up(&reports);
             let desk = self.desk(shard);
             let lost_ballot = desk.ledger.last_ballot().max(desk.backups.lost_ballot);
             (desk.ledger, desk.backups) = (ledger, Backups { lost_ballot, ..Backups::default() });
@@ -68,9 +66,9 @@ impl World {
     /// The ledger in use may be refused only for an order of a lost one, which no member showed when it caught up.
     pub fn catch_up_again(&mut self, shard: ShardId, reports: &[(NodeId, Report)]) {
         assert!(!self.has_loose_ends(shard), "a ledger with unfinished work was refused");
-        let (is_clone_safe, desk) = (self.plan.is_clone_safe, self.desk(shard));
+        let desk = self.desk(shard);
         let unseen = desk.ledger.last_ballot() + 1..=desk.backups.lost_ballot;
-        desk.ledger.catch_up(reports, is_clone_safe);
+        desk.ledger.catch_up(reports);
         let is_explained = unseen.contains(&desk.ledger.last_ballot());
         assert!(is_explained, "the newest ledger was taken for an old one");
     }
@@ -78,9 +76,7 @@ impl World {
     /// No member can say what a command that was cut short has left behind.
     fn has_loose_ends(&mut self, shard: ShardId) -> bool {
         let desk = self.desk(shard);
-        desk.ledger.is_resetting()
-            || desk.backups.has_readmitted
-            || !desk.backups.unvouched.is_empty()
+        desk.ledger.is_resetting() || !desk.backups.unvouched.is_empty()
     }
 }
 

@@ -107,12 +107,7 @@ impl World {
 
     fn is_within_the_bound(&self, shard: ShardId) -> bool {
         let serving = self.serving(shard);
-        let (membership, is_serving) = (self.membership(shard), |id| serving.contains(&id));
-        if self.plan.is_clone_safe {
-            membership.is_write_quorum(is_serving)
-        } else {
-            membership.is_read_quorum(is_serving)
-        }
+        self.membership(shard).is_read_quorum(|id| serving.contains(&id))
     }
 
     fn is_agreed(&self, shard: ShardId) -> bool {

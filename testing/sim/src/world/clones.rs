@@ -1,10 +1,9 @@
 //! A host that starts a node again and leaves its earlier life running, as a *ghost*.
 //!
 //! A ghost takes its machine's place for the length of one event, so the rest of the world need not know
-//! of it. Only a world that has leases, or is clone-safe, has any.
+//! of it. Only a world that has leases has any.
 
 use pawl_core::{Key, Membership, Message, NodeId, Report, ShardId};
-use pawl_operator_core::Goal;
 
 use super::World;
 use super::events::{Event, Stimulus, Timer};
@@ -23,9 +22,7 @@ pub struct Ghost {
 impl World {
     /// The new life starts from a copy of the old one's folder, or from whatever else the host likes.
     pub fn clone_node(&mut self, id: NodeId) {
-        let is_promised_alone =
-            self.plan.is_clone_safe && self.operator.is_running(&[Goal::Readmit, Goal::Salvage]);
-        if is_promised_alone || !self.machine(id).is_on {
+        if !self.machine(id).is_on {
             return;
         }
         self.trace(format_args!("node {id} is cloned"));
@@ -125,7 +122,7 @@ impl World {
         }
     }
 
-    /// Of every life that serves, and would go on serving if the host gave it this membership.
+    /// Of every process that serves under this membership or an earlier one, and may still pass a check.
     pub fn views_under(
         &mut self,
         membership: &Membership,
@@ -139,14 +136,10 @@ impl World {
                 ghosts.chain([&mut self.machines[usize::from(id)]]).filter(|it| it.is_on)
             {
                 node.leasing.set_time(self.agenda.now());
-                let replica = node.replicas[usize::from(shard)].as_ref();
                 // A replaced life passes no further check, as `check_lease` demands.
                 let is_replaced =
                     node.leasing.report().is_some_and(|it| self.leases.has_replaced(id, it.life));
-                if node.leasing.gate().is_open()
-                    && !is_replaced
-                    && replica.is_some_and(|replica| replica.can_carry_on_under(membership))
-                {
+                if node.leasing.gate().is_open() && !is_replaced {
                     views.extend(node.view(shard, key).map(|view| (id, view)));
                 }
             }
@@ -154,29 +147,4 @@ impl World {
         views.retain(|(_, view)| view.membership <= membership.number());
         views
     }
-}
-
-/// Whether some of `views`, of which none knows a later life of another, make `chosen` enough. This
-/// applies the rule by itself, so it would not share a fault in the protocol's own code for it.
-pub fn has_agreeing_set<'a>(
-    views: &[&'a (NodeId, View)],
-    chosen: &mut Vec<&'a (NodeId, View)>,
-    is_enough: &impl Fn(&dyn Fn(NodeId) -> bool) -> bool,
-) -> bool {
-    let is_among = |views: &[&(NodeId, View)], id| views.iter().any(|it| it.0 == id);
-    if !is_enough(&|id| is_among(chosen, id) || is_among(views, id)) {
-        return false;
-    }
-    let Some((&first, rest)) = views.split_first() else { return true };
-    let life_of = |id, view: &View| view.roll.as_ref().and_then(|roll| roll.of(id));
-    let agrees = |(id, view): &&(NodeId, View)| {
-        *id != first.0
-            && life_of(*id, &first.1) <= life_of(*id, view)
-            && life_of(first.0, view) <= life_of(first.0, &first.1)
-    };
-    chosen.push(first);
-    let found =
-        has_agreeing_set(&Vec::from_iter(rest.iter().copied().filter(agrees)), chosen, is_enough);
-    chosen.pop();
-    found || has_agreeing_set(rest, chosen, is_enough)
 }

@@ -179,7 +179,7 @@ impl World {
         self.is_hearing_a_query = matches!(
             &stimulus,
             Stimulus::Message(_, _, Message::Reply { reply: Ok((_, answer)), .. })
-                if matches!(answer.without_roll(), Answer::Newest(_))
+                if matches!(answer, Answer::Newest(_))
         );
         match stimulus {
             Stimulus::Probe(from, life, probe) => self.on_probe(id, from, life, probe),
@@ -191,18 +191,11 @@ impl World {
                 self.adopt(id, manifest, &mut out);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });
-                let serving = |world: &mut World| {
-                    world.shards().filter(|&it| world.machine(id).node.is_serving(it)).count()
-                };
-                let served = serving(self);
                 if let Some(message) =
                     self.machine(id).node.screen(from, Some(process), message, &mut out)
                 {
                     self.heed_hints(id, from, &message, &mut out);
                     self.machine(id).node.receive(from, message, clock, &mut out);
-                }
-                if serving(self) < served {
-                    self.coverage.hit(Mark::Outlived);
                 }
                 if is_page {
                     self.poll(id, &mut out);
@@ -333,7 +326,6 @@ impl World {
             }
             assert!(after.lost == 0, "node {id} has a bare tag");
             if before.standing != after.standing {
-                self.coverage.add(Mark::Admitted, (before.roll == 0 && after.roll != 0).into());
                 if after.standing.serving_epoch().is_some()
                     && !self.do_replicas_suffice(shard, Some(id))
                 {

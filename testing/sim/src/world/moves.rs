@@ -8,7 +8,6 @@ use pawl_core::{
 use pawl_operator_core::{Issuer, MoveStep, Mover};
 
 use super::calm::PROMISE;
-use super::clones::has_agreeing_set;
 use super::events::{Event, Stimulus};
 use super::operator::Command;
 use super::plan::Layout;
@@ -66,7 +65,7 @@ impl World {
                 let has_moved = next.moving().is_none();
                 self.coverage.add(Mark::Moved, has_moved.into());
                 self.coverage
-                    .add(Mark::MovedWhileCloneSafe, (has_moved && self.plan.is_clone_safe).into());
+                    .add(Mark::MovedAmongClones, (has_moved && self.plan.has_leases).into());
                 self.issue(shard, next);
                 self.send_orders(shard, Vec::new(), Command::Move(mover));
             }
@@ -122,9 +121,7 @@ impl World {
 
     /// Finds a stale read without waiting for a client to be so unlucky.
     pub fn assert_no_quorum_is_stale(&mut self, shard: ShardId) {
-        if self.membership(shard).number() == 0
-            && !(self.plan.is_clone_safe || self.plan.has_leases)
-        {
+        if self.membership(shard).number() == 0 && !self.plan.has_leases {
             return;
         }
         let last_complete = self.desk(shard).complete;
@@ -144,10 +141,6 @@ impl World {
                     !could_read(membership, &views),
                     "{membership:?} misses {complete:x?}: {views:x?}"
                 );
-                let with_rolls =
-                    |id| views.iter().any(|(it, view)| *it == id && view.roll.is_some());
-                self.coverage
-                    .add(Mark::StaleQuorumOfGhosts, membership.is_read_quorum(with_rolls).into());
             }
         }
     }
@@ -196,7 +189,6 @@ impl World {
 /// The host could lead a reader to just these.
 fn could_read(membership: &Membership, views: &[(NodeId, View)]) -> bool {
     views.iter().any(|&(_, View { epoch, .. })| {
-        let of_epoch = Vec::from_iter(views.iter().filter(|(_, view)| view.epoch == epoch));
-        has_agreeing_set(&of_epoch, &mut Vec::new(), &|has| membership.is_read_quorum(has))
+        membership.is_read_quorum(|id| views.iter().any(|it| it.0 == id && it.1.epoch == epoch))
     })
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Descent, Message, Micros, NodeId, Page, Promise, Pull, Question, Refusal, Report,
-    Request, ShardId,
+    Answer, Descent, Message, Micros, NodeId, Promise, Pull, Question, Refusal, Report, Request,
+    ShardId,
 };
 
 use super::events::{Event, Stimulus};
@@ -122,15 +122,10 @@ impl World {
                     self.coverage.hit(Mark::ConfirmAfterRecovery);
                 }
             }
-            Message::Reply { reply: Ok((_, answer)), .. }
-                if matches!(answer.without_roll(), Answer::Stored { .. } | Answer::Confirmed) =>
-            {
+            Message::Reply {
+                reply: Ok((_, Answer::Stored { .. } | Answer::Confirmed)), ..
+            } => {
                 self.ambush(from, 1.0);
-            }
-            Message::Page { page: Some(Page::WithRoll(_, page)), .. }
-                if **page == Page::Enrolled =>
-            {
-                self.ambush(from, 0.2)
             }
             Message::Request { request: Request::Compare { .. }, .. } => {
                 self.coverage.hit(Mark::Compared)

@@ -2,7 +2,6 @@
 
 use pawl_core::{
     Action, Key, Membership, MembershipNumber, Micros, NodeId, Order, Report, ShardId, ShardState,
-    awaiting_readmission, is_partly_frozen,
 };
 use pawl_operator_core::{Goal, Issuer, Ledger, Mover, Obstacle, Procedure, Step};
 
@@ -64,24 +63,11 @@ impl Operator {
 impl World {
     pub fn command(&mut self, shard: ShardId, goal: Goal) {
         self.trace(format_args!("COMMAND {goal:?} for shard {shard}"));
-        let membership = self.membership(shard).clone();
-        // These two take the operator's word that some nodes are running only once.
-        let mut alone = membership.members().to_vec();
-        let serving = self.serving(shard);
-        alone.retain(|id| match goal {
-            Goal::Readmit => !(serving.contains(id) || self.misfortune(0.3)),
-            _ => goal == Goal::Salvage && !self.plan.has_leases,
-        });
-        self.end_ghosts(alone.iter().copied());
-        let procedure = match goal {
-            Goal::Readmit => Procedure::readmit(&membership, shard, alone),
-            _ => Procedure::new(&membership, shard, goal),
-        };
+        let procedure = Procedure::new(self.membership(shard), shard, goal);
         self.begin_procedure(shard, goal, procedure);
     }
 
-    pub fn begin_procedure(&mut self, shard: ShardId, goal: Goal, mut procedure: Procedure) {
-        procedure.set_clone_safe(self.plan.is_clone_safe);
+    pub fn begin_procedure(&mut self, shard: ShardId, goal: Goal, procedure: Procedure) {
         self.try_old_ledger(shard, goal, &procedure);
         self.desk(shard).running = Some(Command::Procedure(goal, Box::new(procedure)));
     }
@@ -219,9 +205,6 @@ impl World {
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::FailingDisks | Obstacle::Resetting) => {}
             Step::Blocked(Obstacle::OldLedger) => self.catch_up_again(shard, reports),
-            Step::Blocked(Obstacle::NotAdmitted) => {
-                self.desk(shard).stronger_remedy = Some(Goal::Readmit)
-            }
             Step::Blocked(Obstacle::AlreadyInitialised) => {
                 self.coverage.hit(Mark::SecondInitRefused)
             }
@@ -229,8 +212,7 @@ impl World {
             Step::Blocked(obstacle @ (Obstacle::NoMatchingDisk | Obstacle::NotRemembered)) => {
                 self.coverage
                     .add(Mark::NoMatchingDisk, (obstacle == Obstacle::NoMatchingDisk).into());
-                self.desk(shard).stronger_remedy =
-                    matches!(goal, Goal::Resume | Goal::Readmit).then_some(Goal::Salvage);
+                self.desk(shard).stronger_remedy = (goal == Goal::Resume).then_some(Goal::Salvage);
             }
         }
     }
@@ -252,7 +234,6 @@ impl World {
         let backups = &mut self.desk(shard).backups;
         match action {
             Action::Gather { base: Some(_), .. } => backups.unvouched.push(ballot),
-            Action::Readmit { .. } => backups.has_readmitted = true,
             _ if action.is_vouch() => backups.unvouched.retain(|&other| other != ballot),
             _ => {}
         }
@@ -271,10 +252,8 @@ impl World {
                 };
                 self.desk(shard).gathering = Some((ballot, membership.is_read_quorum(is_true)));
             }
-            Action::Readmit { .. } => self.coverage.hit(Mark::Readmitted),
             _ if action.is_vouch() && vouched < ballot => {
-                let desk = self.desk(shard);
-                (desk.vouched, desk.backups.has_readmitted) = (ballot, false);
+                self.desk(shard).vouched = ballot;
                 self.take_snapshot();
                 self.coverage
                     .add(Mark::VouchedInAMove, self.membership(shard).moving().is_some().into());
@@ -292,7 +271,6 @@ impl World {
                         self.coverage.hit(Mark::SalvagedBeyondBound);
                         self.oracle.on_salvage_beyond_bound(shard, ballot);
                     }
-                    Goal::Readmit => self.coverage.hit(Mark::ResumedByReadmission),
                     Goal::Init | Goal::Stop | Goal::Reset => {}
                 }
             }
@@ -307,6 +285,4 @@ impl World {
 
 pub fn needs_operator(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
     ShardState::of(membership, reports) == ShardState::Halted
-        || !awaiting_readmission(membership, reports, &[]).is_empty()
-        || is_partly_frozen(membership, reports)
 }

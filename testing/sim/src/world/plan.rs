@@ -72,7 +72,6 @@ pub struct Plan {
     pub old_manifest: f64,
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
-    pub is_clone_safe: bool,
     pub has_leases: bool,
     /// The chance that something for a node goes to one of its ghosts, if it has any.
     pub haunting: f64,
@@ -119,8 +118,7 @@ impl Layout {
 impl Plan {
     pub fn draw(has_changes: bool, dice: &mut Dice) -> Plan {
         let layout = Layout::draw(dice);
-        let is_clone_safe = dice.chance(0.3);
-        let has_leases = !is_clone_safe && dice.chance(0.4);
+        let has_leases = dice.chance(0.58);
         // With leases every restart takes seconds.
         let calm_at =
             dice.pick(if has_leases { &[4, 12, 24, 24] } else { &[1, 2, 4, 12] }) * SECOND;
@@ -134,11 +132,7 @@ impl Plan {
         faults.extend(vec![Fault::Reset; if has_resets { 1 + faults.len() / 4 } else { 0 }]);
         faults.extend((has_leases && dice.chance(0.5)).then_some(Fault::ChangeVoters));
         let clones = [Fault::Clone, Fault::CloneRack, Fault::CloneBehindACut];
-        let weight = if is_clone_safe || has_leases {
-            dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4)
-        } else {
-            0
-        };
+        let weight = if has_leases { dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4) } else { 0 };
         faults.extend((0..weight).map(|_| dice.pick(&clones)));
         let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
@@ -174,7 +168,6 @@ impl Plan {
             operator_crash: dice.pick(&[0.0, 0.0, 0.1]),
             bursts: dice.pick(&[0.0, 0.0, 0.1]),
             advice: dice.pick(&[0.0, 0.0, 0.2]),
-            is_clone_safe,
             has_leases,
             haunting: dice.pick(&[0.02, 0.2, 0.5]),
             waking_ghosts: dice.pick(&[0.0, 0.1, 0.5]),

@@ -357,7 +357,7 @@ fn the_winner_stands_under_a_ledger_that_has_caught_up_from_halted_members() {
     let reports = shard.reports(&ALL);
     assert_eq!(shard.ledger.gathering_in_doubt(&reports), None);
     shard.ledger = copy;
-    shard.ledger.catch_up(&reports, false);
+    shard.ledger.catch_up(&reports);
     assert_eq!(shard.ledger.gathering_in_doubt(&reports), Some((vouch[0].1.ballot, vec![D, E])));
     shard.ledger.accept_gathering(&reports);
     assert_eq!(shard.operate(Goal::Salvage, &[D, E, A, B, C]), Step::Done);

@@ -55,7 +55,7 @@ fn a_lost_ledger_may_have_made_a_reset() {
         }
         shard.ledger = backup;
         let reports = shard.reports(&ALL);
-        shard.ledger.catch_up(&reports, false);
+        shard.ledger.catch_up(&reports);
         goals.iter().for_each(|&goal| assert_eq!(shard.operate(goal, &ALL), Step::Done));
         assert!(period(&shard, A).era >= last.era && last.era > FIRST_ERA);
     }
@@ -117,7 +117,7 @@ fn a_salvage_from_a_forked_ledger_ends_the_era_before_the_other_copys_reset() {
     shard.ledger = own;
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Salvage, &ALL), Step::Blocked(Obstacle::OldLedger));
-    shard.ledger.catch_up(&shard.reports(&ALL), false);
+    shard.ledger.catch_up(&shard.reports(&ALL));
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("reset"));
     assert_ne!(period(&shard, A).era, FIRST_ERA, "the era from before the reset is back");

@@ -146,7 +146,7 @@ fn a_copy_that_missed_a_merger_of_histories_drops_nothing_of_it() {
     salvage(&mut shard, &right);
 
     shard.ledger = copy;
-    shard.ledger.follow(&shard.reports(&ALL), false);
+    shard.ledger.follow(&shard.reports(&ALL));
     let disks = shard.disks();
     salvage(&mut shard, &disks);
     assert_eq!(shard.read(&[A, B]), value("new"));
@@ -189,7 +189,7 @@ fn a_register_outlives_a_reset_and_two_salvages_that_are_cut_short_and_the_ledge
     abandon_salvage(&mut shard);
     let fences = shard.next_orders(&mut shard.procedure(Salvage), &ALL);
     shard.obey(&fences, &ALL);
-    shard.ledger.catch_up(&shard.reports(&ALL), false);
+    shard.ledger.catch_up(&shard.reports(&ALL));
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, B]), value("reset"));
 }
@@ -252,7 +252,7 @@ fn caught_up(mut ledger: Ledger, shard: &mut Script) -> Ledger {
     let newest = Arc::<Past>::default().share(slice::from_mut(&mut shard.ledger));
     let own = Arc::<Past>::default().share(slice::from_mut(&mut ledger));
     own.with_epochs(newest.epochs.clone()).share(slice::from_mut(&mut ledger));
-    ledger.follow(&shard.reports(&ALL), false);
+    ledger.follow(&shard.reports(&ALL));
     ledger
 }
 

@@ -110,7 +110,7 @@ fn nor_does_it_under_a_ledger_that_has_caught_up() {
         assert_eq!(shard.operate(goal, &ALL), Step::Done);
     }
     for mut copy in [before, after] {
-        copy.follow(&shard.reports(&ALL), false);
+        copy.follow(&shard.reports(&ALL));
         shard.ledger = copy;
         assert_deletes_nothing(&shard, &mistaken);
     }

@@ -93,7 +93,7 @@ fn a_redone_salvage_keeps_the_write_that_followed_an_erasure() {
         if is_by_another_folder {
             let signed = Arc::<Past>::default().share(slice::from_mut(&mut shard.ledger));
             Past::default().with_epochs(signed.epochs.clone()).share(slice::from_mut(&mut copy));
-            copy.follow(&shard.reports(&ALL), false);
+            copy.follow(&shard.reports(&ALL));
             shard.ledger = copy;
         }
         let right = shard.disks();
@@ -121,7 +121,7 @@ fn a_salvage_of_old_disks_repeats_every_reset_or_asks() {
         let signed = Arc::<Past>::default().share(slice::from_mut(&mut shard.ledger));
         Removals::of(&signed, slice::from_ref(&shard.ledger))
             .add_to(Past::default().with_epochs(signed.epochs.clone()), slice::from_mut(&mut copy));
-        copy.follow(&shard.reports(&ALL), false);
+        copy.follow(&shard.reports(&ALL));
         shard.roll_back(&ALL, &old);
         let choices = SalvageChoices { accept_loss: true, ..SalvageChoices::default() };
         assert_eq!(shard.objections(choices, &ALL), []);

@@ -1,7 +1,7 @@
 //! The operator gives a command from a backup of the ledger.
 
 use pawl_core::{Record, Tag};
-use pawl_operator_core::Goal::{Readmit, Resume, Salvage, Stop};
+use pawl_operator_core::Goal::{Resume, Salvage, Stop};
 use pawl_operator_core::{Ledger, Obstacle, Procedure, Step};
 use pawl_sim::script::*;
 
@@ -13,7 +13,7 @@ const OLD: Step = Step::Blocked(Obstacle::OldLedger);
 fn no_command_goes_on_while_members_serve_in_an_epoch_that_the_ledger_lacks() {
     let (mut shard, backup) = resumed_without_e();
     shard.ledger = backup.clone();
-    for goal in [Stop, Resume, Salvage, Readmit] {
+    for goal in [Stop, Resume, Salvage] {
         assert_eq!(shard.operate(goal, &ALL), OLD, "{goal:?}");
     }
     let mut reset = Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, None));
@@ -90,7 +90,7 @@ fn a_ledger_that_an_old_copy_has_overtaken_neither_stops_nor_overwrites_its_writ
     assert_eq!(shard.operate(Stop, &[A, E]), OLD);
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Resume, &ALL), OLD);
-    shard.ledger.catch_up(&shard.reports(&ALL), false);
+    shard.ledger.catch_up(&shard.reports(&ALL));
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, E]), value("new"));
 }
@@ -111,7 +111,7 @@ fn a_ledger_with_no_stop_on_record_loses_no_write_of_another_copys_epoch() {
 
         let other = std::mem::replace(&mut shard.ledger, main);
         assert_eq!(shard.operate(goals[0], &ALL), OLD);
-        shard.ledger.follow(&shard.reports(&ALL), false);
+        shard.ledger.follow(&shard.reports(&ALL));
         if goals == [Salvage] {
             shard.roll_back(&ALL, &shard.disks());
         }
@@ -269,6 +269,6 @@ fn assert_found_out_by_a_write(mut shard: Script, backup: Ledger) {
 }
 
 fn replace_ledger(shard: &mut Script, mut backup: Ledger) {
-    backup.catch_up(&shard.reports(&ALL), false);
+    backup.catch_up(&shard.reports(&ALL));
     shard.ledger = backup;
 }

@@ -286,12 +286,8 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
 
     assert!(!order(3, Action::Fence { opened: 0, abandoned: Default::default() }));
     assert!(!order(2, gather.clone()));
-    let vouch = |digest| Action::Vouch {
-        digest,
-        lives: None,
-        era: pawl_core::FIRST_ERA,
-        keeping: Default::default(),
-    };
+    let vouch =
+        |digest| Action::Vouch { digest, era: pawl_core::FIRST_ERA, keeping: Default::default() };
     assert!(!order(3, vouch(digest)));
     assert!(!order(3, gather));
     assert!(!order(3, vouch(!digest)));

@@ -132,7 +132,7 @@ fn a_version_does_not_win_over_one_that_may_follow_a_reset() {
         let mut copy = shard.ledger.clone();
         crate::reset_to_version_1(&mut shard);
         if !knows_the_reset {
-            copy.follow(&shard.reports(&ALL), false);
+            copy.follow(&shard.reports(&ALL));
             shard.ledger = copy;
         }
         cut_power_with(&mut shard, &[D, E], &right);

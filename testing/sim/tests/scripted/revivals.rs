@@ -106,10 +106,10 @@ fn a_list_of_several_pages_is_whole() {
 }
 
 #[test]
-fn a_replaced_life_cannot_finish_a_revoked_write_in_a_clone_safe_shard() {
+fn a_replaced_process_cannot_finish_a_revoked_write_in_a_clone_safe_cluster() {
     let mut shard = with_a_revoked_write_at_e();
     let mut first = shard.clone_node(E);
-    shard.recover(E, &[A, B, C, D]);
+    crate::clones::heal(&mut shard, &ALL);
     shard.revoke(REVOKED);
     shard.swap(&mut first);
     finish_by_sweeps(&mut shard);
@@ -121,18 +121,6 @@ fn the_latest_life_still_finishes_it() {
     let mut shard = with_a_revoked_write_at_e();
     shard.revoke(REVOKED);
     finish_by_sweeps(&mut shard);
-    assert_eq!(shard.read(&[A, B]), value("two"));
-}
-
-#[test]
-fn once_they_have_copied_it_members_take_it_under_a_new_tag_too() {
-    let mut shard = with_a_revoked_write_at_e();
-    shard.revoke(REVOKED);
-    assert_eq!((shard.sweep(E), shard.sweep(E)), (0, 1));
-    shard.deliver(Round::Store, &ALL);
-    [A, B, C, D].into_iter().for_each(|node| shard.recover(node, &[E]));
-    let rival = shard.begin_write(2, "rival", &ALL);
-    assert!(matches!(shard.finish(rival, &ALL), pawl_core::Outcome::Stale { .. }));
     assert_eq!(shard.read(&[A, B]), value("two"));
 }
 

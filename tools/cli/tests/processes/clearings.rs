@@ -197,7 +197,7 @@ fn open_epoch_by_hand(cluster: &Cluster) {
         any_will_do: false,
     };
     order_all(gather, &|it| matches!(it, Standing::Fenced { gathered: true, .. }));
-    order_all(Action::Vouch { digest, lives: None, era, keeping: Default::default() }, &|it| {
+    order_all(Action::Vouch { digest, era, keeping: Default::default() }, &|it| {
         it.serving_epoch() == Some(ballot)
     });
 }

@@ -151,12 +151,7 @@ fn a_replayed_reset_does_nothing() {
                 may_open: true,
                 any_will_do: false,
             },
-            Action::Vouch {
-                digest: report.digest,
-                lives: None,
-                era: report.era,
-                keeping: Default::default(),
-            },
+            Action::Vouch { digest: report.digest, era: report.era, keeping: Default::default() },
         ];
         actions.map(|action| Order { shard: 0, incarnation: report.incarnation, ballot, action })
     });

@@ -136,12 +136,5 @@ fn found(version: u64) -> Outcome {
 fn settled(version: u64) -> Peeked {
     let (exposed, settled) = (Exposure::firm(record(version).tag()), Some(record(version)));
     let reading = Reading { exposed, settled, ..Reading::default() };
-    Peeked {
-        epoch: 1.into(),
-        membership: 0,
-        reading,
-        is_settling: false,
-        is_read_only: false,
-        roll: None,
-    }
+    Peeked { epoch: 1.into(), membership: 0, reading, is_settling: false, is_read_only: false }
 }

@@ -227,13 +227,6 @@ impl Fleet {
         self.review_offers();
     }
 
-    /// The same, for a command whose first step must act on the survey that the operator agreed to.
-    pub fn redial(&mut self) {
-        let shown = self.survey.clone();
-        self.poll_afresh();
-        self.survey = shown;
-    }
-
     pub fn send(&mut self, orders: BTreeMap<NodeId, Orders>) {
         crate::command_log::note_shards(
             orders.values().flat_map(|it| &it.replicas).map(|it| it.shard),

@@ -185,9 +185,6 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
          are lost for good, and retired values are served again."
         );
     }
-    if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_clone_safe()) {
-        println!("It also ASSUMES that no other copy of any of these nodes is running.");
-    }
     if !survey.is_quorate() {
         println!("Too few voters stayed up, so it also ASSUMES {}.", leases::ASSUMPTION);
     } else if survey.cells().is_some() {

@@ -1,6 +1,6 @@
 //! Why a shard does not serve, and what would bring it back.
 
-use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, is_partly_frozen};
+use pawl_core::{Membership, NodeId, Report, ShardId, ShardState};
 use pawl_operator_core::{Goal, Ledger, Obstacle, Procedure};
 use serde::Serialize;
 
@@ -90,7 +90,6 @@ pub(super) fn of(
             )
         }
     };
-    let waiting = survey.unadmitted(shard);
     // A salvage, or the resume of a stopped cluster, admits the processes by itself.
     let lacks_majority = !survey.is_quorate()
         && !ledger.is_some_and(Ledger::is_at_rest)
@@ -102,33 +101,6 @@ pub(super) fn of(
             "its members are cut off from one another".to_owned(),
             "Mend the network, and restart nothing: they still remember the shard.".to_owned(),
         ),
-        _ if !waiting.is_empty() => {
-            let nodes = words::list("node", waiting);
-            let is_whole = survey.reports(shard).len() == membership.members().len();
-            (
-                format!("too few members stayed up to admit {nodes} after a restart"),
-                format!(
-                    "{} sure that no other copy of {nodes} is running, and run `{}`.",
-                    if is_whole {
-                        "Make"
-                    } else {
-                        "Bring back any node that is only cut off. Or make"
-                    },
-                    words::command("readmit", &survey.roster.dir)
-                ),
-            )
-        }
-        // While a shard is frozen, no member says that it waits to be admitted.
-        _ if refusal == Some(Obstacle::NotAdmitted) => (
-            "a command has frozen it, and too few of its members have stayed up since".to_owned(),
-            format!(
-                "Bring back any node that is only cut off. Or run `{}`, which names those that have restarted.",
-                words::command("readmit", &survey.roster.dir)
-            ),
-        ),
-        _ if is_partly_frozen(membership, &survey.reports(shard)) => {
-            ("a command has frozen some of its members, and has not finished".to_owned(), resume())
-        }
         ShardState::ReadOnly if membership.is_write_quorum(|node| serving.contains(&node)) => (
             format!(
                 "too few disks keep up with writes, which need {}",

@@ -123,13 +123,12 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
     }
     if !without_quorum.is_empty() {
         let cuts = survey.describe_cuts(&without_quorum);
-        let is_clone_safe = without_quorum.iter().any(|&shard| survey.is_clone_safe(shard));
         println!(
             "No: without node {node} there is no write quorum for {}. See `{}`.",
             words::list("shard", without_quorum),
             words::command("status", &survey.roster.dir)
         );
-        if is_clone_safe {
+        if survey.is_clone_safe() {
             println!(
                 "The cluster is clone-safe, so node {node} might need `pawl readmit` to come back."
             );

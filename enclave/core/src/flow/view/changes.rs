@@ -60,7 +60,6 @@ pub(super) struct Brief {
     era: Era,
     obeyed: Epoch,
     lost: u64,
-    has_roll: bool,
 }
 
 /// The revision at which each part of this node's own status last changed.
@@ -111,19 +110,18 @@ impl Outline {
 
 impl Brief {
     pub fn of(report: &Report) -> Brief {
-        let &Report { standing, era, lost, roll, .. } = report;
-        Brief { standing, era, obeyed: report.obeyed_ballot(), lost, has_roll: roll != 0 }
+        let &Report { standing, era, lost, .. } = report;
+        Brief { standing, era, obeyed: report.obeyed_ballot(), lost }
     }
 
     fn to_report(self, shard: ShardId) -> Report {
-        let Brief { standing, era, obeyed, lost, has_roll } = self;
+        let Brief { standing, era, obeyed, lost } = self;
         Report {
             shard,
             standing,
             era,
             obeyed,
             lost,
-            roll: has_roll.into(),
             incarnation: 0,
             membership: 0,
             lost_page_from: None,

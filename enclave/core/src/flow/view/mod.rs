@@ -95,13 +95,6 @@ impl View {
         shards.all(|(shard, it)| is_in_memory(it, &self.brief_reports(shard, settings)))
     }
 
-    pub fn failing_disks(&self, membership: &Membership) -> Vec<NodeId> {
-        let says_so = |&node: &NodeId| {
-            self.status(node).is_some_and(|it| it.alarms.contains(&Alarm::DiskFailing(node)))
-        };
-        membership.replicas().iter().copied().filter(says_so).collect()
-    }
-
     /// The newest manifest of any node on which something serves.
     pub fn serving_manifest_serial(&self) -> Option<u64> {
         let serving = self.all_reachable().filter(|it| it.outline.serves());

@@ -15,7 +15,6 @@ fn serving(lost: u64, fingerprint: u128) -> Report {
         highest_epoch: 1,
         lost,
         kept_values: 0,
-        roll: 0,
         written_epoch: 0,
         disk_epoch: 0,
         horizon_epoch: 0,

@@ -164,6 +164,7 @@ impl Node {
             return self.coordinator.on_reply(from, round, reply, now, out);
         }
         let Some(shard) = message.shard() else { return };
+        self.coordinator.overhear(&message);
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
         let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
         let Some(response) = replica.receive(from, message, &self.disk) else {

@@ -69,7 +69,7 @@ struct Confirm {
 }
 
 pub(super) enum Finished {
-    Complete(Record, (Epoch, Limits)),
+    Complete(Record),
     /// Too many members have promised above it.
     Outbid,
 }
@@ -157,10 +157,8 @@ impl Finish {
                 confirm.confirmed_after = context.retry.age_of_round(context.now);
                 if confirm.has_succeeded(membership) {
                     self.send_settles(context);
-                    return Some(Finished::Complete(
-                        self.record.clone(),
-                        (self.epoch, self.limits),
-                    ));
+                    context.note_limits(self.epoch, self.limits);
+                    return Some(Finished::Complete(self.record.clone()));
                 }
                 self.ask_decider(context);
             }

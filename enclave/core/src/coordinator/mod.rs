@@ -87,6 +87,8 @@ struct Shared {
     choice: Choice,
     /// For each shard, what counters must pass in an epoch. It only saves writes from being outbid.
     minimums: Vec<(Epoch, Limits)>,
+    /// For each shard, the limits that are known to be complete. Nothing is promised above those that a query names.
+    limits: Vec<(Epoch, Limits)>,
     contests: Contests,
     read_counts: ReadCounts,
 }
@@ -137,6 +139,7 @@ impl Coordinator {
                 unique: Unique::new(entropy),
                 choice: Choice::new(settings),
                 minimums: vec![Default::default(); settings.memberships.len()],
+                limits: vec![Default::default(); settings.memberships.len()],
                 contests: Contests::new(settings.deadline),
                 read_counts: ReadCounts::default(),
             },
@@ -221,6 +224,15 @@ impl Coordinator {
                 Work::Read(read) => read.touch(),
                 work => work.writing().into_iter().for_each(Writing::touch),
             }
+        }
+    }
+
+    /// Of a message for this node's member. A settle tells of complete limits, which spares the next change a round.
+    pub fn overhear(&mut self, message: &Message) {
+        if let &Message::Settle { shard, epoch, limits, .. } = message
+            && let Some(known) = self.shared.limits.get_mut(usize::from(shard))
+        {
+            round::raise(known, epoch, limits);
         }
     }
 
@@ -672,6 +684,6 @@ impl Shared {
 impl Hash for Coordinator {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.tasks.iter().for_each(|task| task.hash(state));
-        (&self.shared.unique, &self.outcomes).hash(state);
+        (&self.shared.unique, &self.shared.limits, &self.outcomes).hash(state);
     }
 }

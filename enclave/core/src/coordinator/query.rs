@@ -33,6 +33,8 @@ pub(super) struct Seen {
     pub told: Voters,
     pub is_outbid: bool,
     pub is_over_limit: bool,
+    /// The highest that a replica which refused for that reason knows to be complete.
+    pub limit: u64,
     /// The highest of each figure.
     pub promised: Promised,
     pub without_room: Voters,
@@ -148,7 +150,9 @@ impl Query {
         match newest.promise {
             Promise::Outbid(Descent::Unknown) => seen.is_outbid = true,
             Promise::Outbid(descent) => (seen.is_outbid, seen.final_descent) = (true, descent),
-            Promise::OverLimit => seen.is_over_limit = true,
+            Promise::OverLimit(limit) => {
+                (seen.is_over_limit, seen.limit) = (true, seen.limit.max(limit))
+            }
             Promise::Given(descent) if newest.tag == seen.newest && descent != Descent::Unknown => {
                 seen.descent = descent
             }

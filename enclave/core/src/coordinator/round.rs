@@ -68,12 +68,18 @@ impl Context<'_> {
 
     /// Returns the new [`Context::minimum`].
     pub fn note_minimum(&mut self, epoch: Epoch, version: u64, minimum: u64) -> u64 {
-        let (of, minimums) = &mut self.shared.minimums[usize::from(self.shard)];
-        if std::mem::replace(of, epoch) != epoch {
-            *minimums = Limits::default();
-        }
-        minimums.raise_to(Limits::new(version, minimum));
-        minimums.of(version)
+        let minimums = &mut self.shared.minimums[usize::from(self.shard)];
+        raise(minimums, epoch, Limits::new(version, minimum)).of(version)
+    }
+
+    /// The shard's limits that are known to be complete, and their epoch.
+    pub fn limits(&self) -> (Epoch, Limits) {
+        self.shared.limits[usize::from(self.shard)]
+    }
+
+    /// These must be complete. Returns the highest that are known in that epoch.
+    pub fn note_limits(&mut self, epoch: Epoch, limits: Limits) -> Limits {
+        raise(&mut self.shared.limits[usize::from(self.shard)], epoch, limits)
     }
 
     /// How long to wait for `node` before asking others.
@@ -136,6 +142,15 @@ impl Context<'_> {
     pub fn is_absent(&self, node: NodeId) -> bool {
         self.shared.choice.is_absent(self.shard, node, self.now)
     }
+}
+
+/// Counters begin again in each epoch.
+pub(super) fn raise((of, known): &mut (Epoch, Limits), epoch: Epoch, limits: Limits) -> Limits {
+    if std::mem::replace(of, epoch) != epoch {
+        *known = Limits::default();
+    }
+    known.raise_to(limits);
+    *known
 }
 
 /// Keeps a quorum within one epoch: a replica left behind in an old epoch must not make up the

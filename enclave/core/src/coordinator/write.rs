@@ -48,7 +48,6 @@ pub(super) struct Writing {
     pub is_leaving: bool,
     /// Until this age it bids nothing, and only asks whether a rival's record has settled that.
     watches_until: Option<Micros>,
-    limits: (Epoch, Limits),
     /// Once it has sent a record, it goes on in no other.
     epoch: Option<Epoch>,
     /// Another's record that it has tried to finish. What it completes is at least this.
@@ -134,7 +133,6 @@ impl Writing {
             floor: None,
             losses: 0,
             waited: 0,
-            limits: Default::default(),
             epoch: None,
             helped: None,
             attempts: Each::new(),
@@ -324,15 +322,12 @@ impl Writing {
         };
         match (finish.on_reply(reply, context)?, &mut self.stage) {
             (Finished::Outbid, _) => self.pause(context),
-            (Finished::Complete(record, _), Stage::Finishing(_, outcomes)) => {
+            (Finished::Complete(record), Stage::Finishing(_, outcomes)) => {
                 let outcomes = std::mem::take(outcomes);
                 self.unused.retain(|it| it.tag(record.tag().epoch, 0) > record.tag());
                 return Some(self.end(outcomes, Some(record)));
             }
-            (Finished::Complete(_, limits), _) => {
-                self.limits = limits;
-                self.bid(context);
-            }
+            (Finished::Complete(_), _) => self.bid(context),
         }
         None
     }
@@ -414,8 +409,14 @@ impl Writing {
             }
             Step::Fail(failure) => return Some(Outcome::Failed(failure)),
             Step::RaiseLimit => {
-                let finish = Finish::of_limits(epoch, self.next_limits(context), context);
-                self.stage = Stage::RaisingLimit(finish);
+                let heard = Limits::new(self.version, query.seen.limit);
+                let known = context.note_limits(epoch, heard).of(self.version);
+                if self.proposal.is_some_and(|it| it.counter < known) {
+                    self.query(context);
+                } else {
+                    let finish = Finish::of_limits(epoch, self.next_limits(context), context);
+                    self.stage = Stage::RaisingLimit(finish);
+                }
             }
             Step::Propose(_) | Step::Pause if gives_way => {
                 let age = self.age(context.now);
@@ -547,7 +548,8 @@ impl Writing {
         let prepare = self.proposal.map(|proposal| {
             let attempts = self.attempts.iter().map(|attempt| attempt.0).collect();
             let (is_a_change, reserves) = (self.is_a_change, self.reserves());
-            Box::new(Prepare { proposal, is_a_change, reserves, limits: self.limits, attempts })
+            let limits = context.limits();
+            Box::new(Prepare { proposal, is_a_change, reserves, limits, attempts })
         });
         let (key, size_bytes) = (self.key.clone(), self.batch.size_bytes());
         let request = Request::Query { key, version: self.version, size_bytes, prepare };

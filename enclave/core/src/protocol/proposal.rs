@@ -46,7 +46,7 @@ pub struct Prepare {
     pub is_a_change: bool,
     /// The replica is to tell later writes to outrank the proposal, which will be [offered](crate::protocol::offer).
     pub reserves: bool,
-    /// What this change has itself made complete, and in which epoch.
+    /// What the coordinator knew to be complete before the round began, and in which epoch.
     pub limits: (Epoch, Limits),
     /// Its earlier attempts, lowest first.
     pub attempts: Vec<Proposal>,
@@ -74,7 +74,8 @@ pub enum Promise {
     Given(Descent),
     /// With what it knows of its settled record, unless that is below some attempt. This can never change.
     Outbid(Descent),
-    OverLimit,
+    /// The proposal is not below the limit that came with it. With the highest that the member knows to be complete.
+    OverLimit(u64),
 }
 
 /// Where a record comes from, as far as the attempts of one change are concerned.

@@ -138,7 +138,10 @@ impl Promises {
         let &Prepare { proposal, is_a_change, reserves, limits: (epoch, limits), ref attempts } =
             prepare;
         self.on_complete(epoch, limits);
-        let (limit, newest) = (self.complete_limits.of(version), Proposal::of(newest, self.epoch));
+        // Only the coordinator's limit will do. This process may have been replaced since the round began, and have
+        // heard of a later limit. Its successor may not have copied that one, and would break the promise.
+        let limit = if epoch == self.epoch { limits.of(version) } else { 0 };
+        let (known, newest) = (self.complete_limits.of(version), Proposal::of(newest, self.epoch));
         let settled = Some(Proposal::of(settled, self.epoch)).filter(|it| {
             version == 0 && settled.version == 0 && attempts.last().is_some_and(|last| it >= last)
         });
@@ -146,7 +149,7 @@ impl Promises {
         if proposal < entry.promised {
             Promise::Outbid(settled.map_or(Descent::Unknown, |it| entry.descent(it, attempts)))
         } else if proposal.counter >= limit {
-            Promise::OverLimit
+            Promise::OverLimit(known)
         } else {
             if is_a_change {
                 entry.promised = proposal;

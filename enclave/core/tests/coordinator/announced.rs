@@ -120,7 +120,7 @@ fn the_limit_is_raised_while_a_distant_client_peeks() {
     rig.coordinator.prepare(NAME, 1, versioned(1, None), rig.now, &mut rig.out);
     rig.collect();
     let Answer::Newest(given) = unwritten(false) else { unreachable!() };
-    rig.answer(&[0], &Answer::Newest(Newest { promise: Promise::OverLimit, ..given }));
+    rig.answer(&[0], &Answer::Newest(Newest { promise: Promise::OverLimit(0), ..given }));
     for answer in [STORED, Answer::Confirmed, unwritten(false)] {
         rig.wake();
         let asked = Vec::from_iter((0..5).filter(|it| rig.waiting().contains(it)));

@@ -257,7 +257,7 @@ fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
 
 #[test]
 fn a_change_stores_nothing_without_its_promises() {
-    for promise in [Promise::Outbid(Default::default()), Promise::OverLimit] {
+    for promise in [Promise::Outbid(Default::default()), Promise::OverLimit(0)] {
         let mut rig = Rig::new(OUTSIDER);
         rig.submit(Operation::write(b"key", 7, None));
         let refusal = Answer::Newest(Newest { promise, is_settled: true, ..Newest::default() });
@@ -268,6 +268,39 @@ fn a_change_stores_nothing_without_its_promises() {
         rig.collect();
         assert!(!rig.asked.iter().any(|(.., request)| matches!(request, Request::Store { .. })));
     }
+}
+
+/// The limit for versioned records that the last query has named, if it is a query.
+fn named_limit(rig: &Rig) -> Option<u64> {
+    let (.., Request::Query { prepare: Some(prepare), .. }) = rig.asked.last()? else {
+        return None;
+    };
+    let words: [u64; 3] = borsh::from_slice(&borsh::to_vec(&prepare.limits.1).unwrap()).unwrap();
+    Some(words[1])
+}
+
+#[test]
+fn a_change_asks_again_under_a_limit_that_it_is_told_of_and_the_next_names_it_at_once() {
+    for (limit, named) in [(START, None), (START + 1, Some(START + 1))] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(Operation::write(b"key", 7, None));
+        assert_eq!(named_limit(&rig), Some(0));
+        let promise = Promise::OverLimit(limit);
+        rig.answer(&[0], &Answer::Newest(Newest { promise, ..Newest::default() }));
+        assert_eq!(named_limit(&rig), named, "otherwise it raises the limit");
+        rig.submit(Operation::write(b"other", 7, None));
+        assert_eq!(named_limit(&rig), Some(limit));
+    }
+}
+
+#[test]
+fn a_change_names_the_limit_of_a_settle_that_its_node_was_sent() {
+    let mut rig = Rig::new(0);
+    let limits = borsh::from_slice(&borsh::to_vec(&[0, START + 5, 0]).unwrap()).unwrap();
+    let (key, tag) = (Key::new(b"other"), Tag::NONE);
+    rig.coordinator.overhear(&Message::Settle { shard: 1, epoch: 1, key, tag, limits });
+    rig.submit(Operation::write(b"key", 7, None));
+    assert_eq!(named_limit(&rig), Some(START + 5));
 }
 
 #[test]

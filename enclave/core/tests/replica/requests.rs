@@ -143,3 +143,29 @@ fn confirm(
     let confirmation = Confirmation { tag: tag(counter), attempt: counter.into(), decider: None };
     rig.ask(1, Request::Confirm { epoch: EPOCH, key: Key::new(KEY), incarnation, confirmation })
 }
+
+/// It may have been replaced since the query's round began, by a process that has not copied the limit.
+#[test]
+fn a_replica_promises_only_below_the_limit_that_the_query_names() {
+    use pawl_core::{Descent, Prepare, Promise, Proposal};
+    let limits = |limit: u64| borsh::from_slice(&borsh::to_vec(&[0, limit, 0]).unwrap()).unwrap();
+    let mut rig = Rig::serving(ME, &[]);
+    let key = || Key::new(KEY);
+    let (epoch, tag) = (EPOCH, Tag::NONE);
+    rig.receive(1, Message::Settle { shard: 0, epoch, key: key(), tag, limits: limits(100) });
+    for (epoch, limit, expected) in [
+        (EPOCH, 50, Promise::OverLimit(100)),
+        (EPOCH - 1, 100, Promise::OverLimit(100)),
+        (EPOCH, 51, Promise::Given(Descent::Apart)),
+    ] {
+        let prepare = Some(Box::new(Prepare {
+            proposal: Proposal::for_a_change(50, 1),
+            is_a_change: true,
+            reserves: false,
+            limits: (epoch, limits(limit)),
+            attempts: Vec::new(),
+        }));
+        let answer = rig.ask(1, Request::Query { key: key(), version: 1, size_bytes: 1, prepare });
+        assert!(matches!(answer, Ok(Answer::Newest(it)) if it.promise == expected), "{limit}");
+    }
+}

@@ -403,6 +403,7 @@ impl Exchange {
                         self.links.reply(route, Frame::Message(refusal));
                         continue;
                     }
+                    self.coordinator.overhear(&message);
                     if self.hints.on_message(route, &message).is_some() {
                         self.send_hints(shard);
                     }

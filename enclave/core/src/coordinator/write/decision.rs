@@ -12,6 +12,7 @@ pub(super) enum Step {
     Wait,
     Answer(Each<Outcome>),
     Fail(Failure),
+    /// Query again under a higher limit, which may first have to be made complete.
     RaiseLimit,
     /// Query again with a higher proposal, for this version.
     Propose(u64),

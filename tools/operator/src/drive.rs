@@ -45,12 +45,17 @@ pub(crate) fn drive_procedures(
     mut running: Procedures,
 ) -> anyhow::Result<()> {
     let shown = fleet.survey.clone();
+    let shards = Vec::from_iter(running.keys().copied());
     if goal == Goal::Salvage {
-        leases::readmit(fleet, ledgers, &shown, &[])?;
+        leases::readmit(fleet, ledgers, &shown, &shown.cells_of(&shards), &[])?;
         fleet.survey = shown.clone();
+    } else if goal == Goal::Resume {
+        leases::establish_any(fleet, ledgers, &shards)?;
+        running.retain(|&shard, _| fleet.survey.is_quorate_for(shard));
     } else {
-        leases::establish(fleet, ledgers)?;
+        leases::establish(fleet, ledgers, &shards)?;
     }
+    let left_out = Vec::from_iter(shards.into_iter().filter(|it| !running.contains_key(it)));
     // The shards get the same ballots, and so share an entry in the log of epochs.
     let issuer =
         fleet.issuer().above(ledgers.shards().iter().map(Ledger::last_ballot).fold(0, u64::max));
@@ -108,6 +113,7 @@ pub(crate) fn drive_procedures(
         ledgers.save(next)?;
 
         if running.is_empty() {
+            leases::refuse_if_left_out(&fleet.survey, left_out)?;
             refuse_if_blocked(&fleet.survey, goal, blocked)?;
             mention_failing_disks(&failing);
             if matches!(goal, Goal::Resume | Goal::Reset | Goal::Salvage) {
@@ -156,8 +162,8 @@ pub(crate) fn await_start(
     goal: Goal,
     procedures: &Procedures,
 ) -> anyhow::Result<()> {
-    leases::establish(fleet, ledgers)?;
     let shards = Vec::from_iter(procedures.keys().copied());
+    leases::establish(fleet, ledgers, &shards)?;
     fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(&shards).is_empty());
     fleet.wait_until(MOST_TIME_WITHOUT_PROGRESS, |survey| {
         let steps = first_steps(survey, ledgers, procedures);

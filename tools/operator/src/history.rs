@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use pawl_operator_core::Goal;
-use pawl_plan::CloneGuard;
 
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
@@ -109,10 +108,9 @@ fn sign(fleet: &mut Fleet, ledgers: &Ledgers, others: Vec<u64>) -> anyhow::Resul
     let seen = Seen::read(fleet.folder()).histories.into_iter().filter(|&it| it < history);
     let mut folder = fleet.dated_folder(true)?;
     folder.sign_access_again()?;
-    let trusts_single_copies = folder.clone_guard()? == CloneGuard::SingleCopies;
     folder.change_manifest(|manifest| {
         manifest.ancestors = manifest.lineage().ancestors_of_next(seen.chain(others));
-        (manifest.history, manifest.trusts_single_copies) = (history, trusts_single_copies);
+        manifest.history = history;
         ledgers.publish_in(manifest);
         Ok(())
     })?;

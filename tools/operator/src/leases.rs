@@ -1,11 +1,15 @@
-//! The operator's part in leases: it admits processes when no majority can, and changes the voters.
+//! The operator's part in the cells: it admits processes when no voters can, and changes the cells.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Cell, Cells, Defence, Epoch, LEASE_WAIT, LeaseReport, LeaseState, NodeId};
+use pawl_core::{
+    Cell, CellId, Cells, Defence, Epoch, LEASE_WAIT, LeaseReport, LeaseState, NodeId, ProcessId,
+    ShardId,
+};
 use pawl_operator_core::{Ledger, Obstacle};
+use pawl_plan::CloneGuard;
 
 use crate::drive::advice;
 use crate::fleet::Fleet;
@@ -38,32 +42,77 @@ impl Survey {
 
     /// Whether it ignores orders for lack of a lease, though others have theirs.
     pub fn is_left_out(&self, node: NodeId) -> bool {
-        self.lease(node).is_some_and(|state| !state.is_granted()) && self.is_quorate()
+        self.lease(node).is_some_and(|state| !state.is_granted())
+            && self.is_quorate_in(&self.cell_of(node))
     }
 
-    /// Any nodes are, in a cluster without leases.
-    pub fn is_majority(&self, has: impl Fn(NodeId) -> bool) -> bool {
-        self.cells().is_none_or(|cells| cells.ids().all(|cell| cells.is_check(cell, &has)))
-    }
-
+    /// The voters of every cell are enough to admit the rest.
     pub fn has_majority_in_sight(&self) -> bool {
-        self.is_majority(|node| self.status(node).is_ok())
+        let answers = |node| self.status(node).is_ok();
+        self.cells().is_none_or(|cells| cells.ids().all(|cell| cells.is_admission(cell, answers)))
     }
 
-    /// Whether the voters in sight can renew leases and admit processes by themselves.
+    /// Whether the voters in sight can pass checks, and admit the processes that wait, in every cell.
     pub fn is_quorate(&self) -> bool {
-        self.is_quorate_with(|_| true)
+        self.is_quorate_in(&self.all_cells())
     }
 
+    /// The same, in the cells of a shard's members.
+    pub fn is_quorate_for(&self, shard: ShardId) -> bool {
+        self.is_quorate_in(&self.cells_of(&[shard]))
+    }
+
+    fn is_quorate_in(&self, cells: &[CellId]) -> bool {
+        !self.is_before_cells() && self.without_quorum(cells).is_empty()
+    }
+
+    /// Whether every cell could still admit a process with these voters.
     pub fn is_quorate_with(&self, stays: impl Fn(NodeId) -> bool) -> bool {
-        let mut reports = self.lease_reports();
-        reports.retain(|&(node, _)| stays(node));
-        self.cells().is_none_or(|cells| cells.without_quorum(&reports).is_empty())
+        let votes = |node| stays(node) && self.lease(node).is_some_and(LeaseState::is_admitted);
+        self.cells().is_none_or(|cells| cells.ids().all(|cell| cells.is_admission(cell, votes)))
     }
 
-    /// The processes that no majority has admitted.
-    pub fn without_admission(&self) -> Vec<NodeId> {
-        self.with_lease(|state| !state.is_admitted())
+    fn is_before_cells(&self) -> bool {
+        self.roster.manifest.cells.is_none()
+    }
+
+    fn all_cells(&self) -> Vec<CellId> {
+        self.cells().into_iter().flat_map(Cells::ids).collect()
+    }
+
+    fn cell_of(&self, node: NodeId) -> Vec<CellId> {
+        self.cells().and_then(|cells| cells.cell_of(node)).into_iter().collect()
+    }
+
+    /// Those of the shards' members.
+    pub fn cells_of(&self, shards: &[ShardId]) -> Vec<CellId> {
+        let members = shards.iter().flat_map(|&shard| self.membership(shard).members());
+        let cells = BTreeSet::from_iter(members).into_iter().flat_map(|&node| self.cell_of(node));
+        BTreeSet::from_iter(cells).into_iter().collect()
+    }
+
+    fn without_quorum(&self, among: &[CellId]) -> Vec<CellId> {
+        let lacks = |&cell: &CellId| {
+            let reports = self.reports_in(&[cell]);
+            self.cells().is_some_and(|cells| !cells.is_quorate(cell, &reports))
+        };
+        among.iter().copied().filter(lacks).collect()
+    }
+
+    fn has_check_in_sight(&self, cell: CellId) -> bool {
+        self.cells().is_none_or(|cells| cells.is_check(cell, |node| self.status(node).is_ok()))
+    }
+
+    /// The cells that need the operator, and of which enough voters answer.
+    pub fn readmissible(&self) -> Vec<CellId> {
+        let lacking = self.without_quorum(&self.all_cells()).into_iter();
+        lacking.filter(|&cell| self.has_check_in_sight(cell)).collect()
+    }
+
+    /// The processes of these cells that nobody has admitted.
+    pub fn waiting_in(&self, cells: &[CellId]) -> Vec<NodeId> {
+        let reports = self.reports_in(cells).into_iter();
+        reports.filter(|it| !it.1.state.is_admitted()).map(|it| it.0).collect()
     }
 
     pub fn with_lease(&self, test: impl Fn(LeaseState) -> bool) -> Vec<NodeId> {
@@ -72,18 +121,27 @@ impl Survey {
 
     /// Why it is not quorate, and what to do.
     pub fn lack_of_majority(&self) -> (String, String) {
-        let readmit = words::command("readmit", &self.roster.dir);
-        let absent = words::list("node", self.absent());
-        let restarted = words::list("node", self.without_admission());
-        if !self.has_majority_in_sight() {
+        if self.is_before_cells() {
             return (
-                "too few voters answer to renew the nodes' leases".to_owned(),
+                "the cluster has not served since it was upgraded".to_owned(),
+                format!("`{}` says what it needs.", words::command("status", &self.roster.dir)),
+            );
+        }
+        let readmit = words::command("readmit", &self.roster.dir);
+        let (lacking, helped) = (self.without_quorum(&self.all_cells()), self.readmissible());
+        let away = self.nodes_of(&lacking).into_iter().filter(|&node| self.status(node).is_err());
+        let away = Vec::from_iter(away);
+        let (is_whole, absent) = (away.is_empty(), words::list("node", away));
+        let restarted = words::list("node", self.waiting_in(&helped));
+        if helped.is_empty() {
+            return (
+                "too few voters answer to check the nodes".to_owned(),
                 format!(
                     "Start or reconnect {absent}, and restart nothing that runs. If too many have restarted, then run `{readmit}`."
                 ),
             );
         }
-        let first = match self.is_complete() {
+        let first = match is_whole {
             true => "Make".to_owned(),
             false => format!("Bring back {absent}, if only cut off. Or make"),
         };
@@ -109,20 +167,46 @@ impl Survey {
         })
     }
 
+    fn nodes_of(&self, among: &[CellId]) -> BTreeSet<NodeId> {
+        let nodes = |&cell| self.cells().into_iter().flat_map(move |cells| cells.concerned(cell));
+        among.iter().flat_map(nodes).collect()
+    }
+
+    fn reports_in(&self, cells: &[CellId]) -> Vec<(NodeId, LeaseReport)> {
+        let report = |node| Some((node, self.status(node).ok()?.lease.clone()?));
+        self.nodes_of(cells).into_iter().filter_map(report).collect()
+    }
+
     fn lease_reports(&self) -> Vec<(NodeId, LeaseReport)> {
-        self.present().filter_map(|(node, status)| Some((node, status.lease.clone()?))).collect()
+        self.reports_in(&self.all_cells())
     }
 }
 
-/// A node obeys no order without its lease, so this comes before any. It assumes nothing.
-pub(crate) fn establish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+/// A process obeys no order until it is admitted, so this comes before any to these shards. It assumes nothing.
+pub(crate) fn establish(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    establish_any(fleet, ledgers, shards)?;
     let survey = &fleet.survey;
-    if may_begin_generation(survey, ledgers) {
-        begin_generation(fleet, ledgers)
-    } else if survey.is_quorate() {
+    if survey.is_quorate_in(&survey.cells_of(shards)) { Ok(()) } else { refuse(survey) }
+}
+
+/// The same, for a command that goes on with whichever of the shards it can.
+pub(crate) fn establish_any(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    if may_begin_generation(&fleet.survey, ledgers) {
+        begin_generation(fleet, ledgers)?;
+    }
+    let survey = &fleet.survey;
+    if shards.is_empty() || shards.iter().any(|&shard| survey.is_quorate_for(shard)) {
         Ok(())
     } else if survey.has_forgotten_every_shard()
-        && ledgers.shards().iter().all(|it| it.stopped().is_none())
+        && ledgers.shards().iter().all(|it| it.stopped().is_none() && it.is_initialised())
     {
         bail!(
             "too few nodes stayed up to remember any shard.\n  {}",
@@ -133,6 +217,18 @@ pub(crate) fn establish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<
     }
 }
 
+pub(crate) fn refuse_if_left_out(survey: &Survey, shards: Vec<ShardId>) -> anyhow::Result<()> {
+    if shards.is_empty() {
+        return Ok(());
+    }
+    let (reason, remedy) = survey.lack_of_majority();
+    bail!(
+        "cannot resume {}: {reason}.\n  {remedy} Then run this again.",
+        words::list("shard", shards)
+    )
+}
+
+/// A cell that misses the start of a generation needs the operator's word, so this waits for them all.
 pub(crate) fn can_establish(survey: &Survey, ledgers: &Ledgers) -> bool {
     survey.is_quorate() || (survey.has_majority_in_sight() && may_begin_generation(survey, ledgers))
 }
@@ -145,67 +241,136 @@ fn may_begin_generation(survey: &Survey, ledgers: &Ledgers) -> bool {
 }
 
 fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
-    let now = Duration::from_micros(fleet.date());
-    admit(fleet, ledgers, |cells, reports| {
-        Some(cells.with_new_generation(&reports, now.as_secs() as Epoch))
-    })
+    upgrade(fleet, ledgers)?;
+    let (fresh, all) = (fresh_generation(fleet), fleet.survey.all_cells());
+    admit(fleet, ledgers, &all, |cells, reports| Some(cells.with_new_generation(&reports, fresh)))
 }
 
-/// On the operator's word that no node runs twice, admits those processes that `shown` had. Their nodes
-/// must be among the `named`, if there are any.
+fn fresh_generation(fleet: &Fleet) -> Epoch {
+    Duration::from_micros(fleet.date()).as_secs() as Epoch
+}
+
+/// Gives a manifest from before cells one cell, with the defence that the cluster had. One that had none by default
+/// gets today's default.
+fn upgrade(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    if !fleet.survey.is_before_cells() {
+        return Ok(());
+    }
+    ledgers.saved().refuse_if_old(&fleet.survey)?;
+    let folder = fleet.folder();
+    let guard = match folder.clone_guard()? {
+        CloneGuard::Undecided => CloneGuard::default_for(&folder.manifest, &folder.addresses),
+        chosen => chosen,
+    };
+    change_defence(fleet, guard)
+}
+
+/// Unless the defence stays as it is, no shard may have an open epoch.
+pub(crate) fn change_defence(fleet: &mut Fleet, guard: CloneGuard) -> anyhow::Result<()> {
+    let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
+    let (fresh, reports) = (fresh_generation(fleet), fleet.survey.lease_reports());
+    fleet.change_manifest(|manifest| {
+        match &manifest.cells {
+            None => guard.apply_to(manifest),
+            Some(cells) if cells.defence == guard.defence() => {}
+            Some(cells) => manifest.set_cells(cells.with_defence(guard.defence(), &reports, fresh)),
+        }
+        manifest.trusts_single_copies = guard == CloneGuard::SingleCopies;
+        Ok(())
+    })?;
+    fleet.poll();
+    // The processes that had been admitted start afresh.
+    fleet.wait_until(PATIENCE, |survey| {
+        let manifest = &survey.roster.manifest;
+        let is_current = |it: &LeaseReport| Some(it.life.generation()) >= manifest.generation();
+        present.iter().all(|&node| {
+            survey.status(node).is_ok_and(|it| {
+                it.manifest_serial >= manifest.serial
+                    && it.lease.is_some() == survey.cells().is_some()
+                    && it.lease.as_ref().is_none_or(is_current)
+            })
+        })
+    });
+    Ok(())
+}
+
+/// On the operator's word that no node runs twice, admits those processes of these cells that `shown` had. Their
+/// nodes must be among the `named`, if there are any.
 ///
 /// If every process has restarted, this may be a restore. A node that returned from a later generation
-/// would then end every life, so a new one begins.
+/// would then end every process, so a new one begins.
 pub(crate) fn readmit(
     fleet: &mut Fleet,
     ledgers: &Ledgers,
     shown: &Survey,
+    among: &[CellId],
     named: &[NodeId],
 ) -> anyhow::Result<()> {
-    if shown.has_all_restarted() {
+    let is_restore = shown.has_all_restarted();
+    if is_restore {
         fleet.outrank_this_machine();
-        return begin_generation(fleet, ledgers);
     }
-    let twice = fleet.survey.with_lease(|state| state == LeaseState::Duplicate);
-    ensure!(
-        twice.is_empty() || fleet.survey.is_quorate(),
-        "voters hear a second copy of {}. Stop it, and run this again",
-        words::list("node", twice)
-    );
-    let shown = shown.lease_reports();
-    admit(fleet, ledgers, |cells, mut reports| {
-        reports.retain(|(node, report)| {
-            shown.iter().any(|it| it.0 == *node && it.1.process() == report.process())
-                && (report.state.is_admitted() || named.is_empty() || named.contains(node))
+    upgrade(fleet, ledgers)?;
+    let among = &if shown.is_before_cells() { fleet.survey.all_cells() } else { among.to_vec() };
+    if is_restore {
+        begin_generation(fleet, ledgers)?;
+    } else {
+        let mut twice = fleet.survey.waiting_in(&fleet.survey.without_quorum(among));
+        twice.retain(|&node| fleet.survey.lease(node) == Some(LeaseState::Duplicate));
+        ensure!(
+            twice.is_empty(),
+            "voters hear a second copy of {}. Stop it, and run this again",
+            words::list("node", twice)
+        );
+        let mut seen =
+            BTreeMap::from_iter(shown.present().map(|(node, it)| (node, it.incarnation)));
+        seen.retain(|node, _| {
+            named.is_empty()
+                || named.contains(node)
+                || shown.lease(*node).is_some_and(LeaseState::is_admitted)
         });
-        cells.readmitting(&reports)
-    })
+        admit(fleet, ledgers, among, |cells, mut reports| {
+            reports.retain(|(node, it)| {
+                seen.get(node).is_some_and(|&seen| seen as ProcessId == it.process())
+            });
+            cells.readmitting(&reports)
+        })?;
+    }
+    if fleet.survey.is_quorate_in(among) { Ok(()) } else { refuse(&fleet.survey) }
 }
 
+/// Issues `next` while it could help any of these cells.
 fn admit(
     fleet: &mut Fleet,
     ledgers: &Ledgers,
+    among: &[CellId],
     next: impl Fn(&Cells, Vec<(NodeId, LeaseReport)>) -> Option<Cells>,
 ) -> anyhow::Result<()> {
     for _ in 0..MOST_ATTEMPTS {
         let survey = &fleet.survey;
-        let Some(cells) = survey.cells().filter(|_| !survey.is_quorate()) else {
-            return Ok(());
-        };
+        let can_be_helped = survey.readmissible().iter().any(|cell| among.contains(cell));
+        let Some(cells) = survey.cells().filter(|_| can_be_helped) else { break };
         ledgers.saved().refuse_if_old(survey)?;
-        match next(cells, survey.lease_reports()) {
-            Some(next) if survey.has_majority_in_sight() => issue(fleet, next)?,
-            _ => break,
-        }
-        let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
+        let reports = survey.reports_in(among);
+        let present = Vec::from_iter(reports.iter().map(|it| it.0));
+        let Some(next) = next(cells, reports) else { break };
+        issue(fleet, next.clone())?;
         fleet.poll();
-        // A new generation makes the processes of the last one start afresh, and may need them for a majority.
-        let will_do = fleet.survey.cells().is_some_and(Cells::admits_anybody);
-        let awaited = if will_do { LeaseState::Held } else { LeaseState::Unadmitted };
-        fleet
-            .wait_until(PATIENCE, |it| present.iter().all(|&node| it.lease(node) == Some(awaited)));
+        // A new generation makes the processes of the last one start afresh, and may need them for a quorum.
+        let is_done = |survey: &Survey, node| match survey.lease(node) {
+            _ if !present.iter().any(|&it| next.admits(it)) => {
+                survey.lease(node) == Some(LeaseState::Unadmitted)
+            }
+            Some(LeaseState::Held) => true,
+            Some(_) if next.admits(node) => {
+                next.cell_of(node).is_some_and(|it| !survey.has_check_in_sight(it))
+            }
+            Some(_) => !survey.is_quorate_in(&survey.cell_of(node)),
+            None => false,
+        };
+        fleet.wait_until(PATIENCE, |survey| present.iter().all(|&node| is_done(survey, node)));
     }
-    if fleet.survey.is_quorate() { Ok(()) } else { refuse(&fleet.survey) }
+    Ok(())
 }
 
 pub(crate) fn refuse(survey: &Survey) -> anyhow::Result<()> {
@@ -216,7 +381,7 @@ pub(crate) fn refuse(survey: &Survey) -> anyhow::Result<()> {
 /// The voters that the cluster is to have, unless it has them. A node that holds nothing may never have
 /// been started, so it must answer to be one.
 pub(crate) fn due_voters(survey: &Survey, leaving: &BTreeSet<NodeId>) -> Option<Vec<Cell>> {
-    let (manifest, cells) = (&survey.roster.manifest, survey.cells()?);
+    let (manifest, cells) = (&survey.roster.manifest, survey.roster.manifest.cells.as_ref()?);
     let is_member = |node| manifest.memberships().iter().any(|it| it.contains(node));
     let due = vec![pawl_plan::one_cell(manifest, |node| {
         !leaving.contains(&node) && (survey.status(node).is_ok() || is_member(node))
@@ -224,29 +389,48 @@ pub(crate) fn due_voters(survey: &Survey, leaving: &BTreeSet<NodeId>) -> Option<
     (cells.is_changing() || due != cells.cells()).then_some(due)
 }
 
-/// It first finishes any change that was cut short. The ledgers must be locked.
-pub(crate) fn change_voters(fleet: &mut Fleet, leaving: &BTreeSet<NodeId>) -> anyhow::Result<()> {
-    let step = |survey: &Survey| {
-        let (cells, reports) = (survey.cells()?, survey.lease_reports());
-        if cells.is_changing() {
-            return cells.changed(&reports);
-        }
-        // Otherwise every lease would lapse.
-        let is_held = |node| survey.lease(node).is_some_and(LeaseState::is_granted);
-        Some(cells.changing_to(due_voters(survey, leaving)?))
-            .filter(|it| it.ids().all(|cell| it.is_admission(cell, is_held)))
+/// It first finishes any change that was cut short. Cells that stay as they are take no part. The ledgers must be
+/// locked.
+pub(crate) fn change_cells(fleet: &mut Fleet, wanted: Vec<Cell>) -> anyhow::Result<()> {
+    finish_change(fleet)?;
+    let Some(cells) = fleet.survey.roster.manifest.cells.clone() else {
+        return refuse(&fleet.survey);
     };
-    while due_voters(&fleet.survey, leaving).is_some() {
-        fleet.wait_until(2 * PATIENCE, |survey| step(survey).is_some());
-        let next = step(&fleet.survey).with_context(|| {
-            format!(
-                "too few nodes hold leases for the voters to change. See `{}`, and run this again",
-                words::command("status", &fleet.folder().dir)
-            )
-        })?;
-        issue(fleet, next)?;
-        fleet.poll();
+    let next = cells.changing_to(wanted);
+    if !next.is_changing() {
+        return Ok(());
     }
+    // Otherwise the step would stop their service.
+    let can_serve = |survey: &Survey| {
+        let votes = |node| survey.lease(node).is_some_and(LeaseState::is_granted);
+        let mut new = next.ids().zip(next.cells()).filter(|it| !cells.cells().contains(it.1));
+        new.all(|(cell, _)| next.is_check(cell, votes))
+    };
+    ensure!(
+        fleet.wait_until(2 * PATIENCE, can_serve),
+        "too few voters are admitted for the cells to change. See `{}`, and run this again",
+        words::command("status", &fleet.folder().dir)
+    );
+    issue(fleet, next)?;
+    fleet.poll();
+    finish_change(fleet)
+}
+
+fn finish_change(fleet: &mut Fleet) -> anyhow::Result<()> {
+    let changing = fleet.survey.roster.manifest.cells.clone().filter(Cells::is_changing);
+    let Some(cells) = changing else { return Ok(()) };
+    fleet.wait_until(2 * PATIENCE, |survey| cells.changed(&survey.lease_reports()).is_some());
+    let dir = &fleet.folder().dir;
+    let next = cells.changed(&fleet.survey.lease_reports()).with_context(|| {
+        format!(
+            "too few of the old voters answer to hand over to the new ones.\n  Bring them back, or if they are \
+             gone for good, run `{}` and `{}`. Then run this again",
+            words::command("stop", dir),
+            words::command("resume", dir)
+        )
+    })?;
+    issue(fleet, next)?;
+    fleet.poll();
     Ok(())
 }
 

@@ -70,12 +70,13 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::
         let shards = survey.roster.manifest.shard_ids();
         Vec::from_iter(shards.filter(|&it| survey.state(it) != ShardState::Serving))
     };
+    let helped = shown.readmissible();
     if shown.is_quorate() {
         println!("No node waits to be readmitted.");
-    } else if !shown.has_majority_in_sight() {
+    } else if helped.is_empty() {
         return leases::refuse(&shown);
     } else {
-        let nodes = words::list("node", shown.without_admission());
+        let nodes = words::list("node", shown.waiting_in(&helped));
         println!(
             "Waiting to be admitted: {nodes}.\nReadmission ASSUMES {}.\n\
              That cannot be checked. If it is false, retired values may be served again.",
@@ -85,8 +86,11 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::
             return Ok(());
         }
         fleet.poll_afresh();
-        leases::readmit(fleet, ledgers, &shown, &args.nodes)?;
+        leases::readmit(fleet, ledgers, &shown, &helped, &args.nodes)?;
         println!("Readmitted: {nodes}.");
+        if !fleet.survey.is_quorate() {
+            return leases::refuse(&fleet.survey);
+        }
     }
     fleet.wait_until(RECOVERY, |survey| {
         !ailing(survey).iter().any(|&it| survey.has_witnesses(it) && survey.has_write_quorum(it))

@@ -1,21 +1,18 @@
 //! `pawl resume`.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use pawl_core::{Report, ShardId};
+use pawl_core::ShardId;
 use pawl_operator_core::{Goal, Ledger, Obstacle, Step};
 use pawl_plan::{CLONE_SAFE_FORMAT, CloneGuard, OperatorFolder};
 use pawl_trust::Roster;
-use pawl_wire::Status;
 
 use crate::drive::{advice, await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, doubt_about_disks};
 use crate::output::{eprintln, println};
-use crate::survey::Survey;
 use crate::{Start, Unread, distrust, history, leases, lost, moves, words};
 
 const GRACE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
@@ -30,11 +27,10 @@ pub struct Args {
     pub start: Start,
     #[command(flatten)]
     pub unread: Unread,
-    /// From now on, let no second copy of a node cause a wrong answer, as `pawl plan --clone-safe` does.
-    /// None may be running now, and every node must answer
+    /// From now on, let no second copy of a node cause a wrong answer, as `pawl plan --clone-safe` does
     #[arg(long, conflicts_with = "no_clone_safe")]
     pub clone_safe: bool,
-    /// From now on, have leases if there are 7 nodes or more. With fewer, this is --trust-single-copies
+    /// From now on, let majorities admit and check, if there are 7 nodes or more. With fewer, this is --trust-single-copies
     #[arg(long)]
     pub no_clone_safe: bool,
     /// From now on, take your word that no node ever runs twice, as `pawl plan --trust-single-copies` does
@@ -100,7 +96,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     await_disks(&mut fleet, &ledgers, Goal::Resume);
     unread.apply(&mut fleet);
     history::catch_up(&mut fleet, &mut ledgers)?;
-    let guard = choose_guard(&mut fleet, &ledgers, args)?;
+    let guard = choose_guard(&fleet, &ledgers, args)?;
     refuse_mistakes(&mut fleet, &mut ledgers, args)?;
     if let Some(guard) = guard {
         change_guard(&mut fleet, &ledgers, guard)?;
@@ -115,7 +111,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         println!("{}", pawl_plan::second_copies(&fleet.folder().manifest, guard));
     }
     history::conclude(&mut fleet, &ledgers);
-    let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
+    let safety = if fleet.survey.is_clone_safe() { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
     Ok(())
@@ -184,7 +180,7 @@ fn open(
 ) -> anyhow::Result<()> {
     if !begin_history(fleet, ledgers, args)? {
         // More nodes may arrive meanwhile, and no shard may open outside a new history.
-        leases::establish(fleet, ledgers)?;
+        leases::establish_any(fleet, ledgers, &shards)?;
         begin_history(fleet, ledgers, args)?;
     }
     drive(fleet, ledgers, Goal::Resume, shards)
@@ -258,31 +254,27 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
         "that needs a write quorum of every shard. Nothing was changed.\n  {}",
         advice(survey, Obstacle::NoWriteQuorum, "this again")
     );
-    // The choice may have changed since this copy was made, and no disk records it.
-    let mut shards = survey.roster.manifest.shard_ids();
-    let clone_safe = if survey.is_clone_safe() {
-        true
-    } else if survey.roster.manifest.lowest_peer_format < CLONE_SAFE_FORMAT
-        || shards.any(|it| survey.has_witnesses(it))
-    {
-        false
-    } else {
-        clone_safe.context(
+    // Before cells, only the folder that made the choice had a record of it.
+    let manifest = &survey.roster.manifest;
+    if manifest.defence().is_none() {
+        let is_off =
+            manifest.trusts_single_copies || manifest.lowest_peer_format < CLONE_SAFE_FORMAT;
+        let clone_safe = is_off.then_some(false).or(clone_safe).context(
             "no node remembers whether this cluster was clone-safe: add --clone-safe or \
              --no-clone-safe. Nothing was changed",
-        )?
-    };
+        )?;
+        fleet.folder().set_clone_safe(clone_safe)?;
+    }
     moves::forget_intent(fleet.folder())?;
-    fleet.folder().set_clone_safe(clone_safe)?;
     ledgers.catch_up(fleet.folder(), |shard, ledger| ledger.catch_up(&survey.reports(shard)))?;
     println!("This folder is now the newest. Back it up.");
     Ok(())
 }
 
-/// An epoch keeps the rules that it was opened with, so the choice can change only between two of them.
+/// A change of the defence ends every process, so no shard may have an open epoch.
 /// Gives `None` if it stays.
 fn choose_guard(
-    fleet: &mut Fleet,
+    fleet: &Fleet,
     ledgers: &Ledgers,
     args: &Args,
 ) -> anyhow::Result<Option<CloneGuard>> {
@@ -305,9 +297,6 @@ fn choose_guard(
                 "that can change only across a planned stop: run `{}` first. Nothing was changed",
                 words::command("stop", &folder.dir)
             );
-            if guard == CloneGuard::CloneSafe {
-                require_no_earlier_life(fleet, ledgers)?;
-            }
             preflight(&fleet.survey, ledgers, Goal::Resume)
                 .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
             guard
@@ -318,45 +307,7 @@ fn choose_guard(
 }
 
 fn change_guard(fleet: &mut Fleet, ledgers: &Ledgers, guard: CloneGuard) -> anyhow::Result<()> {
-    let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
-    let format = if guard == CloneGuard::CloneSafe { CLONE_SAFE_FORMAT } else { 0 };
-    // Even if nothing in it changes, its serial shows up a copy of the folder with the other choice.
-    fleet.change_manifest(|manifest| {
-        manifest.lowest_peer_format = manifest.lowest_peer_format.max(format);
-        guard.apply_to(manifest);
-        manifest.trusts_single_copies = guard == CloneGuard::SingleCopies;
-        Ok(())
-    })?;
-    fleet.folder().set_clone_safe(guard == CloneGuard::CloneSafe)?;
-
-    // A process that has held a lease starts afresh when leases end.
-    fleet.wait_until(GRACE, |survey| {
-        let follows = |it: &Status| it.lease.is_some() == survey.cells().is_some();
-        present.iter().all(|&node| survey.status(node).is_ok_and(follows))
-    });
+    leases::change_defence(fleet, guard)?;
     await_disks(fleet, ledgers, Goal::Resume);
-    Ok(())
-}
-
-/// A member that missed the stop goes on serving its epoch, which has no rolls. Nothing would keep it from
-/// crossing to a new side once it had been cloned, and two such could be a read quorum there.
-fn require_no_earlier_life(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
-    let may_serve = |survey: &Survey| {
-        let serial = survey.roster.manifest.serial;
-        let is_at_rest = |it: &Report| !ledgers.shards()[usize::from(it.shard)].may_yet_serve(it);
-        let unsure = survey.present().filter(|(_, status)| {
-            status.manifest_serial < serial || !status.reports.iter().all(is_at_rest)
-        });
-        BTreeSet::from_iter(unsure.map(|(node, _)| node).chain(survey.absent()))
-    };
-    fleet.wait_until(GRACE, |survey| may_serve(survey).is_empty());
-    let nodes = may_serve(&fleet.survey);
-    ensure!(
-        nodes.is_empty(),
-        "{} may have missed the stop, and could serve old values later. Start any that is off, restart \
-         any that is not, and run this again. If one is gone for good, resume without --clone-safe and \
-         retire it first. Nothing was changed",
-        words::list("node", nodes)
-    );
     Ok(())
 }

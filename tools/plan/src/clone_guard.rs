@@ -33,17 +33,18 @@ impl CloneGuard {
         }
     }
 
-    /// Writes the part of this choice that the nodes read.
-    pub fn apply_to(self, manifest: &mut Manifest) {
-        let defence = match self {
+    pub fn defence(self) -> Defence {
+        match self {
             CloneGuard::Leases => Defence::Majority,
             CloneGuard::CloneSafe => Defence::CloneSafe,
             CloneGuard::SingleCopies | CloneGuard::Undecided => Defence::TrustSingleCopies,
-        };
-        let planned = || Cells::new(defence, vec![one_cell(manifest, |_| true)]);
-        let mut cells = manifest.cells.clone().unwrap_or_else(planned);
-        cells.defence = defence;
-        manifest.set_cells(cells);
+        }
+    }
+
+    /// Gives one cell to a manifest that has none.
+    pub fn apply_to(self, manifest: &mut Manifest) {
+        manifest.trusts_single_copies = self == CloneGuard::SingleCopies;
+        manifest.set_cells(Cells::new(self.defence(), vec![one_cell(manifest, |_| true)]));
     }
 }
 

@@ -68,11 +68,10 @@ struct RetiredKeys {
     keys: Vec<SubjectKey>,
 }
 
-/// These are not in the manifest, since a host can hand a node an old one. A vouch carries them.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Options {
+    /// These two count only while the manifest is from before cells.
     pub clone_safe: bool,
-    /// As the plan or release 0.4 recorded it. A later choice is in the manifest.
     #[serde(default)]
     pub trust_single_copies: bool,
     /// Release 0.2 did not plan this cluster, so each certificate names its node.
@@ -187,23 +186,19 @@ impl OperatorFolder {
         files::write(&self.private_dir().join(name), &files::to_json(record), Visibility::Secret)
     }
 
-    /// Whether the epochs that the operator opens are to be safe against clones.
-    pub fn is_clone_safe(&self) -> Result<bool, Error> {
-        Ok(self.read_record::<Options>(OPTIONS)?.unwrap_or_default().clone_safe)
-    }
-
     pub fn clone_guard(&self) -> Result<CloneGuard, Error> {
-        Ok(match self.read_record::<Options>(OPTIONS)?.unwrap_or_default() {
-            Options { clone_safe: true, .. } => CloneGuard::CloneSafe,
-            _ if self.manifest.defence() == Some(pawl_core::Defence::Majority) => {
-                CloneGuard::Leases
-            }
+        let options = self.read_record::<Options>(OPTIONS)?.unwrap_or_default();
+        Ok(match self.manifest.defence() {
+            Some(pawl_core::Defence::Majority) => CloneGuard::Leases,
+            Some(pawl_core::Defence::CloneSafe) => CloneGuard::CloneSafe,
+            None if options.clone_safe => CloneGuard::CloneSafe,
+            None if options.trust_single_copies => CloneGuard::SingleCopies,
             _ if self.manifest.trusts_single_copies => CloneGuard::SingleCopies,
-            Options { trust_single_copies: true, .. } => CloneGuard::SingleCopies,
             _ => CloneGuard::Undecided,
         })
     }
 
+    /// For a folder whose manifest is from before cells.
     pub fn set_clone_safe(&self, clone_safe: bool) -> Result<(), Error> {
         let before = self.read_record::<Options>(OPTIONS)?.unwrap_or_default();
         self.write_record(OPTIONS, &Options { clone_safe, ..before })

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::cells::in_order;
-use crate::{Cell, CellId, Cells, Epoch, LeaseReport, Life, NodeId, Roll};
+use crate::{Cell, CellId, Cells, Defence, Epoch, LeaseReport, Life, NodeId, Roll};
 
 /// One for each node that answers.
 type Reports<'a> = &'a [(NodeId, LeaseReport)];
@@ -25,29 +25,38 @@ impl Cells {
 
     /// Begins a generation, whose first processes are those that have never been admitted. It assumes
     /// nothing. But it ends every other process, so it is for a cluster in which no shard has an open epoch.
+    /// No process that the old voters knew is left, so it also ends a change of the cells.
     ///
     /// `fresh` is to be above any generation that a lost copy of the operator's folder may have begun.
     pub fn with_new_generation(&self, reports: Reports, fresh: Epoch) -> Cells {
-        let seen = reports.iter().map(|it| it.1.life.epoch).fold(self.generation, Epoch::max);
-        let generation = fresh.max(seen + 1);
+        let next = self.with_defence(self.defence, reports, fresh);
         let unspent = reports.iter().filter(|(_, report)| !report.state.is_admitted());
         let first = Vec::from_iter(unspent.map(|(node, it)| (*node, it.life.process().into())));
         let is_first = |node| first.iter().any(|it| it.0 == node);
         // The rest start afresh. If these cannot admit them, the next generation would have to do without these.
-        let can_follow = |node| self.cell_of(node).is_none_or(|it| self.is_admission(it, is_first));
+        let can_follow = |node| next.cell_of(node).is_none_or(|it| next.is_admission(it, is_first));
         let will_do = reports.iter().all(|it| is_first(it.0) || can_follow(it.0))
-            && self.ids().any(|cell| self.is_check(cell, is_first));
-        let admitted = Roll::vouched(generation, if will_do { &first } else { &[] });
-        Cells { generation, vector: admitted.clone(), admitted, ..self.successor() }
+            && next.ids().any(|cell| next.is_check(cell, is_first));
+        let admitted = Roll::vouched(next.generation, if will_do { &first } else { &[] });
+        Cells { vector: admitted.clone(), admitted, ..next }
     }
 
-    pub fn admits_anybody(&self) -> bool {
-        !self.admitted.is_empty()
+    /// Begins a generation that admits nobody. One setting's checks need not meet another's admissions, so no
+    /// process may outlast the change.
+    pub fn with_defence(&self, defence: Defence, reports: Reports, fresh: Epoch) -> Cells {
+        let seen = reports.iter().map(|it| it.1.life.epoch).fold(self.generation, Epoch::max);
+        let generation = fresh.max(seen + 1);
+        Cells { number: self.number + 1, generation, ..Cells::new(defence, self.cells.clone()) }
+    }
+
+    /// Whether the operator has admitted some process of this node.
+    pub fn admits(&self, node: NodeId) -> bool {
+        self.admitted.of(node).is_some()
     }
 
     /// Admits the processes of each cell that is not quorate, on the operator's word that no replaced process of
     /// its nodes is running. A cell is left out unless they meet every admission, or the voters that are away
-    /// could go on admitting without word of this. `None` if every cell is.
+    /// could go on admitting without word of this. `None` if nobody would be admitted.
     ///
     /// A voter that is away may know processes with higher numbers. These are therefore given numbers above every
     /// process of earlier cells.
@@ -63,7 +72,8 @@ impl Cells {
         let others = self.admitted.entries().filter(|it| !nodes.contains(&it.0));
         let admitted = seen.clone().map(|(node, life)| (node, raise(life))).chain(others).collect();
         let vector = seen.chain(self.vector.entries()).collect();
-        (!nodes.is_empty()).then_some(Cells { admitted, vector, ..next })
+        let waits = |it: &(NodeId, LeaseReport)| nodes.contains(&it.0) && !it.1.state.is_admitted();
+        current.clone().any(waits).then_some(Cells { admitted, vector, ..next })
     }
 
     /// A cell's nodes, and during a change the other voters that it needs.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub(crate) struct Electorate {
     number: u64,
-    pub generation: Epoch,
+    generation: Epoch,
     voters: Vec<Voter>,
     next_voters: Vec<Voter>,
     roll: Vec<(NodeId, Life)>,

@@ -54,8 +54,8 @@ pub struct Manifest {
     skipped_epochs: Vec<Range<Epoch>>,
     /// The [`pawl_operator_core::Removals`], for the same copies.
     pub removals: Option<Sealed>,
-    /// Whether the operator has chosen, since the plan, to do without a defence against clones. Only the other
-    /// copies of the operator's folder read this.
+    /// Whether the operator has chosen to do without a defence against clones. A small cluster on loopback has none
+    /// either, but gets one once it has grown. Only the operator's folders read this.
     pub trusts_single_copies: bool,
     /// Whether clients may connect with neither TLS nor a password.
     pub insecure_clients: bool,
@@ -214,8 +214,7 @@ impl Manifest {
     }
 
     pub fn generation(&self) -> Option<Epoch> {
-        let before_cells = self.electorate.as_ref().map(|it| it.generation);
-        self.cells.as_ref().map(|it| it.generation).or(before_cells)
+        self.cells.as_ref().map(|it| it.generation)
     }
 
     /// `None` in a manifest from before cells that had no leases. Only the operator's folder knows its defence.

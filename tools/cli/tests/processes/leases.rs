@@ -162,14 +162,3 @@ fn leases_end_and_begin_across_a_planned_stop_and_an_old_manifest_does_not_undo_
     restart(&cluster, &HALF);
     await_status(&cluster, "too few voters stayed up to admit nodes 0-1, 5-6");
 }
-
-/// Without the record of its options, the folder is as an earlier release planned it by default.
-#[test]
-fn a_cluster_from_before_leases_gets_them_when_it_is_resumed() {
-    let cluster = Cluster::launch(&Plan { trust_single_copies: true, ..leased() }).unwrap();
-    fs::remove_file(cluster.dir().join("operator/options.json")).unwrap();
-    assert_says(&succeeds(&cluster, "status"), "could serve stale values");
-    stop_and_start(&cluster);
-    assert_says(&succeeds(&cluster, "resume"), "each process needs a lease");
-    assert_eq!(votes(&cluster), [1, 1, 1, 1, 1, 2, 2, 2]);
-}

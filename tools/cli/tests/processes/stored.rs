@@ -7,6 +7,7 @@ use std::process::Command;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
+use pawl_core::Defence;
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Addresses, Manifest};
 use redis::Connection;
@@ -280,6 +281,11 @@ fn opens_whole(archive: &str, bring_back: fn(&Cluster)) {
     let (cluster, mut expected) = install(archive);
     start(&cluster, &NODES);
     bring_back(&cluster);
+    // The others had leases, or were planned before there were any.
+    let defence =
+        if archive.contains("clone-safe") { Defence::CloneSafe } else { Defence::Majority };
+    let cells = OperatorFolder::open(&cluster.dir()).unwrap().manifest.cells.clone().unwrap();
+    assert_eq!((cells.defence, cells.cells().len()), (defence, 1));
     expected.check_through_restarts(&cluster);
 }
 

@@ -154,7 +154,9 @@ impl Operation<'_> {
             })?;
         }
         self.make_moves(plan.routes)?;
-        leases::change_voters(&mut self.fleet, &self.intent.leaving)?;
+        if let Some(due) = leases::due_voters(&self.fleet.survey, &self.intent.leaving) {
+            leases::change_cells(&mut self.fleet, due)?;
+        }
         if !self.intent.leaving.is_empty() {
             self.shut_out_leavers()?;
         }

@@ -91,7 +91,7 @@ pub(super) fn of(
         }
     };
     // A salvage, or the resume of a stopped cluster, admits the processes by itself.
-    let lacks_majority = !survey.is_quorate()
+    let lacks_majority = !survey.is_quorate_for(shard)
         && !ledger.is_some_and(Ledger::is_at_rest)
         && (survey.has_witnesses(shard) || is_frozen);
     let (reason, remedy) = match state {

@@ -15,7 +15,7 @@ use super::{Layout, hosts::Site};
 use crate::certificates::{self, CertificateAuthority};
 use crate::folder::{self, node_dir};
 use crate::observer::ObserverKey;
-use crate::operator::{CLONE_SAFE_FORMAT, OPTIONS, Options};
+use crate::operator::{OPTIONS, Options};
 use crate::operator_keys::{KeySet, OperatorKeys};
 use crate::{CloneGuard, Passphrase, keys, users};
 
@@ -60,13 +60,7 @@ pub(super) fn write(
     let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
     let guard = guard.unwrap_or_else(|| CloneGuard::default_for(&manifest, &addresses));
     guard.apply_to(&mut manifest);
-    let (clone_safe, trust_single_copies) =
-        (guard == CloneGuard::CloneSafe, guard == CloneGuard::SingleCopies);
-    if clone_safe {
-        manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
-    }
-    let options =
-        files::to_json(&Options { clone_safe, trust_single_copies, has_named_certificates: true });
+    let options = files::to_json(&Options { has_named_certificates: true, ..Options::default() });
     files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
     let manifest = signer.sign_and_verify(manifest);
 

@@ -28,12 +28,15 @@ mod watch;
 
 pub use cell::cells::{Cell, CellId, Cells, Defence, UnsoundCells, Voter};
 pub use cell::clearing::{Clearable, Clearing, LoopClearing, Marks};
+pub use cell::late_checks::{Checked, LateChecks};
 pub use cell::lease::{
     Check, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport, LeaseState,
     ProcessId, Released, Term, Unchecked,
 };
 pub use cell::logins::{LOGIN_LEASE, Logins};
 pub use cell::roll::{Life, Roll};
+pub use cell::snapshot::{Credentials, OwnProcess, Snapshot};
+pub use cell::tally::{CheckRequest, Vote};
 pub use coordinator::forwarder::{Forward, Forwarder};
 pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket, WriteName};
 pub use flow::contests::{Contest, Contests};

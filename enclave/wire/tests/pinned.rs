@@ -227,6 +227,9 @@ fn frames() -> Vec<Frame> {
 
 fn messages() -> impl Iterator<Item = Message> {
     let (round, shard) = (21, 22);
+    let process = borsh::from_slice(&borsh::to_vec(&[3u64, 4, 5]).unwrap()).unwrap();
+    let voter = pawl_core::Credentials { process, is_admitted: true, cells: 7 };
+    let vector = pawl_core::Roll::from_iter([(2, process)]);
     let request = move |request| Message::Request { round, shard, membership: 23, request };
     let refusals = [Refusal::Recovering, Refusal::Stranded, Refusal::Outdated, Refusal::Backlogged];
     let replies = answers().map(|answer| Ok((24, answer))).into_iter().chain(refusals.map(Err));
@@ -244,6 +247,12 @@ fn messages() -> impl Iterator<Item = Message> {
         Message::Retract { shard, key: key(), attempt: 5 },
         Message::Release { shard, key: key(), proposals: vec![Default::default()] },
         Message::Hint { shard, keys: vec![key()] },
+        Message::Check(pawl_core::CheckRequest {
+            id: round,
+            digest: 6,
+            vector: Some(vector.clone()),
+        }),
+        Message::Vote(pawl_core::Vote { id: round, voter, vector: Some(vector) }),
     ];
     (requests().map(request).into_iter())
         .chain(replies.map(move |reply| Message::Reply { round, reply }))

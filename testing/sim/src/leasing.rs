@@ -1,8 +1,10 @@
 //! One process's lease, and the clock that it goes by.
 
+use std::sync::Arc;
+
 use pawl_core::{
     Advice, Cells, Check, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId,
-    ProcessId, Term,
+    OwnProcess, ProcessId, Roll, Snapshot, Term,
 };
 
 #[derive(Clone, Hash)]
@@ -29,6 +31,16 @@ pub fn begin_first_generation<'a>(
     let first = planned.with_new_generation(&reports, 0);
     all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, &first, 0));
     first
+}
+
+impl OwnProcess for Leasing {
+    fn snapshot(&mut self) -> Option<&Arc<Snapshot>> {
+        self.lease.as_mut()?.snapshot()
+    }
+
+    fn merge(&mut self, vector: &Roll) {
+        self.lease.iter_mut().for_each(|lease| lease.merge(vector));
+    }
 }
 
 impl Leasing {
@@ -69,10 +81,6 @@ impl Leasing {
     /// A sleep ends after the true time, whatever the clock's rate.
     pub fn until_next_check(&self) -> Option<Micros> {
         Some(self.lease.as_ref()?.wake_at(self.now())?.saturating_sub(self.now()).max(100))
-    }
-
-    pub fn await_next_check(&mut self) {
-        self.clock.0 += self.until_next_check().unwrap_or(0) * self.rate;
     }
 
     pub fn latest(&self, node: NodeId) -> ProcessId {

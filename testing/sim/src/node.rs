@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Outbox, PasswordId, Peeked, ProcessId, Replica, Report, Request, Response, RoundId, Settings,
-    ShardId, Source, Tag,
+    Answer, Coordinator, Entry, Epoch, Key, LateChecks, Log, MembershipNumber, Message, Micros,
+    NodeId, Order, Outbox, PasswordId, Peeked, ProcessId, Replica, Report, Request, Response,
+    RoundId, Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -34,6 +34,8 @@ pub struct Node {
     pub revoked: Option<PasswordId>,
     /// Replies that wait for a flush.
     held: Vec<(NodeId, Response)>,
+    /// Pages that wait for a check.
+    unchecked: LateChecks<(NodeId, Message)>,
     is_loading: bool,
 }
 
@@ -55,6 +57,7 @@ impl Node {
             leasing: Leasing::new(((entropy >> 64) as u64).wrapping_add(1)),
             revoked: None,
             held: Vec::new(),
+            unchecked: LateChecks::default(),
             is_loading: true,
         }
     }
@@ -159,11 +162,30 @@ impl Node {
         self.show(shard, |it| it.peek(key, wants_value)).filter(|_| self.leasing.gate().is_open())
     }
 
-    pub fn receive(&mut self, from: NodeId, message: Message, now: Micros, out: &mut dyn Outbox) {
-        if let Message::Reply { round, reply } = message {
-            return self.coordinator.on_reply(from, round, reply, now, out);
+    /// Takes all that the node has made in one turn, and leaves what it sends.
+    pub fn end_turn(&mut self, now: Micros, out: &mut Sent) {
+        let Node { coordinator, leasing, unchecked, .. } = self;
+        for page in out.extract_if(.., |(_, message)| message.needs_a_late_check()) {
+            unchecked.hold(page, coordinator, now);
         }
-        let Some(shard) = message.shard() else { return };
+        while let Some(checked) = unchecked.release(coordinator, leasing, now) {
+            out.push((checked.answer.0, checked.answer.1.after_late_check(checked.has_passed)));
+        }
+        coordinator.send_checks(leasing, now, out);
+    }
+
+    pub fn receive(
+        &mut self,
+        (from, process): (NodeId, ProcessId),
+        message: Message,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        let Some(shard) = message.shard() else {
+            let vote =
+                self.coordinator.on_message((from, process), message, &mut self.leasing, now, out);
+            return vote.into_iter().for_each(|vote| out.send(from, vote));
+        };
         self.coordinator.overhear(&message);
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
         let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };

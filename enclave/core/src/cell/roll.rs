@@ -94,14 +94,14 @@ impl Roll {
     }
 
     pub fn of(&self, node: NodeId) -> Option<Life> {
-        self.0.iter().find(|entry| entry.0 == node).map(|entry| entry.1)
+        self.0.binary_search_by_key(&node, |entry| entry.0).ok().map(|index| self.0[index].1)
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub(crate) fn entries(&self) -> impl Iterator<Item = (NodeId, Life)> {
+    pub fn entries(&self) -> impl Iterator<Item = (NodeId, Life)> {
         self.0.iter().copied()
     }
 

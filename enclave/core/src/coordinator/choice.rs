@@ -2,8 +2,10 @@
 
 use smallvec::SmallVec;
 
-use crate::flow::timing::{GRANULE, INTERVAL, MEMORY, Peers, SLOW_ROUND, is_due};
-use crate::{Membership, Micros, NodeId, RoundId, Settings, ShardId};
+use crate::cell::tally::Tally;
+use crate::flow::timing::{DEADLINE, GRANULE, INTERVAL, MEMORY, Peers, SLOW_ROUND, is_due};
+use crate::protocol::voters::Voters;
+use crate::{CellId, Membership, Micros, NodeId, RoundId, Settings, ShardId};
 
 /// How long a replica that has said it is not serving is left alone. It outlasts one retry.
 const REFUSAL_MEMORY: Micros = INTERVAL * 3 / 2;
@@ -62,7 +64,10 @@ impl Choice {
         // A move goes on once its newcomers have recovered, which is too soon for their refusals to have lapsed.
         self.seats.iter_mut().for_each(|it| it.retain(|it| !matches!(it.1, Seat::Refusing(_))));
         let members = settings.memberships.iter().flat_map(Membership::members);
-        let nodes = members.max().map_or(0, |&last| usize::from(last) + 1);
+        self.make_room_for(members.max().map_or(0, |&last| usize::from(last) + 1));
+    }
+
+    pub fn make_room_for(&mut self, nodes: usize) {
         self.links.resize(nodes.max(self.links.len()), Link::default());
     }
 
@@ -144,6 +149,51 @@ impl Choice {
         ranked
     }
 
+    /// Whom a check asks, and how long it waits for them. It counts on the voters that have lately been quickest.
+    /// Among those within a factor of two, it prefers the `addressed`, which are being sent a packet anyway, and
+    /// then the same peers as [`Choice::rank`] does.
+    pub fn voters(
+        &self,
+        tally: &Tally,
+        cell: CellId,
+        me: NodeId,
+        addressed: &Voters,
+        wants_all: bool,
+        now: Micros,
+    ) -> (SmallVec<[NodeId; 16]>, Micros) {
+        let cells = &tally.snapshot().cells;
+        let score = |node| {
+            let time =
+                self.peers.expected(node, now).max(self.peers.silence(node, now).min(DEADLINE));
+            let is_out = tally.has_abstained(node) || self.is_gone(node, now);
+            (is_out, time, !addressed.contains(node), node ^ me)
+        };
+        let mut scored: SmallVec<[_; 16]> =
+            tally.voters_of(cell).iter().copied().filter(|&node| node != me).map(score).collect();
+        let good = 2 * scored.iter().min().map_or(0, |fastest| fastest.1) + GRANULE / 4;
+        scored.sort_unstable_by_key(|it| (it.0, it.1.max(good), it.2, it.3));
+        let mut ranked: SmallVec<[_; 16]> = scored.iter().map(|it| it.3 ^ me).collect();
+        let is_enough = |&count: &usize| {
+            cells.is_check(cell, |node| node == me || ranked[..count].contains(&node))
+        };
+        let needed = (1..ranked.len()).find(is_enough).unwrap_or(ranked.len());
+        let patience = ranked[..needed].iter().map(|&node| self.patience_of(me, node)).max();
+        let mut place = 0;
+        ranked.retain(|&mut node| {
+            place += 1;
+            wants_all
+                || place <= needed
+                || addressed.contains(node)
+                || self.is_due_for_probe(node, now)
+        });
+        (ranked, patience.unwrap_or(INTERVAL))
+    }
+
+    /// A packet may have to wait at each end of a paced link.
+    fn patience_of(&self, me: NodeId, node: NodeId) -> Micros {
+        self.peers.patience(node) + 2 * self.peers.advice.pace_between(me, node)
+    }
+
     /// Choosing a route takes longer than all the rest of a read, so one without probes is kept.
     pub fn remember_route(&mut self, shard: ShardId, route: &Route, now: Micros) {
         let is_plain = route.iter().all(|&(_, is_needed)| is_needed);
@@ -188,8 +238,11 @@ impl Choice {
     }
 
     pub fn is_absent(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
-        self.is_refusing(shard, node, now)
-            || self.broken_at(node).is_some()
+        self.is_refusing(shard, node, now) || self.is_gone(node, now)
+    }
+
+    fn is_gone(&self, node: NodeId, now: Micros) -> bool {
+        self.broken_at(node).is_some()
             || self.was_leaving_before(node, now)
             || self.peers.is_away(node, now)
     }

@@ -2,6 +2,7 @@
 //! while its own replicas recover, and a node may run several coordinators at once.
 
 mod batch;
+mod checks;
 mod choice;
 mod contests;
 mod finish;
@@ -26,6 +27,7 @@ use hashbrown::HashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use self::checks::Checks;
 use self::choice::Choice;
 pub use self::contests::HandedOver;
 use self::listings::{Listings, Turn};
@@ -39,7 +41,8 @@ use crate::protocol::unique::Unique;
 use crate::protocol::voters::Voters;
 use crate::{
     Advice, Answer, Contests, Epoch, Failure, Limits, Membership, Message, Micros, NodeId,
-    Operation, Outbox, Outcome, PREFETCH_KEYS, Record, Refusal, RoundId, Settings, ShardId,
+    Operation, Outbox, Outcome, PREFETCH_KEYS, ProcessId, Record, Refusal, RoundId, Settings,
+    ShardId,
 };
 
 /// The caller's name for an operation.
@@ -85,6 +88,7 @@ struct Shared {
     node: NodeId,
     unique: Unique,
     choice: Choice,
+    checks: Checks,
     /// For each shard, what counters must pass in an epoch. It only saves writes from being outbid.
     minimums: Vec<(Epoch, Limits)>,
     /// For each shard, the limits that are known to be complete. Nothing is promised above those that a query names.
@@ -138,6 +142,7 @@ impl Coordinator {
                 node,
                 unique: Unique::new(entropy),
                 choice: Choice::new(settings),
+                checks: Checks::default(),
                 minimums: vec![Default::default(); settings.memberships.len()],
                 limits: vec![Default::default(); settings.memberships.len()],
                 contests: Contests::new(settings.deadline),
@@ -251,9 +256,21 @@ impl Coordinator {
         }
     }
 
+    /// As [`Coordinator::on_message`], for a coordinator that belongs to no process, and so makes no checks.
     pub fn on_reply(
         &mut self,
         from: NodeId,
+        round: RoundId,
+        reply: Result<(Epoch, Answer), Refusal>,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        self.on_reply_from((from, 0), round, reply, now, out);
+    }
+
+    fn on_reply_from(
+        &mut self,
+        (from, process): (NodeId, ProcessId),
         round: RoundId,
         reply: Result<(Epoch, Answer), Refusal>,
         now: Micros,
@@ -267,7 +284,17 @@ impl Coordinator {
             Err(Refusal::Backlogged) => self.shared.choice.on_room(from, false, now),
             _ => {}
         }
+        self.check_reply((from, process), round, reply, now, out);
+    }
 
+    fn use_reply(
+        &mut self,
+        from: NodeId,
+        round: RoundId,
+        reply: Result<(Epoch, Answer), Refusal>,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
         let slot = self.shared.unique.label(round) as usize;
         let Some(task) = self.tasks.get_mut(slot).filter(|task| task.work.awaits(round)) else {
             return;
@@ -431,9 +458,9 @@ impl Coordinator {
         self.tasks.iter().any(|(_, task)| task.work.is_write() && task.started <= time)
     }
 
-    /// When [`Coordinator::tick`] next has something to do.
+    /// When [`Coordinator::tick`] or [`Coordinator::send_checks`] next has something to do.
     pub fn wake_at(&self) -> Option<Micros> {
-        self.wake_at
+        self.wake_at.into_iter().chain(self.shared.checks.wake_at()).min()
     }
 
     /// Hedges, retries and gives up, as each falls due. If the clock can go back, call it now and
@@ -656,6 +683,10 @@ impl Coordinator {
     }
 }
 
+fn is_awaited(tasks: &Slab<Task>, unique: &Unique, round: RoundId) -> bool {
+    tasks.get(unique.label(round) as usize).is_some_and(|task| task.work.awaits(round))
+}
+
 impl Task {
     /// Notes that a member is stranded, and says whether the rest are too few to bring it back.
     fn is_halted_without(&mut self, node: NodeId, membership: &Membership) -> bool {
@@ -684,6 +715,6 @@ impl Shared {
 impl Hash for Coordinator {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.tasks.iter().for_each(|task| task.hash(state));
-        (&self.shared.unique, &self.shared.limits, &self.outcomes).hash(state);
+        (&self.shared.unique, &self.shared.checks, &self.shared.limits, &self.outcomes).hash(state);
     }
 }

@@ -44,6 +44,25 @@ pub(super) struct Read {
     has_looked_again: bool,
 }
 
+/// What this node's own replica has answered, before its check has passed. It only saves the others from sending
+/// what the read will have, if that answer comes to count.
+pub(super) struct Hint {
+    have: Tag,
+    digest: Option<Digest>,
+}
+
+impl Hint {
+    pub fn of(answer: &Answer) -> Option<Hint> {
+        match answer {
+            Answer::Read(reading) => Some(Hint { have: reading.settled_tag(), digest: None }),
+            Answer::AtRest(it, digest) => {
+                Some(Hint { have: it.settled_tag(), digest: Some(*digest) })
+            }
+            _ => None,
+        }
+    }
+}
+
 impl Read {
     pub fn begin(key: Key, context: &mut Context) -> Read {
         let mut read = Read {
@@ -66,7 +85,7 @@ impl Read {
             Some(route) => read.planned = route,
             None => read.plan(context),
         }
-        read.ask_planned(context);
+        read.ask_planned(None, context);
         read
     }
 
@@ -100,6 +119,11 @@ impl Read {
 
     pub fn into_finish(self) -> Option<Finish> {
         self.finish?.into_finish()
+    }
+
+    pub fn on_hint(&mut self, Hint { have, digest }: Hint, context: &mut Context) {
+        self.at_rest = digest.map(|digest| (have, digest));
+        self.ask_planned(Some(have), context);
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
@@ -217,7 +241,7 @@ impl Read {
         {
             self.plan(context);
         }
-        self.ask_planned(context);
+        self.ask_planned(None, context);
     }
 
     /// A replica that reads have long passed over is asked as well, only to time it again.
@@ -235,13 +259,14 @@ impl Read {
         }
     }
 
-    fn ask_planned(&mut self, context: &mut Context) {
+    fn ask_planned(&mut self, hinted: Option<Tag>, context: &mut Context) {
         let mut hedge = 0;
         while let Some((node, is_needed)) = self.planned.pop() {
             // One copy of the value is enough: if it is on its way, the others send tags alone.
             let is_coming = self.readings.is_empty()
                 && self.hopeful.iter().any(|other| context.membership.is_replica(other));
-            self.ask(node, if is_coming { Tag::MAX } else { self.readings.settled_tag() }, context);
+            let have = if is_coming { Tag::MAX } else { self.readings.settled_tag() };
+            self.ask(node, hinted.unwrap_or(have), context);
             if is_needed {
                 self.hopeful.insert(node);
                 hedge = hedge.max(context.patience(node));

@@ -98,12 +98,18 @@ impl Context<'_> {
     }
 
     pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
-        // A replica's reply to a store waits for the disk, so it says nothing of its speed at reads.
-        if !matches!(request, Request::Store { .. }) || self.membership.is_notary(node) {
+        let has_a_record = matches!(request, Request::Store { .. });
+        let is_a_store = has_a_record || matches!(request, Request::RaiseLimits { .. });
+        let (shard, membership) = (self.shard, self.membership.number());
+        let message = Message::Request { round, shard, membership, request };
+        if !is_a_store {
+            return self.shared.send_with_check((node, round, message), self.now, self.out);
+        }
+        // A replica's reply to a record waits for the disk, so it says nothing of its speed at reads.
+        if !has_a_record || self.membership.is_notary(node) {
             self.shared.choice.peers.on_request(node, round, self.now);
         }
-        let (shard, membership) = (self.shard, self.membership.number());
-        self.out.send(node, Message::Request { round, shard, membership, request });
+        self.out.send(node, message);
     }
 
     /// It may wait for a later packet, so it is not timed.

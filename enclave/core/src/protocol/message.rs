@@ -53,21 +53,58 @@ impl Outbox for Vec<(NodeId, Message)> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// From a coordinator to a member, which answers only if it has the same membership.
-    Request { round: RoundId, shard: ShardId, membership: MembershipNumber, request: Request },
+    Request {
+        round: RoundId,
+        shard: ShardId,
+        membership: MembershipNumber,
+        request: Request,
+    },
     /// The reply to a `Request`, with the epoch that the replica serves in.
-    Reply { round: RoundId, reply: Result<(Epoch, Answer), Refusal> },
+    Reply {
+        round: RoundId,
+        reply: Result<(Epoch, Answer), Refusal>,
+    },
     /// The record with this tag is complete, and so are the limits that were stored with it. There is no reply.
-    Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag, limits: Limits },
+    Settle {
+        shard: ShardId,
+        epoch: Epoch,
+        key: Key,
+        tag: Tag,
+        limits: Limits,
+    },
     /// This attempt to finish a record has failed, and will never succeed. There is no reply.
-    Retract { shard: ShardId, key: Key, attempt: RoundId },
+    Retract {
+        shard: ShardId,
+        key: Key,
+        attempt: RoundId,
+    },
     /// From a replica that copies state to the one that it copies from.
-    Pull { round: RoundId, shard: ShardId, source: Source, pull: Pull },
+    Pull {
+        round: RoundId,
+        shard: ShardId,
+        source: Source,
+        pull: Pull,
+    },
     /// The reply to a `Pull`; `None` if the replica is not the source that was asked for.
-    Page { round: RoundId, shard: ShardId, page: Option<Page> },
+    Page {
+        round: RoundId,
+        shard: ShardId,
+        page: Option<Page>,
+    },
     /// These registers have just settled. It goes to a coordinator that has asked for hints.
-    Hint { shard: ShardId, keys: Vec<Key> },
+    Hint {
+        shard: ShardId,
+        keys: Vec<Key>,
+    },
     /// These proposals were reserved, and will never be offered. There is no reply.
-    Release { shard: ShardId, key: Key, proposals: Vec<Proposal> },
+    Release {
+        shard: ShardId,
+        key: Key,
+        proposals: Vec<Proposal>,
+    },
+    /// From a coordinator to a voter.
+    Check(crate::CheckRequest),
+    Vote(crate::Vote),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -250,7 +287,9 @@ impl Message {
     /// The shard whose replica or notary is to receive it. `None` if it is for a coordinator.
     pub fn shard(&self) -> Option<ShardId> {
         match *self {
-            Message::Reply { .. } | Message::Hint { .. } => None,
+            Message::Reply { .. } | Message::Hint { .. } | Message::Check(_) | Message::Vote(_) => {
+                None
+            }
             Message::Request { shard, .. }
             | Message::Settle { shard, .. }
             | Message::Retract { shard, .. }
@@ -285,11 +324,13 @@ impl Message {
             self,
             Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
                 | Message::Settle { .. }
+                | Message::Check(_)
+                | Message::Vote(_)
                 | Message::Reply { reply: Ok((_, Answer::Read(_))), .. }
         )
     }
 
     pub fn expects_reply(&self) -> bool {
-        matches!(self, Message::Request { .. } | Message::Pull { .. })
+        matches!(self, Message::Request { .. } | Message::Pull { .. } | Message::Check(_))
     }
 }

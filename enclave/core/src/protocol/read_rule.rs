@@ -66,6 +66,14 @@ impl Default for Reading {
     }
 }
 
+impl Reading {
+    /// As [`Readings::settled_tag`].
+    pub(crate) fn settled_tag(&self) -> Tag {
+        let absent_at = if self.lacks == Lack::Record { self.exposed.firm } else { Tag::NONE };
+        Tag::of(self.settled.as_ref()).max(absent_at)
+    }
+}
+
 impl<R> Reading<R> {
     /// Of a register that has never been written.
     pub(crate) fn of_nothing() -> Reading<R> {

@@ -28,6 +28,16 @@ impl Unique {
         self.origin.wrapping_add(u128::from(self.drawn) << 32 | u128::from(label))
     }
 
+    /// How many have been drawn.
+    pub fn drawn(&self) -> u64 {
+        self.drawn
+    }
+
+    /// How many had been drawn once this one was. `None` if it was not drawn here.
+    pub fn ordinal(&self, number: u128) -> Option<u64> {
+        u64::try_from(number.wrapping_sub(self.origin) >> 32).ok().filter(|&it| it <= self.drawn)
+    }
+
     pub fn label(&self, number: u128) -> u32 {
         number.wrapping_sub(self.origin) as u32
     }

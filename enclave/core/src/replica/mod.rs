@@ -228,7 +228,9 @@ impl Replica {
                 }
                 None
             }
-            Message::Reply { .. } | Message::Hint { .. } => None,
+            Message::Reply { .. } | Message::Hint { .. } | Message::Check(_) | Message::Vote(_) => {
+                None
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod admission;
 mod announced;
+mod checks;
 mod confirms;
 mod contests;
 mod follows;

@@ -10,10 +10,9 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    BEAT, Check, Clearable, Coordinator, Failure, Forward, Forwarder, HandedOver, Hints, Key,
-    LeaseReport, Log, LoopClearing, Message, Micros, NodeId, Operation, Outcome, PREFETCH_KEYS,
-    Position, Prospect, Released, Response, SLOW_ROUND, ShardId, Ticket, Unchecked, Write,
-    WriteName,
+    BEAT, Check, Checked, Clearable, Coordinator, Failure, Forward, Forwarder, HandedOver, Hints,
+    Key, LateChecks, LeaseReport, Log, LoopClearing, Message, Micros, NodeId, Operation, Outcome,
+    PREFETCH_KEYS, Position, Prospect, Response, SLOW_ROUND, ShardId, Ticket, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -23,7 +22,7 @@ use super::errands::Errands;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
 use crate::layout::Layout;
-use crate::state::{MAIL, Mail, Node};
+use crate::state::{MAIL, Mail, Node, ProcessHandle};
 
 /// Far more than a turn serves, so that the queue of an overloaded node forms here and not in the
 /// kernel, where its peers' events would wait behind every client's.
@@ -46,8 +45,9 @@ pub(crate) struct Exchange {
     /// The earliest position that one of them waits for.
     awaited: Position,
     /// Answers that wait for a check of this process.
-    unchecked: Unchecked<(Route, Frame)>,
-    /// The checks that the owner's own answers wait for. See [`Unchecked::awaited`].
+    unchecked: LateChecks<(Route, Frame)>,
+    process: ProcessHandle,
+    /// The checks that the owner's own answers wait for. See [`pawl_core::Unchecked::awaited`].
     pub owner_awaits: Option<(Check, Check)>,
     /// Frames that are the owner's to handle.
     others: Vec<(Route, Frame)>,
@@ -84,7 +84,8 @@ impl Exchange {
 
             held: Vec::new(),
             awaited: Position::MAX,
-            unchecked: Unchecked::default(),
+            unchecked: LateChecks::default(),
+            process: ProcessHandle::new(node),
             owner_awaits: None,
             others: Vec::new(),
             refused: Vec::new(),
@@ -131,13 +132,20 @@ impl Exchange {
         Ok(was_called)
     }
 
+    /// Sends what the readers of other nodes and of this one wait for.
+    pub fn flush_urgent(&mut self) {
+        self.coordinator.send_checks(&mut self.process, self.links.now, &mut self.links);
+        self.links.flush_urgent();
+    }
+
     /// Ends a turn: what it has stored goes to the disk in one batch, and its frames to the peers.
     pub fn flush(&mut self) {
         self.follow_clearing();
         self.departures.follow(&mut self.coordinator, &mut self.links);
         self.node.shards.log.begin_flush();
-        let newest = self.awaited_checks().map(|(_, newest)| newest).max();
-        if newest.is_some_and(|check| self.node.leasing.want(check)) {
+        self.release_checked();
+        self.coordinator.send_checks(&mut self.process, self.links.now, &mut self.links);
+        if self.owner_awaits.is_some_and(|(_, check)| self.node.leasing.want(check)) {
             self.node.lease_loop.wake();
         }
         self.links.flush();
@@ -347,7 +355,6 @@ impl Exchange {
         self.follow_access();
         self.follow_manifest();
         self.release_durable();
-        self.release_checked();
         self.links.read();
         let lost = std::mem::take(&mut self.links.lost);
         for &peer in &lost {
@@ -383,8 +390,16 @@ impl Exchange {
                 continue;
             }
             match (route.from, frame) {
-                (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
-                    self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
+                (
+                    Identity::Node(from),
+                    Frame::Message(
+                        message @ (Message::Reply { .. } | Message::Check(_) | Message::Vote(_)),
+                    ),
+                ) => {
+                    let (own, now, out) = (&mut self.process, self.links.now, &mut self.links);
+                    let vote =
+                        self.coordinator.on_message((from, route.process), message, own, now, out);
+                    vote.into_iter().for_each(|it| self.links.reply(route, Frame::Message(it)));
                 }
                 (Identity::Node(_), Frame::Message(Message::Hint { shard, keys }))
                     if matches!(self.links.lane(), Lane::Worker(_)) =>
@@ -499,7 +514,7 @@ impl Exchange {
 
     fn longest_wait(&self) -> Option<Micros> {
         self.node.mailbox(self.links.lane()).await_flush(self.awaited);
-        let oldest = self.awaited_checks().map(|(oldest, _)| oldest).min();
+        let oldest = self.owner_awaits.map(|(oldest, _)| oldest);
         self.node.mailbox(self.links.lane()).await_check(oldest);
         let is_checked = oldest.is_some_and(|it| self.node.leasing.gate().ends_wait_for(it));
         if is_checked || self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
@@ -564,37 +579,20 @@ impl Exchange {
 
     /// Sends a frame once the voters have said that this process had not been replaced when it was made.
     pub fn answer(&mut self, route: Route, frame: Frame) {
-        match self.node.leasing.next_check() {
-            None => self.links.reply(route, frame),
-            Some(check) if self.unchecked.count() < MAX_HELD => {
-                self.unchecked.hold(check, (route, frame))
-            }
-            Some(_) => {}
-        }
-    }
-
-    fn awaited_checks(&self) -> impl Iterator<Item = (Check, Check)> {
-        self.unchecked.awaited().into_iter().chain(self.owner_awaits)
+        self.unchecked.hold((route, frame), &mut self.coordinator, self.links.now);
     }
 
     fn release_checked(&mut self) {
-        if self.unchecked.awaited().is_none() {
-            return;
-        }
-        let gate = self.node.leasing.gate();
-        while let Some(Released { answer: (route, frame), has_passed }) =
-            self.unchecked.release(gate)
+        while let Some(Checked { answer: (route, frame), has_passed }) =
+            self.unchecked.release(&mut self.coordinator, &mut self.process, self.links.now)
         {
-            let frame = match (route.from, frame) {
-                (Identity::Node(asker), Frame::Message(answer)) => {
-                    let is_latest = self.node.leasing.is_latest(asker, route.process);
-                    answer.after_check(has_passed, is_latest).map(Frame::Message)
-                }
-                (_, Frame::Status(mut status)) if !has_passed => {
+            let frame = match frame {
+                Frame::Message(answer) => Some(Frame::Message(answer.after_late_check(has_passed))),
+                Frame::Status(mut status) if !has_passed => {
                     status.lease = status.lease.map(LeaseReport::lapsed);
                     Some(Frame::Status(status))
                 }
-                (_, frame) => has_passed.then_some(frame),
+                frame => has_passed.then_some(frame),
             };
             frame.into_iter().for_each(|it| self.links.reply(route, it));
         }
@@ -602,7 +600,7 @@ impl Exchange {
 
     fn respond(&mut self, route: Route, response: Response) {
         if response.after == 0 || response.after <= self.node.shards.log.durable() {
-            if response.message.needs_a_check(route.from == Identity::Node(self.node.id)) {
+            if response.message.needs_a_late_check() {
                 self.answer(route, Frame::Message(response.message));
             } else {
                 self.links.reply(route, Frame::Message(response.message));

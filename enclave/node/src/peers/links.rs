@@ -168,6 +168,10 @@ impl Links {
                 .push_back((Route { from, process, lane: self.lane, link: None }, frame));
         }
         self.follow_manifest();
+        // The process takes up a manifest, and so its voters, a moment before the links do.
+        if !self.knows(to) {
+            return;
+        }
         let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
         let expects_reply = match &frame {
             Frame::Message(message) => message.expects_reply(),

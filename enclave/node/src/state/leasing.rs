@@ -1,19 +1,24 @@
 //! This process's lease, and what every request needs to know of it without taking a lock.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
     Cells, Check, Defence, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId,
-    ProcessId, Term,
+    OwnProcess, ProcessId, Roll, Snapshot, Term,
 };
+
+use super::Node;
 
 pub(crate) struct Leasing {
     me: NodeId,
     process: Incarnation,
     started: Instant,
     held: Mutex<Held>,
+    /// Counts the snapshots.
+    edition: AtomicU64,
     opens_at: AtomicU64,
     ends_at: AtomicU64,
     begun: AtomicU64,
@@ -34,6 +39,35 @@ struct Held {
     lease: Option<Lease>,
     /// Of the roll that has been published.
     version: u32,
+    snapshot: Option<Arc<Snapshot>>,
+}
+
+/// One loop's access to the process. It takes the lock only when that has changed.
+pub(crate) struct ProcessHandle {
+    node: Arc<Node>,
+    edition: u64,
+    snapshot: Option<Arc<Snapshot>>,
+}
+
+impl ProcessHandle {
+    pub fn new(node: &Arc<Node>) -> ProcessHandle {
+        ProcessHandle { node: Arc::clone(node), edition: 0, snapshot: None }
+    }
+}
+
+impl OwnProcess for ProcessHandle {
+    #[inline]
+    fn snapshot(&mut self) -> Option<&Arc<Snapshot>> {
+        let edition = self.node.leasing.edition.load(SeqCst);
+        if std::mem::replace(&mut self.edition, edition) != edition {
+            self.snapshot.clone_from(&self.node.leasing.held.lock().snapshot);
+        }
+        self.snapshot.as_ref()
+    }
+
+    fn merge(&mut self, vector: &Roll) {
+        self.node.leasing.with(|lease, _| lease.merge(vector));
+    }
 }
 
 impl Leasing {
@@ -43,6 +77,7 @@ impl Leasing {
             process,
             started: Instant::now(),
             held: Mutex::default(),
+            edition: AtomicU64::new(0),
             opens_at: AtomicU64::new(0),
             ends_at: AtomicU64::new(0),
             begun: AtomicU64::new(0),
@@ -131,7 +166,12 @@ impl Leasing {
     }
 
     /// The roll comes first, so that whoever sees a renewal also sees what the voters said with it.
-    fn publish(&self, Held { lease, version }: &mut Held) {
+    fn publish(&self, Held { lease, version, snapshot }: &mut Held) {
+        let latest = lease.as_mut().and_then(Lease::snapshot);
+        if latest != snapshot.as_ref() {
+            *snapshot = latest.cloned();
+            self.edition.fetch_add(1, SeqCst);
+        }
         for (node, process) in lease.iter().flat_map(|lease| lease.latest_since(version)) {
             self.latest[usize::from(node)].store(process, SeqCst);
         }

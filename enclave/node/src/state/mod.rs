@@ -35,6 +35,7 @@ use pawl_wire::{Hello, Lane, Outlook};
 
 use self::copy_turns::CopyTurns;
 use self::leasing::Leasing;
+pub(crate) use self::leasing::ProcessHandle;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail};
 pub(crate) use self::meter::Meter;
 pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};

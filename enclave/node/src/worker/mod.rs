@@ -67,7 +67,7 @@ impl Worker {
         self.clients.give_new_addresses(&mut self.exchange);
         let clients_heard = self.node.now();
         // Other nodes' readers first, since they have a hop still to go. Then this node's clients.
-        self.exchange.links.flush_urgent();
+        self.exchange.flush_urgent();
         let peers_told = self.node.now();
         self.clients.flush(self.exchange.links.now);
         let clients_told = self.node.now();

@@ -232,8 +232,9 @@ impl Crowd {
             }
             _ => None,
         };
+        let sender = (from, self.machine(from).node.leasing.process);
         let (now, Machine { node, watches, .. }) = (self.now(), self.machine(id));
-        node.receive(from, message, now, out);
+        node.receive(sender, message, now, out);
         let Some((shard, key)) = ended else { return };
         let (replica, mut due) = (node.replicas[usize::from(shard)].as_ref(), Vec::new());
         let is_due = |(key, tag): &(Key, Tag), callers: &mut Vec<Caller>| {
@@ -300,7 +301,14 @@ impl Crowd {
             to: End::Node(to),
             lane: lane(message),
         };
-        while !(out.hurried.is_empty() && out.unhurried.is_empty()) {
+        loop {
+            if out.hurried.is_empty() {
+                let now = self.now();
+                self.machine(id).node.end_turn(now, &mut out.hurried);
+            }
+            if out.hurried.is_empty() && out.unhurried.is_empty() {
+                break;
+            }
             let Out { hurried, unhurried } = std::mem::take(&mut out);
             let all = hurried.into_iter().map(|it| (it, true));
             for ((to, message), is_hurried) in
@@ -308,8 +316,6 @@ impl Crowd {
             {
                 if to == id {
                     self.deliver(id, id, message, &mut out);
-                } else if message.needs_a_check(false) {
-                    self.write_once_checked(id, way(to, &message), Payload::Message(message));
                 } else if is_hurried {
                     self.write(way(to, &message), Payload::Message(message));
                 } else {
@@ -343,7 +349,9 @@ impl Crowd {
 fn lane(message: &Message) -> Lane {
     match message {
         Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
-        | Message::Reply { reply: Ok((_, Answer::Read(_))), .. } => Lane::Reads,
+        | Message::Reply { reply: Ok((_, Answer::Read(_))), .. }
+        | Message::Check(_)
+        | Message::Vote(_) => Lane::Reads,
         _ => Lane::Writes,
     }
 }

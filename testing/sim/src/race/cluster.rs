@@ -208,7 +208,9 @@ impl Cluster {
             machine.node.adopt(settings, self.dice.entropy(), now, &mut out);
         }
         match event {
-            Event::Message(from, _, message) => machine.node.receive(from, message, now, &mut out),
+            Event::Message(from, _, message) => {
+                machine.node.receive((from, 0), message, now, &mut out)
+            }
             Event::Forwarded(from, Frame::Call(call)) => {
                 let Machine { node, forwarding, settings, .. } = machine;
                 proxy::answer((from, *call), node, forwarding, settings, now, &mut out)

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Coordinator, Key, Message, Micros, NodeId, Operation, Outcome, Peeked, ProcessId, Record,
+    Coordinator, Key, Message, Micros, NodeId, Operation, Outcome, OwnProcess, Peeked, ProcessId,
+    Record,
 };
 
+use super::checks::Outsider;
 use super::{Round, Script, entropy};
 use crate::node::Sent;
 
@@ -21,9 +23,12 @@ pub(super) struct Client {
     pub home: NodeId,
     /// That of its home, when it began.
     pub process: Option<ProcessId>,
+    outsider: Outsider,
     coordinator: Coordinator,
     /// What its clock reads, except at a timeout.
     time: Micros,
+    /// The latest that it has read, which paces its checks.
+    latest: Micros,
     outcome: Option<Outcome>,
 }
 
@@ -45,7 +50,15 @@ impl Script {
         let home_with_lease = self.nodes.get(usize::from(home)).filter(|_| self.cells.is_some());
         let process = home_with_lease.map(|node| node.leasing.process);
         let time = std::mem::take(&mut self.next_time);
-        self.clients.push(Arc::new(Client { home, process, coordinator, time, outcome: None }));
+        self.clients.push(Arc::new(Client {
+            home,
+            process,
+            outsider: Outsider::default(),
+            coordinator,
+            time,
+            latest: time,
+            outcome: None,
+        }));
         self.submit_to(job, operation);
         job
     }
@@ -123,7 +136,10 @@ impl Script {
 
     /// What `node` would tell a direct client.
     pub fn peek(&self, node: NodeId) -> Option<Peeked> {
-        self.clone().node(node).peek(0, KEY, true).filter(|_| self.clone().passes_a_check(node))
+        self.clone()
+            .node(node)
+            .peek(0, KEY, true)
+            .filter(|_| self.clone().passes_a_late_check(node))
     }
 
     /// Runs a request to its end, retries and all. What it sends to other nodes is lost.
@@ -141,9 +157,8 @@ impl Script {
 
     /// Moves the coordinator's clock on to its next timeout.
     pub fn retry(&mut self, job: Job) {
-        self.drive(job, |coordinator, out| {
-            coordinator.wake_at().into_iter().for_each(|now| coordinator.tick(now, out));
-        });
+        let Some(now) = self.client(job).coordinator.wake_at() else { return };
+        self.drive_at(job, now, |coordinator, _, out| coordinator.tick(now, out));
     }
 
     /// Lets the coordinator time out. Of what it sends meanwhile, only its retraction is not lost.
@@ -176,10 +191,16 @@ impl Script {
         matches!(self.outcome(job), Some(Outcome::Written { .. }))
     }
 
-    pub(super) fn reply_to_client(&mut self, from: NodeId, to: NodeId, message: Message) {
-        let Message::Reply { round, reply } = message else { panic!("a client got {message:?}") };
+    pub(super) fn reply_to_client(
+        &mut self,
+        from: (NodeId, ProcessId),
+        to: NodeId,
+        message: Message,
+    ) {
         let time = self.client(Job(to)).time;
-        self.drive(Job(to), |coordinator, out| coordinator.on_reply(from, round, reply, time, out));
+        self.drive_at(Job(to), time, |coordinator, own, out| {
+            coordinator.on_message(from, message, own, time, out);
+        });
     }
 
     fn client(&self, job: Job) -> &Client {
@@ -187,13 +208,40 @@ impl Script {
     }
 
     fn drive(&mut self, job: Job, step: impl FnOnce(&mut Coordinator, &mut Sent)) {
+        self.drive_at(job, self.client(job).time, |coordinator, _, out| step(coordinator, out));
+    }
+
+    fn drive_at(
+        &mut self,
+        job: Job,
+        now: Micros,
+        step: impl FnOnce(&mut Coordinator, &mut dyn OwnProcess, &mut Sent),
+    ) {
         let client = Arc::make_mut(&mut self.clients[usize::from(job.0) - self.nodes.len()]);
-        let (mut out, mut outcomes) = (Sent::new(), Vec::new());
-        step(&mut client.coordinator, &mut out);
+        let (home, mut out, mut outcomes) = (client.home, Sent::new(), Vec::new());
+        if let Some(cells) = &self.cells
+            && let Some(any) =
+                self.nodes.iter().filter_map(|it| it.leasing.report()).map(|it| it.life).max()
+        {
+            client.outsider.follow(any, &Arc::new(cells.clone()), client.process.is_some());
+        }
+        let own: &mut dyn OwnProcess = match self.nodes.get_mut(usize::from(home)) {
+            Some(node) if Some(node.leasing.process) == client.process => {
+                &mut Arc::make_mut(node).leasing
+            }
+            _ => &mut client.outsider,
+        };
+        client.latest = client.latest.max(now);
+        client.coordinator.send_checks(own, client.latest, &mut out);
+        step(&mut client.coordinator, own, &mut out);
+        client.coordinator.send_checks(own, client.latest, &mut out);
         client.coordinator.take_outcomes(&mut outcomes);
         if let Some((_, outcome)) = outcomes.pop() {
             client.outcome = Some(outcome);
         }
         self.post(job.0, out);
+        if !self.holds_checks {
+            self.deliver_checks(job.0, home);
+        }
     }
 }

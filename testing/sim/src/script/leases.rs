@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{
-    Cell, Cells, Defence, INTERVAL, Message, Micros, NodeId, ProcessId, Report, Unchecked,
-};
+use pawl_core::{Cell, Cells, Defence, INTERVAL, Micros, NodeId, Report};
 
 use super::Script;
 use crate::leasing::begin_first_generation;
@@ -35,49 +33,17 @@ impl Script {
         }
     }
 
-    /// From now on, the probes of this node's present life reach only these voters.
+    /// From now on, the probes and checks of this node's present life reach only these voters.
     pub fn isolate_lease(&mut self, node: NodeId, heard_by: &[NodeId]) {
         let others = (0..self.nodes.len() as NodeId).filter(|it| !heard_by.contains(it));
         self.node(node).leasing.unheard_by = others.collect();
     }
 
-    /// What leaves `node` in place of a reply that it has just made.
-    pub(super) fn after_check(
-        &mut self,
-        node: NodeId,
-        (asker, process): (NodeId, Option<ProcessId>),
-        reply: Message,
-    ) -> Option<Message> {
-        if self.cells.is_none() || !reply.needs_a_check(asker == node && process.is_some()) {
-            return Some(reply);
-        }
-        let has_passed = self.passes_a_check(node);
-        reply.after_check(
-            has_passed,
-            process.is_none_or(|it| self.node(node).leasing.is_latest(asker, it)),
-        )
-    }
-
     /// The reports that reach the operator. Each waits for a check of its process.
     pub(super) fn checked_reports(&mut self, nodes: &[NodeId]) -> Vec<(NodeId, Report)> {
         let mut reports = self.reports(nodes);
-        reports.retain(|&(node, _)| self.passes_a_check(node));
+        reports.retain(|&(node, _)| self.passes_a_late_check(node));
         reports
-    }
-
-    /// Only the lease's own clock moves meanwhile, and only for as long as it takes to try every voter.
-    pub(super) fn passes_a_check(&mut self, node: NodeId) -> bool {
-        let Some(check) = self.node(node).leasing.want_next_check() else { return true };
-        let mut unchecked = Unchecked::default();
-        unchecked.hold(check, ());
-        for _ in 0..self.nodes.len() {
-            self.node(node).leasing.await_next_check();
-            self.probe(node, |_| true);
-            if let Some(released) = unchecked.release(self.node(node).leasing.gate()) {
-                return released.has_passed;
-            }
-        }
-        false
     }
 
     fn probe(&mut self, asker: NodeId, is_reached: impl Fn(NodeId) -> bool) {

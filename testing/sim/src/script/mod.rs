@@ -4,6 +4,7 @@
 //! What it sends stays in flight until the test delivers it; the replica then flushes, and its reply
 //! comes straight back.
 
+mod checks;
 mod clients;
 mod clones;
 mod leases;
@@ -56,6 +57,8 @@ pub struct Script {
     /// The next request has a copy of this one's coordinator, with all that it has heard.
     pub after: Option<Job>,
     next_time: Micros,
+    /// The checks of requests stay in flight too, until the test delivers them.
+    pub holds_checks: bool,
     /// In each pair, the first node cannot call the second.
     pub cuts: Vec<(NodeId, NodeId)>,
     /// Procedures take their ballots from this, if it is set, as the shards of one command do.
@@ -95,6 +98,7 @@ pub enum Round {
     List,
     Follow,
     Pull,
+    Check,
 }
 
 impl Script {
@@ -120,6 +124,7 @@ impl Script {
             behind: None,
             after: None,
             next_time: 0,
+            holds_checks: false,
             cuts: Vec::new(),
             shared_issuer: None,
             cells: None,
@@ -219,7 +224,7 @@ impl Script {
     pub fn sweep(&mut self, node: NodeId) -> usize {
         let (now, mut out) = (self.now, Sent::new());
         let count = self.node(node).finish_abandoned(now, &mut out);
-        self.post(node, out);
+        self.post_with_checks(node, out);
         count
     }
 
@@ -341,22 +346,23 @@ impl Script {
         };
         let node = self.node(to);
         if let Some(message) = node.screen(home, process, message, &mut replies) {
-            node.receive(sender, message, now, &mut replies);
+            node.receive((sender, process.unwrap_or(0)), message, now, &mut replies);
         }
         replies.iter_mut().for_each(|(asker, _)| *asker = from);
 
         flush(node, &mut replies);
+        let answerer = (to, node.leasing.process);
         for (asker, reply) in replies {
-            let Some(reply) = self.after_check(to, (home, process), reply) else { continue };
+            let reply = self.after_late_check(to, reply);
             if let Message::Page { page: Some(page), .. } = &reply {
                 self.pages.push(page.clone());
             }
             if usize::from(asker) < self.nodes.len() {
                 let mut out = Sent::new();
-                self.node(asker).receive(to, reply, now, &mut out);
-                self.post(asker, out);
+                self.node(asker).receive(answerer, reply, now, &mut out);
+                self.post_with_checks(asker, out);
             } else {
-                self.reply_to_client(to, asker, reply);
+                self.reply_to_client(answerer, asker, reply);
             }
         }
     }
@@ -414,7 +420,11 @@ impl Envelope {
             Message::Settle { .. } => Round::Settle,
             Message::Retract { .. } | Message::Release { .. } => Round::Retract,
             Message::Pull { .. } => Round::Pull,
-            Message::Reply { .. } | Message::Page { .. } | Message::Hint { .. } => {
+            Message::Check(_) => Round::Check,
+            Message::Reply { .. }
+            | Message::Page { .. }
+            | Message::Hint { .. }
+            | Message::Vote(_) => {
                 unreachable!("replies never wait")
             }
         }

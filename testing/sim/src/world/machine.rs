@@ -178,8 +178,11 @@ impl World {
         let (manifest, mut out) = (machine.manifest, Sent::new());
         self.is_hearing_a_query = matches!(
             &stimulus,
-            Stimulus::Message(_, _, Message::Reply { reply: Ok((_, answer)), .. })
-                if matches!(answer, Answer::Newest(_))
+            Stimulus::Message(
+                _,
+                _,
+                Message::Reply { reply: Ok((_, Answer::Newest(_))), .. } | Message::Vote(_)
+            )
         );
         match stimulus {
             Stimulus::Probe(from, life, probe) => self.on_probe(id, from, life, probe),
@@ -195,7 +198,7 @@ impl World {
                     self.machine(id).node.screen(from, Some(process), message, &mut out)
                 {
                     self.heed_hints(id, from, &message, &mut out);
-                    self.machine(id).node.receive(from, message, clock, &mut out);
+                    self.machine(id).node.receive((from, process), message, clock, &mut out);
                 }
                 if is_page {
                     self.poll(id, &mut out);
@@ -227,7 +230,9 @@ impl World {
     pub fn follow_up(&mut self, id: NodeId, mut out: Sent) {
         self.take_hints(id, &mut out);
         self.send_follow_ups(id);
-        let out = self.pass_through_checks(id, out);
+        self.release_peeks(id);
+        let clock = self.clock(id);
+        self.machine(id).node.end_turn(clock, &mut out);
         self.send_all(id, out);
         self.take_outcomes(id);
         let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));

@@ -1,7 +1,7 @@
 //! What a process may handle and answer, given the state of its lease.
 
 use super::Check;
-use crate::{Answer, Message, Micros, Refusal};
+use crate::{Message, Micros, Refusal};
 
 /// When a process may act, by its own clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,32 +61,6 @@ impl Gate {
         // Before that the member refuses for itself, and can say whether its shard has halted.
         (self.has_opened && !(self.is_leased && is_from_latest))
             .then_some(Message::Reply { round, reply: Err(Refusal::Recovering) })
-    }
-}
-
-impl Message {
-    /// Whether it must wait for a check. Every quorum has a member on another node than its coordinator. That one
-    /// answers only the coordinator's latest process, so its check does for both.
-    pub fn needs_a_check(&self, is_for_own_node: bool) -> bool {
-        match self {
-            // A store counts only once it has been confirmed.
-            Message::Reply { reply: Ok((_, answer)), .. } => {
-                !is_for_own_node && !matches!(answer, Answer::Stored { .. })
-            }
-            Message::Page { page, .. } => page.is_some(),
-            _ => false,
-        }
-    }
-
-    /// What to send once its wait is over. The check may have shown that the asker has been replaced.
-    pub fn after_check(self, has_passed: bool, is_for_latest: bool) -> Option<Message> {
-        match self {
-            Message::Page { round, shard, page } => {
-                Some(Message::Page { round, shard, page: page.filter(|_| has_passed) })
-            }
-            // A refusal would say that the request has had no effect.
-            reply => (has_passed && is_for_latest).then_some(reply),
-        }
     }
 }
 

@@ -13,6 +13,7 @@ mod gate;
 mod gossip;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,7 +21,10 @@ pub use self::checks::{Check, Released, Unchecked};
 pub use self::gate::{Gate, Term};
 pub use self::gossip::{LeaseEcho, LeaseProbe};
 use self::gossip::{Version, VersionedRoll, Vote};
-use crate::{Advice, Cells, Condition, Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, Roll};
+use crate::{
+    Advice, Cells, Condition, Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, OwnProcess, Roll,
+    Snapshot,
+};
 
 /// How long a vote counts, from when it was asked for.
 pub const LEASE: Micros = 2_000_000;
@@ -69,6 +73,8 @@ pub struct Lease {
     round_trip: Micros,
     /// Under a crowd, how busy this node or any voter is at most, as a percentage.
     busiest: u8,
+    /// With the version of its roll.
+    snapshot: Option<(Version, Arc<Snapshot>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -155,6 +161,19 @@ impl LeaseReport {
     }
 }
 
+impl OwnProcess for Lease {
+    fn snapshot(&mut self) -> Option<&Arc<Snapshot>> {
+        let now = (self.roll.version(), self.own, self.stage == Stage::Admitted);
+        self.snapshot.take_if(|(version, it)| (*version, it.own, it.is_admitted) != now);
+        let new = || Snapshot::new(now.1, now.2, Arc::new(self.cells.clone()), self.roll.whole());
+        Some(&self.snapshot.get_or_insert_with(|| (now.0, Arc::new(new()))).1)
+    }
+
+    fn merge(&mut self, vector: &Roll) {
+        Lease::merge(self, vector.entries());
+    }
+}
+
 impl Lease {
     pub fn new(me: NodeId, process: Incarnation, cells: &Cells, unix_time: Micros) -> Lease {
         let mut lease = Lease {
@@ -174,6 +193,7 @@ impl Lease {
             checked_at: (0, 0),
             round_trip: 0,
             busiest: 0,
+            snapshot: None,
         };
         lease.adopt(cells);
         lease
@@ -242,7 +262,7 @@ impl Lease {
         if *cells == self.cells {
             return;
         }
-        self.cells = cells.clone();
+        (self.cells, self.snapshot) = (cells.clone(), None);
         self.left_behind.take_if(|it| *it <= cells.generation);
         let contact = |node| (node, self.voters.get(&node).copied().unwrap_or_default());
         let voters = cells.cell_of(self.me).into_iter().flat_map(|it| cells.voters_of(it));

@@ -1,0 +1,363 @@
+//! Early checks: no task sees a reply until a check of its sender's cell has passed that began after its round did.
+//!
+//! The rounds of one cell share a check, and their requests wait to leave in its packets. One check is under way at
+//! a time, so the busier a loop is, the more requests share each. [`Tally`] says when one has passed.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use super::{Coordinator, Shared, Work};
+use crate::cell::tally::{Ordinal, Tally};
+use crate::flow::timing::{GRANULE, INTERVAL};
+use crate::protocol::voters::Voters;
+use crate::{
+    Answer, CellId, CheckRequest, Epoch, Message, Micros, NodeId, Outbox, OwnProcess, ProcessId,
+    Refusal, RoundId, Vote,
+};
+
+/// The next check does not wait longer than this for the last, so that distant voters add little to a round trip.
+const LONGEST_GAP: Micros = GRANULE / 4;
+/// For one cell. Past this, replies are dropped, as a network might drop them.
+const MAX_HELD: usize = 65_536;
+
+#[derive(Clone, Default)]
+pub(super) struct Checks {
+    /// `None` until the coordinator has seen a snapshot.
+    tally: Option<Tally>,
+    /// Indexed by cell.
+    queues: Vec<Queue>,
+    /// The voters whose crash vectors differed from this process's at their last votes.
+    differing: Voters,
+    /// An empty list, kept for its room.
+    spare: Vec<Held>,
+}
+
+/// What waits for one cell's checks.
+#[derive(Clone, Default)]
+struct Queue {
+    /// The latest round that needs one, until one has passed, and when that was last asked for.
+    wanted: Option<(Ordinal, Micros)>,
+    /// The last check, and when it left.
+    begun: Ordinal,
+    begun_at: Micros,
+    /// After this long, every voter is asked.
+    timeout: Micros,
+    has_asked_all: bool,
+    /// These leave with the next check.
+    requests: Vec<(NodeId, RoundId, Message)>,
+    /// In the order in which they came.
+    held: Vec<Held>,
+}
+
+#[derive(Clone, Hash)]
+struct Held {
+    from: NodeId,
+    process: ProcessId,
+    round: RoundId,
+    answer: (Epoch, Answer),
+}
+
+impl Queue {
+    fn want(&mut self, round: Ordinal, now: Micros) {
+        self.wanted = Some((self.wanted.map_or(round, |(last, _)| last.max(round)), now));
+    }
+
+    /// How long after the last check the next is due, if one is.
+    fn gap(&self, has_last_passed: bool) -> Option<Micros> {
+        let is_new = self.wanted?.0 >= self.begun;
+        Some(match (is_new, has_last_passed) {
+            (true, true) => 0,
+            (true, false) => LONGEST_GAP.min(self.timeout),
+            (false, _) => self.timeout,
+        })
+    }
+}
+
+impl Checks {
+    pub fn wake_at(&self) -> Option<Micros> {
+        let due = |it: &Queue| Some(it.begun_at.saturating_add(it.gap(false)?));
+        self.queues.iter().filter_map(due).min()
+    }
+
+    /// That of the node's cell, unless a check has passed since this round began.
+    fn queue_for(&mut self, node: NodeId, round: Ordinal) -> Option<&mut Queue> {
+        let tally = self.tally.as_ref()?;
+        let cell = tally.cell_of(node).filter(|&cell| !tally.covers(cell, round))?;
+        Some(&mut self.queues[usize::from(cell)])
+    }
+}
+
+impl Shared {
+    /// Sends a request whose reply will need a check. It would gain nothing by leaving ahead of that.
+    pub(super) fn send_with_check(
+        &mut self,
+        (to, round, request): (NodeId, RoundId, Message),
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        let ordinal = self.unique.ordinal(round).expect("it was drawn here");
+        if let Some(queue) = self.checks.queue_for(to, ordinal) {
+            queue.want(ordinal, now);
+            if to != self.node && ordinal >= queue.begun {
+                return queue.requests.push((to, round, request));
+            }
+        }
+        self.choice.peers.on_request(to, round, now);
+        out.send(to, request);
+    }
+}
+
+impl Coordinator {
+    /// Takes a reply, a check or a vote, from this process of that node. Gives what to send back.
+    pub fn on_message(
+        &mut self,
+        (from, process): (NodeId, ProcessId),
+        message: Message,
+        own: &mut dyn OwnProcess,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) -> Option<Message> {
+        match message {
+            Message::Reply { round, reply } => {
+                self.follow_process(own, now);
+                self.on_reply_from((from, process), round, reply, now, out);
+            }
+            Message::Check(check) => return check.answer(own).map(Message::Vote),
+            Message::Vote(vote) => self.on_vote(from, vote, own, now, out),
+            _ => {}
+        }
+        None
+    }
+
+    /// Begins the checks that are due, and sends the requests that have waited for them. Call it whenever
+    /// the messages that have gathered are about to leave, and at [`Coordinator::wake_at`].
+    pub fn send_checks(&mut self, own: &mut dyn OwnProcess, now: Micros, out: &mut dyn Outbox) {
+        self.follow_process(own, now);
+        for cell in 0..self.shared.checks.queues.len() as CellId {
+            let Checks { tally: Some(tally), queues, .. } = &mut self.shared.checks else { return };
+            let queue = &mut queues[usize::from(cell)];
+            let Some((wanted, wanted_at)) = queue.wanted else { continue };
+            let has_last_passed = queue.begun == 0 || tally.covers(cell, queue.begun - 1);
+            if tally.covers(cell, wanted) {
+                // This process's own vote has come to be enough.
+                self.send_requests(cell, now, out);
+                self.release_held(cell, now, out);
+            } else if now.abs_diff(wanted_at) > self.settings.deadline + INTERVAL
+                && queue.requests.is_empty()
+            {
+                *queue = Queue::default();
+            } else if queue
+                .gap(has_last_passed)
+                .is_some_and(|it| now.abs_diff(queue.begun_at) >= it)
+            {
+                self.begin_check(cell, has_last_passed, now, out);
+            }
+        }
+    }
+
+    /// Gives the number that [`Coordinator::own_verdict`] takes.
+    pub(crate) fn want_own_check(&mut self, now: Micros) -> Ordinal {
+        let Shared { checks, unique, node, .. } = &mut self.shared;
+        let made = unique.drawn();
+        checks.queue_for(*node, made).into_iter().for_each(|queue| queue.want(made, now));
+        made
+    }
+
+    /// Whether this process had no successor at that moment. `None` while the voters may yet say so.
+    pub(crate) fn own_verdict(
+        &mut self,
+        made: Ordinal,
+        made_at: Micros,
+        own: &mut dyn OwnProcess,
+        now: Micros,
+    ) -> Option<bool> {
+        self.follow_process(own, now);
+        let Checks { tally: Some(tally), queues, .. } = &mut self.shared.checks else {
+            return Some(true);
+        };
+        let cell = tally.cell_of(self.shared.node).filter(|_| tally.may_act());
+        match cell {
+            Some(cell) if tally.covers(cell, made) => Some(true),
+            Some(cell) if now.abs_diff(made_at) < self.settings.deadline => {
+                queues[usize::from(cell)].want(made, now);
+                None
+            }
+            _ => Some(false),
+        }
+    }
+
+    pub(super) fn check_reply(
+        &mut self,
+        (from, process): (NodeId, ProcessId),
+        round: RoundId,
+        reply: Result<(Epoch, Answer), Refusal>,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        let answer = match reply {
+            // A store counts only once it has been confirmed, and a refusal counts toward nothing.
+            Ok((_, Answer::Stored { .. } | Answer::Outbid(_))) | Err(_) => {
+                return self.use_reply(from, round, reply, now, out);
+            }
+            Ok(answer) => answer,
+        };
+        let slot = self.shared.unique.label(round) as usize;
+        let Some(task) = self.tasks.get_mut(slot).filter(|task| task.work.awaits(round)) else {
+            return;
+        };
+        let ordinal = self.shared.unique.ordinal(round).expect("a task awaits it");
+        let Some(queue) = self.shared.checks.queue_for(from, ordinal) else {
+            return self.use_checked(Held { from, process, round, answer }, now, out);
+        };
+        queue.want(ordinal, now);
+        let hint = (from == self.shared.node).then(|| super::read::Hint::of(&answer.1)).flatten();
+        if queue.held.len() < MAX_HELD {
+            queue.held.push(Held { from, process, round, answer });
+        }
+        if let (Some(hint), Work::Read(read)) = (hint, &mut task.work) {
+            let (settings, retry) = (&self.settings, &mut task.retry);
+            read.on_hint(
+                hint,
+                &mut self.shared.context(settings, slot, task.shard, retry, now, out),
+            );
+            self.wake_for(slot);
+        }
+    }
+
+    /// A replaced process may lack what its successor has confirmed. So its task is told to turn elsewhere.
+    fn use_checked(&mut self, held: Held, now: Micros, out: &mut dyn Outbox) {
+        let Held { from, process, round, answer } = held;
+        let counts = |it: &Tally| it.cell_of(from).is_some() && it.is_latest(from, process);
+        let counts = self.shared.checks.tally.as_ref().is_none_or(counts);
+        let reply = if counts { Ok(answer) } else { Err(Refusal::Recovering) };
+        self.use_reply(from, round, reply, now, out);
+    }
+
+    fn on_vote(
+        &mut self,
+        from: NodeId,
+        vote: Vote,
+        own: &mut dyn OwnProcess,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        // Any other is an answer to an earlier process, which the host has kept.
+        let Some(check) = self.shared.unique.ordinal(vote.id) else { return };
+        self.shared.choice.on_reply(from, vote.id, now);
+        if let Some(vector) = &vote.vector {
+            own.merge(vector);
+            self.shared.checks.differing.insert(from);
+        }
+        self.follow_process(own, now);
+        let Some(tally) = &mut self.shared.checks.tally else { return };
+        tally.record(from, check, vote.voter);
+        for cell in 0..self.shared.checks.queues.len() as CellId {
+            let Checks { tally: Some(tally), queues, .. } = &mut self.shared.checks else { return };
+            let queue = &mut queues[usize::from(cell)];
+            if check == queue.begun && tally.has_abstained(from) && !queue.has_asked_all {
+                queue.timeout = 0;
+            }
+            if queue.wanted.is_some() && tally.count(cell) {
+                self.release_held(cell, now, out);
+            }
+        }
+    }
+
+    fn release_held(&mut self, cell: CellId, now: Micros, out: &mut dyn Outbox) {
+        let Checks { tally: Some(tally), queues, spare, .. } = &mut self.shared.checks else {
+            return;
+        };
+        let (queue, mut ready) = (&mut queues[usize::from(cell)], std::mem::take(spare));
+        let is_covered = |it: &mut Held| {
+            self.shared.unique.ordinal(it.round).is_some_and(|round| tally.covers(cell, round))
+        };
+        ready.extend(queue.held.extract_if(.., is_covered));
+        queue.wanted.take_if(|(round, _)| tally.covers(cell, *round) && queue.requests.is_empty());
+        ready.drain(..).for_each(|held| self.use_checked(held, now, out));
+        self.shared.checks.spare = ready;
+    }
+
+    fn begin_check(&mut self, cell: CellId, has_passed: bool, now: Micros, out: &mut dyn Outbox) {
+        let id = self.shared.unique.draw();
+        let queue = &self.shared.checks.queues[usize::from(cell)];
+        let is_late = !has_passed && now.abs_diff(queue.begun_at) >= queue.timeout;
+        let addressed = self.send_requests(cell, now, out);
+        let Shared { checks, choice, unique, node: me, .. } = &mut self.shared;
+        let Checks { tally: Some(tally), queues, differing, .. } = checks else { return };
+        let (queue, snapshot) = (&mut queues[usize::from(cell)], tally.snapshot());
+        let (asked, patience) = choice.voters(tally, cell, *me, &addressed, is_late, now);
+        for voter in asked {
+            let vector = differing.contains(voter).then(|| snapshot.vector().clone());
+            differing.remove(voter);
+            choice.peers.on_request(voter, id, now);
+            out.send(voter, Message::Check(CheckRequest { id, digest: snapshot.digest(), vector }));
+        }
+        queue.timeout = patience.max(if is_late { 4 * queue.timeout } else { 0 }).min(INTERVAL);
+        (queue.begun, queue.begun_at, queue.has_asked_all) = (unique.drawn(), now, is_late);
+        if is_late {
+            queue.held.retain(|it| super::is_awaited(&self.tasks, unique, it.round));
+        }
+    }
+
+    /// Gives their receivers. A confirmation that followed its own retraction would hold readers up.
+    fn send_requests(&mut self, cell: CellId, now: Micros, out: &mut dyn Outbox) -> Voters {
+        let Shared { checks, choice, unique, .. } = &mut self.shared;
+        let mut addressed = Voters::default();
+        for (to, round, request) in checks.queues[usize::from(cell)].requests.drain(..) {
+            if super::is_awaited(&self.tasks, unique, round) {
+                addressed.insert(to);
+                choice.peers.on_request(to, round, now);
+                out.send(to, request);
+            }
+        }
+        addressed
+    }
+
+    #[inline]
+    fn follow_process(&mut self, own: &mut dyn OwnProcess, now: Micros) {
+        let Shared { checks, choice, unique, node, .. } = &mut self.shared;
+        let Some(snapshot) = own.snapshot() else {
+            return checks.tally.take().into_iter().for_each(|_| checks.queues.clear());
+        };
+        match &mut checks.tally {
+            Some(tally) if Arc::ptr_eq(tally.snapshot(), snapshot) => {}
+            Some(tally) if tally.can_follow(snapshot) => tally.follow(snapshot),
+            _ => {
+                let tally = Tally::new(*node, snapshot, unique.drawn());
+                choice.make_room_for(tally.node_count());
+                checks.begin_again(tally, unique.drawn(), now);
+            }
+        }
+    }
+}
+
+impl Checks {
+    /// All that waits needs a check of its node's new cell.
+    #[cold]
+    fn begin_again(&mut self, tally: Tally, latest: Ordinal, now: Micros) {
+        let empty = vec![Queue::default(); tally.snapshot().cells.cells().len()];
+        let before = std::mem::replace(&mut self.queues, empty);
+        let wanted = before.iter().any(|it| it.wanted.is_some()).then_some((latest, now));
+        self.queues.iter_mut().for_each(|queue| queue.wanted = wanted);
+        for Queue { requests, held, .. } in before {
+            let cell = |node| tally.cell_of(node).map(usize::from);
+            for request in requests {
+                let Some(cell) = cell(request.0) else { continue };
+                self.queues[cell].requests.push(request);
+            }
+            for reply in held {
+                let Some(cell) = cell(reply.from) else { continue };
+                self.queues[cell].held.push(reply);
+            }
+        }
+        self.tally = Some(tally);
+    }
+}
+
+/// For the model checker. The rest only steers.
+impl Hash for Checks {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.tally.hash(state);
+        self.queues.iter().for_each(|it| (&it.requests, &it.held).hash(state));
+    }
+}

@@ -6,8 +6,7 @@
 
 **The cause.** A change of users opens no epoch, so that node's manifest was no fork. Lists go by their serials alone.
 
-**The fix.** A history is dated above every list before it. So a node of an earlier history whose list is above both that date and the list in force counts as left behind. Its peers and the commands refuse it.
-A list could name its history instead. But that node would then have to go back to a lower list, and the checks of revocations rest on versions that only rise.
+**The fix.** [A list names its history](receipts-and-histories.md#no-clock-ranks-two-histories). That node's peers and the commands refuse it.
 
 **The cost.** The node must be installed afresh, as `pawl status` says.
 

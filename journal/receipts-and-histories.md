@@ -37,7 +37,9 @@ A manifest lists the histories that it replaces, and a node takes no other. An i
 
 Serials, epochs and lists of users are still compared by size within a history. So a node also stays out if its numbers are above the new history's. A clock thus decides only whether a node waits, and never which side wins. The order signs above a node's serial and list. It leaves out a node with later epochs, which the ledger would take for its own, and that node must be emptied.
 
-We first guarded only a *node's* list of users. Independent testing let a colleague's folder, with a fast clock, follow the restored manifest and then hand out its lost list. A folder is now kept apart by the same rule. Then a restored node that had been off took the lost list from an unrestored one, and carried it into the new history. A check of its own list as it changed history was not enough, since it had passed the list on by then. So each list from a peer is checked too, and a node tells its peers when its history changes. [`late_node_carries_lost_users`](../testing/bugs/mended/late_node_carries_lost_users.py) plays that race.
+Lists of users first named no history, so each check went by who held the list. Independent testing got past that twice: by a colleague's folder with a fast clock, and by a restored node that [took the lost list from an unrestored one](../testing/bugs/mended/late_node_carries_lost_users.py). Four checks later, a host could still [put the lost `access.json` beside the restored manifest](../testing/bugs/mended/host_plants_lost_users.py).
+
+A list now names its history and that one's ancestors, and replaces another by the manifests' rule. Holders of two lists of which neither replaces the other have no link. That one check took the place of the four. We had feared that a node would have to go back to a lower list, but it only stays out, as before. The list is signed after the manifest, so that none names a history that a crash has left unsigned. Two lists that an earlier release signed are ranked by their serials alone.
 
 A manifest need not list the last epoch on its node's disk, as independent testing and the seeded chains both showed. After a restore by a slow clock, such a disk made the only folder look old, and the advised flag took up the lost epoch. We found no fact that decides this: a colleague's reset that was cut short looks the same, if three disks have gone back. So the refusal gives both readings, and the flag does not catch up with a mere disk while the folder has the receipt.
 
@@ -48,6 +50,5 @@ This removed the test for forks by the log of epochs, the rules on who serves an
 **What is left.**
 
 - Nodes of a lost history that were never turned off go on serving it to whoever asks them, until they are stopped or handed a history that lists theirs. The earlier trial showed this as nil reads at a paused node. Dates used to end it when the clocks were right and the network was whole. The only rule that ends it without them halts every restore to which one node returns.
-- Lists of users name no history, so each of those checks goes by who holds the list. A host that puts a lost `access.json` beside the restored manifest passes them all, and the higher serial then wins. That is the one place where a clock still decides. Naming the history in the list would end it. We did not build that: a node's version of its list may never go down, and a colleague's revocation during a resume would be signed for the history that is ending.
 - A proxy that outlives a restore keeps a lost membership if that has the higher number, and its reads of that shard fail until it restarts. That takes another machine, whose clock is behind the lost history's last resume, salvage or move. We found this by reading.
 - [A half-sent step](dates-of-restores.md#a-step-that-was-never-sent) is a fork *within* one history, and stays open. An abandonment could begin a history of its own. But an old copy that sees only rolled-back nodes could then replace a step that a shard has relied on, which turns a halt into a loss.

@@ -66,8 +66,8 @@ fn take_up(
         return Err(error).context("they cannot be flushed");
     }
     if has_new_keys {
-        node.offer_manifest(later.manifest.signed().clone(), None).ok();
-        node.offer_access(later.access.signed().clone());
+        node.offer_manifest(later.manifest.signed().clone());
+        node.offer_access(later.access.signed().clone()).ok();
         node.take_up_keys(&later)?;
         tracing::info!(is_rotating = later.authority.next_operator.is_some(), "took up new keys");
     }

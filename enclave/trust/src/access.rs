@@ -14,7 +14,7 @@ pub const NAMELESS_USER: &str = "default";
 /// The whole list travels in one frame, at the start of every link.
 pub const MAX_ACCESS_BYTES: usize = (4 << 20) - (1 << 10);
 
-/// What is in force: the list of users with the highest serial, less every revoked password.
+/// What is in force: the latest list of users, less every revoked password.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Access {
     pub serial: u64,

@@ -27,6 +27,7 @@ mod signed_access;
 mod stand_ins;
 mod tcp;
 pub mod tls;
+mod user_list;
 
 pub use access::{Access, Grant, MAX_ACCESS_BYTES, NAMELESS_USER, PasswordHash, Role, User};
 pub use addresses::{Address, Addresses, Listen, NodeAddresses, use_built_in_resolver};
@@ -41,7 +42,8 @@ pub use revocations::{MAX_REVOCATION_BYTES, Revocations};
 pub use roster::{Relocations, Roster};
 pub use sealed::Sealed;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
-pub use signed_access::{SignedAccess, UserList, VerifiedAccess};
+pub use signed_access::{SignedAccess, VerifiedAccess};
 pub use stand_ins::StandIns;
 pub use tcp::{Delivery, Linger, connection_age, has_gone_silent, prepare_connection};
 pub use tls::{Identity, PeerTls};
+pub use user_list::UserList;

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use crate::files::{self, Header};
 use crate::{Authority, Error, Sealed, SignedAccess, VerifiedAccess, legacy};
 
-/// Format 1 has no revocations. A release that reads only that must refuse the file, or it would drop them.
-const FORMAT: u32 = 2;
+/// Format 1 has no revocations, and format 2 names no history.
+const FORMAT: u32 = 3;
 /// As JSON, the longest list and the most revocations take a few times their bytes on the wire.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 const PURPOSE: &str = "pawl saved list of users 1";
@@ -27,8 +27,8 @@ impl VerifiedAccess {
         let text = files::read_within(path, MAX_FILE_BYTES)?;
         let signed: SignedAccess =
             match files::parse_json::<Header>(path, &text)?.check_up_to(FORMAT, path)? {
-                FORMAT => decode(path, &text, digest_keys)?,
-                _ => legacy::access::from_format_1(decode(path, &text, digest_keys)?),
+                ..=1 => legacy::access::from_format_1(decode(path, &text, digest_keys)?),
+                _ => decode(path, &text, digest_keys)?,
             };
         signed.verify(authority).map_err(|cause| Error::Untrusted { path: path.into(), cause })
     }

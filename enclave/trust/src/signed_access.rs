@@ -1,22 +1,16 @@
 //! What the operator signs about users, and how two holders' knowledge of it is merged.
 //!
-//! Of two lists of users the one with the higher serial wins, but revocations only accumulate. They are
+//! A list of users replaces another by its [`Lineage`], but revocations only accumulate. They are
 //! signed apart from the list, so that a node can keep and pass on those of a list that has lost.
 
 use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::PasswordId;
+use pawl_core::{Lineage, PasswordId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Authority, BadSignature, Revocations, Signable, Signed, User, Verified};
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct UserList {
-    pub serial: u64,
-    pub users: Vec<User>,
-}
+use crate::{Access, Authority, BadSignature, Revocations, Signed, UserList, Verified};
 
 /// As it travels or rests.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -37,14 +31,10 @@ pub struct VerifiedAccess {
     passwords: BTreeSet<PasswordId>,
 }
 
-impl Signable for UserList {
-    const PURPOSE: &'static str = "access";
-}
-
 impl SignedAccess {
     /// Unverified. It serves only to refuse a peer.
-    pub fn claimed_serial(&self) -> u64 {
-        self.list.claimed().serial
+    pub fn claimed_lineage(&self) -> Lineage {
+        self.list.claimed().lineage()
     }
 
     pub fn verify(self, authority: &Authority) -> Result<VerifiedAccess, BadSignature> {
@@ -67,7 +57,7 @@ impl VerifiedAccess {
     /// A rotation's new signatures are taken too. They leave the version as it is, so no write is turned away.
     pub fn successor(&self, offered: SignedAccess, authority: &Authority) -> Option<Self> {
         let SignedAccess { list, mut revocations } = offered;
-        let is_newer = list.claimed().serial > self.serial
+        let is_newer = list.claimed().lineage().follows(&self.lineage())
             || list.is_next_signature_of(&self.signed.list, authority);
         let held = &self.signed.revocations;
         let covers = |held: &Signed<Revocations>, new: &Signed<Revocations>| {
@@ -87,6 +77,10 @@ impl VerifiedAccess {
             merged.revocations.push(new.into_signed());
         }
         Some(VerifiedAccess::of_genuine(merged))
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.signed.claimed_lineage()
     }
 
     pub fn is_revoked(&self, password: PasswordId) -> bool {
@@ -116,7 +110,7 @@ impl VerifiedAccess {
         for (user, password) in signed.revocations.iter().flat_map(|it| it.claimed().iter()) {
             revoked.insert(user, password);
         }
-        let &UserList { serial, ref users } = signed.list.claimed();
+        let &UserList { serial, ref users, .. } = signed.list.claimed();
         let users = users.iter().filter_map(|user| user.without(&revoked)).collect();
         let version = serial + revoked.count() as u64;
         let passwords = revoked.iter().map(|(_, password)| password).collect();

@@ -447,7 +447,9 @@ fn access() -> SignedAccess {
         "name": "n", "role": "writer", "prefixes": ["p"],
         "password": "01".repeat(32), "previous_password": "02".repeat(32),
     });
-    let list = signed(serde_json::from_value(json!({"serial": 3, "users": [user]})).unwrap());
+    let list = signed(
+        serde_json::from_value(json!({"histories": [0, 2], "serial": 3, "users": [user]})).unwrap(),
+    );
     let revocations = vec![signed(serde_json::from_value(json!({"n": [4]})).unwrap())];
     SignedAccess { list, revocations }
 }

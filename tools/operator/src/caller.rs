@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pawl_core::{Claim, Dates, Finding, Incarnation, Inquiry, Key, NodeId, ShardId};
+use pawl_core::{Claim, Dates, Finding, Incarnation, Inquiry, Key, Lineage, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{KeyReport, Manifest, Roster, Signed, SignedAccess};
 use pawl_wire::{
@@ -49,8 +49,8 @@ pub(crate) struct News {
 #[derive(Clone)]
 pub(crate) struct Greeting {
     pub outlook: Outlook,
-    /// The serial of its list of users.
-    pub list: u64,
+    /// Of its list of users.
+    pub list: Lineage,
 }
 
 /// What a poll may bring a node, once it has been signed.
@@ -94,13 +94,8 @@ impl Credential {
 
     /// Such a node counts as absent. It is handed nothing, and nothing is taken from it.
     pub fn is_apart_from(&self, Greeting { outlook, list }: &Greeting) -> bool {
-        let (own, theirs) = (self.roster.manifest.lineage(), &outlook.lineage);
-        // A folder that followed the nodes into a later history would hand them its own list, too.
-        let has_lost_list = |it: &Arc<OperatorFolder>| {
-            own.is_outranked_by_list(it.access.serial, theirs, *list)
-                || theirs.is_outranked_by_list(*list, &own, it.access.serial)
-        };
-        own.is_apart_from(theirs) || self.folder.as_ref().is_some_and(has_lost_list)
+        self.roster.manifest.lineage().is_apart_from(&outlook.lineage)
+            || self.folder.as_ref().is_some_and(|it| it.access.lineage().is_apart_from(list))
     }
 }
 
@@ -282,7 +277,8 @@ impl Caller {
                     self.has_spoken.store(true, Relaxed);
                     hello
                 })?;
-                let list = theirs.access.as_ref().map_or(0, SignedAccess::claimed_serial);
+                let list =
+                    theirs.access.as_ref().map(SignedAccess::claimed_lineage).unwrap_or_default();
                 self.greeted_in = theirs.outlook.lineage.history;
                 let greeting = Greeting { outlook: theirs.outlook, list };
                 if !self.credential.is_apart_from(&greeting) {

@@ -107,13 +107,13 @@ fn sign(fleet: &mut Fleet, ledgers: &Ledgers, others: Vec<u64>) -> anyhow::Resul
     // An id that was saved and not signed may be older than some that the machine has seen since.
     let seen = Seen::read(fleet.folder()).histories.into_iter().filter(|&it| it < history);
     let mut folder = fleet.dated_folder(true)?;
-    folder.sign_access_again()?;
     folder.change_manifest(|manifest| {
         manifest.ancestors = manifest.lineage().ancestors_of_next(seen.chain(others));
         manifest.history = history;
         ledgers.publish_in(manifest);
         Ok(())
     })?;
+    folder.sign_access_again()?;
     fleet.hand_out()?;
     await_manifest(fleet);
     Ok(())

@@ -1,5 +1,6 @@
 //! New keys, and signing with the operator's.
 
+use pawl_core::Lineage;
 use pawl_trust::{
     Access, Authority, ClusterId, PrivateKey, PublicKey, Signable, Signed, UserList, Verified,
     VerifiedAccess,
@@ -33,9 +34,18 @@ impl Signer {
         self.sign(body).verify(&self.authority).expect("a key verifies its own signature")
     }
 
-    pub fn sign_access(&self, Access { serial, users, revoked, .. }: Access) -> VerifiedAccess {
+    /// Every other list replaces this one.
+    pub fn sign_no_users(&self) -> VerifiedAccess {
+        self.sign_access(Access::default(), &Lineage::default())
+    }
+
+    pub fn sign_access(&self, access: Access, manifest: &Lineage) -> VerifiedAccess {
+        let Access { serial, users, revoked, .. } = access;
         let revocations = (revoked.count() > 0).then(|| self.sign_and_verify(revoked));
-        VerifiedAccess::new(self.sign_and_verify(UserList { serial, users }), revocations)
+        VerifiedAccess::new(
+            self.sign_and_verify(UserList::new(serial, users, manifest)),
+            revocations,
+        )
     }
 }
 

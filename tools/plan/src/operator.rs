@@ -634,7 +634,8 @@ impl OperatorFolder {
         let mut access = self.read_access()?.into_body();
         let outcome = change(self, &mut access)?;
         access.serial = self.serial_after(access.serial);
-        self.save_access(self.signer.sign_access(access))?;
+        let manifest = Manifest::load(&self.dir.join(MANIFEST), &self.authority)?;
+        self.save_access(self.signer.sign_access(access, &manifest.lineage()))?;
         Ok(outcome)
     }
 
@@ -654,7 +655,7 @@ impl OperatorFolder {
         };
         // A node that starts with an empty list learns the true one from its peers or the operator.
         let text = text.filter(|it| it.len() <= MAX_ACCESS_BYTES_FOR_HOSTS);
-        text.unwrap_or_else(|| self.signer.sign_access(Access::default()).to_json())
+        text.unwrap_or_else(|| self.signer.sign_no_users().to_json())
     }
 
     /// Two changes at once would each lack the other.

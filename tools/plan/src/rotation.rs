@@ -13,8 +13,8 @@ use pawl_trust::files::{
 };
 use pawl_trust::tls::read_certificates;
 use pawl_trust::{
-    Access, EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, Signed,
-    SignedAccess, SpareKeys, StandIns, VerifiedAccess,
+    EnclaveFile, Error, Manifest, NextKeys, PrivateKey, PublicKey, Secret, Signed, SignedAccess,
+    SpareKeys, StandIns, VerifiedAccess,
 };
 use rayon::prelude::*;
 
@@ -219,7 +219,7 @@ impl OperatorFolder {
         let access = self.access_for_hosts(&self.read_access()?);
         let manifest = self.manifest_text(latest.signed());
         // A node learns the true list from its state folder, its peers or the operator.
-        let no_users = self.signer.sign_access(Access::default());
+        let no_users = self.signer.sign_no_users();
         // If another copy added a node, only its folder may have the key that clients are to refuse.
         for node in self.nodes_here() {
             let enclave = self.enclave_of(node)?;

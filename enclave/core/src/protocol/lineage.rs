@@ -1,4 +1,4 @@
-//! Which manifest a node may take in place of its own.
+//! Which manifest, or which list of users, a node may take in place of its own.
 //!
 //! Each opening of a wholly halted cluster begins a history, and may be a restore. Its manifest lists the histories
 //! that it takes the place of. A node takes a manifest of another history only if its own is on that list. An id is
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Epoch;
 
-/// Where a manifest stands.
+/// Where a manifest or a list of users stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
     pub serial: u64,
@@ -36,12 +36,9 @@ impl Lineage {
         self.history != other.history && !self.follows(other) && !other.follows(self)
     }
 
-    /// Whether the holder of an `earlier` history has a `list` of users that would outrank this one's `own`.
-    /// Lists name no history, so that holder is kept apart too. Each history signs a list that is above its id.
-    pub fn is_outranked_by_list(&self, own: u64, earlier: &Lineage, list: u64) -> bool {
-        self.history != earlier.history
-            && self.serial > earlier.serial
-            && list > self.history.max(own)
+    /// Of a list of users that is signed under this manifest. Lists replace each other as manifests do.
+    pub fn of_list(&self, serial: u64) -> Lineage {
+        Lineage { serial, last_epoch: 0, ..self.clone() }
     }
 
     /// For a history that takes the place of this one, and of these others.
@@ -94,8 +91,8 @@ mod tests {
         let later = Lineage { serial: 95, ..restored };
         assert!(later.follows(&moved_on));
         assert!(later.is_apart_from(&Lineage { last_epoch: 80, ..moved_on }));
-        assert!(later.is_outranked_by_list(21, &backup, 50));
-        assert!(!later.is_outranked_by_list(60, &backup, 50));
+        assert!(later.of_list(21).is_apart_from(&backup.of_list(50)));
+        assert!(later.of_list(60).follows(&backup.of_list(50)));
     }
 
     #[test]

@@ -40,8 +40,6 @@ pub(crate) struct Link {
     pub owed_since: Option<Micros>,
     /// How many clearings this node had begun before the handshake did.
     pub clearings: u64,
-    /// The highest serial of a list of users that the peer has sent.
-    pub list: u64,
     format: u32,
     /// The last key that this end has proved.
     own_key: Option<PublicKey>,
@@ -67,7 +65,6 @@ impl Link {
         lane: Lane,
         process: ProcessId,
         lineage: Lineage,
-        list: u64,
         told_history: u64,
         clearings: u64,
     ) -> io::Result<Link> {
@@ -84,7 +81,6 @@ impl Link {
             output: Vec::new(),
             owed_since: None,
             clearings,
-            list,
             told_history,
             format: channel.format,
             own_key: channel.shown,
@@ -146,7 +142,7 @@ impl Link {
             (matches!(self.peer, Identity::Node(_)), layout.manifest().history);
         let is_news = std::mem::replace(&mut self.told_history, history) != history;
         if self.known_serial >= layout.serial() {
-            // The peer would otherwise take this node's later lists of users for those of its old history.
+            // Only the peer can tell whether that history is apart from its own.
             if is_news && is_node {
                 let frame = Frame::Lineage(Box::new(layout.manifest().lineage()));
                 pawl_wire::encode(&frame, &mut self.output);
@@ -198,9 +194,6 @@ impl Link {
             Frame::Amendment(amendment) => amendment.lineage.serial,
             _ => 0,
         });
-        if let Frame::Access(access) = &frame {
-            self.list = self.list.max(access.claimed_serial());
-        }
         if let (Frame::KeyProof(proof), Identity::Node(_)) = (&frame, self.peer) {
             let key = self.stream.tls().and_then(|tls| proof.verify(tls));
             self.later_keys = [self.later_keys[1], key];

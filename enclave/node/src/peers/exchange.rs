@@ -432,17 +432,18 @@ impl Exchange {
                         self.wake_watchers(shard);
                     }
                 }
-                (Identity::Operator, Frame::Access(access)) => self.node.offer_access(*access),
+                (Identity::Operator, Frame::Access(access)) => _ = self.node.offer_access(*access),
                 (Identity::Node(_), Frame::Access(access)) => {
-                    self.links.offer(route, |node, peer, _| node.offer_peers_access(*access, peer))
+                    if self.node.offer_access(*access).is_err() {
+                        self.links.shut_out(route);
+                    }
                 }
                 (Identity::Node(_) | Identity::Operator, Frame::Manifest(manifest)) => {
-                    self.links
-                        .offer(route, |node, _, list| node.offer_manifest(*manifest, Some(list)));
+                    self.node.offer_manifest(*manifest);
                     self.follow_manifest();
                 }
                 (Identity::Node(_), Frame::Amendment(amendment)) => {
-                    self.links.offer(route, |node, _, list| node.offer_amendment(&amendment, list));
+                    self.node.offer_amendment(&amendment);
                     self.follow_manifest();
                 }
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pawl_core::{Clearable, Lineage, NodeId, ProcessId};
 use pawl_trust::{Address, Identity, Roster};
-use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Frame, Hello, Lane, Opening, introduction};
+use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::{TcpSocket, TcpStream};
@@ -77,7 +77,7 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
         let receive = move || {
             caller.socket.set_nonblocking(false)?;
             let manifest = introduction::receive(&caller.socket, &layout.roster)?;
-            manifest.into_iter().for_each(|manifest| _ = node.offer_manifest(manifest, None));
+            manifest.into_iter().for_each(|manifest| node.offer_manifest(manifest));
             Ok(None)
         };
         return spawn_blocking(receive).await.map_err(io::Error::from)?;
@@ -214,43 +214,32 @@ fn admit(
     clearings: u64,
 ) -> Result<Box<Link>, Error> {
     let (mut lane, own, theirs) = (Lane::Status, layout.manifest().lineage(), &hello.outlook);
-    // Only the end that is ahead can tell whether the other's list of users is of a lost history. If it is not, that
-    // end's own list follows its manifest.
-    let (mut is_other_history, is_ahead) = (false, layout.serial() > hello.manifest_serial);
-    let list = hello.access.as_ref().map_or(0, |it| it.claimed_serial());
+    let is_ahead = layout.serial() > hello.manifest_serial;
+    let is_node = matches!(channel.peer, Identity::Node(_));
+    if is_node && own.is_apart_from(&theirs.lineage) {
+        return Err(Error::OtherHistory);
+    }
+    // The operator must still see a node that is left out.
+    if let Some(access) = hello.access.filter(|_| channel.peer != Identity::Observer)
+        && node.offer_access(access).is_err()
+        && is_node
+    {
+        return Err(Error::OtherHistory);
+    }
     if let Identity::Node(peer) = channel.peer {
-        if own.is_apart_from(&theirs.lineage)
-            || own.is_outranked_by_list(node.access().serial, &theirs.lineage, list)
-        {
-            return Err(Error::OtherHistory);
-        }
         // Its lives would end all of these. Another link brings it the manifest.
         let is_later =
             layout.manifest().generation().is_some_and(|own| theirs.generation > Some(own));
         if is_ahead && is_later && hello.lane == Lane::Lease {
             return Err(io::Error::other("it has yet to hear of a restore").into());
         }
-        is_other_history = own.history != theirs.lineage.history;
         node.take_up_relocations(theirs);
         node.peer_restarts.lock().record(peer, hello.incarnation, node.now());
         lane = hello.lane;
     }
-    let counts = channel.peer != Identity::Observer && (is_ahead || !is_other_history);
-    match (hello.access.filter(|_| counts), channel.peer) {
-        (Some(access), Identity::Node(_)) => {
-            node.offer_peers_access(access, &theirs.lineage).map_err(|_| Error::OtherHistory)?
-        }
-        (Some(access), _) => node.offer_access(access),
-        (None, _) => {}
-    }
     let process = hello.incarnation as ProcessId;
     let known = Lineage { serial: hello.manifest_serial, ..hello.outlook.lineage };
-    let mut link =
-        Box::new(Link::new(channel, lane, process, known, list, own.history, clearings)?);
-    if is_ahead && is_other_history {
-        link.queue(&Frame::Access(Box::new(node.access().signed().clone())));
-    }
-    Ok(link)
+    Ok(Box::new(Link::new(channel, lane, process, known, own.history, clearings)?))
 }
 
 /// A peer that is down is reported once, by the status loop. One that answers wrongly needs a

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{
-    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Lineage, Marks, Message, Micros, NodeId, Outbox,
+    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Outbox,
     ProcessId, SLOW_ROUND,
 };
 use pawl_trust::Identity;
@@ -17,7 +17,7 @@ use slab::Slab;
 use super::handshake;
 use crate::connection::{Link, OwedReplies, Route};
 use crate::layout::Layout;
-use crate::state::{LostList, Mail, Node};
+use crate::state::{Mail, Node};
 
 /// The tokens below this are left to the event loop's other sockets.
 pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
@@ -548,27 +548,17 @@ impl Links {
         }
     }
 
-    /// Has the node take a manifest or a list of users, by what their sender has told of, and ends the link if it refuses.
-    pub(super) fn offer(
-        &mut self,
-        route: Route,
-        take: impl FnOnce(&Node, &Lineage, u64) -> Result<(), LostList>,
-    ) {
+    /// Ends a link that has brought a list of users of another history.
+    pub(super) fn shut_out(&mut self, route: Route) {
         let is_open = |&(slot, serial): &(usize, _)| {
             self.open.get(slot).is_some_and(|it| it.serial == serial)
         };
-        let slot = route.link.filter(is_open).map(|it| it.0);
-        let outcome = match slot.map(|it| &self.open[it].link) {
-            Some(link) => take(&self.node, &link.lineage, link.list),
-            // The sender could be of any history.
-            None => take(&self.node, &Lineage::default(), 0),
-        };
-        if outcome.is_err() {
-            slot.into_iter().for_each(|it| self.close(it, &"a list of users of another history"));
-            // What followed may rely on it. The frames are counted, and this one does nothing on a closed link.
-            let rest = self.inbox.iter_mut().filter(|it| it.0 == route);
-            rest.for_each(|it| it.1 = Frame::Marked);
+        if let Some((slot, _)) = route.link.filter(is_open) {
+            self.close(slot, &"a list of users of another history");
         }
+        // What followed may rely on it. The frames are counted, and this one does nothing on a closed link.
+        let rest = self.inbox.iter_mut().filter(|it| it.0 == route);
+        rest.for_each(|it| it.1 = Frame::Marked);
     }
 
     pub(super) fn on_marked(&mut self, route: Route) {

@@ -22,8 +22,8 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use pawl_core::{
-    Clearable, Incarnation, Lineage, Logins, Membership, Micros, NodeId, Prospect, Replica,
-    RoundId, ShardId, View,
+    Clearable, Incarnation, Logins, Membership, Micros, NodeId, Prospect, Replica, RoundId,
+    ShardId, View,
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
@@ -227,11 +227,7 @@ impl Node {
 
     /// `layout` is the one whose keys the handshake uses.
     pub fn hello(&self, lane: Lane, layout: &Layout) -> Hello {
-        let (manifest_serial, access) = (layout.serial(), self.access());
-        // A list must not pass for one of the history before its own. A link begins by sending any new one.
-        let may_be_later = self.layout().manifest().history != layout.manifest().history
-            && access.version > self.folder.access.version;
-        let access = (!may_be_later).then(|| access.signed().clone());
+        let (manifest_serial, access) = (layout.serial(), Some(self.access().signed().clone()));
         let outlook = Outlook {
             lineage: layout.manifest().lineage(),
             generation: layout.manifest().generation(),
@@ -320,49 +316,27 @@ impl Node {
 
     /// Adopts the manifest if it is genuine and follows the one in force. It is published before any replica takes it
     /// up, so a link can always send it ahead of what that replica says.
-    ///
-    /// `senders_list` is the serial of the last list of users that came the same way, if lists do.
-    pub fn offer_manifest(
-        &self,
-        offered: Signed<Manifest>,
-        senders_list: Option<u64>,
-    ) -> Result<(), LostList> {
-        self.adopt(offered.claimed_serial(), senders_list, |_| Some(offered))
+    pub fn offer_manifest(&self, offered: Signed<Manifest>) {
+        self.adopt(offered.claimed_serial(), |_| Some(offered))
     }
 
-    pub fn offer_amendment(
-        &self,
-        amendment: &Amendment,
-        senders_list: u64,
-    ) -> Result<(), LostList> {
-        self.adopt(amendment.lineage.serial, Some(senders_list), |before| amendment.apply(before))
+    pub fn offer_amendment(&self, amendment: &Amendment) {
+        self.adopt(amendment.lineage.serial, |before| amendment.apply(before))
     }
 
-    fn adopt(
-        &self,
-        serial: u64,
-        senders_list: Option<u64>,
-        offered: impl FnOnce(&Manifest) -> Option<Signed<Manifest>>,
-    ) -> Result<(), LostList> {
+    fn adopt(&self, serial: u64, offered: impl FnOnce(&Manifest) -> Option<Signed<Manifest>>) {
         if serial <= self.manifest_serial() {
-            return Ok(());
+            return;
         }
         let (adopted, before) = (self.adopting.lock(), self.layout());
         // Another thread may have adopted it while this one waited.
         let offered = (serial > before.serial()).then(|| offered(before.manifest())).flatten();
         let Some(roster) = offered.and_then(|it| before.roster.successor(it)) else {
-            return Ok(());
+            return;
         };
         let layout = Arc::new(before.followed_by(roster));
-        // It may have taken a lost list since the handshake, from a peer of its old history. None may come meanwhile.
-        let access = self.access.upgradable_read();
-        let (own, later) = (before.manifest().lineage(), layout.manifest().lineage());
-        if senders_list.is_some_and(|it| later.is_outranked_by_list(it, &own, access.serial)) {
-            return Err(LostList);
-        }
         self.leasing.adopt(layout.manifest().cells.as_ref(), self.now());
         *self.layout.write() = Arc::clone(&layout);
-        drop(access);
         self.layout_edition.store(layout.edition, SeqCst);
         self.manifest_serial.store(layout.serial(), SeqCst);
         self.lease_loop.wake();
@@ -370,7 +344,6 @@ impl Node {
         drop(adopted);
         tracing::info!(serial = layout.serial(), "adopted a newer manifest");
         self.mailboxes().for_each(Mailbox::wake);
-        Ok(())
     }
 
     /// For what would take an event loop too long to free.
@@ -426,31 +399,12 @@ impl Node {
     }
 
     /// Takes in whatever is genuine and new: a newer list, or revocations. Every event loop then passes it on.
-    pub fn offer_access(&self, offered: SignedAccess) {
+    pub fn offer_access(&self, offered: SignedAccess) -> Result<(), LostList> {
         // Readers go on meanwhile, but no other offer does, so none is lost.
-        self.merge_access(self.access.upgradable_read(), offered);
-    }
-
-    /// The same for a peer's list, unless that is of an earlier history and would outrank this one's.
-    pub fn offer_peers_access(
-        &self,
-        offered: SignedAccess,
-        peer: &Lineage,
-    ) -> Result<(), LostList> {
         let access = self.access.upgradable_read();
-        let own = self.layout().manifest().lineage();
-        if own.is_outranked_by_list(access.serial, peer, offered.claimed_serial()) {
+        if access.lineage().is_apart_from(&offered.claimed_lineage()) {
             return Err(LostList);
         }
-        self.merge_access(access, offered);
-        Ok(())
-    }
-
-    fn merge_access(
-        &self,
-        access: RwLockUpgradableReadGuard<Arc<VerifiedAccess>>,
-        offered: SignedAccess,
-    ) {
         if let Some(merged) = access.successor(offered, &self.layout().roster.obeyed) {
             let revoked = merged.revoked.count();
             tracing::info!(serial = merged.serial, revoked, "adopted a newer access list");
@@ -459,10 +413,12 @@ impl Node {
             *access = Arc::new(merged);
             self.mailboxes().for_each(Mailbox::wake);
         }
+        Ok(())
     }
 }
 
-/// A list of users from a lost history would have entered a later one. The link must end.
+/// Neither of two lists of users may replace the other, so a restore has undone one. Nothing may pass between their
+/// holders. Otherwise a host could start a node with that list, and its users would be served.
 #[derive(Debug)]
 pub(crate) struct LostList;
 

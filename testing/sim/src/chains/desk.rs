@@ -53,7 +53,7 @@ impl Manifest {
     /// By the shipped rules.
     pub fn may_replace(&self, held: &Manifest) -> bool {
         (self.lineage.follows(&held.lineage) || self.lineage == held.lineage)
-            && !self.lineage.is_outranked_by_list(self.list, &held.lineage, held.list)
+            && !self.lineage.of_list(self.list).is_apart_from(&held.lineage.of_list(held.list))
     }
 
     /// In truth.

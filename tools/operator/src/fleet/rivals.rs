@@ -37,12 +37,12 @@ impl Fleet {
     /// any whose disks have later epochs, which the ledgers would take for their own.
     pub fn outrank_nodes_apart(&mut self) -> Vec<u64> {
         let last_epoch = self.folder().manifest.lineage().last_epoch;
-        let apart = self.nodes_apart().map(|(_, it)| (it.outlook.lineage.clone(), it.list));
+        let apart = self.nodes_apart().map(|(_, it)| (it.outlook.lineage.clone(), it.list.clone()));
         let apart = Vec::from_iter(apart.filter(|it| it.0.last_epoch <= last_epoch));
         for (lineage, list) in &apart {
-            self.advance_date_to(date_of(lineage.serial.max(*list)) + turn::DATE_MARGIN);
+            self.advance_date_to(date_of(lineage.serial.max(list.serial)) + turn::DATE_MARGIN);
         }
-        apart.into_iter().map(|it| it.0.history).collect()
+        apart.into_iter().flat_map(|it| [it.0.history, it.1.history]).collect()
     }
 
     fn nodes_apart(&self) -> impl Iterator<Item = (NodeId, &Greeting)> {

@@ -65,7 +65,7 @@ pub(super) fn write(
     let manifest = signer.sign_and_verify(manifest);
 
     let issuer = current.issuer(cluster)?;
-    let access = signer.sign_access(write_clients(dir, &issuer)?);
+    let access = signer.sign_access(write_clients(dir, &issuer)?, &manifest.lineage());
 
     let (manifest_text, access_text) = (Manifest::to_json(manifest.signed()), access.to_json());
     let clients = addresses.iter().map(|node| node.client.clone()).collect();

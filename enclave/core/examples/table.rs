@@ -71,7 +71,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     Replica::prefetch(batch.iter().map(|(replica, key)| (*replica, &key[..])));
                 }
                 for (replica, key) in batch {
-                    let record = replica.peek(key, true).and_then(|it| it.reading.settled);
+                    let record = replica.reading(key).and_then(|it| it.settled);
                     assert!(
                         record
                             .as_ref()

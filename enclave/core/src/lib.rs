@@ -10,7 +10,7 @@
 //! - A [`Lease`] keeps two processes of one node from acting at the same time.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`View`] is what a node last heard from the others.
-//! - A [`Clearing`] waits out the writes that a revoked password began, and [`Logins`] ends its peeks.
+//! - A [`Clearing`] waits out the writes that a revoked password began.
 //! - [`Watches`] tell a node's or a library's clients when registers change.
 //!
 //! The client library's logic is in `pawl-client-core`, and the operator's in `pawl-operator-core`.
@@ -33,12 +33,11 @@ pub use cell::lease::{
     Check, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport, LeaseState,
     ProcessId, Released, Term, Unchecked,
 };
-pub use cell::logins::{LOGIN_LEASE, Logins};
 pub use cell::roll::{Life, Roll};
 pub use cell::snapshot::{Credentials, OwnProcess, Snapshot};
 pub use cell::tally::{CheckRequest, Vote};
 pub use coordinator::forwarder::{Forward, Forwarder};
-pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket, WriteName};
+pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket};
 pub use flow::contests::{Contest, Contests};
 pub use flow::key_homes::KeyHomes;
 pub use flow::rounds::{Place, Rounds};
@@ -49,7 +48,7 @@ pub use flow::timing::{
     SLOW_ROUND, TARGET, TICK, Welcome, deadline_for, hot_shard, is_due,
 };
 pub use flow::view::{Changes, News, Outline, Polls, Prospect, Revision, StatusPoll, View};
-pub use protocol::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
+pub use protocol::call::{Ask, Call, CallId, CallReply, Calls, MAX_CALLS, MAX_LISTINGS};
 pub use protocol::command::{Applied, Command, Contents, Test, Value};
 pub use protocol::epoch_log::{Cause, EpochLog, Opening};
 pub use protocol::epochs::{Binding, Epochs};
@@ -66,8 +65,8 @@ pub use protocol::lineage::Lineage;
 pub use protocol::listing::{Listing, NO_BUCKET, Presence, Size};
 pub use protocol::log::{DiskStamp, Entry, Log, Position};
 pub use protocol::membership::{
-    Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId,
-    ShardMap, Side, UnsoundMembership,
+    Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,
+    UnsoundMembership,
 };
 pub use protocol::message::{
     Answer, Checksum, Content, Difference, Message, Newest, Outbox, Page, Pull, Question,
@@ -87,6 +86,7 @@ pub use protocol::report::{
     Report, ShardState, Standing, is_remembered, lost_registers, serving_peers,
 };
 pub use protocol::rotation::{ListedKeys, TrustedKeys};
+pub use protocol::routes::{Route, Routes, Seat};
 pub use protocol::settings::{BUCKETS, Settings};
 pub use protocol::shard_runs::ShardRuns;
 pub use protocol::status::{Alarm, Status};

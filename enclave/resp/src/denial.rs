@@ -63,16 +63,9 @@ pub(crate) fn report(refusal: &Refusal, words: &[&[u8]], login: &Login, server: 
 /// The same for a call of the library, which is about to be refused.
 #[cold]
 pub(crate) fn report_denied(ask: &Ask, login: &Login, server: &mut impl Server) {
-    let (command, key) = match ask {
-        // The library sends this by itself, to see whether a node answers.
-        Ask::Peek { key, wants_value: false } if key.is_empty() && login.require().is_ok() => {
-            return;
-        }
-        Ask::Peek { key, .. } => ("peek", Some(key)),
-        Ask::Run(run) => (if run.is_write() { "write" } else { "read" }, run.key()),
-        _ => return,
-    };
-    let key = key.map(|key| &**key);
+    let Ask::Run(run) = ask else { return };
+    let (command, key) =
+        (if run.is_write() { "write" } else { "read" }, run.key().map(|key| &**key));
     let reason = match key {
         _ if login.require().is_err() => DenialReason::NotLoggedIn,
         Some(key) if !login.covers(key) => DenialReason::OutsidePrefixes,

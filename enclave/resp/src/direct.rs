@@ -10,12 +10,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Held, Key, MAX_ATTEMPTS,
-    MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, NodeId, Operation, Outcome,
-    PREFETCH_KEYS, Peeked, Period, ShardId, ShardMap, Tag, Write, WriteName,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_ATTEMPTS, MAX_CALLS,
+    MAX_HASH_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, NodeId, Operation, Outcome, Period, Route,
+    Routes, ShardId, Write,
 };
 use slab::Slab;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::answer::author;
@@ -24,17 +23,12 @@ use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
-pub const DIRECT_FORMAT: &str = "6";
+pub const DIRECT_FORMAT: &str = "7";
 
 /// Room for the largest write, and its attempts.
 const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (3 << 10);
-/// With the largest hashes, this holds a connection to about 64 MB under way.
-const MAX_CALLS: usize = 4_096;
 /// A client has one at a time, unless it has given up on some. Each may take the replicas long.
 const MAX_FOLLOWS_PER_SHARD: u8 = 4;
-
-/// How a [`CallReply::Peeked`] begins.
-const PEEKED: u8 = 0;
 
 /// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,7 +39,7 @@ pub struct Welcome {
     pub round_trip_ms: u16,
     /// This and the addresses are the *map*, which is left empty for a client that
     /// has given its digest.
-    pub memberships: ShardMap,
+    pub routes: Routes,
     /// Each node's host and client port. The host may have changed these.
     pub addresses: Vec<(String, u16)>,
 }
@@ -61,7 +55,7 @@ pub struct ClientMap {
 pub trait Replicas {
     /// A shard that this node expects to be able to read.
     fn readable_shard(&self) -> ShardId;
-    /// See [`pawl_core::Logins::check`].
+    /// A read whose only use is its quorum, which brings the latest list of users.
     fn check_of_logins(&self) -> Operation;
 
     /// It must agree with the node's [`Topology`].
@@ -77,49 +71,13 @@ pub trait Replicas {
         false
     }
 
-    /// A hint that peeks of these keys will follow.
-    fn prefetch(&self, _keys: &[(ShardId, Key)]) {}
-
-    /// Gives `reply` what this node's replica says of a register, if it has one that serves.
-    fn peek(
-        &mut self,
-        shard: ShardId,
-        key: &[u8],
-        wants_value: bool,
-        reply: &mut dyn FnMut(&mut Peeked<Held>),
-    );
-
-    /// `out` ends with what a replica has just said, from `start` on. The node may take that out, to send it later.
-    fn hold_back(
-        &mut self,
-        _id: CallId,
-        _password: pawl_core::PasswordId,
-        _out: &mut Vec<u8>,
-        _start: usize,
-    ) {
-    }
-
     fn advice(&self) -> &Arc<Advice>;
 
     /// See [`crate::Epochs::latest`].
     fn epochs(&self) -> Vec<(Period, Micros)>;
 
-    /// See [`pawl_core::Coordinator::prepare`].
-    fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation);
-
-    /// As [`Server::submit`], for a write that may have been prepared.
-    fn submit_named(&mut self, ticket: u32, name: WriteName, shard: ShardId, write: Operation);
-
-    /// Gives a number to a login that has just been made.
-    fn count_login(&mut self) -> u64;
-
-    /// Whether a read that was submitted after that login, by any client, has been answered. Its
-    /// quorum has then brought this node every revocation from before the login. With leases, that lapses unless
-    /// some such read began within the last [`pawl_core::LOGIN_LEASE`].
-    fn has_checked(&self, login: u64) -> bool;
-
-    /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.
-    fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag);
+    /// A connection has asked to enter this protocol.
+    fn on_direct_login(&mut self) {}
 
     /// Asks for calls of [`crate::Session::give_hint`] in the next few seconds.
     fn listen(&mut self, _shard: ShardId, _interest: &pawl_core::Interest) {}
@@ -127,38 +85,26 @@ pub trait Replicas {
 
 /// One direct client's calls that are still to be answered, by ticket.
 pub(crate) struct Direct {
-    /// No other connection to this node has it.
-    number: u64,
     calls: Slab<(CallId, Pending)>,
     listings: usize,
     /// By shard.
     follows: BTreeMap<ShardId, u8>,
     /// The calls whose last reply was an offer, and when.
     offers: BTreeMap<CallId, Micros>,
-    /// How many of the next calls have been looked at for keys to prefetch.
-    prefetched: usize,
     /// How many nodes' addresses the client has been given.
     addresses_given: usize,
     /// What it was last given, or `None` if it has been told that it is revoked.
     advice: Option<Arc<Advice>>,
-    /// The number of its login, or 0 if that was checked before its welcome.
-    login: u64,
 }
 
 #[derive(Clone, PartialEq, Eq)]
 enum Pending {
-    /// A peek that waits for its login to be checked.
-    Peek {
-        shard: ShardId,
-        key: Key,
-        wants_value: bool,
-    },
-    FollowUp,
-    Read,
-    /// A read whose reply is to name the user who wrote.
-    Inspection,
-    Listing,
     /// With the [`Login::scope`] under which it began.
+    Read(u64),
+    /// The same, for a read whose reply is to name the user who wrote.
+    Inspection(u64),
+    Listing,
+    /// With that too.
     Follow(ShardId, u64),
     Write,
 }
@@ -187,54 +133,46 @@ pub fn decode_frame<T: BorshDeserialize>(
 impl Welcome {
     /// Of the map.
     pub fn digest(&self) -> String {
-        ClientMap::new(&self.memberships, &self.addresses).digest
+        ClientMap::new(&self.routes, &self.addresses).digest
     }
 }
 
 impl ClientMap {
     pub fn of(node: &dyn Topology) -> ClientMap {
         let shards = (0..=ShardId::MAX).take(node.shard_count());
-        ClientMap::new(&shards.map(|shard| node.membership(shard)).collect(), &addresses(node))
+        let routes = Vec::from_iter(shards.map(|shard| route(node, shard)));
+        ClientMap::new(&routes.iter().collect(), &addresses(node))
     }
 
-    fn new(memberships: &ShardMap, addresses: &[(String, u16)]) -> ClientMap {
-        let encoded = borsh::to_vec(&(memberships, addresses)).expect("it is plain data");
+    fn new(routes: &Routes, addresses: &[(String, u16)]) -> ClientMap {
+        let encoded = borsh::to_vec(&(routes, addresses)).expect("it is plain data");
         ClientMap { digest: format!("{:x}", xxh3_128(&encoded)), encoded }
     }
 }
 
 impl Direct {
     /// Also gives the welcome. `digest` is that of the map which the client has.
-    pub fn enter(
-        unchecked: Option<u64>,
-        digest: Option<&[u8]>,
-        server: &mut impl Server,
-    ) -> (Direct, Vec<u8>) {
+    pub fn enter(digest: Option<&[u8]>, server: &mut impl Server) -> (Direct, Vec<u8>) {
         let (advice, map) = (Arc::clone(replicas(server).advice()), replicas(server).map());
         let round_trip_ms = replicas(server).round_trip_ms();
         let crate::Identity::Node(node) = server.identity() else {
             unreachable!("it has replicas")
         };
-        let (addresses_given, empty) =
-            (node.node_count(), ClientMap::new(&ShardMap::default(), &[]));
+        let (addresses_given, empty) = (node.node_count(), ClientMap::new(&Routes::default(), &[]));
         let map = if digest == Some(map.digest.as_bytes()) { &empty } else { &*map };
         let mut bytes =
             borsh::to_vec(&(node.this_node(), round_trip_ms)).expect("it is plain data");
         bytes.extend(&map.encoded);
         advice.serialize(&mut bytes).expect("it is plain data");
         let advice = Some(advice);
-        let (number, login) = (replicas(server).count_login(), unchecked.unwrap_or(0));
         (
             Direct {
-                number,
                 calls: Slab::new(),
                 listings: 0,
                 follows: BTreeMap::new(),
                 offers: BTreeMap::new(),
-                prefetched: 0,
                 addresses_given,
                 advice,
-                login,
             },
             bytes,
         )
@@ -295,16 +233,12 @@ impl Direct {
             }
             return Ok(Some(length));
         }
-        if self.prefetched == 0 && length < input.len() {
-            self.prefetched = prefetch(input, server);
-        }
-        self.prefetched = self.prefetched.saturating_sub(1);
-        let Call { id, shard, membership, ask } = call;
+        let Call { id, shard, edition, ask } = call;
         if let crate::Identity::Node(node) = server.identity()
-            && node.membership(shard).number() > membership
+            && node.membership(shard).number() > edition
         {
             self.give_new_addresses(id, node, out);
-            let moved = CallReply::Moved(shard, Box::new(node.membership(shard).clone()));
+            let moved = CallReply::Moved(shard, Box::new(route(node, shard)));
             encode_frame(out, &(id, moved));
         }
         let is_listing = matches!(ask, Ask::Run(Operation::List { .. }));
@@ -316,30 +250,7 @@ impl Direct {
         self.offers.remove(&id);
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {
-            Ask::Peek { ref key, .. } if !login.covers(key) => {
-                report_denied(&ask, login, server);
-                CallReply::Peeked(None)
-            }
-            Ask::Peek { key, wants_value } if self.is_checked(server) => {
-                self.advise(login, server, out);
-                self.peek((id, shard, key), wants_value, login, server, out);
-                return Ok(Some(length));
-            }
-            Ask::Peek { .. } if !has_room => CallReply::Peeked(None),
-            // A peek asks no quorum, so it would not bring this node the news of a revocation.
-            Ask::Peek { key, wants_value } => {
-                let ticket = self.calls.insert((id, Pending::Peek { shard, key, wants_value }));
-                let check = replicas(server).check_of_logins();
-                server.submit(ticket as u32, shard, check);
-                return Ok(Some(length));
-            }
-            Ask::Announce(mut write) => {
-                login.stamp(&mut write);
-                if is_permitted(&write, login) && has_room {
-                    replicas(server).prepare((self.number, id), shard, write);
-                }
-                return Ok(Some(length));
-            }
+            Ask::Ping => CallReply::Pong,
             Ask::Epochs => {
                 let all = (0..=ShardId::MAX).zip(replicas(server).epochs());
                 CallReply::Epochs(all.filter(|&(_, (epoch, _))| epoch != Period::FIRST).collect())
@@ -366,9 +277,9 @@ impl Direct {
                 let pending = match &mut operation {
                     Operation::Inspect { key } => {
                         operation = Operation::Read { key: key.clone() };
-                        Pending::Inspection
+                        Pending::Inspection(login.scope())
                     }
-                    Operation::Read { .. } => Pending::Read,
+                    Operation::Read { .. } => Pending::Read(login.scope()),
                     Operation::List { .. } => Pending::Listing,
                     Operation::Follow(follow) => {
                         replicas(server).listen(shard, &follow.interest);
@@ -380,12 +291,7 @@ impl Direct {
                 };
                 self.listings += usize::from(is_listing);
                 let ticket = self.calls.insert((id, pending)) as u32;
-                match operation {
-                    Operation::Write(Write { version: 1.., .. }) => {
-                        replicas(server).submit_named(ticket, (self.number, id), shard, operation)
-                    }
-                    _ => server.submit(ticket, shard, operation),
-                }
+                server.submit(ticket, shard, operation);
                 return Ok(Some(length));
             }
         };
@@ -405,7 +311,9 @@ impl Direct {
     ) {
         self.advise(login, server, out);
         let outcome = match outcome {
-            Outcome::Read(record) if self.calls[ticket as usize].1 == Pending::Inspection => {
+            Outcome::Read(record)
+                if matches!(self.calls[ticket as usize].1, Pending::Inspection(_)) =>
+            {
                 let user = author(record.as_ref(), server.access()).map(String::from);
                 Outcome::Inspected { record, user }
             }
@@ -415,32 +323,7 @@ impl Direct {
             }
             outcome => outcome,
         };
-        let (id, Pending::Peek { shard, key, wants_value }) = self.calls[ticket as usize].clone()
-        else {
-            return self.complete(ticket, Some(CallReply::Ran(outcome)), login, out);
-        };
-        self.calls.remove(ticket as usize);
-        if self.is_checked(server) && login.require().is_ok() && login.covers(&key) {
-            self.peek((id, shard, key), wants_value, login, server, out);
-        } else {
-            encode_frame(out, &(id, CallReply::Peeked(None)));
-        }
-    }
-
-    /// `login` must be fresh here too.
-    pub fn follow_up(
-        &mut self,
-        ticket: u32,
-        peeked: Option<Peeked>,
-        login: &Login,
-        server: &mut impl Server,
-        out: &mut Vec<u8>,
-    ) {
-        let (id, unsent) = (self.calls[ticket as usize].0, out.len());
-        self.complete(ticket, peeked.map(CallReply::FollowUp), login, out);
-        if out.len() > unsent {
-            replicas(server).hold_back(id, login.password_id(), out, unsent);
-        }
+        self.complete(ticket, outcome, login, out);
     }
 
     fn note_offer(&mut self, id: CallId, now: Micros) {
@@ -452,73 +335,39 @@ impl Direct {
         self.offers.insert(id, now);
     }
 
-    fn complete(
-        &mut self,
-        ticket: u32,
-        reply: Option<CallReply>,
-        login: &Login,
-        out: &mut Vec<u8>,
-    ) {
+    fn complete(&mut self, ticket: u32, outcome: Outcome, login: &Login, out: &mut Vec<u8>) {
         let (id, pending) = self.calls.remove(ticket as usize);
         self.listings -= usize::from(pending == Pending::Listing);
         if let Pending::Follow(shard, _) = pending {
             self.follows.entry(shard).and_modify(|count| *count -= 1);
         }
         let is_revoked = login.require().is_err();
-        let reply = match reply {
-            None => return,
-            // A write and its peek have one id, so a refusal here would be taken for the write's.
-            Some(_) if is_revoked && pending == Pending::FollowUp => return,
-            Some(_) if is_revoked && pending != Pending::Write => {
-                CallReply::Ran(Outcome::Failed(Failure::Withdrawn))
+        let outcome = match (outcome, pending) {
+            (_, pending) if is_revoked && pending != Pending::Write => {
+                Outcome::Failed(Failure::Withdrawn)
             }
-            Some(CallReply::Ran(Outcome::Listed(mut listing))) => {
+            // The quorum has brought other prefixes for its user. Another try is judged by those.
+            (_, Pending::Read(scope) | Pending::Inspection(scope)) if scope != login.scope() => {
+                Outcome::Failed(Failure::Withdrawn)
+            }
+            (Outcome::Listed(mut listing), _) => {
                 listing.keys.retain(|(key, _)| login.covers(key));
-                CallReply::Ran(Outcome::Listed(listing))
+                Outcome::Listed(listing)
             }
-            Some(CallReply::Ran(Outcome::Followed(mut followed))) => {
+            (Outcome::Followed(mut followed), pending) => {
                 let is_same = matches!(pending, Pending::Follow(_, it) if it == login.scope());
                 followed.keys.take_if(|_| !is_same);
                 mix_scope(&mut followed.bookmarks, login.scope());
                 followed.keys.iter_mut().for_each(|keys| keys.retain(|key| login.covers(key)));
-                CallReply::Ran(Outcome::Followed(followed))
+                Outcome::Followed(followed)
             }
-            Some(reply) => reply,
+            (outcome, _) => outcome,
         };
-        encode_frame(out, &(id, reply));
+        encode_frame(out, &(id, CallReply::Ran(outcome)));
     }
 
     fn has_room(&self) -> bool {
         self.calls.len() < MAX_CALLS
-    }
-
-    fn is_checked(&self, server: &mut impl Server) -> bool {
-        replicas(server).has_checked(self.login)
-    }
-
-    fn peek(
-        &mut self,
-        (id, shard, key): (CallId, ShardId, Key),
-        wants_value: bool,
-        login: &Login,
-        server: &mut impl Server,
-        out: &mut Vec<u8>,
-    ) {
-        let (unsent, mut settling) = (out.len(), None);
-        replicas(server).peek(shard, &key, wants_value, &mut |peeked| {
-            peeked.is_read_only = !login.may_write();
-            peeked.is_settling &= self.has_room();
-            settling = peeked.is_settling.then(|| peeked.reading.exposed.highest());
-            encode_frame(out, &(id, PEEKED, Some(&*peeked)));
-        });
-        if out.len() == unsent {
-            return encode_frame(out, &(id, CallReply::Peeked(None)));
-        }
-        replicas(server).hold_back(id, login.password_id(), out, unsent);
-        if let Some(tag) = settling {
-            let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
-            replicas(server).watch(ticket, shard, key, tag);
-        }
     }
 }
 
@@ -528,24 +377,12 @@ fn mix_scope(bookmarks: &mut [pawl_core::Bookmark], scope: u64) {
     bookmarks.iter_mut().for_each(|it| it.position.feed ^= u128::from(scope));
 }
 
-/// Prefetches for the peeks among the first few calls, and says how many calls those are.
-fn prefetch(mut input: &[u8], server: &mut impl Server) -> usize {
-    let (mut keys, mut calls) = (SmallVec::<[_; PREFETCH_KEYS]>::new(), 0);
-    // A longer call is no peek, and is not worth decoding twice.
-    while calls < PREFETCH_KEYS
-        && let Ok(Some((call, length))) = decode_frame::<Call>(input, 2 * MAX_KEY_BYTES)
-    {
-        if let Ask::Peek { key, .. } = call.ask {
-            keys.push((call.shard, key));
-        }
-        (input, calls) = (&input[length..], calls + 1);
-    }
-    replicas(server).prefetch(&keys);
-    calls
-}
-
 fn replicas(server: &mut impl Server) -> &mut dyn Replicas {
     server.replicas().expect("only a node welcomes a direct client")
+}
+
+fn route(node: &dyn Topology, shard: ShardId) -> Route {
+    node.membership(shard).into()
 }
 
 fn addresses(server: &dyn Topology) -> Vec<(String, u16)> {
@@ -562,10 +399,8 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
     let is_home = |key: &Key| shard_of(slot(key), shards) == *shard;
     match ask {
         _ if usize::from(*shard) >= shards => false,
-        Ask::Peek { key, .. } | Ask::Run(Operation::Read { key } | Operation::Inspect { key }) => {
-            is_home(key)
-        }
-        Ask::Run(Operation::Write(write)) | Ask::Announce(Operation::Write(write)) => {
+        Ask::Run(Operation::Read { key } | Operation::Inspect { key }) => is_home(key),
+        Ask::Run(Operation::Write(write)) => {
             let most_attempts = if write.version == 0 { MAX_ATTEMPTS } else { 0 };
             is_home(&write.key)
                 && write.version <= MAX_VERSION
@@ -576,8 +411,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
             *bucket < BUCKETS || *bucket == pawl_core::NO_BUCKET
         }
         Ask::Run(Operation::Follow(follow)) => follow.is_well_formed(),
-        Ask::Announce(_) => false,
-        Ask::Epochs => true,
+        Ask::Ping | Ask::Epochs => true,
     }
 }
 

@@ -11,8 +11,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pawl_core::{
-    CallId, CallReply, Failure, Key, LastAnswer, Micros, Operation, Outcome, Peeked, ShardId,
-    WatchAnswer, Write,
+    CallId, CallReply, Failure, Key, LastAnswer, Micros, Operation, Outcome, ShardId, WatchAnswer,
+    Write,
 };
 
 use smallvec::smallvec;
@@ -243,7 +243,7 @@ impl Session {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
                     }
-                    let (direct, welcome) = Direct::enter(None, None, server);
+                    let (direct, welcome) = Direct::enter(None, server);
                     replies.bulk(welcome);
                     self.direct = Some(Box::new(direct));
                     Ok(())
@@ -272,19 +272,6 @@ impl Session {
         if let Some(scan) = unfinished {
             self.start_batch(scan, server);
         }
-    }
-
-    /// Ends a watch that this session asked for, with the replica's second reply if there is one.
-    pub fn follow_up(
-        &mut self,
-        ticket: u32,
-        peeked: Option<Peeked>,
-        server: &mut impl Server,
-        out: &mut Vec<u8>,
-    ) {
-        self.connection.login.refresh(server.access());
-        let direct = self.direct.as_mut().expect("only a direct client asks for a watch");
-        direct.follow_up(ticket, peeked, &self.connection.login, server, out);
     }
 
     /// Takes the answer to the watch that this session began.
@@ -659,9 +646,9 @@ impl Session {
                 if !is(arguments[0], DIRECT_FORMAT) {
                     return Err(Refusal::DirectFormat.into());
                 }
-                let login = replicas.count_login();
+                replicas.on_direct_login();
                 if let Some(digest) = arguments.get(1) {
-                    let (direct, welcome) = Direct::enter(Some(login), Some(digest), server);
+                    let (direct, welcome) = Direct::enter(Some(digest), server);
                     self.connection.replies(out).bulk(welcome);
                     self.direct = Some(Box::new(direct));
                 } else {

@@ -4,14 +4,13 @@ use std::sync::LazyLock;
 
 use pawl_core::{
     Action, Answer, CallReply, Difference, Exposure, Key, Limits, Membership, Message, Order,
-    Outcome, Page, Parent, Peeked, QuorumRule, RangeAnswer, Reading, Record, Report, Request, Run,
+    Outcome, Page, Parent, QuorumRule, RangeAnswer, Reading, Record, Report, Request, Run,
     Side, Standing, Tag,
 };
 use pawl_plan::{OperatorFolder, PlanArgs};
 use pawl_trust::{Amendment, Manifest, Member, PublicKey};
 use pawl_wire::{Alarm, Frame, Hello, Lane, Orders, Status};
 
-use crate::session::peeked;
 
 /// Eight nodes, with notaries and quorums by rack. `testing/fuzz/run` removes its folder.
 pub static PLAN: LazyLock<OperatorFolder> = LazyLock::new(|| {
@@ -70,18 +69,15 @@ pub fn follow() -> pawl_core::Follow {
     pawl_core::Follow { bookmarks, interest: pawl_core::Interest::of([&b"a"[..]].into_iter()) }
 }
 
-pub fn replies() -> [CallReply; 10] {
-    let peeked = |is_settling| Peeked { reading: reading(), ..peeked(is_settling) };
+pub fn replies() -> [CallReply; 8] {
     [
-        CallReply::Peeked(Some(peeked(false))),
-        CallReply::Peeked(Some(peeked(true))),
-        CallReply::FollowUp(peeked(false)),
+        CallReply::Pong,
         CallReply::Ran(Outcome::Read(Some(record()))),
         CallReply::Ran(Outcome::Written { existed: true }),
         CallReply::Ran(Outcome::Listed([Key::new(b"a")].into_iter().collect())),
         CallReply::Ran(Outcome::Followed(Box::new(pawl_core::Followed { bookmarks: follow().bookmarks, keys: None }))),
         CallReply::Hint(0, vec![Key::new(b"a")]),
-        CallReply::Moved(0, Box::new(moving())),
+        CallReply::Moved(0, Box::new((&moving()).into())),
         CallReply::Addresses(vec![(String::new(), 0); 12]),
     ]
 }

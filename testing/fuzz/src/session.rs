@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
-    WriteName,
+    Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, ShardId,
 };
 use pawl_resp::{Identity, Replicas, Server, Session, Topology};
 use pawl_trust::{Access, PasswordHash, Role, User};
@@ -42,7 +41,7 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
     let membership = Membership::counted(&[0, 1, 2], 2).unwrap();
     let advice = Arc::new(Advice::from_iter([(1, Condition::AWAY)]));
     let mut node =
-        Node { kind, access, membership, advice, tickets: Vec::new(), watches: Vec::new(), watch: None };
+        Node { kind, access, membership, advice, tickets: Vec::new(), watch: None };
     let (mut session, mut out) = (Session::new(1), Vec::new());
 
     for piece in [login].into_iter().chain(pieces) {
@@ -54,13 +53,6 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
                 session.complete(ticket, outcome, &mut node, &mut out);
             } else if let Some(answer) = node.watch.take() {
                 session.end_watch(Ok(answer), &mut node, &mut out);
-            } else if let Some(ticket) = node.watches.pop() {
-                session.follow_up(
-                    ticket,
-                    (ticket % 2 == 0).then(|| peeked(false)),
-                    &mut node,
-                    &mut out,
-                );
             } else {
                 session.resume(&mut node, &mut out);
             }
@@ -69,24 +61,12 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
     out
 }
 
-pub fn peeked(is_settling: bool) -> Peeked {
-    Peeked {
-        epoch: 1.into(),
-        membership: 0,
-        reading: Default::default(),
-        is_settling,
-        is_read_only: false,
-        roll: None,
-    }
-}
-
 struct Node {
     kind: Kind,
     access: Option<Access>,
     membership: Membership,
     advice: Arc<Advice>,
     tickets: Vec<(u32, Outcome)>,
-    watches: Vec<u32>,
     watch: Option<pawl_core::WatchAnswer>,
 }
 
@@ -107,7 +87,7 @@ impl Node {
 
 impl Replicas for Node {
     fn check_of_logins(&self) -> Operation {
-        pawl_core::Logins::new(1).check()
+        Operation::Read { key: Key::new(&[1; 16]) }
     }
 
     fn map(&self) -> Arc<pawl_resp::ClientMap> {
@@ -118,20 +98,6 @@ impl Replicas for Node {
         0
     }
 
-    fn peek(
-        &mut self,
-        shard: ShardId,
-        key: &[u8],
-        wants_value: bool,
-        reply: &mut dyn FnMut(&mut Peeked<pawl_core::Held>),
-    ) {
-        self.assert_exists(shard);
-        self.assert_may_read(key);
-        if shard != 2 {
-            reply(&mut peeked(wants_value).map(Into::into));
-        }
-    }
-
     fn advice(&self) -> &Arc<Advice> {
         &self.advice
     }
@@ -140,27 +106,8 @@ impl Replicas for Node {
         vec![(pawl_core::Period::FIRST, 0)]
     }
 
-
-    fn prepare(&mut self, _: WriteName, shard: ShardId, _: Operation) {
-        self.assert_exists(shard);
-    }
-
-    fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) {
-        self.submit(ticket, shard, write)
-    }
-
-    fn count_login(&mut self) -> u64 {
+    fn on_direct_login(&mut self) {
         assert!(self.kind != Kind::Locked, "a stranger logged in");
-        1
-    }
-
-    fn has_checked(&self, _: u64) -> bool {
-        self.tickets.is_empty()
-    }
-
-    fn watch(&mut self, ticket: u32, shard: ShardId, _: Key, _: Tag) {
-        self.assert_exists(shard);
-        self.watches.push(ticket);
     }
 }
 

@@ -14,9 +14,8 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let (first, later) = (Some(Relayed::default()), Some(Relayed { accepts, attempts: vec![proposal] }));
     let last_epoch = Some(pawl_core::Period::FIRST);
     let asks = [
-        Ask::Peek { key: key.clone(), wants_value: true },
+        Ask::Ping,
         Ask::Run(Operation::Read { key: key.clone() }),
-        Ask::Announce(Operation::write(&key, 1, None)),
         Ask::Epochs,
         Ask::Run(Write { relayed: first.clone(), ..Write::new(&key, 0, None) }.into()),
         Ask::Run(Write { relayed: later, last_epoch, ..Write::new(&key, 0, None) }.into()),
@@ -25,7 +24,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         Ask::Run(Operation::Follow(Box::new(pawl_fuzz::samples::follow()))),
     ];
     let shard = pawl_resp::shard_of(pawl_resp::slot(b"a"), 3);
-    asks.into_iter().map(move |ask| bytes(&(0u8, Call { id: 1, shard, membership: 0, ask })))
+    asks.into_iter().map(move |ask| bytes(&(0u8, Call { id: 1, shard, edition: 0, ask })))
 }
 
 libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {

@@ -16,7 +16,7 @@ const COMMANDS: [&str; 7] = [
     "HELLO 3 AUTH reader secret SETNAME a\r\nINFO\r\nCLIENT INFO\r\n",
     "CLUSTER SLOTS\r\nCLUSTER SHARDS\r\nCLUSTER NODES\r\nCOMMAND GETKEYS GET a\r\n",
     "PAWL.WATCH 100 a 0 ab 0123456789abcdef\r\nSET a b\r\nCOMMAND GETKEYS PAWL.WATCH 0 a 0\r\n",
-    "PAWL.DIRECT 6\r\n",
+    "PAWL.DIRECT 7\r\n",
 ];
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {

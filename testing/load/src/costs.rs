@@ -41,7 +41,7 @@ pub struct ServerCost {
 
 /// In the order of [`LibraryCounts::names`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LibraryCounts(pub [u64; 9]);
+pub struct LibraryCounts(pub [u64; 7]);
 
 impl Costs {
     pub(crate) fn absorb(&mut self, other: Self) {
@@ -106,7 +106,7 @@ fn parse_info(text: &str) -> Info {
 }
 
 impl LibraryCounts {
-    pub fn names() -> [&'static str; 9] {
+    pub fn names() -> [&'static str; 7] {
         Stats::default().counts.named().map(|(name, _)| name)
     }
 

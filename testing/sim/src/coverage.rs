@@ -28,11 +28,8 @@ marks! {
     DirectReadRelayed,
     DirectReadShared,
     DirectReadHeld,
-    /// Advice sent it through a node that was less busy than its replicas.
-    DirectReadDiverted,
     /// A direct client refused a request, on advice.
     Shed,
-    FollowedUp,
     /// A direct client asked another node because one was late.
     Hedged,
     Written,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Cells, Check, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId,
-    OwnProcess, ProcessId, Roll, Snapshot, Term,
+    Advice, Cells, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId, OwnProcess,
+    ProcessId, Roll, Snapshot, Term,
 };
 
 #[derive(Clone, Hash)]
@@ -69,13 +69,6 @@ impl Leasing {
 
     pub fn term(&self) -> Term {
         self.lease.as_deref().map_or(Term::ENDLESS, Lease::term)
-    }
-
-    /// For an answer that has just been made. `None` without leases.
-    pub fn want_next_check(&mut self) -> Option<Check> {
-        let check = self.term().next_check()?;
-        self.lease.as_mut()?.want(check);
-        Some(check)
     }
 
     /// A sleep ends after the true time, whatever the clock's rate.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Entry, Epoch, Key, LateChecks, Log, MembershipNumber, Message, Micros,
-    NodeId, Order, Outbox, PasswordId, Peeked, ProcessId, Replica, Report, Request, Response,
-    RoundId, Settings, ShardId, Source, Tag,
+    NodeId, Order, Outbox, PasswordId, ProcessId, Replica, Report, Request, Response, RoundId,
+    Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -147,19 +147,6 @@ impl Node {
         };
         out.push((from, refusal));
         None
-    }
-
-    /// What it tells a direct client.
-    pub fn show(
-        &self,
-        shard: ShardId,
-        peek: impl Fn(&Replica) -> Option<Peeked>,
-    ) -> Option<Peeked> {
-        peek(self.replicas[usize::from(shard)].as_ref()?)
-    }
-
-    pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
-        self.show(shard, |it| it.peek(key, wants_value)).filter(|_| self.leasing.gate().is_open())
     }
 
     /// Takes all that the node has made in one turn, and leaves what it sends.

@@ -9,10 +9,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{BRIEF_WAIT, Breadth, Calls, INTERVAL, MEMORY, Micros, NodeId, SLOW_ROUND};
-use xxhash_rust::xxh3::xxh3_64;
+use pawl_core::{
+    BRIEF_WAIT, Breadth, Calls, INTERVAL, MEMORY, Micros, NodeId, Routes, SLOW_ROUND, Seat,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::ShardMap;
 use super::cover::{self, FEWEST_NODES};
 use super::nodes::Nodes;
 
@@ -28,7 +29,8 @@ pub(super) struct Dials {
     pub breadth: Breadth,
     /// The one node to use, if no other is allowed.
     pinned: Option<NodeId>,
-    /// Its covers start at the node that has the highest hash under this seed, which few moves change.
+    /// It prefers the nodes that have the lowest hashes under this seed. So a crowd spreads evenly, and few moves
+    /// change its covers.
     seed: u64,
     cover: Vec<NodeId>,
     /// The cover, and those that stand in for the nodes of it that are lost.
@@ -47,8 +49,6 @@ pub(super) struct Dials {
     has_asked: bool,
     /// Since the last review.
     was_busy: bool,
-    /// The last review found room, and no pressure, to make up the quorums that have lost a node.
-    may_replace: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -75,7 +75,6 @@ impl Dials {
             review_at: None,
             has_asked: false,
             was_busy: false,
-            may_replace: false,
         }
     }
 
@@ -84,12 +83,13 @@ impl Dials {
     }
 
     /// A crowd that is starting fills the nodes faster than reviews would find out.
-    pub fn on_welcome(&mut self, node: NodeId, map: &ShardMap, nodes: &mut Nodes, now: Micros) {
+    pub fn on_welcome(&mut self, node: NodeId, map: &Routes, nodes: &mut Nodes, now: Micros) {
         self.under_way.remove(&node);
         self.lost.remove(&node);
         let breadth = self.breadth.min(self.allowed(nodes).1);
         if breadth != self.breadth || self.cover.is_empty() {
-            self.set_breadth(breadth, map, nodes);
+            self.breadth = breadth;
+            self.choose_cover(map);
         }
         if self.review_at.is_none() && self.pinned.is_none() {
             self.plan_review(nodes, now);
@@ -97,13 +97,7 @@ impl Dials {
         self.follow_cover(map, nodes, now);
     }
 
-    pub fn on_disconnected(
-        &mut self,
-        node: NodeId,
-        map: &ShardMap,
-        nodes: &mut Nodes,
-        now: Micros,
-    ) {
+    pub fn on_disconnected(&mut self, node: NodeId, map: &Routes, nodes: &mut Nodes, now: Micros) {
         if self.wanted.contains(&node) {
             self.lost.insert(node, 0);
             self.follow_cover(map, nodes, now);
@@ -111,7 +105,7 @@ impl Dials {
         self.surplus.retain(|&it| it != node);
     }
 
-    pub fn on_dial_failed(&mut self, node: NodeId, map: &ShardMap, nodes: &mut Nodes, now: Micros) {
+    pub fn on_dial_failed(&mut self, node: NodeId, map: &Routes, nodes: &mut Nodes, now: Micros) {
         self.under_way.remove(&node);
         let failures = self.lost.entry(node).or_default();
         *failures = failures.saturating_add(1);
@@ -119,19 +113,19 @@ impl Dials {
     }
 
     /// The cover changes as little as it can, since the whole crowd hears of a move.
-    pub fn on_moved(&mut self, map: &ShardMap, nodes: &mut Nodes, now: Micros) {
-        self.choose_cover(map, nodes);
+    pub fn on_moved(&mut self, map: &Routes, nodes: &mut Nodes, now: Micros) {
+        self.choose_cover(map);
         self.follow_cover(map, nodes, now);
     }
 
-    pub fn on_busy(&mut self, map: &ShardMap, nodes: &mut Nodes, now: Micros) {
+    pub fn on_busy(&mut self, map: &Routes, nodes: &mut Nodes, now: Micros) {
         if !std::mem::replace(&mut self.was_busy, true) {
             self.fit_breadth(map, nodes, now);
         }
     }
 
     /// A client that is idle hears nothing, and would keep connections that others need. So it asks.
-    pub fn review(&mut self, map: &ShardMap, nodes: &mut Nodes, now: Micros, out: &mut dyn Calls) {
+    pub fn review(&mut self, map: &Routes, nodes: &mut Nodes, now: Micros, out: &mut dyn Calls) {
         if self.review_at.is_none_or(|at| now < at) {
             return;
         }
@@ -140,8 +134,6 @@ impl Dials {
             self.review_at = Some(now + BRIEF_WAIT);
             return;
         }
-        let is_calm = nodes.connected().all(|node| nodes.peers.advice.of(node).pressure == 0);
-        self.may_replace = is_calm && self.allowed(nodes).0 >= Breadth::Quorums;
         self.fit_breadth(map, nodes, now);
         // One that is not being dialled would stay lost for ever.
         self.lost.retain(|node, _| self.wanted.contains(node));
@@ -194,52 +186,38 @@ impl Dials {
     /// ask for that, or nodes that differ would have it change back and forth.
     fn allowed(&self, nodes: &Nodes) -> (Breadth, Breadth) {
         match nodes.least_room().zip(nodes.usual_room()) {
-            None => (Breadth::Few, Breadth::All),
+            None => (Breadth::Cells, Breadth::All),
             Some((_, usual)) if self.was_busy => (usual.breadth_when_busy(), Breadth::All),
             Some((least, usual)) => (least.breadths().0, usual.breadths().1),
         }
     }
 
-    fn fit_breadth(&mut self, map: &ShardMap, nodes: &mut Nodes, now: Micros) {
+    fn fit_breadth(&mut self, map: &Routes, nodes: &mut Nodes, now: Micros) {
         let (least, most) = self.allowed(nodes);
         if !(least..=most).contains(&self.breadth) {
-            self.set_breadth(self.breadth.clamp(least, most), map, nodes);
+            self.breadth = self.breadth.clamp(least, most);
+            self.choose_cover(map);
         }
         self.follow_cover(map, nodes, now);
     }
 
-    /// The smallest cover of one breadth is no part of the smallest of the next, so it is chosen afresh.
-    fn set_breadth(&mut self, breadth: Breadth, map: &ShardMap, nodes: &Nodes) {
-        (self.breadth, self.cover) = (breadth, Vec::new());
-        self.choose_cover(map, nodes);
+    fn choose_cover(&mut self, map: &Routes) {
+        self.cover = match (self.pinned, self.breadth) {
+            (Some(node), _) => vec![node],
+            (None, Breadth::Cells) => cover::of_cells(&self.candidates(map), FEWEST_NODES),
+            (None, Breadth::All) => self.candidates(map).iter().map(|it| it.node).collect(),
+        };
     }
 
-    fn choose_cover(&mut self, map: &ShardMap, nodes: &Nodes) {
-        let mut candidates = self.candidates(map);
-        self.cover = match self.breadth {
-            Breadth::Few => Vec::new(),
-            Breadth::Members => cover::of_members(map, &candidates),
-            Breadth::Quorums => {
-                candidates.sort_by_cached_key(|node| self.cover.contains(node));
-                cover::of_quorums(map, &candidates)
-            }
-            Breadth::All => candidates.clone(),
-        };
-        cover::spread(&mut self.cover, &candidates, FEWEST_NODES, |node| nodes.rack(node));
-    }
-
-    fn candidates(&self, map: &ShardMap) -> Vec<NodeId> {
-        let mut ring = self.pinned.map_or_else(|| cover::holders(map), |node| vec![node]);
-        let hash = |&at: &usize| {
-            xxh3_64(&(u128::from(self.seed) << 16 | u128::from(ring[at])).to_le_bytes())
-        };
-        let start = (0..ring.len()).max_by_key(hash).unwrap_or(0);
-        ring.rotate_left(start);
-        ring
+    /// The best first.
+    fn candidates(&self, map: &Routes) -> Vec<Seat> {
+        let mut seats = cover::holders(map);
+        seats.sort_by_cached_key(|it| xxh3_64_with_seed(&it.node.to_le_bytes(), self.seed));
+        seats
     }
 
     /// Works out what to open and what to close.
-    fn follow_cover(&mut self, map: &ShardMap, nodes: &mut Nodes, now: Micros) {
+    fn follow_cover(&mut self, map: &Routes, nodes: &mut Nodes, now: Micros) {
         self.wanted = self.cover.iter().copied().chain(self.stand_ins(map, nodes, now)).collect();
         self.surplus = nodes.connected().filter(|node| !self.wanted.contains(node)).collect();
         self.waiting.retain(|&node, _| self.wanted.contains(&node) && !nodes.is_connected(node));
@@ -253,22 +231,27 @@ impl Dials {
         }
     }
 
-    /// Any node can coordinate for one that is lost. When a zone is down the rest may have no room for its
-    /// clients, so until a review has found some, a client makes sure only of two nodes in two racks.
-    fn stand_ins(&self, map: &ShardMap, nodes: &Nodes, now: Micros) -> Vec<NodeId> {
+    /// A client keeps a node of each cell, and two in two racks, among those that it has not lost.
+    fn stand_ins(&self, map: &Routes, nodes: &Nodes, now: Micros) -> Vec<NodeId> {
         let is_lost =
-            |node: &NodeId| self.lost.contains_key(node) || nodes.peers.is_away(*node, now);
-        if self.breadth == Breadth::All || !self.cover.iter().any(is_lost) {
+            |node: NodeId| self.lost.contains_key(&node) || nodes.peers.is_away(node, now);
+        if self.breadth == Breadth::All
+            || self.pinned.is_some()
+            || !self.cover.iter().any(|&it| is_lost(it))
+        {
             return Vec::new();
         }
         let (lost, mut rest): (Vec<_>, Vec<_>) =
-            self.candidates(map).into_iter().partition(is_lost);
-        rest.sort_by_cached_key(|node| (self.cover.contains(node), nodes.is_connected(*node)));
-        let is_in_full = self.may_replace && self.breadth == Breadth::Quorums;
-        let mut chosen = if is_in_full { cover::of_quorums(map, &rest) } else { Vec::new() };
-        cover::spread(&mut chosen, &rest, FEWEST_NODES - 1, |node| nodes.rack(node));
+            self.candidates(map).into_iter().partition(|it| is_lost(it.node));
+        rest.sort_by_cached_key(|it| {
+            (!self.cover.contains(&it.node), !nodes.is_connected(it.node))
+        });
+        let mut chosen = cover::of_cells(&rest, FEWEST_NODES - 1);
         // All have failed, so the others take turns beside the cover.
-        let others = lost.into_iter().filter(|node| rest.len() < 2 && !self.cover.contains(node));
+        let others = lost
+            .iter()
+            .map(|it| it.node)
+            .filter(|node| rest.len() < 2 && !self.cover.contains(node));
         chosen.extend(others.min_by_key(|&node| self.failures(node)));
         chosen
     }
@@ -286,8 +269,8 @@ impl Dials {
     fn next_dial(&self, nodes: &Nodes, now: Micros) -> Option<(NodeId, Micros)> {
         let is_short = !self.waiting.is_empty() && self.is_short(nodes, now);
         let due_at = |dial: &Dial| match () {
-            // Busy clients are few, and would load the nodes that relayed for them.
-            _ if !nodes.peers.is_quiet => dial.earliest,
+            // Busy clients are few, and would overload the few nodes that they had.
+            _ if !nodes.is_quiet => dial.earliest,
             _ if is_short => dial.turn.min(dial.earliest.max(self.next_early_at)),
             _ => dial.turn,
         };

@@ -1,30 +1,31 @@
-//! A client that reads in one round trip, by applying the read rule itself.
+//! The client library's logic: which node is given each request, and when another is.
 //!
-//! It asks a read quorum of replicas at once, and another replica if one is late, so no node can
-//! hold it up. Only replies to that one read count, and nothing is cached. Whatever else there is
-//! to do, it hands to a node to coordinate. So it does with a crowd's reads when packets are scarce.
+//! A node coordinates every request, so the client counts no quorums and caches nothing. A read goes to another node
+//! as well once it is late, so no node can hold it up.
 
+mod context;
 mod cover;
 mod dials;
 mod nodes;
-mod peek;
+mod reading;
 mod relay;
 mod task;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use pawl_core::{
-    Admission, Advice, Ask, BRIEF_WAIT, Breadth, Budget, Call, CallId, CallReply, Calls, Contests,
-    Failure, INTERVAL, Key, KnownEpochs, Membership, Micros, NodeId, Operation, Outcome, Peers,
-    Period, Place, Rounds, ShardId, ShardMap, Ticket, Voters,
+    Admission, Advice, BRIEF_WAIT, Breadth, Budget, CallId, CallReply, Calls, Contests, Failure,
+    INTERVAL, KnownEpochs, Micros, NodeId, Operation, Outcome, Period, Place, Rounds, Route,
+    Routes, ShardId, Ticket,
 };
 use slab::Slab;
 use smallvec::SmallVec;
 
+use self::context::Context;
 use self::dials::Dials;
-use self::nodes::{Fault, Nodes};
+use self::nodes::Nodes;
 use self::task::{Stage, Task};
 
 const MAX_TASKS: usize = 1 << 16;
@@ -36,13 +37,13 @@ const LONGEST_HOLD: Micros = BRIEF_WAIT / 2;
 /// only as fast as it is answered, and would just fail the faster if it refused itself.
 const BUSY_CLIENT: u32 = 128;
 
-/// The id of a peek that asks only whether a node is alive. No task has it.
+/// The id of a ping. No task has it.
 const SOUNDING: CallId = 0;
 
 /// Its clock must never go back.
 #[derive(Clone)]
 pub struct DirectClient {
-    memberships: ShardMap,
+    routes: Routes,
     /// The time that each request has. It is for the nodes to say.
     pub deadline: Micros,
     /// The time that a plain write has once it may have been stored, if that is longer.
@@ -66,8 +67,6 @@ pub struct DirectClient {
     timers: BinaryHeap<Reverse<(Micros, CallId)>>,
     rounds: Rounds,
     contests: Contests,
-    /// The registers that a node is reading for this client.
-    relayed: HashSet<Key>,
     outcomes: Vec<(Ticket, Outcome)>,
 }
 
@@ -75,7 +74,7 @@ pub struct DirectClient {
 /// are few enough of them that the reads' budget would pay for two more copies of every one.
 #[derive(Clone, Copy)]
 enum Hedged {
-    Peek,
+    Read,
     Relay,
 }
 
@@ -91,71 +90,45 @@ pub enum LinkChange {
 /// What a client has done since it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DirectCounts {
-    /// Rounds of reading that the replicas' own replies answered.
-    pub peeked: u64,
-    /// Rounds of reading that were handed to a node, because the replicas' replies gave no answer.
+    /// Rounds of reading that a replica of the key answered.
+    pub direct: u64,
+    /// Those that another node answered.
     pub relayed: u64,
-    /// Rounds of reading that were sent through one node, because the replicas were busy or slow.
-    pub diverted: u64,
     /// Requests that were refused without being sent, because no node had room.
     pub shed: u64,
     /// Reads that joined another read's round.
     pub shared: u64,
     /// Rounds of reading that waited to begin, for their batch or because their key had enough under way.
     pub held: u64,
-    /// Second replies from replicas that had met a write.
-    pub follow_ups: u64,
     pub hedges: u64,
     /// Hedges that the budget had no room for.
     pub hedges_withheld: u64,
 }
 
 impl DirectCounts {
-    pub fn named(self) -> [(&'static str, u64); 9] {
+    pub fn named(self) -> [(&'static str, u64); 7] {
         [
-            ("peeked", self.peeked),
+            ("direct", self.direct),
             ("relayed", self.relayed),
-            ("diverted", self.diverted),
             ("shed", self.shed),
             ("shared", self.shared),
             ("held", self.held),
-            ("follow_ups", self.follow_ups),
             ("hedges", self.hedges),
             ("hedges_withheld", self.hedges_withheld),
         ]
     }
 }
 
-/// What a task uses to take a step.
-struct Context<'a> {
-    id: CallId,
-    shard: ShardId,
-    membership: &'a Membership,
-    nodes: &'a mut Nodes,
-    epochs: &'a mut KnownEpochs,
-    last_epoch: Option<Period>,
-    deadline: Micros,
-    budgets: &'a mut [Budget; 2],
-    rounds: &'a mut Rounds,
-    contests: &'a mut Contests,
-    /// It is a plain write of a register that is among those.
-    is_contested: bool,
-    relayed: &'a mut HashSet<Key>,
-    counts: &'a mut DirectCounts,
-    now: Micros,
-    out: &'a mut dyn Calls,
-}
-
 impl DirectClient {
-    /// `memberships` must come from a node. No node is connected yet.
-    pub fn new(memberships: impl Into<ShardMap>, entropy: u64) -> DirectClient {
-        let (memberships, mut nodes) = (memberships.into(), Nodes::new(entropy));
-        nodes.follow(&memberships);
+    /// `routes` must come from a node. No node is connected yet.
+    pub fn new(routes: impl Into<Routes>, entropy: u64) -> DirectClient {
+        let (routes, mut nodes) = (routes.into(), Nodes::new(entropy));
+        nodes.follow(&routes);
         DirectClient {
             contests: Contests::new(pawl_core::DEADLINE),
             admissions: std::array::from_fn(|_| Admission::new(2 * BRIEF_WAIT)),
             tasks_per_shard: HashMap::new(),
-            memberships,
+            routes,
             deadline: pawl_core::DEADLINE,
             time_in_doubt: 0,
             dials: Dials::new(nodes.draw_below(u64::MAX)),
@@ -168,18 +141,17 @@ impl DirectClient {
             begun: 0,
             timers: BinaryHeap::new(),
             rounds: Rounds::of_reads(),
-            relayed: HashSet::new(),
             outcomes: Vec::new(),
         }
     }
 
-    pub fn memberships(&self) -> &ShardMap {
-        &self.memberships
+    pub fn routes(&self) -> &Routes {
+        &self.routes
     }
 
-    /// The nodes that hold replicas, on either side of a move.
+    /// The nodes that hold replicas.
     pub fn holders(&self) -> Vec<NodeId> {
-        cover::holders(&self.memberships)
+        cover::holders(&self.routes).iter().map(|seat| seat.node).collect()
     }
 
     /// The nodes that it means to be connected to.
@@ -209,7 +181,7 @@ impl DirectClient {
             Operation::Read { key } => self.rounds.place(key),
             _ => Place::Begin,
         };
-        // No replica has been asked yet, so every reply will be made after this read began too.
+        // No node has been asked yet, so every answer will be found after this read began too.
         if let Place::Join(id) = place
             && let Some(slot) = self.slot_of(id)
         {
@@ -236,7 +208,7 @@ impl DirectClient {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
             // The rounds ahead of it may be stuck where a new one would not be.
-            let patience = self.nodes.longest_patience(self.memberships[shard].replicas());
+            let patience = self.nodes.longest_patience(&self.routes[shard]);
             task.stage = Stage::Held(now.saturating_add(patience.min(LONGEST_HOLD)));
         }
         let slot = self.tasks.insert((task, 0));
@@ -261,24 +233,20 @@ impl DirectClient {
         if !self.nodes.is_connected(from) {
             return;
         }
-        let is_peeked = matches!(reply, CallReply::Peeked(_));
-        let peeked_at = if is_peeked { self.nodes.on_peeked(from) } else { None };
-        match reply {
-            CallReply::Peeked(Some(_)) => {}
-            CallReply::Peeked(None) if id == SOUNDING => {}
-            CallReply::Ran(_) => self.nodes.on_ran(from, id),
-            CallReply::Peeked(None) => self.nodes.blame(from, Fault::Refused, now),
-            CallReply::FollowUp(_) => self.counts.follow_ups += 1,
-            CallReply::Moved(shard, membership) => return self.adopt(shard, &membership, now, out),
+        let outcome = match reply {
+            CallReply::Ran(outcome) => outcome,
+            CallReply::Pong => return self.nodes.on_reply(from, id, now),
+            CallReply::Moved(shard, route) => return self.adopt(shard, &route, now),
             CallReply::Advice(advice) => return self.nodes.on_advice(from, advice),
             CallReply::Addresses(_)
             | CallReply::Epochs(_)
             | CallReply::Revoked
             | CallReply::Hint(..) => return,
-        }
-        self.nodes.on_reply(from, id, peeked_at, now);
+        };
+        self.nodes.on_ran(from, id);
+        self.nodes.on_reply(from, id, now);
         if let Some(slot) = self.slot_of(id) {
-            self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
+            self.step(slot, now, out, |task, context| task.on_reply(from, Some(outcome), context));
         }
     }
 
@@ -290,23 +258,17 @@ impl DirectClient {
         }
     }
 
-    /// Takes up a membership that a node has given, unless it is older.
-    pub fn adopt(
-        &mut self,
-        shard: ShardId,
-        membership: &Membership,
-        now: Micros,
-        out: &mut dyn Calls,
-    ) {
-        if self.memberships.get(shard).is_some_and(|held| held.number() < membership.number()) {
-            self.adopt_each(|it| (it == shard).then_some(membership), now, out);
+    /// Takes up a route that a node has given, unless it is older.
+    pub fn adopt(&mut self, shard: ShardId, route: &Route, now: Micros) {
+        if self.routes.get(shard).is_some_and(|held| held.edition < route.edition) {
+            self.adopt_each(|it| (it == shard).then_some(route), now);
         }
     }
 
     /// The same for every shard.
-    pub fn adopt_all(&mut self, given: &ShardMap, now: Micros, out: &mut dyn Calls) {
-        if *given != self.memberships {
-            self.adopt_each(|shard| given.get(shard), now, out);
+    pub fn adopt_all(&mut self, given: &Routes, now: Micros) {
+        if *given != self.routes {
+            self.adopt_each(|shard| given.get(shard), now);
         }
     }
 
@@ -317,18 +279,18 @@ impl DirectClient {
 
     pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
         self.nodes.on_welcome(node, advice, now);
-        self.dials.on_welcome(node, &self.memberships, &mut self.nodes, now);
+        self.dials.on_welcome(node, &self.routes, &mut self.nodes, now);
     }
 
     pub fn on_dial_failed(&mut self, node: NodeId, now: Micros) {
-        self.dials.on_dial_failed(node, &self.memberships, &mut self.nodes, now);
+        self.dials.on_dial_failed(node, &self.routes, &mut self.nodes, now);
     }
 
     /// To be called after each turn's events, and at [`DirectClient::next_change_at`], until it gives `None`.
     pub fn take_change(&mut self, now: Micros, out: &mut dyn Calls) -> Option<LinkChange> {
-        let DirectClient { memberships, nodes, dials, tasks, .. } = self;
+        let DirectClient { routes, nodes, dials, tasks, .. } = self;
         nodes.forget_old_advice(now);
-        dials.review(memberships, nodes, now, out);
+        dials.review(routes, nodes, now, out);
         if let Some((node, failures)) = dials.take_due(nodes, now) {
             return Some(LinkChange::Dial { node, failures });
         }
@@ -346,16 +308,20 @@ impl DirectClient {
 
     /// Over how long to spread any other dial that the whole crowd may want at once.
     pub fn dial_window(&self, now: Micros) -> Micros {
-        let is_urgent = !self.nodes.peers.is_quiet || self.dials.is_short(&self.nodes, now);
+        let is_urgent = !self.nodes.is_quiet || self.dials.is_short(&self.nodes, now);
         if is_urgent { 0 } else { self.nodes.dial_window }
     }
 
     /// Nothing more will come of the calls that were sent to `node`.
     pub fn on_disconnected(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
         self.nodes.on_disconnected(node);
-        self.dials.on_disconnected(node, &self.memberships, &mut self.nodes, now);
-        let ids = self.tasks.iter().map(|(_, (task, _))| task.id).collect();
-        self.step_each(ids, now, out, |task, context| task.on_disconnected(node, context));
+        self.dials.on_disconnected(node, &self.routes, &mut self.nodes, now);
+        let awaiting = self.tasks.iter().filter(|(_, (task, _))| task.awaits(node));
+        for id in Vec::from_iter(awaiting.map(|(_, (task, _))| task.id)) {
+            if let Some(slot) = self.slot_of(id) {
+                self.step(slot, now, out, |task, context| task.on_reply(node, None, context));
+            }
+        }
     }
 
     /// For how long `node` has owed a reply and sent none.
@@ -414,20 +380,13 @@ impl DirectClient {
         self.counts
     }
 
-    fn adopt_each<'a>(
-        &mut self,
-        given: impl Fn(ShardId) -> Option<&'a Membership>,
-        now: Micros,
-        out: &mut dyn Calls,
-    ) {
-        let held = &self.memberships;
-        let newer = |shard| given(shard).filter(|it| held[shard].number() < it.number());
-        let moved = self.tasks.iter().filter(|(_, (task, _))| newer(task.shard).is_some());
-        let ids = moved.map(|(_, (task, _))| task.id).collect();
-        self.memberships = held.iter().map(|(shard, old)| newer(shard).unwrap_or(old)).collect();
-        self.nodes.follow(&self.memberships);
-        self.dials.on_moved(&self.memberships, &mut self.nodes, now);
-        self.step_each(ids, now, out, Task::on_new_membership);
+    fn adopt_each<'a>(&mut self, given: impl Fn(ShardId) -> Option<&'a Route>, now: Micros) {
+        let held = &self.routes;
+        // A node's cell may change though no shard moves.
+        let newer = |shard| given(shard).filter(|it| held[shard].edition <= it.edition);
+        self.routes = held.iter().map(|(shard, old)| newer(shard).unwrap_or(old)).collect();
+        self.nodes.follow(&self.routes);
+        self.dials.on_moved(&self.routes, &mut self.nodes, now);
     }
 
     fn slot_of(&self, id: CallId) -> Option<usize> {
@@ -435,23 +394,8 @@ impl DirectClient {
         self.tasks.get(slot).is_some_and(|(task, _)| task.id == id).then_some(slot)
     }
 
-    /// A task that ends may release a held one, which may end before its turn here has come.
-    fn step_each(
-        &mut self,
-        ids: Vec<CallId>,
-        now: Micros,
-        out: &mut dyn Calls,
-        event: impl Fn(&mut Task, &mut Context),
-    ) {
-        for id in ids {
-            if let Some(slot) = self.slot_of(id) {
-                self.step(slot, now, out, &event);
-            }
-        }
-    }
-
     fn count_request(&mut self, now: Micros) {
-        self.budgets[Hedged::Peek as usize].on_request(now);
+        self.budgets[Hedged::Read as usize].on_request(now);
         self.nodes.forget_old_advice(now);
         let (interval, counts) = &mut self.rate;
         match (now / INTERVAL).abs_diff(std::mem::replace(interval, now / INTERVAL)) {
@@ -459,9 +403,9 @@ impl DirectClient {
             1 => *counts = [1, counts[0]],
             _ => *counts = [1, 0],
         }
-        self.nodes.peers.is_quiet = counts.iter().all(|&count| count < BUSY_CLIENT);
-        if !self.nodes.peers.is_quiet {
-            self.dials.on_busy(&self.memberships, &mut self.nodes, now);
+        self.nodes.set_quiet(counts.iter().all(|&count| count < BUSY_CLIENT));
+        if !self.nodes.is_quiet {
+            self.dials.on_busy(&self.routes, &mut self.nodes, now);
         }
     }
 
@@ -517,8 +461,7 @@ impl DirectClient {
     fn batch_at(&self, task: &Task, now: Micros) -> Option<Micros> {
         let until = task.read_key().and(self.nodes.hold(now - task.age(now), now))?;
         let (shard, is_behind) = (task.shard, self.is_behind(task.kind(), now));
-        let way = self.nodes.choose_way(shard, &self.memberships[shard], false, is_behind, now);
-        (!way.is_shut).then_some(until)
+        self.nodes.admit(shard, &self.routes[shard], false, is_behind, now).is_ok().then_some(until)
     }
 
     fn begin(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
@@ -529,16 +472,18 @@ impl DirectClient {
     /// Whether the ages of its requests of this kind add up to its allowance. That takes fewer of them as the queues
     /// grow, including the one for this process's own core. Operations that came together count as one request.
     fn is_behind(&self, kind: usize, now: Micros) -> bool {
-        let Peers { advice, is_quiet, .. } = &self.nodes.peers;
-        advice.allowance().filter(|_| *is_quiet && advice.is_any_shedding()).is_some_and(|most| {
-            let tasks = self.tasks.iter().map(|(_, (task, _))| task);
-            let mut ages = SmallVec::<[Micros; 16]>::from_iter(
-                tasks.filter(|it| it.kind() == kind && it.is_brief()).map(|it| it.age(now)),
-            );
-            ages.sort_unstable();
-            ages.dedup();
-            ages.iter().sum::<Micros>() >= most
-        })
+        let advice = &self.nodes.peers.advice;
+        advice.allowance().filter(|_| self.nodes.is_quiet && advice.is_any_shedding()).is_some_and(
+            |most| {
+                let tasks = self.tasks.iter().map(|(_, (task, _))| task);
+                let mut ages = SmallVec::<[Micros; 16]>::from_iter(
+                    tasks.filter(|it| it.kind() == kind && it.is_brief()).map(|it| it.age(now)),
+                );
+                ages.sort_unstable();
+                ages.dedup();
+                ages.iter().sum::<Micros>() >= most
+            },
+        )
     }
 
     /// Runs `event`, and then either ends the task or sees that it will be woken.
@@ -549,17 +494,17 @@ impl DirectClient {
         out: &mut dyn Calls,
         event: impl FnOnce(&mut Task, &mut Context) -> Option<Outcome>,
     ) {
-        let DirectClient { memberships, nodes, budgets, rounds, relayed, counts, tasks, .. } = self;
+        let DirectClient { routes, nodes, budgets, rounds, counts, tasks, .. } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
-        let membership = &memberships[shard];
+        let route = &routes[shard];
 
         let is_contested =
             task.plain_key().is_some_and(|key| self.contests.touch(key, now).is_some());
         let context = &mut Context {
             id,
             shard,
-            membership,
+            route,
             nodes,
             epochs: &mut self.epochs,
             last_epoch: task.last_epoch,
@@ -568,7 +513,6 @@ impl DirectClient {
             rounds,
             contests: &mut self.contests,
             is_contested,
-            relayed,
             counts,
             now,
             out,
@@ -586,7 +530,6 @@ impl DirectClient {
             self.admissions[task.kind()].on_ended(shard);
         }
         task.sent_at.into_iter().for_each(|sent_at| nodes.batching.on_ended(sent_at, now));
-        task.relayed_read().map(|key| relayed.remove(key));
         let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
         self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
         if let Some(slot) = held.and_then(|id| self.slot_of(id))
@@ -594,41 +537,5 @@ impl DirectClient {
         {
             self.begin_or_queue(slot, now, out);
         }
-    }
-}
-
-impl Context<'_> {
-    /// Whether a write that left now would name a later epoch than its caller allows.
-    fn is_outdated(&self) -> bool {
-        self.epochs.is_past(self.shard, self.last_epoch)
-    }
-
-    /// See [`KnownEpochs::admit`].
-    fn admit(&mut self, epoch: Period) -> Option<Period> {
-        self.epochs.admit(self.shard, self.last_epoch, epoch)
-    }
-
-    fn call(&mut self, node: NodeId, ask: Ask) {
-        let membership = self.membership.number();
-        self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });
-    }
-
-    fn sound(&mut self, node: NodeId) {
-        self.nodes.sound(node, self.now, self.out);
-    }
-
-    /// Asking another node in place of dead ones adds no load, so it is not charged to the budget. A
-    /// node that is silent under pressure is more likely swamped than dead.
-    fn may_hedge(&mut self, hedged: Hedged, late: &Voters) -> bool {
-        let peers = &self.nodes.peers;
-        let is_dead = |node| peers.is_away(node, self.now) && peers.advice.of(node).pressure == 0;
-        let alive = late.iter().filter(|&node| !is_dead(node));
-        // With no quorum outside the long queues, a hedge would only join them.
-        let has_room =
-            |node| self.membership.is_replica(node) && !peers.advice.of(node).is_swamped();
-        let is_allowed = self.membership.is_read_quorum(has_room)
-            && self.budgets[hedged as usize].spend(alive.count());
-        *if is_allowed { &mut self.counts.hedges } else { &mut self.counts.hedges_withheld } += 1;
-        is_allowed
     }
 }

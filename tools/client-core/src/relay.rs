@@ -1,7 +1,7 @@
-//! An operation that a node coordinates for the client, and when it may be sent to another.
+//! A write, a listing or a poll that a node coordinates for the client, and when it may be sent to another.
 //!
-//! A read, a listing or a versioned write may be sent any number of times, but the write is refused cleanly only if
-//! every copy was. If its peek found no quorum, its first copies only seek the epoch.
+//! All but a plain write may be sent any number of times, but a versioned write is refused cleanly only if
+//! every copy was. Its first copies only seek the epoch.
 //! A plain write stores nothing until the client accepts an [offer](pawl_core::Offer). If that node then fails, another is
 //! asked what became of the offer, and the write begins again only if it can never take effect.
 
@@ -16,8 +16,8 @@ use super::{Context, Hedged};
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
 
-/// A copy of a versioned write takes up to six rounds in a quiet shard, none of them longer than a peek.
-const PEEKS_PER_WRITE: Micros = 6;
+/// A copy of a versioned write takes up to six rounds in a quiet shard, none of them longer than a read.
+const READS_PER_WRITE: Micros = 6;
 
 #[derive(Clone)]
 pub(super) struct Relay {
@@ -48,8 +48,7 @@ pub(super) struct Relay {
 }
 
 impl Relay {
-    /// The first copy goes to `first`, if there is one.
-    pub fn begin(operation: Operation, first: Option<NodeId>, context: &mut Context) -> Relay {
+    pub fn begin(operation: Operation, context: &mut Context) -> Relay {
         let mut relay = Relay {
             operation,
             awaited: Voters::default(),
@@ -66,7 +65,7 @@ impl Relay {
             due_at: None,
         };
         context.budgets[Hedged::Relay as usize].on_request(context.now);
-        relay.send_copy(first, context);
+        relay.send_copy(None, context);
         relay
     }
 
@@ -87,7 +86,7 @@ impl Relay {
             outcome = outcome.map(|it| self.accepted.on_outcome(write, it, was_acceptance));
         }
         match outcome {
-            // It was sent because a peek found its version to be the next, which holds only in that epoch.
+            // A reset has opened that epoch since it was sent, and the write must not undo that.
             Some(Outcome::Epoch(_)) if self.has_left => {}
             Some(step @ (Outcome::Epoch(_) | Outcome::Offer(_) | Outcome::Resolved(_))) => {
                 self.verdict = None;
@@ -107,8 +106,8 @@ impl Relay {
             None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
             Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
             Some(Outcome::Failed(Failure::Overloaded)) if self.lister.is_some() => return,
-            // It may have asked members that the shard has left long ago.
-            Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
+
+            Some(Outcome::Failed(Failure::Halted)) if context.is_outsider(from) => {}
             Some(outcome) => {
                 self.verdict
                     .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
@@ -117,8 +116,7 @@ impl Relay {
                 return;
             }
         }
-        context.nodes.blame(from, Fault::Refused, context.now);
-        sound_the_accused(from, context);
+        context.on_refusal(from);
         if self.awaited.is_empty() && self.verdict.is_none() {
             // The first try follows at once, and then the pause doubles.
             let pause = self.copies.checked_sub(2).map_or(0, |tries| TARGET << (tries + 1).min(6));
@@ -129,21 +127,23 @@ impl Relay {
     pub fn on_timeout(&mut self, time_left: Micros, context: &mut Context) {
         for node in self.awaited.iter() {
             context.nodes.blame(node, Fault::SlowToCoordinate, context.now);
-            sound_the_accused(node, context);
+            context.sound_the_accused(node);
         }
         if time_left < TIME_TO_REFUSE && self.is_being_refused() {
             // Another copy would still be out at the end, and make a clean refusal uncertain.
             self.due_at = None;
         } else if self.awaited.is_empty()
             || (!self.would_hedge_in_vain(context)
-                && context.may_hedge(Hedged::Relay, &self.awaited))
+                && context.may_hedge(Hedged::Relay, context.count_alive(&self.awaited)))
         {
             self.send_copy(None, context);
         } else {
             // A hedge is free if those that are late are dead, which shows once another has answered.
-            // Plain writes wait for that as a peek does, or they would add to a crowd's stall.
-            if !self.is_a_plain_write() || time_left <= DEADLINE / 2 + 2 * INTERVAL {
-                let other = choose_coordinator(&self.awaited, context);
+            // A crowd's plain writes wait for that as its reads do, or they would add to its stall.
+            if !(self.is_a_plain_write() && context.nodes.is_of_a_crowd())
+                || time_left <= DEADLINE / 2 + 2 * INTERVAL
+            {
+                let other = context.choose_coordinator(&self.awaited);
                 self.awaited.iter().chain(other).for_each(|node| context.sound(node));
             }
             self.due_at = Some(context.now.saturating_add(INTERVAL));
@@ -160,11 +160,8 @@ impl Relay {
     }
 
     /// At the deadline. A connection that has died is found out, even if it carries nothing but relays.
-    /// A write needs none of this, since the next one peeks at a coordinator that has been late.
     pub fn sound_the_awaited(&self, context: &mut Context) {
-        if !self.operation.is_write() {
-            self.awaited.iter().for_each(|node| context.sound(node));
-        }
+        self.awaited.iter().for_each(|node| context.sound(node));
     }
 
     /// `None` while it is worth waiting.
@@ -222,8 +219,7 @@ impl Relay {
             (Operation::Write(write), _) if write.only_seeks_epoch() => {
                 matches!(outcome, Outcome::Epoch(_) | Outcome::Failed(_))
             }
-            (Operation::Read { .. }, Outcome::Read(record))
-            | (Operation::Inspect { .. }, Outcome::Inspected { record, .. }) => {
+            (Operation::Inspect { .. }, Outcome::Inspected { record, .. }) => {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
             (Operation::Write(write), Outcome::Epoch(_)) => write.version > 0,
@@ -248,7 +244,7 @@ impl Relay {
     fn would_hedge_in_vain(&self, context: &Context) -> bool {
         let seems_dead = |node| context.nodes.seems_dead(node, context.now);
         let would_raise_doubt = || {
-            !self.is_in_doubt && choose_coordinator(&self.taken(), context).is_some_and(seems_dead)
+            !self.is_in_doubt && context.choose_coordinator(&self.taken()).is_some_and(seems_dead)
         };
         let is_early = context.now < self.expected_at;
         !self.awaited.iter().all(seems_dead)
@@ -283,7 +279,7 @@ impl Relay {
         if is_listing {
             context.nodes.full_of_listings().for_each(|node| taken.insert(node));
         }
-        let Some(node) = to.or_else(|| choose_coordinator(&taken, context)) else {
+        let Some(node) = to.or_else(|| context.choose_coordinator(&taken)) else {
             self.due_at = Some(context.now.saturating_add(TARGET));
             return;
         };
@@ -304,62 +300,18 @@ impl Relay {
 
     /// A copy is late after an interval, which is long enough for a flush, and three round trips.
     fn send(&mut self, node: NodeId, copy: Operation, context: &mut Context) {
-        let patience = INTERVAL
-            + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
+        let patience = INTERVAL + 3 * context.nodes.longest_patience(context.route).min(INTERVAL);
         // Copies of a distant write that were all under way would outbid each other.
         let for_distance = context.deadline.saturating_sub(DEADLINE) / 2;
         let for_distance = if copy.is_write() { for_distance } else { for_distance / 3 };
         let wait = (patience << self.awaited.iter().count().min(3))
             + for_distance
             + 2 * context.nodes.pace(context.now);
-        let peek_time = context.nodes.peers.slowest_usual(context.membership.replicas());
-        self.expected_at = context.now.saturating_add(PEEKS_PER_WRITE * peek_time);
+        let read_time = context.nodes.peers.slowest_usual(context.route.replicas());
+        self.expected_at = context.now.saturating_add(READS_PER_WRITE * read_time);
         self.awaited.insert(node);
         self.copies += 1;
         context.call(node, Ask::Run(copy));
         self.due_at = Some(context.now.saturating_add(wait));
     }
-}
-
-/// A replica makes the best coordinator, and the same one for all clients keeps the writes of a
-/// register from meeting each other. A notary is next best. But any node will do, except those that
-/// are `awaited` already.
-///
-/// A contested register leaves no node for being slow. Its other writers would stay, the two coordinators would outbid
-/// each other, and each write that this slowed would move the register again.
-pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<NodeId> {
-    let Context { membership, nodes, now, is_contested, .. } = context;
-    let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
-    let late = replicas.clone().filter(|&node| !is_contested && nodes.peers.is_late(node, *now));
-    let late = Voters::from_iter(late.chain(awaited.iter()));
-    let is_doubtful = |node| late.iter().any(|it| nodes.rack(it) == nodes.rack(node));
-    let standing = |&node: &NodeId| {
-        (nodes.suspicion_as_coordinator(node, !is_contested, *now), is_doubtful(node))
-    };
-    let is_free = |node: &NodeId| !awaited.contains(*node);
-    let best = replicas.clone().filter(is_free).min_by_key(standing);
-    let spread =
-        |node: &NodeId| (standing(node), !membership.contains(*node), nodes.luck((*node).into()));
-    if best.is_some() && replicas.clone().any(|node| nodes.is_promising(node, *now)) {
-        return best;
-    }
-    // The replicas in reach may be the ones that are cut off from the rest.
-    let free = || nodes.connected().filter(is_free);
-    let promising = free().filter(|&it| nodes.is_promising(it, *now) && nodes.is_in_use(it));
-    promising.min_by_key(spread).or(best).or_else(|| free().min_by_key(spread))
-}
-
-/// A node that fails the client may be the one that is cut off, so the replicas that it calls away are
-/// given the chance to answer for themselves.
-fn sound_the_accused(accuser: NodeId, context: &mut Context) {
-    for &node in context.membership.replicas() {
-        if context.nodes.is_connected(node) && context.nodes.has_yet_to_answer(node, accuser) {
-            context.sound(node);
-        }
-    }
-}
-
-/// Whether this node holds nothing, though the client is connected to others that do.
-fn is_outsider(node: NodeId, Context { nodes, .. }: &Context) -> bool {
-    !nodes.is_in_use(node) && nodes.connected().any(|other| nodes.is_in_use(other))
 }

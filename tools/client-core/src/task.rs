@@ -1,29 +1,20 @@
 //! One operation of a direct client, from its first calls to its outcome.
 //!
-//! A read peeks, and is relayed to a node only if that gives no answer. A versioned write peeks first, and
-//! is then relayed. So one that is behind is never sent. Its coordinator is told of it at once, and
-//! makes its query meanwhile.
 //! A listing has no limit on its length, so it is awaited past the deadline while its first node is alive.
-//! A plain write is relayed at once if its coordinator is vouched for, and otherwise peeks to find one alive.
 
 use pawl_core::{
-    Ask, BRIEF_WAIT, CallId, CallReply, Contents, DEAD_CONNECTION, DEADLINE, Failure, INTERVAL,
-    Key, Micros, NodeId, Operation, Outcome, Period, Relayed, ShardId, Ticket, Verdict, Voters,
-    Write,
+    CallId, DEAD_CONNECTION, DEADLINE, Failure, INTERVAL, Key, Micros, NodeId, Operation, Outcome,
+    Period, Relayed, ShardId, Ticket, Write,
 };
 use smallvec::SmallVec;
 
 use super::Context;
-use super::nodes::Way;
-use super::peek::Peek;
-use super::relay::{Relay, choose_coordinator};
+use super::reading::Reading;
+use super::relay::Relay;
 
 /// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
 const PLAIN_WRITE_OVERTIME: Micros = 2 * INTERVAL;
-
-/// A plain write waits no longer for its peek. That is time enough to get past a dead rack.
-const LONGEST_PEEK: Micros = BRIEF_WAIT / 2 + INTERVAL;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -53,9 +44,7 @@ pub(super) struct Task {
     operation: Operation,
     /// The caller's limit: a write may be stored only in this epoch, or in another of its era.
     pub last_epoch: Option<Period>,
-    /// A node has said that the client's user may not write.
-    is_read_only: bool,
-    peek: Option<Peek>,
+    reading: Option<Reading>,
     relay: Option<Box<Relay>>,
 }
 
@@ -89,8 +78,7 @@ impl Task {
             watch_at: now.saturating_add(DEADLINE / 2),
             operation,
             last_epoch,
-            is_read_only: false,
-            peek: None,
+            reading: None,
             relay: None,
         }
     }
@@ -104,86 +92,57 @@ impl Task {
         now.abs_diff(self.started)
     }
 
-    /// Makes its first calls, unless the nodes have asked that it be held back.
+    /// Makes its first call, unless the nodes have asked that it be held back.
     pub fn begin(&mut self, is_behind: bool, context: &mut Context) -> Option<Outcome> {
         self.stage = Stage::Begun;
         self.read_key().into_iter().for_each(|key| context.rounds.on_begun(key, self.id));
-        match (
-            &self.operation,
-            context.nodes.choose_way(
-                self.shard,
-                context.membership,
-                self.operation.is_write(),
-                is_behind,
-                context.now,
-            ),
-        ) {
-            _ if context.is_outdated() => return Some(Outcome::Failed(Failure::NoQuorum)),
-            (_, Way { is_shut: true, .. }) if !self.is_batched => {
-                context.counts.shed += self.tickets.len() as u64;
-                return Some(Outcome::Failed(Failure::Overloaded));
-            }
-            (Operation::Read { .. }, Way { through: Some(node), .. }) => {
-                context.nodes.courier = Some(node);
-                context.counts.diverted += 1;
-                let relay = Relay::begin(self.operation.clone(), Some(node), context);
-                self.relay = Some(Box::new(relay));
-            }
-            // It would only wait for a replica that is away, and then be relayed.
-            (Operation::Read { .. }, _)
-                if context.nodes.is_quorum_out_of_reach(context.membership, context.now) => {}
-            (Operation::Read { key }, _) => {
-                self.peek = Some(Peek::for_a_read(key.clone(), context))
-            }
-            (Operation::Write(write), _) => {
-                let coordinator = choose_coordinator(&Voters::default(), context);
-                let is_vouched_for = |node| context.nodes.is_vouched_for(node, context.now);
-                if write.version == 0 && coordinator.is_some_and(is_vouched_for) {
-                    let relay = Relay::begin(self.operation.clone(), coordinator, context);
-                    self.relay = Some(Box::new(relay));
-                    return None;
-                }
-                if let Some(node) = coordinator.filter(|_| write.version > 0) {
-                    context.call(node, Ask::Announce(self.operation.clone()));
-                }
-                self.peek = Some(Peek::before_a_write(write.key.clone(), coordinator, context));
-            }
-            _ => {}
+        if context.is_outdated() {
+            return Some(Outcome::Failed(Failure::NoQuorum));
         }
-        if self.read_key().is_some() {
-            self.sent_at = Some(context.now);
-            context.nodes.batching.on_sent(context.deadline, context.now);
+        let Context { route, now, .. } = *context;
+        let first =
+            match context.nodes.admit(self.shard, route, self.operation.is_write(), is_behind, now)
+            {
+                Ok(first) => first,
+                Err(()) if self.is_batched => {
+                    context.nodes.choose_reader(route, &Default::default(), now)
+                }
+                Err(()) => {
+                    context.counts.shed += self.tickets.len() as u64;
+                    return Some(Outcome::Failed(Failure::Overloaded));
+                }
+            };
+        match &self.operation {
+            _ if self.is_over(now) => {}
+            Operation::Read { key } => {
+                self.reading = Some(Reading::begin(key.clone(), first, context));
+                self.sent_at = Some(now);
+                context.nodes.batching.on_sent(context.deadline, now);
+            }
+            operation => self.relay = Some(Box::new(Relay::begin(operation.clone(), context))),
         }
         None
     }
 
-    pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
-        self.is_read_only |= matches!(&reply, CallReply::Peeked(Some(it)) if it.is_read_only);
-        if let CallReply::Peeked(Some(peeked)) = &reply {
-            context.epochs.on_epoch(self.shard, peeked.epoch);
-        }
+    /// `outcome` is `None` if the node's connection has failed.
+    pub fn on_reply(&mut self, from: NodeId, outcome: Option<Outcome>, context: &mut Context) {
         // A write that took a promise, and waited this long for it, has probably waited for rivals.
-        if let (CallReply::Ran(Outcome::Offer(offer)), Some(key)) = (&reply, self.plain_key())
+        if let (Some(Outcome::Offer(offer)), Some(key)) = (&outcome, self.plain_key())
             && offer.id.proposal.is_of_a_change()
             && self.age(context.now) >= INTERVAL
         {
             context.contests.add(key, context.now);
         }
         let is_over = self.is_over(context.now);
-        match (reply, &mut self.peek, &mut self.relay) {
-            (CallReply::Peeked(peeked), Some(peek), _) => peek.on_reply(from, peeked, context),
-            (CallReply::FollowUp(peeked), Some(peek), _) => {
-                peek.on_reply(from, Some(peeked), context)
+        if let Some(reading) = &mut self.reading {
+            reading.on_reply(from, outcome, context);
+        } else if let Some(relay) = &mut self.relay {
+            // After a pause, replies come ahead of the tick. By then the caller may have given up.
+            relay.is_over = is_over;
+            relay.on_reply(from, outcome, context);
+            if relay.accepted_in().is_some() {
+                self.longest_wait = self.longest_wait.max(self.time_in_doubt);
             }
-            (CallReply::Ran(outcome), _, Some(relay)) => {
-                // After a pause, replies come ahead of the tick. By then the caller may have given up.
-                relay.is_over = is_over;
-                relay.on_reply(from, Some(outcome), context);
-                if relay.accepted_in().is_some() {
-                    self.longest_wait = self.longest_wait.max(self.time_in_doubt);
-                }
-            }
-            _ => {}
         }
     }
 
@@ -191,22 +150,9 @@ impl Task {
         (self.longest_wait, self.time_in_doubt) = (0, 0);
     }
 
-    pub fn on_new_membership(&mut self, context: &mut Context) {
-        self.peek.iter_mut().for_each(|peek| peek.begin_again(context));
-    }
-
     pub fn awaits(&self, node: NodeId) -> bool {
-        self.peek.as_ref().is_some_and(|peek| peek.awaits(node))
+        self.reading.as_ref().is_some_and(|reading| reading.awaits(node))
             || self.relay.as_ref().is_some_and(|relay| relay.awaits(node))
-    }
-
-    pub fn on_disconnected(&mut self, node: NodeId, context: &mut Context) {
-        if let Some(peek) = self.peek.as_mut().filter(|peek| peek.awaits(node)) {
-            peek.on_reply(node, None, context);
-        }
-        if let Some(relay) = self.relay.as_mut().filter(|relay| relay.awaits(node)) {
-            relay.on_reply(node, None, context);
-        }
     }
 
     pub fn on_timeout(&mut self, context: &mut Context) {
@@ -218,13 +164,13 @@ impl Task {
         if self.is_over(context.now) {
             return self.relay.iter().for_each(|relay| relay.sound_the_awaited(context));
         }
-        let (now, is_due) =
-            (context.now, |due_at: Option<Micros>, now| due_at.is_some_and(|at| at <= now));
-        if let Some(peek) = self.peek.as_mut().filter(|peek| is_due(peek.due_at, now)) {
-            peek.on_timeout(context);
+        let (now, age) = (context.now, self.age(context.now));
+        if let Some(reading) = self.reading.as_mut().filter(|reading| reading.due_at <= now) {
+            reading.on_timeout(age, context);
         }
-        let time_left = self.longest_wait - self.age(now);
-        if let Some(relay) = self.relay.as_mut().filter(|relay| is_due(relay.due_at, now)) {
+        let time_left = self.longest_wait - age;
+        if let Some(relay) = self.relay.as_mut().filter(|it| it.due_at.is_some_and(|at| at <= now))
+        {
             relay.on_timeout(time_left, context);
         }
     }
@@ -233,48 +179,8 @@ impl Task {
     pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
         if self.stage != Stage::Begun {
             return None;
-        } else if self.relay.is_none() && context.is_outdated() {
-            return Some(Outcome::Failed(Failure::NoQuorum));
-        }
-        let mut may_leave = self.peeks_until().is_some_and(|at| at <= context.now);
-        match (&self.operation, &mut self.peek) {
-            (Operation::Read { .. }, Some(peek)) => {
-                if let Verdict::Current(record) = peek.readings.verdict(context.membership) {
-                    context.counts.peeked += 1;
-                    return Some(Outcome::Read(record.cloned()));
-                }
-            }
-            (&Operation::Write(Write { version, ref command, .. }), Some(peek)) => {
-                // No copy is sent of a write that cannot take effect now. One that was held up
-                // could do so later, once a reset or a salvage had put the version back.
-                if let Verdict::Current(Some(record)) = peek.readings.verdict(context.membership)
-                    && (1..=record.tag().version).contains(&version)
-                    && !self.is_read_only
-                {
-                    return Some(Contents::of(Some(record)).apply(version, command).outcome);
-                }
-                may_leave |= is_placed(version, peek, context)
-            }
-            _ => {}
-        }
-        let is_peeking = !may_leave && self.peek.as_ref().is_some_and(|it| it.due_at.is_some());
-        if !is_peeking && self.relay.is_none() && !self.is_over(context.now) {
-            // A replica's late reply may still answer a read. A write has no more use for one.
-            let is_read = matches!(self.operation, Operation::Read { .. });
-            context.counts.relayed += u64::from(is_read);
-            let peek = self.peek.take_if(|_| !is_read);
-            // Only a quorum shows that the epoch is current.
-            let found = peek.filter(|it| it.readings.floor(context.membership).is_some());
-            let mut operation = self.operation.clone();
-            if let (Some(peek), Operation::Write(write)) = (found, &mut operation) {
-                let Some(epoch) = context.admit(peek.period()) else {
-                    return Some(Outcome::Failed(Failure::NoQuorum));
-                };
-                // A plain write takes its epoch from an offer.
-                write.last_epoch = (write.version > 0).then_some(epoch);
-            }
-            self.relay = Some(Box::new(Relay::begin(operation, None, context)));
-            context.relayed.extend(self.relayed_read().cloned());
+        } else if let Some(outcome) = self.reading.as_mut().and_then(|it| it.outcome.take()) {
+            return Some(outcome);
         }
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
         let give_up =
@@ -307,12 +213,8 @@ impl Task {
         }
     }
 
-    pub fn relayed_read(&self) -> Option<&Key> {
-        self.read_key().filter(|_| self.relay.is_some())
-    }
-
     pub fn due_at(&self, now: Micros) -> Micros {
-        let peek = self.peek.as_ref().and_then(|peek| peek.due_at);
+        let reading = self.reading.as_ref().map(|reading| reading.due_at);
         let relay = self.relay.as_ref().and_then(|relay| relay.due_at);
         if let Stage::Held(at) | Stage::Queued(at) = self.stage {
             return at;
@@ -322,17 +224,8 @@ impl Task {
         match watch {
             // It has outlasted its deadline, and sends no more copies.
             Some(at) if now >= deadline => at,
-            _ => [peek, relay, watch, self.peeks_until()]
-                .into_iter()
-                .flatten()
-                .fold(deadline, Micros::min),
+            _ => [reading, relay, watch].into_iter().flatten().fold(deadline, Micros::min),
         }
-    }
-
-    fn peeks_until(&self) -> Option<Micros> {
-        (self.peek.is_some()
-            && matches!(self.operation, Operation::Write(Write { version: 0, .. })))
-        .then(|| self.started.saturating_add(LONGEST_PEEK))
     }
 
     fn lister(&self) -> Option<NodeId> {
@@ -342,14 +235,4 @@ impl Task {
     fn is_over(&self, now: Micros) -> bool {
         self.age(now) >= self.longest_wait
     }
-}
-
-/// Whether its peek has shown where a write of this version stands.
-fn is_placed(version: u64, peek: &mut Peek, context: &mut Context) -> bool {
-    let Some(floor) = peek.readings.floor(context.membership) else { return false };
-    if version == 0 || floor.version < version {
-        return true;
-    }
-    peek.need_value(context);
-    matches!(peek.readings.verdict(context.membership), Verdict::Current(_))
 }

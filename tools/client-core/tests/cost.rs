@@ -154,16 +154,10 @@ impl Cluster {
 
     fn call(&mut self, node: NodeId, call: &Call) {
         let Call { id, ask, .. } = self.wire.carry(call);
-        let (coordinator, replica, out) = &mut self.nodes[usize::from(node)];
+        let (coordinator, _, out) = &mut self.nodes[usize::from(node)];
         match ask {
-            Ask::Peek { key, wants_value } => {
-                let wire = &mut self.wire;
-                let peeked =
-                    replica.peek_in_place(&key, wants_value, |it| wire.carry(&(0u8, Some(&*it))));
-                self.client.on_reply(node, id, peeked.unwrap(), self.now, &mut self.calls);
-            }
-            Ask::Announce(write) => coordinator.prepare((0, id), 0, write, self.now, out),
-            Ask::Run(write) => coordinator.submit_named(id, (0, id), 0, write, self.now, out),
+            Ask::Ping => self.reply(node, id, &CallReply::Pong),
+            Ask::Run(operation) => coordinator.submit(id, 0, operation, self.now, out),
             other => panic!("{other:?} is no part of a request"),
         }
     }

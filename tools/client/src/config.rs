@@ -57,8 +57,7 @@ impl Config {
         }
     }
 
-    /// Uses no node but this one, which then coordinates every request. That gives up the reads in
-    /// one round trip, and the client is down whenever the node is.
+    /// Uses no node but this one. The client is then slow or down whenever the node is.
     pub fn only(self, address: Address) -> Config {
         Config { addresses: vec![address], folder: None, is_pinned: true, ..self }
     }

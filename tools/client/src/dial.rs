@@ -137,7 +137,7 @@ async fn open(
         }
     };
     let reply = greet(&mut stream, &greeting).await?;
-    if digest.is_none() && reply.as_ref().is_ok_and(|(welcome, _)| welcome.memberships.is_empty()) {
+    if digest.is_none() && reply.as_ref().is_ok_and(|(welcome, _)| welcome.routes.is_empty()) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
     }
     Ok(reply.map(|(welcome, advice)| Opened { stream, welcome, advice, password: proof }))

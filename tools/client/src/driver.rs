@@ -14,8 +14,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_client_core::{DirectClient, LinkChange};
 use pawl_core::{
-    Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, Failure, Membership,
-    MembershipNumber, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+    Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, Failure, Micros, NodeId,
+    Operation, Outcome, Route, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
@@ -67,8 +67,6 @@ pub(crate) struct Driver {
     advertised: Vec<Address>,
     /// Of the last map that a node gave.
     digest: String,
-    /// The one node to use, if the configuration allows no other.
-    pinned: Option<NodeId>,
     refresh: Refresh,
     dials_before_refresh: u32,
     /// Each gives its node, and how many dials to it had failed before.
@@ -107,9 +105,8 @@ impl Driver {
     ) -> Result<Driver, ConnectError> {
         let Opened { stream, welcome, advice, password } = dial::any(&config).await?;
         let mut driver = Driver {
-            core: DirectClient::new(welcome.memberships.clone(), rand::random()),
+            core: DirectClient::new(welcome.routes.clone(), rand::random()),
             links: Links::default(),
-            pinned: config.is_pinned.then_some(welcome.node),
             config,
             advertised: Vec::new(),
             digest: welcome.digest(),
@@ -137,7 +134,9 @@ impl Driver {
         driver.core.time_in_doubt = driver.config.time_in_doubt;
         driver.watching.watches.deadline = driver.core.deadline;
         learn_addresses(&mut driver.advertised, &welcome.addresses);
-        driver.pinned.into_iter().for_each(|node| driver.core.pin(node));
+        if driver.config.is_pinned {
+            driver.core.pin(welcome.node);
+        }
         driver.on_connected(welcome.node, stream, advice, password);
         let mut others = driver.change_links(driver.now());
         let first_attempts = async {
@@ -153,7 +152,7 @@ impl Driver {
     }
 
     pub fn shard_count(&self) -> usize {
-        self.core.memberships().len()
+        self.core.routes().len()
     }
 
     pub fn deadline(&self) -> Duration {
@@ -296,21 +295,17 @@ impl Driver {
         {
             let standing = |&node: &NodeId| (self.core.is_silent(node, now), rand::random::<u32>());
             let node = self.links.connected().min_by_key(standing).expect("there is one");
-            let membership = MembershipNumber::MAX;
-            self.links.send(node, Call { id: 0, shard: 0, membership, ask: Ask::Epochs });
+
+            self.links.send(node, Call { id: 0, shard: 0, edition: u64::MAX, ask: Ask::Epochs });
         }
     }
 
-    /// Fewer than a read quorum may only have missed the change that made the password good.
+    /// A node calls a password wrong only once a quorum has brought it the latest list. But it may be a retired one, so
+    /// it takes two nodes, unless the client has only one.
     fn is_refused_everywhere(&self) -> bool {
-        let refuses = |node| self.refusers.contains(&node);
-        let are_enough = || match self.pinned {
-            Some(node) => refuses(node),
-            None => self.core.memberships().runs().any(|shard| shard.is_read_quorum(refuses)),
-        };
+        let enough = self.core.wanted().len().clamp(1, 2);
         let is_cut_off = || self.links.connected().next().is_none();
-        (self.is_revoked && is_cut_off())
-            || (!self.refusers.is_empty() && is_cut_off() && are_enough())
+        (self.is_revoked || self.refusers.len() >= enough) && is_cut_off()
     }
 
     /// While every shard is halted no node lets a client in, so only a dial can learn of the halt. A
@@ -436,25 +431,25 @@ impl Driver {
     }
 
     fn on_welcome(&mut self, welcome: &Welcome) {
-        if welcome.memberships.is_empty() || !self.is_of_one_plan(welcome) {
+        if welcome.routes.is_empty() || !self.is_of_one_plan(welcome) {
             return;
         }
         self.digest = welcome.digest();
         learn_addresses(&mut self.advertised, &welcome.addresses);
-        self.core.adopt_all(&welcome.memberships, self.now(), &mut self.links);
+        self.core.adopt_all(&welcome.routes, self.now());
         self.count_connections();
     }
 
     fn on_dialled(&mut self, node: NodeId, failures: u32, dialled: Dialled) {
         match dialled {
-            // Its replies would be judged by quorums that are not its own.
+            // It is of another cluster, so its answers are not this one's.
             Ok(Opened { welcome, .. }) if !self.is_of_one_plan(&welcome) => {
                 tracing::warn!(
                     node,
                     "a node follows another plan than the one this client began with"
                 )
             }
-            // An address may lead to the wrong node, which must not then be counted twice.
+            // An address may lead to the wrong node, which must not then be taken for this one.
             Ok(Opened { stream, welcome, advice, password }) if welcome.node == node => {
                 self.on_connected(node, stream, advice, password);
                 return self.on_welcome(&welcome);
@@ -480,13 +475,14 @@ impl Driver {
         self.count_connections();
     }
 
-    /// A move gives a membership a new number, so two of one number are never different. A node
+    /// A move gives a route a new edition, so two of one edition have the same nodes. A node
     /// that gives no map has the client's own.
     fn is_of_one_plan(&self, welcome: &Welcome) -> bool {
-        let (ours, theirs) = (self.core.memberships(), &welcome.memberships);
-        let agree = |(shard, one): (ShardId, &Membership)| {
+        let (ours, theirs) = (self.core.routes(), &welcome.routes);
+        let agree = |(shard, one): (ShardId, &Route)| {
             let other = &theirs[shard];
-            one.number() != other.number() || one == other
+            one.edition != other.edition
+                || one.seats().map(|it| it.node).eq(other.seats().map(|it| it.node))
         };
         theirs.is_empty() || (ours.len() == theirs.len() && ours.iter().all(agree))
     }

@@ -1,6 +1,4 @@
-//! Pawl's client. It asks a read quorum at once, usually two replicas, and another if one is late.
-//! That takes one round trip, and with users or leases the replicas first wait for one between nodes. It takes
-//! another when clients are so many that it reads through one node.
+//! Pawl's client. It sends each read to one node, and to another as well if that one is late.
 //! A dead machine usually costs a read a few milliseconds, but an overload or a lost quorum gives an
 //! [`Error`]. It caches nothing.
 //!

@@ -244,7 +244,7 @@ mod tests {
 
     fn call(id: CallId) -> Call {
         let ask = Ask::Run(Operation::Read { key: Key::new(b"key") });
-        Call { id, shard: 0, membership: 0, ask }
+        Call { id, shard: 0, edition: 0, ask }
     }
 
     #[tokio::test]
@@ -257,7 +257,7 @@ mod tests {
         links.send(0, Call { ask, ..call(2) });
 
         let outcome = CallReply::Ran(Outcome::Written { existed: false });
-        for (id, reply) in [(2, CallReply::Peeked(None)), (1, outcome.clone()), (2, outcome)] {
+        for (id, reply) in [(2, CallReply::Pong), (1, outcome.clone()), (2, outcome)] {
             assert!(links.has_writes(0));
             let mut frame = Vec::new();
             encode_frame(&mut frame, &(id as CallId, reply));

@@ -37,7 +37,7 @@ impl Node {
 }
 
 fn welcome(node: NodeId, memberships: Vec<Membership>) -> Vec<u8> {
-    encoded(Welcome { node, round_trip_ms: 0, memberships: memberships.into(), addresses: vec![] })
+    encoded(Welcome { node, round_trip_ms: 0, routes: memberships.into(), addresses: vec![] })
 }
 
 fn encoded(welcome: Welcome) -> Vec<u8> {
@@ -149,11 +149,11 @@ async fn a_node_of_an_older_format_is_refused_with_its_own_reason() {
     assert!(client.is_err_and(|error| error.to_string().contains("speaks format 3")));
 }
 
-/// Welcomes every caller with the old map, and answers every peek.
+/// Welcomes every caller with the old map, and answers every read.
 async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u16)>) {
-    use pawl_core::{Call, CallReply, Peeked, Reading};
+    use pawl_core::{Call, CallReply, Outcome};
     let bulk =
-        encoded(Welcome { node: id, round_trip_ms: 0, memberships: one_shard().into(), addresses });
+        encoded(Welcome { node: id, round_trip_ms: 0, routes: one_shard().into(), addresses });
     let mut connections = tokio::task::JoinSet::new();
     loop {
         let (mut stream, bulk) = (node.0.accept().await.unwrap().0, bulk.clone());
@@ -166,18 +166,12 @@ async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u
                     pawl_resp::decode_frame::<Call>(&input, 1 << 20).unwrap()
                 {
                     input.drain(..length);
-                    let (reading, mut out) = (Reading::default(), Vec::new());
-                    let (is_settling, is_read_only) = (false, false);
-                    let peeked = Peeked {
-                        epoch: 1.into(),
-                        membership: 0,
-                        reading,
-                        is_settling,
-                        is_read_only,
-                    };
-                    if matches!(call.ask, pawl_core::Ask::Peek { .. }) {
-                        let reply = (call.id, CallReply::Peeked(Some(peeked)));
-                        pawl_resp::encode_frame(&mut out, &reply);
+                    let mut out = Vec::new();
+                    if matches!(call.ask, pawl_core::Ask::Run(_)) {
+                        pawl_resp::encode_frame(
+                            &mut out,
+                            &(call.id, CallReply::Ran(Outcome::Read(None))),
+                        );
                     }
                     if id == 0 {
                         tokio::time::sleep(Duration::from_millis(5)).await;
@@ -189,7 +183,7 @@ async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u
     }
 }
 
-/// Nodes 1 and 2 have been retired. Node 0 missed the move, and still answers peeks.
+/// Nodes 1 and 2 have been retired. Node 0 missed the move, and still answers reads.
 #[tokio::test]
 async fn a_node_with_an_old_map_does_not_keep_clients_from_their_configured_addresses() {
     let ((stale, mut config), (fresh, other)) = (Node::start().await, Node::start().await);
@@ -232,7 +226,7 @@ async fn greet(mut stream: TcpStream, mut welcome: Welcome, crowd: u64) -> TcpSt
     let mut greeting = [0; 1_024];
     let length = stream.read(&mut greeting).await.unwrap_or(0);
     if String::from_utf8_lossy(&greeting[..length]).contains(&welcome.digest()) {
-        welcome.memberships = Default::default();
+        welcome.routes = Default::default();
     }
     _ = stream.write_all(&bulk(&welcome, crowd)).await;
     stream
@@ -243,7 +237,7 @@ async fn a_refresh_does_not_make_another_plan_pass() {
     let (node, client) = cut_off().await;
     let memberships = vec![Membership::counted(&[0, 1, 3], 2).unwrap()];
     let (other, mut open) = (
-        Welcome { node: 0, round_trip_ms: 0, memberships: memberships.into(), addresses: vec![] },
+        Welcome { node: 0, round_trip_ms: 0, routes: memberships.into(), addresses: vec![] },
         vec![],
     );
     let serve = async {
@@ -267,7 +261,7 @@ async fn a_client_of_a_crowd_whose_connections_are_all_dead_dials_within_ten_sec
                 let welcome = Welcome {
                     node,
                     round_trip_ms: 0,
-                    memberships: one_shard().into(),
+                    routes: one_shard().into(),
                     addresses: vec![],
                 };
                 greet(nodes[usize::from(node)].accept().await, welcome, crowd).await

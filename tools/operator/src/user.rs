@@ -1,11 +1,9 @@
 //! `pawl user`.
 
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pawl_core::{LOGIN_LEASE, NodeId, ShardId, Subject};
+use pawl_core::{NodeId, ShardId, Subject};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Role;
 
@@ -217,8 +215,6 @@ fn revoke(folder: &OperatorFolder, is_reader: bool, command: &str) -> anyhow::Re
         words::list("shard", unconfirmed_shards)
     );
     if !folder.manifest.insecure_clients {
-        // Even if every node has confirmed, since a retired node or a clone may be answering peeks.
-        thread::sleep(Duration::from_micros(LOGIN_LEASE));
         println!(
             "The old password can begin no new request: a write quorum of every shard has confirmed it."
         );

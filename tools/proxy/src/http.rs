@@ -82,16 +82,13 @@ fn library(stats: &[Stats], shared_reads: u64, out: &mut Exposition) -> fmt::Res
     out.counter("pawl_proxy_reads_total", "Reads, by the way that they took.")?.by(
         "path",
         [
-            ("direct", sum(|it| it.counts.peeked)),
+            ("direct", sum(|it| it.counts.direct)),
             ("relayed", sum(|it| it.counts.relayed)),
-            ("diverted", sum(|it| it.counts.diverted)),
             ("shared", sum(|it| it.counts.shared) + shared_reads),
         ],
     )?;
     out.counter("pawl_proxy_shed_total", "Requests held back, because the nodes asked for that.")?
         .is(sum(|it| it.counts.shed))?;
-    out.counter("pawl_proxy_follow_ups_total", "Second replies from replicas that met a write.")?
-        .is(sum(|it| it.counts.follow_ups))?;
     out.counter("pawl_proxy_hedges_total", "Times that another node was wanted, as one was late.")?
         .by(
             "result",

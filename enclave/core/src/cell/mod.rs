@@ -4,7 +4,6 @@ pub(crate) mod cells;
 pub(crate) mod clearing;
 pub(crate) mod late_checks;
 pub(crate) mod lease;
-pub(crate) mod logins;
 pub(crate) mod roll;
 pub(crate) mod snapshot;
 mod steps;

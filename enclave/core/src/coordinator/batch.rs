@@ -82,8 +82,7 @@ impl Batch {
 
     /// The outcomes of the writes that may not be applied: those of another epoch, and those that were dropped.
     ///
-    /// A reset may have opened a later epoch. An announced query can be older than the peek, and what it found may
-    /// since have been reset. And a shard that is restored from backups goes back to a lower epoch.
+    /// A reset may have opened a later epoch. And a shard that is restored from backups goes back to a lower epoch.
     pub fn refusals(&self, seen: &Seen) -> Each<Option<Outcome>> {
         let mut refusals = Each::from_elem(Some(Outcome::Failed(Failure::NoQuorum)), self.places);
         for (place, write) in &self.writes {

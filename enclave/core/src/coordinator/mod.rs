@@ -11,7 +11,6 @@ pub(crate) mod forwarder;
 mod list;
 mod listings;
 mod offering;
-mod preparing;
 mod query;
 mod read;
 mod round;
@@ -23,7 +22,6 @@ use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use hashbrown::HashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -31,7 +29,6 @@ use self::checks::Checks;
 use self::choice::Choice;
 pub use self::contests::HandedOver;
 use self::listings::{Listings, Turn};
-pub use self::preparing::WriteName;
 use self::round::{Context, Reply, Retry};
 use self::work::Work;
 use self::write::Writing;
@@ -76,8 +73,6 @@ pub struct Coordinator {
     listings: Listings,
     /// Those of reads, and those of writes. A round is named by its task's slot.
     rounds: [Rounds; 2],
-    /// The slots of the tasks that are [`Work::Prepared`].
-    prepared: HashMap<WriteName, usize>,
     outcomes: Vec<(Ticket, Outcome)>,
     wake_at: Option<Micros>,
 }
@@ -111,7 +106,7 @@ pub struct ReadCounts {
 
 #[derive(Clone, Hash)]
 struct Task {
-    /// `None` if nobody waits for it, as for a write that is abandoned, announced or on offer.
+    /// `None` if nobody waits for it, as for a write that is abandoned or on offer.
     ticket: Option<Ticket>,
     /// The requests that share its round, in the order in which they came.
     riders: Vec<Option<Ticket>>,
@@ -156,7 +151,6 @@ impl Coordinator {
             admission: Admission::new(BRIEF_WAIT),
             listings: Listings::default(),
             rounds: [Rounds::of_reads(), Rounds::of_writes()],
-            prepared: HashMap::new(),
             outcomes: Vec::new(),
             wake_at: None,
         }
@@ -411,9 +405,6 @@ impl Coordinator {
     /// Refuses every write that has stored nothing yet.
     pub fn withdraw_writes(&mut self) {
         self.refuse_queued(|_, _| true, Failure::Withdrawn);
-        Vec::from_iter(self.prepared.values().copied())
-            .into_iter()
-            .for_each(|slot| self.forget(slot));
         let is_unstored = |task: &Task| task.work.is_write() && !task.work.may_take_effect();
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_unstored(task)).map(|(slot, _)| slot).collect();
@@ -482,10 +473,6 @@ impl Coordinator {
             }
             if matches!(self.tasks[slot].work, Work::Held(..)) {
                 self.release(slot, now, out);
-                continue;
-            }
-            if matches!(self.tasks[slot].work, Work::Prepared(..)) {
-                self.await_announced(slot, now, out);
                 continue;
             }
             let task = &mut self.tasks[slot];
@@ -663,9 +650,6 @@ impl Coordinator {
     /// Also gives the slot of a held round that has been waiting for this one.
     fn end(&mut self, slot: usize, outcome: Outcome) -> (Task, Option<usize>) {
         let task = self.tasks.remove(slot);
-        if let Work::Prepared(name, _) = task.work {
-            self.prepared.remove(&name);
-        }
         let held = self.end_round(slot, &task, &outcome);
         if task.work.is_write() && !task.has_made_way {
             self.admission.on_ended(task.shard);

@@ -3,7 +3,6 @@
 use super::finish::Finish;
 use super::follow::Following;
 use super::list::List;
-use super::preparing::WriteName;
 use super::read::Read;
 use super::round::{Context, Reply};
 use super::write::Writing;
@@ -20,8 +19,6 @@ pub(super) enum Work {
     /// A read or a write of a key that has enough rounds under way, and the writes that have joined it. It
     /// has asked nobody anything.
     Held(Operation, Vec<Write>),
-    /// The query of a write that has only been announced.
-    Prepared(WriteName, Box<Writing>),
 }
 
 impl Work {
@@ -41,9 +38,7 @@ impl Work {
     pub fn awaits(&self, round: RoundId) -> bool {
         match self {
             Work::Read(read) => read.awaits(round),
-            Work::Write(write) | Work::Abandoned(write) | Work::Prepared(_, write) => {
-                write.awaits(round)
-            }
+            Work::Write(write) | Work::Abandoned(write) => write.awaits(round),
             Work::List(list) => list.awaits(round),
             Work::Follow(follow) => follow.awaits(round),
             Work::Held(..) => false,
@@ -56,10 +51,6 @@ impl Work {
             Work::Write(write) | Work::Abandoned(write) => write.on_reply(reply, context),
             Work::List(list) => list.on_reply(reply, context),
             Work::Follow(follow) => follow.on_reply(reply, context),
-            Work::Prepared(_, write) => {
-                write.on_early_reply(reply, context);
-                None
-            }
             Work::Held(..) => None,
         }
     }
@@ -70,16 +61,14 @@ impl Work {
             Work::Write(write) | Work::Abandoned(write) => write.retry(context),
             Work::List(list) => list.retry(context),
             Work::Follow(follow) => follow.retry(context),
-            Work::Held(..) | Work::Prepared(..) => {}
+            Work::Held(..) => {}
         }
     }
 
     pub fn begin_again(&mut self, context: &mut Context) {
         match self {
             Work::Read(read) => read.begin_again(context),
-            Work::Write(write) | Work::Abandoned(write) | Work::Prepared(_, write) => {
-                write.begin_again(context)
-            }
+            Work::Write(write) | Work::Abandoned(write) => write.begin_again(context),
             Work::List(list) => list.begin_again(context),
             Work::Follow(follow) => follow.begin_again(context),
             Work::Held(..) => {}
@@ -90,7 +79,7 @@ impl Work {
         match self {
             Work::Read(read) => read.into_finish(),
             Work::Write(write) | Work::Abandoned(write) => write.into_finish(),
-            Work::List(_) | Work::Follow(_) | Work::Held(..) | Work::Prepared(..) => None,
+            Work::List(_) | Work::Follow(_) | Work::Held(..) => None,
         }
     }
 
@@ -115,7 +104,7 @@ impl Work {
 
     pub fn writing(&self) -> Option<&Writing> {
         match self {
-            Work::Write(write) | Work::Abandoned(write) | Work::Prepared(_, write) => Some(write),
+            Work::Write(write) | Work::Abandoned(write) => Some(write),
             _ => None,
         }
     }
@@ -150,7 +139,7 @@ impl Work {
             Work::Read(read) => Some(read.key().clone()),
             Work::Write(write) => Some(write.key().clone()),
             Work::Held(operation, _) => operation.key().cloned(),
-            Work::List(_) | Work::Follow(_) | Work::Abandoned(_) | Work::Prepared(..) => None,
+            Work::List(_) | Work::Follow(_) | Work::Abandoned(_) => None,
         }
     }
 

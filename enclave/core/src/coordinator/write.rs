@@ -98,13 +98,6 @@ impl Writing {
         writing
     }
 
-    /// For a write that has only been announced. See [`Writing::on_early_reply`] and [`Writing::take_up`].
-    pub fn prepare(write: Write, context: &mut Context) -> Writing {
-        let mut writing = Writing::new(write.key.clone(), Batch::new([write]), context);
-        writing.propose(context);
-        writing
-    }
-
     /// Ends as a read of a complete record, which is this one or a higher one.
     pub fn of_unsettled(epoch: Epoch, record: Record, context: &mut Context) -> Writing {
         let mut writing = Writing::new(Key::new(record.key()), Batch::default(), context);
@@ -139,21 +132,6 @@ impl Writing {
             unused: Each::new(),
             stage: Stage::Pausing(0),
         }
-    }
-
-    /// False unless this is the write that was announced. Its client's password may have been revoked since
-    /// the query, which vouches only for what was sent before it.
-    pub fn take_up(&mut self, write: &Write) -> bool {
-        let announced = std::mem::replace(&mut self.batch, Batch::new([write.clone()]));
-        announced.writes().all(|&Write { ref key, version, ref command, .. }| {
-            (key, version, command) == (&write.key, write.version, &write.command)
-        })
-    }
-
-    /// Follows [`Writing::take_up`].
-    pub fn go_on(&mut self, context: &mut Context) -> Option<Outcome> {
-        self.querying()?.set_retry(context);
-        self.advance(context)
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -279,18 +257,6 @@ impl Writing {
 
     pub fn into_finish(self) -> Option<Finish> {
         if let Stage::Finishing(finish, _) = self.stage { Some(finish) } else { None }
-    }
-
-    /// While it has only been announced, it goes no further than to raise the limit and query again.
-    pub fn on_early_reply(&mut self, reply: Reply, context: &mut Context) {
-        if matches!(self.stage, Stage::RaisingLimit(_)) {
-            self.on_reply(reply, context);
-            return;
-        }
-        self.hear(reply, context);
-        if self.querying().is_some_and(|it| matches!(self.decide(it, context), Step::RaiseLimit)) {
-            self.advance(context);
-        }
     }
 
     /// Takes in a reply to its query, and does nothing about it.

@@ -2,13 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    Advice, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, Period, Reading,
-    Record, ShardId,
-};
+use crate::{Advice, Key, Micros, NodeId, Operation, Outcome, Period, Route, ShardId};
 
 /// Never used for two operations by one client. Replies repeat it, and may come in any order.
 pub type CallId = u64;
+
+/// A node takes only so many calls at a time from one connection. With the largest hashes, that is about 64 MB.
+pub const MAX_CALLS: usize = 4_096;
 
 /// A listing has no limit on its length, so a node takes only so many at a time from one connection.
 /// This is what four of the longest `PAWL.SCAN`s ask for.
@@ -30,33 +30,27 @@ impl Calls for Vec<(NodeId, Call)> {
 pub struct Call {
     pub id: CallId,
     pub shard: ShardId,
-    /// The one that the client has. A node that has a newer sends it, and then answers.
-    pub membership: MembershipNumber,
+    /// Of the shard's [`Route`] that the client has. A node that has a newer sends it, and then answers.
+    pub edition: u64,
     pub ask: Ask,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Ask {
-    /// What the node's own replica says of a register. That alone proves nothing. A large value is
-    /// left out unless it is wanted.
-    Peek { key: Key, wants_value: bool },
+    /// The node is to answer at once, which shows that it is alive and brings its advice.
+    Ping,
     /// The node is to coordinate this, as it would for a Redis client.
     Run(Operation),
-    /// A versioned write that a `Run` of the same call may follow. There is no reply, and it may be dropped.
-    Announce(Operation),
     /// What the node has seen of every shard's epoch.
     Epochs,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum CallReply {
-    /// `None` unless the node has a serving replica. A node answers its peeks in order.
-    Peeked(Option<Peeked>),
-    /// A second reply to a peek that met a write, once that write has ended.
-    FollowUp(Peeked),
+    Pong,
     Ran(Outcome),
-    /// The shard's membership, ahead of the reply to a call that named an older one.
-    Moved(ShardId, Box<Membership>),
+    /// The shard's route, ahead of the reply to a call that named an older one.
+    Moved(ShardId, Box<Route>),
     /// Each node's host and client port, once nodes have been added since this connection was last told.
     /// It comes unasked, and ahead of any `Moved`. So a client that has heard of a replica knows where to look for it.
     Addresses(Vec<(String, u16)>),
@@ -70,23 +64,4 @@ pub enum CallReply {
     Revoked,
     /// These registers have just settled. It comes unasked, for a few seconds after a follow of the shard.
     Hint(ShardId, Vec<Key>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Peeked<R = Record> {
-    pub epoch: Period,
-    pub membership: MembershipNumber,
-    pub reading: Reading<R>,
-    /// The replica has exposed a record that it does not know to be complete, and will follow up.
-    pub is_settling: bool,
-    /// The client's user may not write, so its writes must go to a node to be refused.
-    pub is_read_only: bool,
-}
-
-impl<R> Peeked<R> {
-    pub fn map<'a, T>(&'a self, convert: impl Fn(&'a R) -> T) -> Peeked<T> {
-        let Peeked { epoch, membership, is_settling, is_read_only, .. } = *self;
-        let reading = self.reading.map(convert);
-        Peeked { epoch, membership, reading, is_settling, is_read_only }
-    }
 }

@@ -26,6 +26,7 @@ pub(crate) mod read_rule;
 pub(crate) mod record;
 pub(crate) mod report;
 pub(crate) mod rotation;
+pub(crate) mod routes;
 pub(crate) mod settings;
 pub(crate) mod shard_runs;
 pub(crate) mod status;

@@ -52,9 +52,9 @@ use crate::protocol::log::NoDisk;
 use crate::protocol::unique::Unique;
 use crate::table::Table;
 use crate::{
-    Action, Entry, Epoch, Finding, HashRange, Held, Incarnation, Inquiry, Keep, Kept, Key, Limits,
-    Log, Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Peeked, Position, Pull,
-    Record, Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Keep, Kept, Key, Limits, Log,
+    Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Position, Pull, Record,
+    Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -248,37 +248,10 @@ impl Replica {
         PageDraft { round, shard: self.me.shard, page }
     }
 
-    /// The reply to a direct client's peek. `None` unless this is a serving replica.
-    pub fn peek(&self, key: &[u8], wants_value: bool) -> Option<Peeked> {
-        self.peek_in_place(key, wants_value, |peeked| peeked.map(|it| it.to_record()))
-    }
-
-    /// The same, without a copy of the record.
-    #[inline]
-    pub fn peek_in_place<T>(
-        &self,
-        key: &[u8],
-        wants_value: bool,
-        take: impl FnOnce(&mut Peeked<Held>) -> T,
-    ) -> Option<T> {
-        let (State::Serving(serving), false) = (&self.state, self.me.is_notary) else {
-            return None;
-        };
-        let register = serving.table().get(key);
-        let mut peeked = serving.peek(register.as_ref(), wants_value, self.membership.number());
-        Some(take(&mut peeked))
-    }
-
-    /// The follow-up to a peek that found `tag` exposed, once that is settled or retracted. It is
-    /// only a second reply to the same read, so safety does not depend on when it is sent.
-    pub fn follow_up(&self, key: &[u8], tag: Tag) -> Option<Peeked> {
-        let peeked = self.peek(key, true)?;
-        let Peeked { reading, .. } = &peeked;
-        let is_absent = reading.lacks == crate::Lack::Record;
-        let settled =
-            if is_absent { reading.exposed.firm } else { Tag::of(reading.settled.as_ref()) };
-        let has_ended = settled >= tag || reading.exposed.highest() < tag;
-        has_ended.then_some(Peeked { is_settling: false, ..peeked })
+    /// What it would tell a reader of this key, for tests and examples. `None` unless it serves.
+    pub fn reading(&self, key: &[u8]) -> Option<crate::Reading> {
+        let State::Serving(serving) = &self.state else { return None };
+        Some(serving.read(serving.table().get(key), Tag::NONE))
     }
 
     /// Takes the next step of recovery, catch-up or gathering, given the latest reports of the

@@ -19,8 +19,8 @@ use crate::table::register::{Pending, Register};
 use crate::watch::feed::Feed;
 use crate::{
     Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Held, Keeping, Lack, Limits,
-    Log, MembershipNumber, Micros, Newest, NodeId, Peeked, Period, Position, Prepare, Promised,
-    Reading, Record, Refusal, Report, Request, RoundId, ShardId, Standing, Tag,
+    Log, Micros, Newest, NodeId, Position, Prepare, Promised, Reading, Record, Refusal, Report,
+    Request, RoundId, ShardId, Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -28,10 +28,6 @@ const CATCH_UP_INTERVAL: Micros = crate::HEALING / 2;
 
 /// A peer's report is up to a second old, and a member is polled twice in that time.
 const RECENT_DIGESTS: usize = 4;
-
-/// A record this small costs little to send unasked, and saves a round trip if the replica that was
-/// asked for it is behind.
-const SMALL_RECORD_BYTES: usize = 320;
 
 #[derive(Clone, Hash)]
 pub(super) struct Serving {
@@ -305,33 +301,7 @@ impl Serving {
         Rebuild::new(self.table.take(), self.logged)
     }
 
-    /// A direct client finishes no write, so it is sent no unsettled record.
-    #[inline]
-    pub fn peek<'a>(
-        &self,
-        register: Option<&'a Register>,
-        wants_value: bool,
-        membership: MembershipNumber,
-    ) -> Peeked<Held<'a>> {
-        let Reading { exposed, settled, lacks, .. } =
-            read_in_place(register, Tag::NONE, self.table.horizon());
-        let is_settling = match lacks {
-            Lack::Nothing => exposed.highest() > settled.map_or(Tag::NONE, Held::tag),
-            Lack::Value => false,
-            Lack::Record => exposed.conditional.is_some(),
-        };
-        let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
-        let reading = Reading { exposed, settled, unsettled: None, lacks };
-        Peeked {
-            epoch: Period { epoch: self.epoch, era: self.era },
-            membership,
-            reading,
-            is_settling,
-            is_read_only: false,
-        }
-    }
-
-    fn read(&self, register: Option<Register>, have: Tag) -> Reading {
+    pub fn read(&self, register: Option<Register>, have: Tag) -> Reading {
         read_in_place(register.as_ref(), have, self.table.horizon()).map(|it| it.to_record())
     }
 

@@ -4,8 +4,8 @@ use std::io::{self, Write};
 
 use borsh::BorshSerialize;
 
+use crate::Record;
 use crate::table::Packed;
-use crate::{Record, Tag};
 
 /// It is encoded as a [`Record`] is.
 #[derive(Clone, Copy)]
@@ -22,20 +22,6 @@ impl Held<'_> {
         match self.0 {
             Place::Pages(packed) => packed.unpack(),
             Place::Heap(record) => record.clone(),
-        }
-    }
-
-    pub(crate) fn tag(self) -> Tag {
-        match self.0 {
-            Place::Pages(packed) => packed.tag,
-            Place::Heap(record) => record.tag(),
-        }
-    }
-
-    pub(crate) fn size_bytes(self) -> usize {
-        match self.0 {
-            Place::Pages(packed) => packed.size_bytes(),
-            Place::Heap(record) => record.size_bytes(),
         }
     }
 }

@@ -2,16 +2,17 @@
 //! Runs with real replicas are in `pawl-sim`.
 
 mod admission;
-mod announced;
 mod checks;
 mod confirms;
 mod contests;
+mod epochs;
 mod follows;
 mod limits;
 mod listings;
 mod moves;
 mod notaries;
 mod offers;
+mod read_rule;
 mod reads;
 mod restarts;
 mod sharing;

@@ -15,7 +15,7 @@ fn an_older_write_does_not_mend_a_bare_tag() {
 #[test]
 fn a_higher_bare_tag_on_the_disk_does_not_stand_in_for_the_witnesses() {
     let rig = recovered(&[bare(KEY, 9)], &[bare(KEY, 5)]);
-    assert_eq!(rig.replica.peek(KEY, true).unwrap().reading.exposed.highest(), tag(5));
+    assert_eq!(rig.replica.reading(KEY).unwrap().exposed.highest(), tag(5));
 }
 
 /// A replica that has been told to gather from itself and one peer.

@@ -241,5 +241,5 @@ fn a_gathering_ends_though_each_source_takes_many_turns_to_list() {
 }
 
 fn has_the_value(rig: &Rig) -> bool {
-    rig.replica.peek(KEY, true).is_some_and(|it| it.reading.settled.is_some())
+    rig.replica.reading(KEY).is_some_and(|it| it.settled.is_some())
 }

@@ -68,42 +68,6 @@ fn at_the_quota_there_is_room_for_a_rewrite_that_is_no_larger() {
 }
 
 #[test]
-fn a_peek_carries_a_large_value_only_if_it_is_wanted() {
-    let large = Record::new(b"large", tag(1), Some(&[0; 1_000]));
-    let rig = Rig::serving(ME, &[record(1), large]);
-    let has_value =
-        |key, is_wanted| rig.replica.peek(key, is_wanted).unwrap().reading.settled.is_some();
-    assert!(has_value(KEY, false) && has_value(b"large", true) && !has_value(b"large", false));
-}
-
-#[test]
-fn a_follow_up_is_promised_while_a_write_is_exposed_and_made_once_it_has_ended() {
-    let key = || Key::new(KEY);
-    let settle = Message::Settle {
-        shard: 0,
-        epoch: EPOCH,
-        key: key(),
-        tag: tag(2),
-        limits: Limits::default(),
-    };
-    for end in [settle, Message::Retract { shard: 0, key: key(), attempt: 2 }] {
-        let mut rig = Rig::serving(ME, &[record(1)]);
-        let is_settling = |rig: &Rig| rig.replica.peek(KEY, true).unwrap().is_settling;
-        rig.store(&record(2));
-        assert!(!is_settling(&rig));
-        confirm(&mut rig, 2, None).unwrap();
-        assert!(is_settling(&rig) && rig.replica.follow_up(KEY, tag(2)).is_none());
-        rig.receive(1, end);
-        assert!(rig.replica.follow_up(KEY, tag(2)).is_some());
-
-        // A later write makes no promise of a second follow-up.
-        rig.store(&record(3));
-        confirm(&mut rig, 3, None).unwrap();
-        assert!(rig.replica.follow_up(KEY, tag(2)).is_none_or(|it| !it.is_settling));
-    }
-}
-
-#[test]
 fn a_replica_offers_nothing_until_it_has_read_all_of_its_disk() {
     let pull = Message::Pull { round: 1, shard: 0, source: Source::Any, pull: Pull::Fingerprint };
     let page = Rig::loading(ME).receive(1, pull);

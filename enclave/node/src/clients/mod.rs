@@ -2,8 +2,6 @@
 
 mod address_round;
 mod buffers;
-mod follow_ups;
-mod held_peeks;
 mod listener;
 mod reply_wait;
 mod requests;
@@ -128,8 +126,7 @@ impl Clients {
         if self.has_work() {
             return Some(0);
         }
-        let deadlines =
-            self.slow_clients.deadline().into_iter().chain(self.requests.follow_ups.deadline());
+        let deadlines = self.slow_clients.deadline().into_iter();
         let deadlines = deadlines.chain(self.withheld.first().map(|&(until, _)| until));
         let deadlines = deadlines.chain(self.requests.watching.wake_at());
         let deadlines = deadlines.chain(self.address_round.due_at());
@@ -140,10 +137,9 @@ impl Clients {
     /// For a node that is stopping, so that no client waits for another that is slow. True once none is left.
     pub fn close_answered(&mut self) -> bool {
         let mut are_all_closed = true;
-        for (slot, client) in &mut self.all {
+        for (_, client) in &mut self.all {
             let now = self.node.now();
             if client.session.is_idle()
-                && !self.requests.any_peeks(|it| it.has_any_for(slot))
                 && !client.session.has_a_write_under_way(now)
                 && !client.lingers(now)
                 && client.output.is_empty()
@@ -258,7 +254,6 @@ impl Clients {
                     self.requests.watching.on_outcome(ticket, outcome, exchange.links.now);
                     continue;
                 }
-                Purpose::Logins => continue,
             };
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
@@ -272,40 +267,6 @@ impl Clients {
         }
         self.outcomes = outcomes;
         were_any
-    }
-
-    /// Gives a second reply to the peeks whose writes have ended.
-    pub fn follow_up(&mut self, exchange: &mut Exchange) {
-        let due =
-            self.requests.follow_ups.take_due(&self.node.shards, self.worker, exchange.links.now);
-        self.requests.refresh_access();
-        for (callers, peeked) in due {
-            for (slot, ticket) in callers {
-                let client = &mut self.all[slot];
-                let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
-                let unsent = client.output.len();
-                client.session.follow_up(ticket, peeked.clone(), server, &mut client.output);
-                self.on_replies(slot, unsent, exchange.links.now);
-            }
-        }
-    }
-
-    /// Gives clients the replies to peeks whose check has ended. It follows all else that makes such replies.
-    pub fn release_peeks(&mut self, exchange: &mut Exchange) {
-        while self.requests.check_peeks(exchange) {
-            while self.complete(exchange) || self.watch(exchange) {}
-        }
-        if self.requests.any_peeks(|it| it.replies.count() > 0) {
-            let (gates, mut frame) = (self.requests.gates(), Vec::new());
-            while let Some(slot) = self.requests.release_peek(gates, &mut frame) {
-                let output = &mut self.all[slot].output;
-                self.buffers.lend(output);
-                let unsent = output.len();
-                output.extend(&frame);
-                self.on_replies(slot, unsent, exchange.links.now);
-            }
-        }
-        exchange.owner_awaits = self.requests.held_peeks.replies.awaited();
     }
 
     /// Most clients are told along with a reply. One that has just come from another worker has been touched too.
@@ -375,9 +336,7 @@ impl Clients {
             if is_over || client.has_hung_up {
                 self.requests.watching.hurry(slot, now);
             }
-            let can_leave = is_sent
-                && client.session.is_idle()
-                && !self.requests.any_peeks(|it| it.has_any_for(slot));
+            let can_leave = is_sent && client.session.is_idle();
             let lingers = is_over && client.session.is_idle() && client.lingers(now);
             if lingers {
                 self.withheld.insert(((now + 1).next_multiple_of(BEAT), slot));

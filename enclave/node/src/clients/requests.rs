@@ -1,20 +1,17 @@
 //! The requests that one worker's clients have under way, and the node as their sessions see it.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, Failure, Gate, Held, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
-    Period, Settings, ShardId, ShardState, Tag, Ticket, View, WriteName,
+    Advice, Failure, Membership, Micros, NodeId, Operation, Outcome, Period, Settings, ShardId,
+    ShardState, Ticket, View,
 };
 use pawl_resp::{Binding, ClientMap, Isolation};
 use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
-use super::follow_ups::{Caller, FollowUps};
-use super::held_peeks::HeldPeeks;
 use super::watching::Watching;
 use crate::audit::Trail;
 use crate::connection::Client;
@@ -27,47 +24,36 @@ pub(super) struct Requests {
     worker: u16,
 
     pending: Slab<Pending>,
-    /// Counts operations and peeks.
+    /// Counts operations.
     pub taken_on: u64,
     /// Counts operations, but only one for each run of a client's that are of one shard, as those of a fetch are.
     pub coordinated: u64,
     /// How long the operation took that has just ended.
     last_took: Micros,
     pub shedder: Shedder,
-    pub follow_ups: FollowUps,
-    pub held_peeks: HeldPeeks,
-    /// The same in a cluster without leases, where they wait for a read: see [`pawl_core::Logins`].
-    pub peeks_behind_reads: HeldPeeks,
-    /// Whether some of those have come since its last read for the logins began.
-    needs_read: bool,
-    /// Such reads that are under way.
-    reads_for_logins: usize,
-    last_peeked_shard: ShardId,
     pub watching: Watching,
     pub audit: Option<Trail>,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<VerifiedAccess>,
 }
 
-/// What one client's session is given, while it has the worker's attention. It must be made after
-/// the input that it is for has been read, and then one look at each clock does for all of that.
+/// What one client's session is given, while it has the worker's attention.
 pub(super) struct Serving<'a> {
     requests: &'a mut Requests,
     slot: usize,
     backlog: &'a mut Backlog,
     exchange: &'a mut Exchange,
     last_shard: Option<ShardId>,
-    gate: OnceCell<Gate>,
-    checked_at: OnceCell<Micros>,
 }
+
+/// A client's slot, and its session's ticket.
+type Caller = (usize, u32);
 
 /// An operation under way. Its place in the slab is the coordinator's ticket for it.
 struct Pending {
     purpose: Purpose,
     shard: ShardId,
     began: Micros,
-    /// The last before it began.
-    login: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -75,8 +61,6 @@ pub(super) enum Purpose {
     Client(Caller),
     /// With their own ticket for it.
     Watches(Ticket),
-    /// It only checks logins and the replies to their peeks.
-    Logins,
 }
 
 impl Requests {
@@ -90,12 +74,6 @@ impl Requests {
             coordinated: 0,
             last_took: 0,
             shedder: Shedder::default(),
-            follow_ups: FollowUps::default(),
-            held_peeks: HeldPeeks::default(),
-            peeks_behind_reads: HeldPeeks::default(),
-            needs_read: false,
-            reads_for_logins: 0,
-            last_peeked_shard: 0,
             watching: Watching::new(
                 node.folder.enclave.random_u128() as u64,
                 pawl_core::deadline_for(node.folder.manifest.round_ms()),
@@ -145,13 +123,9 @@ impl Requests {
 
     /// Counts an outcome, and says whose it is.
     pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Purpose {
-        let Pending { purpose, began, login, .. } = self.pending.remove(ticket as usize);
+        let Pending { purpose, began, .. } = self.pending.remove(ticket as usize);
         if let Some(audit) = &mut self.audit {
             audit.on_outcome(ticket as u32, outcome);
-        }
-        self.reads_for_logins -= usize::from(matches!(purpose, Purpose::Logins));
-        if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
-            self.node.logins.on_read(login, began);
         }
         if let Purpose::Client(_) = purpose {
             self.last_took = now - began;
@@ -169,48 +143,7 @@ impl Requests {
         exchange: &mut Exchange,
     ) {
         let ticket = self.begin(purpose, shard, exchange.links.now);
-        exchange.submit(Some(ticket.into()), None, shard, operation, self.access.version);
-    }
-
-    /// Begins one read for all the replies that have come to need one, and says whether there were any.
-    pub fn check_peeks(&mut self, exchange: &mut Exchange) -> bool {
-        let is_needed = std::mem::take(&mut self.needs_read);
-        if is_needed {
-            self.node.logins.count();
-            // Any read releases all earlier replies, so a shard that stalls holds up no other's for long.
-            let shard =
-                readable_shard(&self.node, &exchange.layout.settings, Some(self.last_peeked_shard));
-            self.read_for_logins(shard, exchange);
-        }
-        is_needed
-    }
-
-    fn read_for_logins(&mut self, shard: ShardId, exchange: &mut Exchange) {
-        self.reads_for_logins += 1;
-        self.begin_own(Purpose::Logins, shard, self.node.logins.check(), exchange);
-    }
-
-    /// What [`Requests::release_peek`] goes by.
-    pub fn gates(&mut self) -> [Gate; 2] {
-        let gates = [self.node.leasing.gate(), self.node.logins.gate(self.reads_for_logins > 0)];
-        // Only now, since the read that has opened one may have brought a revocation.
-        self.refresh_access();
-        gates
-    }
-
-    /// See [`HeldPeeks::release`].
-    pub fn release_peek(
-        &mut self,
-        [lease, reads]: [Gate; 2],
-        frame: &mut Vec<u8>,
-    ) -> Option<usize> {
-        let is_revoked = |password| self.access.is_revoked(password);
-        (self.held_peeks.release(lease, is_revoked, frame))
-            .or_else(|| self.peeks_behind_reads.release(reads, is_revoked, frame))
-    }
-
-    pub fn any_peeks(&self, test: impl Fn(&HeldPeeks) -> bool) -> bool {
-        test(&self.held_peeks) || test(&self.peeks_behind_reads)
+        exchange.submit(ticket.into(), shard, operation, self.access.version);
     }
 
     pub fn access_version(&self) -> u64 {
@@ -218,12 +151,7 @@ impl Requests {
     }
 
     fn begin(&mut self, purpose: Purpose, shard: ShardId, now: Micros) -> u32 {
-        self.pending.insert(Pending {
-            purpose,
-            shard,
-            began: now,
-            login: self.node.logins.latest(),
-        }) as u32
+        self.pending.insert(Pending { purpose, shard, began: now }) as u32
     }
 
     pub fn serve<'a>(
@@ -232,8 +160,7 @@ impl Requests {
         backlog: &'a mut Backlog,
         exchange: &'a mut Exchange,
     ) -> Serving<'a> {
-        let (gate, checked_at, last_shard) = Default::default();
-        Serving { requests: self, slot, backlog, exchange, gate, checked_at, last_shard }
+        Serving { requests: self, slot, backlog, exchange, last_shard: None }
     }
 }
 
@@ -259,27 +186,20 @@ impl Serving<'_> {
         !self.requests.node.folder.manifest.insecure_clients
     }
 
-    fn hand_over(
-        &mut self,
-        ticket: Option<u32>,
-        name: Option<WriteName>,
-        shard: ShardId,
-        mut operation: Operation,
-    ) {
+    fn hand_over(&mut self, ticket: u32, shard: ShardId, mut operation: Operation) {
         if let Operation::Write(write) = &mut operation {
             write.authorship.time = crate::audit::unix_time();
-            if let (Some(audit), Some(ticket)) = (&mut self.requests.audit, ticket) {
+            if let Some(audit) = &mut self.requests.audit {
                 audit.on_write(ticket, write);
             }
         }
-        let access_version = self.requests.access.version;
-        self.exchange.submit(ticket.map(Ticket::from), name, shard, operation, access_version);
+        self.exchange.submit(ticket.into(), shard, operation, self.requests.access.version);
     }
 }
 
 impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
-        readable_shard(&self.requests.node, &self.exchange.layout.settings, None)
+        readable_shard(&self.requests.node, &self.exchange.layout.settings)
     }
 
     fn check_of_logins(&self) -> Operation {
@@ -298,62 +218,6 @@ impl pawl_resp::Replicas for Serving<'_> {
         Arc::clone(self.exchange.layout.client_map.get_or_init(|| ClientMap::of(self).into()))
     }
 
-    fn prefetch(&self, keys: &[(ShardId, Key)]) {
-        self.requests.node.shards.prefetch(keys.iter().map(|(shard, key)| (*shard, &**key, None)));
-    }
-
-    fn peek(
-        &mut self,
-        shard: ShardId,
-        key: &[u8],
-        wants_value: bool,
-        reply: &mut dyn FnMut(&mut Peeked<Held>),
-    ) {
-        self.requests.taken_on += 1;
-        // Its copy is falling behind, and so may be its list of users. After any other loss of its
-        // peers, a client that still reaches a read quorum may have no other way to read.
-        let reach = &self.requests.node.reach;
-        if (reach.is_cut_off_from(shard) && reach.is_silenced())
-            || self.requests.any_peeks(HeldPeeks::is_full)
-        {
-            return;
-        }
-        self.requests.meter().peeks.add(1);
-        self.requests.last_peeked_shard = shard;
-        let now = self.exchange.links.now;
-        if self.has_users() && self.requests.node.logins.claim_renewal(now) {
-            self.requests.read_for_logins(shard, self.exchange);
-        }
-        let Requests { node, access, .. } = &*self.requests;
-        let gate = *self.gate.get_or_init(|| node.leasing.gate());
-        node.shards.peek(gate, shard, key, wants_value, |peeked| {
-            // The login was checked before the peek. Since then another thread may have learnt of its
-            // revocation, and stored a later write.
-            if node.access_version() == access.version {
-                reply(peeked);
-            }
-        });
-    }
-
-    fn hold_back(
-        &mut self,
-        id: pawl_core::CallId,
-        password: pawl_core::PasswordId,
-        out: &mut Vec<u8>,
-        start: usize,
-    ) {
-        let (held, check) = match self.requests.node.leasing.next_check() {
-            Some(check) => (&mut self.requests.held_peeks, check),
-            None if self.has_users() => {
-                self.requests.needs_read = true;
-                (&mut self.requests.peeks_behind_reads, self.requests.node.logins.next_check())
-            }
-            None => return,
-        };
-        held.hold(check, self.slot, id, password, &out[start..]);
-        out.truncate(start);
-    }
-
     fn advice(&self) -> &Arc<Advice> {
         &self.exchange.links.advice
     }
@@ -363,38 +227,14 @@ impl pawl_resp::Replicas for Serving<'_> {
         node.view.read().epochs.latest(node.started_unix, self.exchange.links.now)
     }
 
-    fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation) {
-        self.hand_over(None, Some(name), shard, write);
-    }
-
-    fn submit_named(&mut self, ticket: u32, name: WriteName, shard: ShardId, write: Operation) {
-        let ticket = self.take_on(ticket, shard);
-        self.hand_over(Some(ticket), Some(name), shard, write);
-    }
-
-    fn count_login(&mut self) -> u64 {
-        let login = self.requests.node.logins.count();
-        if login == 1 {
+    fn on_direct_login(&mut self) {
+        if self.requests.node.logins.is_first_of_the_library() {
             self.exchange.dial_ahead();
         }
-        login
-    }
-
-    fn has_checked(&self, login: u64) -> bool {
-        let node = &self.requests.node;
-        // Not by the time of this turn, since the process may have been paused after it began.
-        let now = || *self.checked_at.get_or_init(|| node.now());
-        // Without leases, each reply waits for a later read anyway.
-        let can_lapse = || self.has_users() && node.leasing.next_check().is_some();
-        node.logins.is_checked(login) && (node.logins.is_leased(now()) || !can_lapse())
     }
 
     fn listen(&mut self, shard: ShardId, interest: &pawl_core::Interest) {
         self.requests.watching.listeners.listen(self.slot, shard, interest);
-    }
-
-    fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {
-        self.requests.follow_ups.add((self.slot, ticket), shard, key, tag, self.exchange.links.now);
     }
 }
 
@@ -405,7 +245,7 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let ticket = self.take_on(ticket, shard);
-        self.hand_over(Some(ticket), None, shard, operation);
+        self.hand_over(ticket, shard, operation);
     }
 
     fn begin_watch(&mut self, request: pawl_resp::WatchRequest) -> Result<(), pawl_resp::Refusal> {
@@ -442,7 +282,7 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn submit_queued(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let ticket = self.ticket_for(ticket, shard);
-        self.hand_over(Some(ticket), None, shard, operation);
+        self.hand_over(ticket, shard, operation);
     }
 
     fn on_shared_outcome(&mut self, outcome: &Outcome) {
@@ -569,10 +409,10 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 }
 
-/// One that the node expects to be able to read: the `preferred`, or else one that it holds, if it can.
-fn readable_shard(node: &Node, settings: &Settings, preferred: Option<ShardId>) -> ShardId {
+/// One that the node expects to be able to read: one that it holds, if it can.
+fn readable_shard(node: &Node, settings: &Settings) -> ShardId {
     let (view, all) = (node.view.read(), (0..=ShardId::MAX).take(settings.memberships.len()));
-    let mut near = preferred.into_iter().chain(all.clone().filter(|&it| node.shards.is_held(it)));
+    let mut near = all.clone().filter(|&it| node.shards.is_held(it));
     let found = near.clone().chain(all).find(|&shard| is_readable(shard, &view, settings));
     found.or_else(|| near.next()).unwrap_or(0)
 }

@@ -67,11 +67,6 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
     out.counter("pawl_reads_total", "Reads answered, by what it took.")?.by("path", paths)?;
     out.counter("pawl_wrong_passwords_total", "Logins refused for a wrong name or password.")?
         .is(sum(|meter| &meter.wrong_passwords))?;
-    out.counter(
-        "pawl_peeks_total",
-        "Requests of direct clients that this node's replicas answered alone.",
-    )?
-    .is(sum(|meter| &meter.peeks))?;
     out.gauge(
         "pawl_watches",
         "Keys that Redis clients of this node are waiting on, counted for each client.",

@@ -10,9 +10,9 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    BEAT, Check, Checked, Clearable, Coordinator, Failure, Forward, Forwarder, HandedOver, Hints,
-    Key, LateChecks, LeaseReport, Log, LoopClearing, Message, Micros, NodeId, Operation, Outcome,
-    PREFETCH_KEYS, Position, Prospect, Response, SLOW_ROUND, ShardId, Ticket, Write, WriteName,
+    BEAT, Checked, Clearable, Coordinator, Failure, Forward, Forwarder, HandedOver, Hints, Key,
+    LateChecks, LeaseReport, Log, LoopClearing, Message, Micros, NodeId, Operation, Outcome,
+    PREFETCH_KEYS, Position, Prospect, Response, SLOW_ROUND, ShardId, Ticket, Write,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -47,8 +47,6 @@ pub(crate) struct Exchange {
     /// Answers that wait for a check of this process.
     unchecked: LateChecks<(Route, Frame)>,
     process: ProcessHandle,
-    /// The checks that the owner's own answers wait for. See [`pawl_core::Unchecked::awaited`].
-    pub owner_awaits: Option<(Check, Check)>,
     /// Frames that are the owner's to handle.
     others: Vec<(Route, Frame)>,
     /// Of the operations that were refused without being begun.
@@ -86,7 +84,6 @@ impl Exchange {
             awaited: Position::MAX,
             unchecked: LateChecks::default(),
             process: ProcessHandle::new(node),
-            owner_awaits: None,
             others: Vec::new(),
             refused: Vec::new(),
             forwarder: Forwarder::new(node.layout().settings.deadline),
@@ -145,9 +142,6 @@ impl Exchange {
         self.node.shards.log.begin_flush();
         self.release_checked();
         self.coordinator.send_checks(&mut self.process, self.links.now, &mut self.links);
-        if self.owner_awaits.is_some_and(|(_, check)| self.node.leasing.want(check)) {
-            self.node.lease_loop.wake();
-        }
         self.links.flush();
     }
 
@@ -161,19 +155,18 @@ impl Exchange {
     }
 
     /// Begins a client's operation, which the access list of this version allowed. A write that only a peer
-    /// can make is forwarded. One that has a name and no ticket is only announced.
+    /// can make is forwarded.
     pub fn submit(
         &mut self,
-        ticket: Option<Ticket>,
-        name: Option<WriteName>,
+        ticket: Ticket,
         shard: ShardId,
         operation: Operation,
         access_version: u64,
     ) {
         if let Some(failure) = self.refusal(shard, operation.is_write(), access_version) {
-            return self.refused.extend(ticket.map(|ticket| (ticket, Outcome::Failed(failure))));
+            return self.refused.push((ticket, Outcome::Failed(failure)));
         }
-        if let Some(ticket) = ticket.filter(|_| operation.is_write())
+        if operation.is_write()
             && let Some(peer) =
                 self.peer_for(shard, &operation).or_else(|| self.own_node_for(&operation))
             && let Operation::Write(write) = operation
@@ -182,15 +175,7 @@ impl Exchange {
             let forward = self.forwarder.submit(ticket, peer, shard, write, access_version, now);
             return self.forward(peer, forward);
         }
-        let (coordinator, now, out) = (&mut self.coordinator, self.links.now, &mut self.links);
-        match (ticket, name) {
-            (Some(ticket), Some(name)) => {
-                coordinator.submit_named(ticket, name, shard, operation, now, out)
-            }
-            (Some(ticket), None) => coordinator.submit(ticket, shard, operation, now, out),
-            (None, Some(name)) => coordinator.prepare(name, shard, operation, now, out),
-            (None, None) => {}
-        }
+        self.coordinator.submit(ticket, shard, operation, self.links.now, &mut self.links);
     }
 
     /// Dials the other members of this node's shards. A distant write has no time left for handshakes.
@@ -515,10 +500,7 @@ impl Exchange {
 
     fn longest_wait(&self) -> Option<Micros> {
         self.node.mailbox(self.links.lane()).await_flush(self.awaited);
-        let oldest = self.owner_awaits.map(|(oldest, _)| oldest);
-        self.node.mailbox(self.links.lane()).await_check(oldest);
-        let is_checked = oldest.is_some_and(|it| self.node.leasing.gate().ends_wait_for(it));
-        if is_checked || self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
+        if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
             return Some(0);
         }
         // Nothing else wakes this loop when the heartbeat finds a forwarded write's peer silent.
@@ -556,12 +538,10 @@ impl Exchange {
     }
 
     fn wake_watchers(&self, shard: ShardId) {
-        let [is_watcher, is_listener] = self.node.shards.take_watchers(shard);
+        let is_listener = self.node.shards.take_listeners(shard);
         for (index, worker) in self.node.workers.iter().enumerate() {
             if is_listener(index) {
                 worker.mailbox.post(Mail::News(shard));
-            } else if is_watcher(index) {
-                worker.mailbox.wake();
             }
         }
     }

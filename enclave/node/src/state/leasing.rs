@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cells, Check, Defence, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId,
-    OwnProcess, ProcessId, Roll, Snapshot, Term,
+    Cells, Defence, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId, OwnProcess,
+    ProcessId, Roll, Snapshot, Term,
 };
 
 use super::Node;
@@ -93,16 +93,6 @@ impl Leasing {
     pub fn gate(&self) -> Gate {
         let term = self.term();
         term.gate(if term == Term::ENDLESS { 0 } else { self.now() })
-    }
-
-    /// Call it after the answer has been made.
-    pub fn next_check(&self) -> Option<Check> {
-        self.term().next_check()
-    }
-
-    /// Says whether the lease loop must be woken.
-    pub fn want(&self, check: Check) -> bool {
-        self.wanted.load(SeqCst) < check && self.wanted.fetch_max(check, SeqCst) < check
     }
 
     fn now(&self) -> Micros {

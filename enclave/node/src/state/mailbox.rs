@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{Check, Gate, NodeId, Position};
+use pawl_core::{Gate, NodeId, Position};
 use pawl_wire::Frame;
 
 use crate::connection::{Client, Link, Route};
@@ -112,11 +112,6 @@ impl Mailbox {
     pub fn await_flush(&self, position: Position) {
         self.awaited.store(position, SeqCst);
         fence(SeqCst);
-    }
-
-    /// As [`Mailbox::await_flush`].
-    pub fn await_check(&self, check: Option<Check>) {
-        self.awaited_check.store(check.unwrap_or(0), SeqCst);
     }
 
     pub fn on_gate(&self, gate: Gate) {

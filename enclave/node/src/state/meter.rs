@@ -11,7 +11,6 @@ use pawl_metrics::{Count, Durations};
 pub(crate) struct Meter {
     pub reads: Durations,
     pub writes: Durations,
-    pub peeks: Count,
     pub commands: Count,
     pub one_round: Count,
     pub repeated: Count,

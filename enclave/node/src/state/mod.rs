@@ -2,6 +2,7 @@
 
 mod copy_turns;
 mod leasing;
+mod logins;
 mod mailbox;
 mod memory;
 mod meter;
@@ -22,8 +23,7 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use pawl_core::{
-    Clearable, Incarnation, Logins, Membership, Micros, NodeId, Prospect, Replica, RoundId,
-    ShardId, View,
+    Clearable, Incarnation, Membership, Micros, NodeId, Prospect, Replica, RoundId, ShardId, View,
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
@@ -36,6 +36,7 @@ use pawl_wire::{Hello, Lane, Outlook};
 use self::copy_turns::CopyTurns;
 use self::leasing::Leasing;
 pub(crate) use self::leasing::ProcessHandle;
+use self::logins::Logins;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail};
 pub(crate) use self::meter::Meter;
 pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};

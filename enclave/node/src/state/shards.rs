@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, Digest, DiskStamp, Entry, Epoch, Gate, Held, Keeping, Kept, KeptDisk, Log, Membership,
-    Message, NodeId, PREFETCH_KEYS, Parts, Peeked, Position, Record, Refusal, Replica, Report,
-    Request, Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, Digest, DiskStamp, Entry, Epoch, Keeping, Kept, KeptDisk, Log, Membership, Message,
+    NodeId, PREFETCH_KEYS, Parts, Position, Record, Refusal, Replica, Report, Request, Response,
+    ScanPosition, Settings, ShardId, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -46,16 +46,13 @@ struct Slot {
     /// If a manifest has brought this replica since loading began, and it waits for that to be
     /// saved: the manifest's serial. Otherwise 0.
     awaited_serial: AtomicU64,
-    /// A bit for each worker that waits for a write to end, by its index modulo 64. The replica's
-    /// lock orders the setting of a bit with the end of the write.
-    watchers: AtomicU64,
-    /// The same, for the workers that pass on hints.
+    /// A bit for each worker that passes on hints, by its index modulo 64.
     listeners: AtomicU64,
     /// The listeners are to be told.
     has_news: AtomicBool,
     /// Its share of [`Shards::memory`], which changes only under the lock.
     memory_bytes: AtomicU64,
-    /// Peeks and coordinators' reads, since the last beat.
+    /// Coordinators' reads, since the last beat.
     reads: AtomicU64,
     /// The stores that it has been sent while it was not serving.
     missed_stores: AtomicU64,
@@ -343,20 +340,6 @@ impl Shards {
         }));
     }
 
-    pub fn peek(
-        &self,
-        gate: Gate,
-        shard: ShardId,
-        key: &[u8],
-        wants_value: bool,
-        reply: impl FnOnce(&mut Peeked<Held>),
-    ) {
-        let Some(slot) = self.serving(shard).filter(|_| gate.is_open()) else { return };
-        self.count_read(shard, slot);
-        let Some(replica) = &*slot.replica.lock() else { return };
-        replica.peek_in_place(key, wants_value, reply);
-    }
-
     fn within_quota<T>(
         &self,
         slot: &Slot,
@@ -382,17 +365,6 @@ impl Shards {
         }))
     }
 
-    /// If there is no follow-up yet, `worker` becomes one of the shard's watchers.
-    pub fn follow_up(&self, shard: ShardId, key: &[u8], tag: Tag, worker: usize) -> Option<Peeked> {
-        let slot = self.serving(shard)?;
-        let replica = slot.replica.lock();
-        let peeked = replica.as_ref()?.follow_up(key, tag);
-        if peeked.is_none() {
-            slot.watchers.fetch_or(1 << (worker % 64), Relaxed);
-        }
-        peeked
-    }
-
     /// Runs `action` on a serving member. `worker` is told of its next news.
     pub fn listen<T>(
         &self,
@@ -406,15 +378,13 @@ impl Shards {
         Some(action(replica.as_mut()?))
     }
 
-    /// Tells which workers to wake, now that a write has ended, and which to tell of news.
-    pub fn take_watchers(&self, shard: ShardId) -> [impl Fn(usize) -> bool + use<>; 2] {
-        let take =
-            |bits: &AtomicU64| if bits.load(Relaxed) == 0 { 0 } else { bits.swap(0, Relaxed) };
-        let both = self.slot(shard).map_or([0; 2], |slot| {
-            let has_news = slot.has_news.load(Relaxed) && slot.has_news.swap(false, Relaxed);
-            [take(&slot.watchers), if has_news { take(&slot.listeners) } else { 0 }]
-        });
-        both.map(|bits| move |worker: usize| bits >> (worker % 64) & 1 == 1)
+    /// Tells which workers to tell of news, now that a write has ended.
+    pub fn take_listeners(&self, shard: ShardId) -> impl Fn(usize) -> bool + use<> {
+        let has_news =
+            |slot: &&Slot| slot.has_news.load(Relaxed) && slot.has_news.swap(false, Relaxed);
+        let bits =
+            self.slot(shard).filter(has_news).map_or(0, |slot| slot.listeners.swap(0, Relaxed));
+        move |worker: usize| bits >> (worker % 64) & 1 == 1
     }
 
     pub fn reports(&self) -> Vec<Report> {

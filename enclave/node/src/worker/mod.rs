@@ -62,8 +62,6 @@ impl Worker {
         let peers_heard = self.node.now();
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) || self.clients.watch(&mut self.exchange) {}
-        self.clients.follow_up(&mut self.exchange);
-        self.clients.release_peeks(&mut self.exchange);
         self.clients.give_new_addresses(&mut self.exchange);
         let clients_heard = self.node.now();
         // Other nodes' readers first, since they have a hop still to go. Then this node's clients.

@@ -75,7 +75,7 @@ fn a_node_takes_the_longest_calls_that_a_proxy_can_make() {
         let (mut proxy, mut node, mut frame) = (Client::new(), Client::new(), Vec::new());
         proxy.send(encode(&command));
         let (_, shard, operation) = proxy.node.running.remove(0);
-        encode_frame(&mut frame, &Call { id: 1, shard, membership: 0, ask: Ask::Run(operation) });
+        encode_frame(&mut frame, &Call { id: 1, shard, edition: 0, ask: Ask::Run(operation) });
         node.ask(&format!("PAWL.DIRECT {DIRECT_FORMAT}"));
         node.send(frame);
         assert_eq!(node.node.running.len(), 1, "{command:.10}");

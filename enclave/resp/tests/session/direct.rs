@@ -2,7 +2,7 @@
 
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Condition, Failure, Key, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, Operation, Outcome, Peeked, Reading,
+    MAX_VERSION, Membership, Operation, Outcome,
 };
 use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
@@ -19,8 +19,7 @@ const FORBIDDEN: CallReply = CallReply::Ran(Outcome::Failed(Failure::Forbidden))
 const OVERLOADED: CallReply = CallReply::Ran(Outcome::Failed(Failure::Overloaded));
 
 fn entered(mut client: Client) -> Client {
-    client.expect(&[("PAWL.DIRECT 6", "$")]);
-    client.node.peeked = Some(peeked(false));
+    client.expect(&[("PAWL.DIRECT 7", "$")]);
     client
 }
 
@@ -36,23 +35,13 @@ fn revoke(client: &mut Client, operator: &mut OperatorFolder) {
     client.node.access = Some((*operator.access).clone());
 }
 
-fn peeked(is_settling: bool) -> Peeked {
-    Peeked {
-        epoch: 1.into(),
-        membership: 0,
-        reading: Reading::default(),
-        is_settling,
-        is_read_only: false,
-    }
-}
-
 fn call(key: &str, ask: impl FnOnce(Key) -> Ask) -> Call {
     let key = Key::new(key.as_bytes());
-    Call { id: ID, shard: shard_of(slot(&key), 4), membership: 0, ask: ask(key) }
+    Call { id: ID, shard: shard_of(slot(&key), 4), edition: 0, ask: ask(key) }
 }
 
-fn peek(key: &str) -> Call {
-    call(key, |key| Ask::Peek { key, wants_value: true })
+fn ping() -> Call {
+    call("k", |_| Ask::Ping)
 }
 
 fn read(key: &str) -> Call {
@@ -64,7 +53,7 @@ fn write(key: &str, version: u64, bytes: usize) -> Call {
 }
 
 fn list(shard: u16, bucket: u16) -> Call {
-    Call { id: ID, shard, membership: 0, ask: Ask::Run(Operation::List { bucket }) }
+    Call { id: ID, shard, edition: 0, ask: Ask::Run(Operation::List { bucket }) }
 }
 
 fn frames<'a>(calls: impl IntoIterator<Item = &'a Call>) -> Vec<u8> {
@@ -89,25 +78,22 @@ fn replies(client: &mut Client) -> Vec<CallReply> {
 #[test]
 fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
     let mut client = Client::new();
-    client.send([encode("PAWL.DIRECT 6"), frames(&[peek("k")])].concat());
+    client.send([encode("PAWL.DIRECT 7"), frames(&[ping()])].concat());
     assert!(matches!(client.node.running[..], [(_, _, Operation::Read { .. })]));
     assert_eq!(client.out, b"");
 
     client.apply(0);
     let Ok(Some((Reply::Bulk(welcome), length))) = parse_reply(&client.out) else { panic!() };
     let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
-    assert_eq!(
-        (welcome.node, &welcome.memberships),
-        (6, &client.node.memberships.iter().collect())
-    );
+    assert_eq!((welcome.node, &welcome.routes), (6, &client.node.memberships.clone().into()));
     client.out.drain(..length);
-    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
+    assert_eq!(replies(&mut client), [CallReply::Pong]);
 }
 
 #[test]
 fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
     let mut client = Client::new();
-    client.send(encode("PAWL.DIRECT 6"));
+    client.send(encode("PAWL.DIRECT 7"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
     assert!(client.settle().starts_with("-TRYAGAIN"));
     client.expect(&[("PAWL.DIRECT 0", "-ERR"), ("PAWL.DIRECT", "-ERR"), ("PING", "+PONG")]);
@@ -116,92 +102,73 @@ fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
 #[test]
 fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
     let (mut client, password, mut operator, _dir) = secured(Role::Reader);
-    client.expect(&[("PAWL.DIRECT 6", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
-    client.send(encode("PAWL.DIRECT 6"));
+    client.expect(&[("PAWL.DIRECT 7", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
+    client.send(encode("PAWL.DIRECT 7"));
     revoke(&mut client, &mut operator);
     assert!(client.settle().starts_with("-NOAUTH"));
 }
 
 /// Enters as a client that has a map already.
 fn rejoin(client: &mut Client, digest: &str) -> Welcome {
-    client.send(encode(&format!("PAWL.DIRECT 6 {digest}")));
+    client.send(encode(&format!("PAWL.DIRECT 7 {digest}")));
     let Ok(Some((Reply::Bulk(welcome), _))) = parse_reply(&client.out) else { panic!() };
     let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
     client.out.clear();
-    client.node.peeked = Some(peeked(false));
     welcome
 }
 
 #[test]
 fn a_client_that_has_a_map_is_welcomed_at_once_and_is_sent_only_another_map() {
     let whole = rejoin(&mut Client::new(), "another");
-    assert_eq!(whole.memberships.len(), 4);
+    assert_eq!(whole.routes.len(), 4);
     let brief = rejoin(&mut Client::new(), &whole.digest());
     assert_eq!(
         brief,
-        Welcome { node: 6, round_trip_ms: 0, memberships: Default::default(), addresses: vec![] }
+        Welcome { node: 6, round_trip_ms: 0, routes: Default::default(), addresses: vec![] }
     );
 }
 
 #[test]
-fn its_peeks_wait_until_a_quorum_has_been_read_since_it_came() {
-    let mut client = Client::new();
-    client.node.logins = 7;
-    client.node.checked_logins = 7;
-    rejoin(&mut client, "any");
-    client.send(frames(&[peek("k")]));
-    assert_eq!(replies(&mut client), []);
-    client.end(0, Outcome::Failed(Failure::NoQuorum));
-    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
-
-    client.send(frames(&[peek("k")]));
-    client.node.checked_logins = 8;
-    client.apply(0);
-    client.send(frames(&[peek("k")]));
-    assert_eq!(replies(&mut client), vec![CallReply::Peeked(Some(peeked(false))); 2]);
-    assert!(client.session.is_idle());
-}
-
-#[test]
-fn a_check_that_has_lapsed_is_made_again_even_after_a_welcome() {
-    let (mut client, _operator, _dir) = entered_as(Role::Reader);
-    (client.node.peeked, client.node.has_lease_lapsed) = (Some(peeked(false)), true);
-    client.send(frames(&[peek("m:1")]));
-    client.end(0, Outcome::Failed(Failure::NoQuorum));
-    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
-}
-
-#[test]
-fn such_a_peek_shows_nothing_if_the_quorum_brings_a_revocation() {
+fn its_reads_show_nothing_if_their_quorum_brings_a_revocation() {
     let (mut client, password, mut operator, _dir) = secured(Role::Reader);
     client.expect(&[(&format!("AUTH app {password}"), "+OK")]);
     rejoin(&mut client, "any");
-    client.send(frames(&[peek("m:1")]));
+    client.send(frames(&[read("m:1")]));
     revoke(&mut client, &mut operator);
-    client.node.checked_logins = 1;
     client.apply(0);
-    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
+    assert_eq!(replies(&mut client), [CallReply::Ran(Outcome::Failed(Failure::Withdrawn))]);
 }
 
 #[test]
-fn a_peek_overtakes_a_write_and_frames_may_come_in_pieces() {
+fn nor_if_it_takes_their_prefix_away() {
+    let (mut client, ..) = entered_as(Role::Reader);
+    client.send(frames(&[read("m:1")]));
+    let access = client.node.access.as_mut().unwrap();
+    access.version += 1;
+    access.users.iter_mut().for_each(|user| user.prefixes = ["other:".into()].into());
+    client.apply(0);
+    assert_eq!(replies(&mut client), [CallReply::Ran(Outcome::Failed(Failure::Withdrawn))]);
+}
+
+#[test]
+fn a_ping_overtakes_a_write_and_frames_may_come_in_pieces() {
     let mut client = entered(Client::new());
-    for byte in frames(&[write(&"k".repeat(512), MAX_VERSION, MAX_VALUE_BYTES), peek("k")]) {
+    for byte in frames(&[write(&"k".repeat(512), MAX_VERSION, MAX_VALUE_BYTES), ping()]) {
         client.send([byte]);
     }
     client.apply(0);
-    assert_eq!(replies(&mut client), [CallReply::Peeked(Some(peeked(false))), WRITTEN]);
+    assert_eq!(replies(&mut client), [CallReply::Pong, WRITTEN]);
     assert!(client.session.is_idle());
 }
 
 #[test]
 fn new_addresses_come_once_ahead_of_a_move() {
     let mut client = entered(Client::new());
-    let (call, new) = (peek("k"), Membership::counted(&[1, 2, 3, 4, 7], 4).unwrap());
+    let (call, new) = (ping(), Membership::counted(&[1, 2, 3, 4, 7], 4).unwrap());
     let membership = &mut client.node.memberships[usize::from(call.shard)];
     *membership = membership.preparing_for(new.side()).unwrap();
-    let answer = [CallReply::Moved(call.shard, membership.clone().into()), CallReply::Peeked(None)];
-    (client.node.node_count, client.node.peeked) = (8, None);
+    let answer = [CallReply::Moved(call.shard, Box::new((&*membership).into())), CallReply::Pong];
+    client.node.node_count = 8;
 
     client.send(frames([&call, &call]));
     let addresses = (7000..7008).map(|port| ("10.0.0.1".into(), port)).collect();
@@ -214,19 +181,21 @@ fn new_addresses_come_once_ahead_of_a_move() {
 #[test]
 fn advice_comes_ahead_of_a_reply_when_it_has_changed() {
     let mut client = Client::new();
-    client.expect(&[("PAWL.DIRECT 6", "$")]);
+    client.expect(&[("PAWL.DIRECT 7", "$")]);
     for advice in [Advice::from_iter([(3, Condition::AWAY)]), Advice::default()] {
         client.node.advice = advice.clone().into();
-        client.send(frames(&[peek("k"), peek("k")]));
-        let told = [CallReply::Advice(advice), CallReply::Peeked(None), CallReply::Peeked(None)];
+        client.send(frames(&[ping(), ping()]));
+        let told = [CallReply::Advice(advice), CallReply::Pong, CallReply::Pong];
         assert_eq!(replies(&mut client), told);
     }
 }
 
 #[test]
 fn an_older_library_is_told_which_format_is_spoken() {
-    for greeting in ["PAWL.DIRECT 2", "PAWL.DIRECT 3", "PAWL.DIRECT 3 0", "PAWL.DIRECT 5"] {
-        Client::new().expect(&[(greeting, "-ERR this node speaks only format 6")]);
+    for greeting in
+        ["PAWL.DIRECT 2", "PAWL.DIRECT 3", "PAWL.DIRECT 3 0", "PAWL.DIRECT 5", "PAWL.DIRECT 6"]
+    {
+        Client::new().expect(&[(greeting, "-ERR this node speaks only format 7")]);
     }
 }
 
@@ -240,8 +209,8 @@ fn a_reader_may_not_write() {
 #[test]
 fn nothing_outside_the_users_prefixes_is_shown_or_written() {
     let (mut client, ..) = entered_as(Role::Writer);
-    client.send(frames(&[peek("other"), read("other"), write("other", 1, 1), list(0, 0)]));
-    assert_eq!(replies(&mut client), [CallReply::Peeked(None), FORBIDDEN, FORBIDDEN]);
+    client.send(frames(&[read("other"), write("other", 1, 1), list(0, 0)]));
+    assert_eq!(replies(&mut client), [FORBIDDEN, FORBIDDEN]);
 
     client.end(0, Outcome::Listed([Key::new(b"m:1"), Key::new(b"other")].into_iter().collect()));
     let [CallReply::Ran(Outcome::Listed(listing))] = &replies(&mut client)[..] else { panic!() };
@@ -249,7 +218,7 @@ fn nothing_outside_the_users_prefixes_is_shown_or_written() {
 }
 
 fn follow(shard: u16) -> Call {
-    Call { id: ID, shard, membership: 0, ask: Ask::Run(Operation::Follow(Box::default())) }
+    Call { id: ID, shard, edition: 0, ask: Ask::Run(Operation::Follow(Box::default())) }
 }
 
 fn followed(keys: &[&[u8]]) -> Outcome {
@@ -321,7 +290,6 @@ fn a_call_that_no_client_should_make_closes_the_connection() {
     let calls = [
         inquiry(0, pawl_core::MAX_ATTEMPTS + 1),
         inquiry(1, 1),
-        astray(peek("k")),
         astray(read("k")),
         astray(write("k", 1, 1)),
         write("k", 1, MAX_VALUE_BYTES + 1),
@@ -344,7 +312,7 @@ fn a_revocation_makes_a_stranger_and_withholds_all_but_the_news_of_a_write() {
     let (mut client, mut operator, _dir) = entered_as(Role::Writer);
     client.send(frames(&[read("m:1"), write("m:1", 1, 1)]));
     revoke(&mut client, &mut operator);
-    client.send(frames(&[peek("m:1")]));
+    client.send(frames(&[ping()]));
     assert!(client.session.is_anonymous());
 
     client.apply(0);
@@ -359,52 +327,20 @@ fn a_revocation_makes_a_stranger_and_withholds_all_but_the_news_of_a_write() {
 fn every_write_that_is_on_its_way_at_a_revocation_is_refused_cleanly() {
     let (mut client, mut operator, _dir) = entered_as(Role::Writer);
     revoke(&mut client, &mut operator);
-    client.send(frames(&[peek("m:1"), write("m:1", 0, 1)]));
+    client.send(frames(&[ping(), write("m:1", 0, 1)]));
     client.send(frames(&[write("m:2", 1, 1)]));
     assert!(client.session.is_anonymous() && client.session.is_idle());
     let refusal = CallReply::Ran(Outcome::Failed(Failure::Withdrawn));
     assert_eq!(replies(&mut client), [CallReply::Revoked, refusal.clone(), refusal]);
 }
 
-/// A write and its peek have one id, so a refusal of the peek would be taken for the write's.
 #[test]
-fn a_revocation_withholds_a_follow_up_without_a_word() {
-    let (mut client, mut operator, _dir) = entered_as(Role::Writer);
-    client.node.peeked = Some(peeked(true));
-    client.send(frames(&[write("m:1", 1, 1), peek("m:1")]));
-    client.out.clear();
-    revoke(&mut client, &mut operator);
-
-    let Client { node, session, out, .. } = &mut client;
-    session.follow_up(node.watches[0], Some(peeked(false)), node, out);
-    client.apply(0);
-    assert_eq!(replies(&mut client), [WRITTEN]);
-}
-
-#[test]
-fn a_peek_that_meets_a_write_is_open_until_it_is_followed_up_or_too_late() {
-    for second in [Some(peeked(false)), None] {
-        let mut client = entered(Client::new());
-        client.node.peeked = Some(peeked(true));
-        client.send(frames(&[peek("k")]));
-        assert_eq!(replies(&mut client), [CallReply::Peeked(Some(peeked(true)))]);
-        assert!(!client.session.is_idle());
-
-        let Client { node, session, out, .. } = &mut client;
-        session.follow_up(node.watches[0], second.clone(), node, out);
-        assert_eq!(replies(&mut client), Vec::from_iter(second.map(CallReply::FollowUp)));
-        assert!(client.session.is_idle());
-    }
-}
-
-#[test]
-fn a_connection_with_too_many_calls_under_way_may_only_peek() {
+fn a_connection_with_too_many_calls_under_way_may_only_ping() {
     let mut client = entered(Client::new());
-    client.node.peeked = Some(peeked(true));
     client.send(frames(&vec![read("k"); 4_097]));
-    client.send(frames(&[peek("k")]));
-    assert_eq!(replies(&mut client), [OVERLOADED, CallReply::Peeked(Some(peeked(false)))]);
-    assert_eq!((client.node.running.len(), client.node.watches.len()), (4_096, 0));
+    client.send(frames(&[ping()]));
+    assert_eq!(replies(&mut client), [OVERLOADED, CallReply::Pong]);
+    assert_eq!(client.node.running.len(), 4_096);
 }
 
 #[test]
@@ -419,17 +355,17 @@ fn a_connection_has_room_for_far_fewer_listings_since_each_can_be_long() {
 }
 
 #[test]
-fn a_node_that_sheds_load_still_answers_peeks() {
+fn a_node_that_sheds_load_still_answers_pings() {
     let mut client = entered(Client::new());
     client.node.is_shedding = true;
-    client.send(frames(&[write("k", 1, 1), peek("k")]));
-    assert_eq!(replies(&mut client), [OVERLOADED, CallReply::Peeked(Some(peeked(false)))]);
+    client.send(frames(&[write("k", 1, 1), ping()]));
+    assert_eq!(replies(&mut client), [OVERLOADED, CallReply::Pong]);
 }
 
 #[test]
 fn a_client_that_reads_no_replies_is_not_read_either() {
     let mut client = entered(Client::new());
-    client.send(frames(&vec![peek("k"); 10_000]));
+    client.send(frames(&vec![ping(); 10_000]));
     assert!(client.session.waits_for_output() && !client.session.wants_input());
     assert!(client.out.len() < 65 << 10);
 }
@@ -437,7 +373,7 @@ fn a_client_that_reads_no_replies_is_not_read_either() {
 #[test]
 fn a_client_is_let_in_although_a_write_of_the_empty_key_has_been_caught() {
     let mut client = Client::new();
-    client.send(encode("PAWL.DIRECT 6"));
+    client.send(encode("PAWL.DIRECT 7"));
     match &client.node.running[0].2 {
         Operation::Read { key } if key.is_empty() => {
             client.end(0, Outcome::Failed(Failure::NoQuorum))

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Contents, Held, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period,
-    Presence, Record, ShardId, Tag, Write, WriteName,
+    Advice, Contents, Key, Membership, Micros, NodeId, Operation, Outcome, Period, Presence,
+    Record, ShardId, Tag, Write,
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
@@ -31,13 +31,6 @@ pub struct Node {
     pub epochs: Epochs,
     pub clock: Micros,
     pub advice: Arc<Advice>,
-    pub logins: u64,
-    pub checked_logins: u64,
-    pub has_lease_lapsed: bool,
-    /// The reply to any peek.
-    pub peeked: Option<Peeked>,
-    /// The tickets of the peeks that are owed a follow-up.
-    pub watches: Vec<u32>,
 }
 
 pub struct Client {
@@ -66,11 +59,6 @@ impl Client {
             epochs: Epochs::default(),
             clock: 0,
             advice: Arc::default(),
-            logins: 0,
-            checked_logins: 0,
-            has_lease_lapsed: false,
-            peeked: None,
-            watches: Vec::new(),
         };
         Client { node, session: Session::new(7), out: Vec::new(), now: 0 }
     }
@@ -176,7 +164,7 @@ impl Node {
 
 impl Replicas for Node {
     fn check_of_logins(&self) -> Operation {
-        pawl_core::Logins::new(1).check()
+        Operation::Read { key: Key::new(&[1; 16]) }
     }
 
     fn map(&self) -> Arc<pawl_resp::ClientMap> {
@@ -187,35 +175,12 @@ impl Replicas for Node {
         0
     }
 
-    fn peek(&mut self, _: ShardId, _: &[u8], _: bool, reply: &mut dyn FnMut(&mut Peeked<Held>)) {
-        self.peeked.iter().for_each(|peeked| reply(&mut peeked.map(Held::from)));
-    }
-
     fn advice(&self) -> &Arc<Advice> {
         &self.advice
     }
 
     fn epochs(&self) -> Vec<(Period, Micros)> {
         self.epochs.latest(0, self.clock)
-    }
-
-    fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
-
-    fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) {
-        self.submit(ticket, shard, write)
-    }
-
-    fn count_login(&mut self) -> u64 {
-        self.logins += 1;
-        self.logins
-    }
-
-    fn has_checked(&self, login: u64) -> bool {
-        login <= self.checked_logins && !self.has_lease_lapsed
-    }
-
-    fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {
-        self.watches.push(ticket);
     }
 }
 

@@ -114,10 +114,7 @@ impl Stage<'_> {
     /// Lets the load run, and expects every node to answer some of its reads.
     pub fn expect_clients_at_every_node(&mut self, beats: u32) -> anyhow::Result<()> {
         let (cluster, nodes) = (self.cluster, self.cluster.active_nodes()?);
-        let answered = |&node: &usize| {
-            Ok(cluster.metric(node, "pawl_reads_total")?
-                + cluster.metric(node, "pawl_peeks_total")?)
-        };
+        let answered = |&node: &usize| Ok(cluster.metric(node, "pawl_reads_total")?);
         let count = || nodes.iter().map(answered).collect::<anyhow::Result<Vec<u64>>>();
         let before = count()?;
         self.wait(beats)?;

@@ -12,9 +12,9 @@ const ROUND_TRIPS: u8 = 3;
 impl Crowd {
     /// The new client takes the place's requests once it has its first connection.
     pub fn restart_client(&mut self, place: usize) {
-        let memberships = self.clients[0].0.memberships().clone();
+        let routes = self.clients[0].0.routes().clone();
         self.starting.insert(self.clients.len(), place);
-        self.clients.push((DirectClient::new(memberships, self.dice.entropy() as u64), None));
+        self.clients.push((DirectClient::new(routes, self.dice.entropy() as u64), None));
         let first = self.dice.below(NODES.into()) as NodeId;
         self.dial(self.clients.len() - 1, first, ROUND_TRIPS);
         self.end_turn();

@@ -1,6 +1,6 @@
-//! The nodes' leases: their probes take packets too, and their answers wait for checks.
+//! The nodes' leases: their probes take packets too.
 
-use pawl_core::{INTERVAL, NodeId, Released};
+use pawl_core::{INTERVAL, NodeId};
 
 use super::network::{End, Lane, Payload, Way};
 use super::{Crowd, Event, NODES};
@@ -12,16 +12,6 @@ impl Crowd {
         let planned = pawl_core::Cells::new(pawl_core::Defence::Majority, vec![cell]);
         begin_first_generation(self.machines.iter_mut().map(|it| &mut it.node.leasing), &planned);
         (0..NODES).for_each(|id| self.poll_lease(id));
-    }
-
-    /// It is lost if the lease runs out first.
-    pub(super) fn write_once_checked(&mut self, id: NodeId, way: Way, payload: Payload) {
-        let machine = self.machine(id);
-        let Some(check) = machine.node.leasing.want_next_check() else {
-            return self.write_answer(id, way, payload);
-        };
-        machine.unchecked.hold(check, (way, payload));
-        self.set_lease_timer(id);
     }
 
     pub(super) fn on_lease_due(&mut self, id: NodeId) {
@@ -54,12 +44,6 @@ impl Crowd {
         for (voter, probe) in machine.node.leasing.poll() {
             let way = Way { from: End::Node(id), to: End::Node(voter), lane: Lane::Lease(id) };
             self.write(way, Payload::LeaseProbe(Box::new(probe)));
-        }
-        let gate = self.machine(id).node.leasing.gate();
-        while let Some(Released { answer, has_passed }) = self.machine(id).unchecked.release(gate) {
-            if has_passed {
-                self.write_answer(id, answer.0, answer.1);
-            }
         }
         self.set_lease_timer(id);
     }

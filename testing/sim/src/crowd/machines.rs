@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use pawl_core::{
-    Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Heartbeat, Key, Load, Message, Micros,
-    NodeId, Outbox, Request, SLOW_ROUND, Settings, ShardId, TARGET, Tag, Unchecked, hot_shard,
+    Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Heartbeat, Load, Message, Micros, NodeId,
+    Outbox, Request, SLOW_ROUND, Settings, ShardId, TARGET, hot_shard,
 };
 use pawl_operator_core::{Goal, Ledger, Procedure, Step};
 use slab::Slab;
@@ -21,12 +21,9 @@ const FLUSH_TIME: Micros = MILLISECOND;
 
 pub struct Machine {
     pub node: Node,
-    pub unchecked: Unchecked<(Way, Payload)>,
     pub lease_at: Option<Micros>,
     /// By the coordinator's ticket.
     calls: Slab<Caller>,
-    /// The peeks that are owed a follow-up, by the write that they met.
-    watches: BTreeMap<(Key, Tag), Vec<Caller>>,
     heartbeat: Heartbeat,
     advice: Advice,
     /// What each client was last told.
@@ -83,7 +80,6 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
     }
     let machine = |(id, node)| Machine {
         node,
-        unchecked: Unchecked::default(),
         lease_at: None,
         heartbeat: heartbeat(id),
         advice: Advice::default(),
@@ -91,7 +87,6 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
         arrivals: 0,
         reads: BTreeMap::new(),
         calls: Slab::new(),
-        watches: BTreeMap::new(),
         tick_at: None,
         is_flushing: false,
         frozen_until: 0,
@@ -226,59 +221,25 @@ impl Crowd {
         if let (Lane::Reads, Some(shard)) = (lane(&message), message.shard()) {
             *self.machine(id).reads.entry(shard).or_default() += 1;
         }
-        let ended = match &message {
-            Message::Settle { shard, key, .. } | Message::Retract { shard, key, .. } => {
-                Some((*shard, key.clone()))
-            }
-            _ => None,
-        };
-        let sender = (from, self.machine(from).node.leasing.process);
-        let (now, Machine { node, watches, .. }) = (self.now(), self.machine(id));
-        node.receive(sender, message, now, out);
-        let Some((shard, key)) = ended else { return };
-        let (replica, mut due) = (node.replicas[usize::from(shard)].as_ref(), Vec::new());
-        let is_due = |(key, tag): &(Key, Tag), callers: &mut Vec<Caller>| {
-            let peeked = replica.and_then(|replica| replica.follow_up(key, *tag));
-            peeked
-                .map(|peeked| due.extend(callers.iter().map(|&it| (it, peeked.clone()))))
-                .is_some()
-        };
-        watches.extract_if((key.clone(), Tag::NONE)..=(key, Tag::MAX), is_due).for_each(drop);
-        due.into_iter()
-            .for_each(|(caller, peeked)| self.reply(caller, CallReply::FollowUp(peeked)));
+        let (sender, now) = ((from, self.machine(from).node.leasing.process), self.now());
+        self.machine(id).node.receive(sender, message, now, out);
     }
 
     fn answer(&mut self, id: NodeId, back: Way, call: Call, out: &mut Out) {
-        let (now, machine, shard) = (self.now(), self.machine(id), call.shard);
-        let End::Client(client) = back.to else { unreachable!("only clients call") };
-        let name = (client as u64, call.id);
+        let (now, machine) = (self.now(), self.machine(id));
         match call.ask {
-            Ask::Peek { key, wants_value } => {
-                *machine.reads.entry(shard).or_default() += 1;
-                let replica = machine.node.replicas[usize::from(shard)].as_ref();
-                let peeked = replica.and_then(|replica| replica.peek(&key, wants_value));
-                if let Some(peeked) = peeked.as_ref().filter(|peeked| peeked.is_settling) {
-                    let tag = peeked.reading.exposed.highest();
-                    machine.watches.entry((key, tag)).or_default().push((back, call.id));
-                }
-                self.reply((back, call.id), CallReply::Peeked(peeked));
-            }
+            Ask::Ping => self.reply((back, call.id), CallReply::Pong),
             Ask::Run(operation) => {
                 let ticket = machine.calls.insert((back, call.id)) as u64;
-                machine.node.coordinator.submit_named(ticket, name, shard, operation, now, out);
+                machine.node.coordinator.submit(ticket, call.shard, operation, now, out);
             }
-            Ask::Announce(write) => machine.node.coordinator.prepare(name, shard, write, now, out),
             Ask::Epochs => unreachable!("only a proxy asks that"),
         }
     }
 
     fn reply(&mut self, (way, call): Caller, reply: CallReply) {
         let End::Node(id) = way.from else { unreachable!("only nodes reply") };
-        if matches!(reply, CallReply::Ran(_)) {
-            self.write_answer(id, way, Payload::Reply(call, reply));
-        } else {
-            self.write_once_checked(id, way, Payload::Reply(call, reply));
-        }
+        self.write_answer(id, way, Payload::Reply(call, reply));
     }
 
     /// One for a client brings any new advice.

@@ -2,7 +2,7 @@
 
 use pawl_client_core::DirectClient;
 use pawl_core::{
-    Advice, Ask, Call, CallReply, Micros, NodeId, Operation, Outcome, Peeked, Settings, Ticket,
+    Advice, Ask, Call, CallReply, Micros, NodeId, Operation, Outcome, Settings, Ticket,
 };
 
 use super::NODES;
@@ -36,7 +36,6 @@ impl Proxy {
     }
 }
 
-/// A peek gets no follow-up, so a read that meets a write is relayed. Announcements are only a shortcut.
 pub fn answer(
     (from, call): (NodeId, Call),
     node: &mut Node,
@@ -47,18 +46,15 @@ pub fn answer(
 ) {
     let mut reply = |reply| forwarding.sent.push((from, Frame::Reply(call.id, Box::new(reply))));
     let membership = settings.membership(0);
-    if membership.number() > call.membership {
-        reply(CallReply::Moved(0, Box::new(membership.clone())));
+    if membership.number() > call.edition {
+        reply(CallReply::Moved(0, Box::new(membership.into())));
     }
     match call.ask {
-        Ask::Peek { key, wants_value } => {
-            let peeked = node.peek(0, &key, wants_value);
-            reply(CallReply::Peeked(peeked.map(|it| Peeked { is_settling: false, ..it })));
-        }
+        Ask::Ping => reply(CallReply::Pong),
         Ask::Run(operation) => {
             let ticket = forwarding.take_on_call(from, call.id);
             forwarding.submit(ticket, operation, &mut node.coordinator, now, out);
         }
-        Ask::Announce(_) | Ask::Epochs => {}
+        Ask::Epochs => {}
     }
 }

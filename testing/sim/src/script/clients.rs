@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Coordinator, Key, Message, Micros, NodeId, Operation, Outcome, OwnProcess, Peeked, ProcessId,
+    Coordinator, Key, Message, Micros, NodeId, Operation, Outcome, OwnProcess, ProcessId, Reading,
     Record,
 };
 
@@ -134,12 +134,9 @@ impl Script {
         Some(String::from_utf8_lossy(value).into())
     }
 
-    /// What `node` would tell a direct client.
-    pub fn peek(&self, node: NodeId) -> Option<Peeked> {
-        self.clone()
-            .node(node)
-            .peek(0, KEY, true)
-            .filter(|_| self.clone().passes_a_late_check(node))
+    /// What the replica of `node` would tell a reader.
+    pub fn reading(&self, node: NodeId) -> Option<Reading> {
+        self.clone().node(node).replicas[0].as_ref()?.reading(KEY)
     }
 
     /// Runs a request to its end, retries and all. What it sends to other nodes is lost.

@@ -1,4 +1,4 @@
-//! Direct clients, which read from the replicas by themselves, and their connections.
+//! Direct clients, which run the library's logic, and their connections.
 //!
 //! A connection delays and reorders, but never repeats. Where it loses something, it breaks, and the
 //! client finds that out some time later.
@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use pawl_client_core::DirectClient;
 use pawl_core::{
-    Advice, Ask, Call, CallId, CallReply, Condition, Key, MembershipNumber, Micros, NodeId,
-    Operation, Outcome, Settings, ShardId, Tag, Ticket,
+    Advice, Ask, Call, CallId, CallReply, Condition, Key, Micros, NodeId, Operation, Outcome,
+    Settings, ShardId, Ticket,
 };
 
 use super::events::{Event, Stimulus};
@@ -38,21 +38,16 @@ pub struct Caller {
     connection: u32,
     id: CallId,
     shard: ShardId,
-    membership: MembershipNumber,
+    edition: u64,
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub enum ClientEvent {
     Reply(NodeId, Caller, CallReply),
     Tick(usize),
     /// The client finds which of its connections have broken, and opens others.
     Look(usize),
 }
-
-/// A peek that is owed a follow-up.
-#[derive(Clone)]
-pub struct Watch(Caller, Key, Tag);
 
 type Out = Vec<(NodeId, Call)>;
 
@@ -115,7 +110,7 @@ impl World {
         for ((client, connection), keys) in
             Vec::from_iter(self.machine(id).listeners.hints(shard, keys))
         {
-            let caller = Caller { client, connection, id: 0, shard, membership: 0 };
+            let caller = Caller { client, connection, id: 0, shard, edition: 0 };
             self.reply_to(caller, id, CallReply::Hint(shard, keys));
         }
     }
@@ -153,8 +148,12 @@ impl World {
     /// A node's side of a call.
     pub fn answer_call(&mut self, id: NodeId, caller: Caller, ask: Ask, out: &mut Sent) {
         let membership = self.known_to(id).membership(caller.shard).clone();
-        if membership.number() > caller.membership {
-            self.reply_to(caller, id, CallReply::Moved(caller.shard, Box::new(membership)));
+        if membership.number() > caller.edition {
+            self.reply_to(
+                caller,
+                id,
+                CallReply::Moved(caller.shard, Box::new((&membership).into())),
+            );
         }
         self.trace(format_args!("client {} -> {id} {:x} {ask:x?}", caller.client, caller.id));
         if self.misfortune(self.plan.advice) {
@@ -162,21 +161,9 @@ impl World {
             self.machine(id).node.coordinator.on_advice(&advice);
             self.reply_to(caller, id, CallReply::Advice(advice));
         }
-        let name = ((caller.client as u64) << 32 | u64::from(caller.connection), caller.id);
         match ask {
             Ask::Epochs => unreachable!("only a proxy asks that"),
-            Ask::Announce(write) => {
-                let clock = self.clock(id);
-                self.machine(id).node.coordinator.prepare(name, caller.shard, write, clock, out);
-            }
-            Ask::Peek { key, wants_value } => {
-                let machine = self.machine(id);
-                let peeked = machine.node.peek(caller.shard, &key, wants_value);
-                if let Some(peeked) = peeked.as_ref().filter(|peeked| peeked.is_settling) {
-                    machine.watches.push(Watch(caller, key, peeked.reading.exposed.highest()));
-                }
-                self.answer_caller(caller, id, CallReply::Peeked(peeked));
-            }
+            Ask::Ping => self.reply_to(caller, id, CallReply::Pong),
             Ask::Run(operation) => {
                 let (ticket, clock) =
                     (FIRST_CALL_TICKET + self.callers.len() as u64, self.clock(id));
@@ -185,9 +172,8 @@ impl World {
                     let who = (caller.client, caller.connection);
                     self.machine(id).listeners.listen(who, caller.shard, &follow.interest);
                 }
-                self.machine(id).node.coordinator.submit_named(
+                self.machine(id).node.coordinator.submit(
                     ticket,
-                    name,
                     caller.shard,
                     operation,
                     clock,
@@ -210,33 +196,12 @@ impl World {
         None
     }
 
-    pub fn send_follow_ups(&mut self, id: NodeId) {
-        let mut watches = std::mem::take(&mut self.machine(id).watches);
-        // Many callers wait for one write, and the replica need only be asked about it once.
-        let mut unfinished = Vec::new();
-        watches.retain(|&Watch(caller, ref key, tag)| {
-            if unfinished.iter().any(|(its_tag, its_key)| (*its_tag, its_key) == (tag, key)) {
-                return true;
-            }
-            let node = &self.machines[usize::from(id)].node;
-            let Some(peeked) = node.show(caller.shard, |it| it.follow_up(key, tag)) else {
-                unfinished.push((tag, key.clone()));
-                return true;
-            };
-            self.answer_caller(caller, id, CallReply::FollowUp(peeked));
-            false
-        });
-        self.machine(id).watches = watches;
-    }
-
     pub fn count_direct_marks(&mut self) {
         for counts in self.clients.iter().map(|client| client.core.counts()) {
-            self.coverage.add(Mark::DirectRead, counts.peeked);
+            self.coverage.add(Mark::DirectRead, counts.direct);
             self.coverage.add(Mark::DirectReadRelayed, counts.relayed);
             self.coverage.add(Mark::DirectReadShared, counts.shared);
             self.coverage.add(Mark::DirectReadHeld, counts.held);
-            self.coverage.add(Mark::DirectReadDiverted, counts.diverted);
-            self.coverage.add(Mark::FollowedUp, counts.follow_ups);
             self.coverage.add(Mark::Hedged, counts.hedges);
         }
     }
@@ -283,7 +248,7 @@ impl World {
 
     fn follow_up_client(&mut self, client: usize, out: Out) {
         self.clients[client].core.before_sending();
-        for (to, Call { id, shard, membership, ask }) in out {
+        for (to, Call { id, shard, edition, ask }) in out {
             let Some((connection, Some(life))) = self.clients[client].connections[usize::from(to)]
             else {
                 continue;
@@ -293,7 +258,7 @@ impl World {
                     || self.clients[client].running.insert((connection, id)),
                 "node {to} has two requests under call {id:x}, so their outcomes could be confused"
             );
-            let caller = Caller { client, connection, id, shard, membership };
+            let caller = Caller { client, connection, id, shard, edition };
             if let Some(delay) = self.delay_on(caller, to) {
                 let is_a_write = matches!(ask, Ask::Run(Operation::Write(_)));
                 let delay = delay + if is_a_write { self.hold_call_to(to) } else { 0 };

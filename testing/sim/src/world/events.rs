@@ -37,7 +37,6 @@ pub enum Stimulus {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Timer {
-    Check,
     Loaded,
     Poll,
     Tick,

@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use pawl_core::{
     Action, Answer, Check, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Quota, Report,
-    Settings, Unchecked,
+    Settings,
 };
 
-use super::checks::Held;
-use super::direct::Watch;
 use super::events::{Event, Stimulus, Timer};
 use super::network::LONGEST_DELAY;
 use super::plan::Plan;
@@ -42,8 +40,6 @@ pub struct Machine {
     pub full_until: Micros,
     /// For each sender, until when nothing from it arrives.
     pub deaf_until: Vec<Micros>,
-    pub unchecked: Unchecked<Held>,
-    pub check_at: Micros,
     /// The latest check that it had begun when a successor was admitted.
     pub last_check: Check,
     /// For each shard, the reports of the others as this node has them.
@@ -52,7 +48,6 @@ pub struct Machine {
     pub manifest: usize,
     /// Until when no newer one reaches it.
     pub lags_until: Micros,
-    pub watches: Vec<Watch>,
     pub hints: Hints<NodeId>,
     /// Each is a direct client, and the number of its connection.
     pub listeners: Listeners<(usize, u32)>,
@@ -77,12 +72,9 @@ impl Machine {
             full_until: 0,
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
-            unchecked: Unchecked::default(),
-            check_at: 0,
             last_check: 0,
             manifest: 0,
             lags_until: 0,
-            watches: Vec::new(),
             hints: Hints::default(),
             listeners: Listeners::default(),
             life: 0,
@@ -123,8 +115,7 @@ impl World {
         self.starts += 1;
         machine.life = self.starts;
         machine.node.disk.defers = self.starts.is_multiple_of(3);
-        machine.watches.clear();
-        (machine.unchecked, machine.check_at, machine.last_check) = Default::default();
+        machine.last_check = Default::default();
         (machine.hints, machine.listeners) = Default::default();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
@@ -229,8 +220,6 @@ impl World {
     /// Carries off what a node has produced, and sets the timers that it needs.
     pub fn follow_up(&mut self, id: NodeId, mut out: Sent) {
         self.take_hints(id, &mut out);
-        self.send_follow_ups(id);
-        self.release_peeks(id);
         let clock = self.clock(id);
         self.machine(id).node.end_turn(clock, &mut out);
         self.send_all(id, out);
@@ -288,7 +277,6 @@ impl World {
                 self.send_probes(id);
                 self.set_timer(id, POLL_INTERVAL, Timer::Poll);
             }
-            Timer::Check => {}
             Timer::Tick => {
                 machine.tick_at.take_if(|tick_at| *tick_at <= now);
                 machine.node.coordinator.tick(clock, out);

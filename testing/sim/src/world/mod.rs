@@ -3,7 +3,6 @@
 mod backups;
 mod buried_versions;
 mod calm;
-mod checks;
 mod clients;
 mod clones;
 mod direct;

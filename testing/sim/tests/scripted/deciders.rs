@@ -25,7 +25,7 @@ fn three_survivors_cannot_tell_a_write_that_was_acknowledged_from_one_that_is_no
     let mut finished = unfinished.clone();
     finished.deliver(Confirm, &[A]);
     [&mut unfinished, &mut finished].into_iter().for_each(Script::lose_messages);
-    let survivors = |shard: &Script| [C, D, E].map(|node| shard.peek(node));
+    let survivors = |shard: &Script| [C, D, E].map(|node| shard.reading(node));
     assert_eq!(survivors(&finished), survivors(&unfinished));
 
     assert!(finished.is_acknowledged(write));
@@ -45,7 +45,7 @@ fn two_replicas_and_all_the_notaries_cannot_tell_either() {
     let mut finished = unfinished.clone();
     finished.deliver(Confirm, &[C, A]);
     [&mut unfinished, &mut finished].into_iter().for_each(Script::lose_messages);
-    let survivors = |shard: &Script| (left.map(|node| shard.peek(node)), shard.reports(&left));
+    let survivors = |shard: &Script| (left.map(|node| shard.reading(node)), shard.reports(&left));
     assert_eq!(survivors(&finished), survivors(&unfinished));
 
     assert!(finished.is_acknowledged(write));

@@ -1,7 +1,6 @@
 //! What a shard's members may do with and without their leases. The rules of leases are in `leases.rs`.
 
-use pawl_client_core::DirectClient;
-use pawl_core::{CallReply, Key, LEASE_WAIT, Micros, NodeId, Operation};
+use pawl_core::{LEASE_WAIT, Micros, NodeId};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -27,25 +26,12 @@ fn write_with_the_new_life_of_a(shard: &mut Script, renewing: &[NodeId]) {
     assert_eq!(shard.write(0, "new", &OTHERS), WRITTEN);
 }
 
-fn is_read_directly(shard: &Script, order: [NodeId; 2]) -> bool {
-    let (mut client, mut calls) = (DirectClient::new(vec![shard.membership().clone()], 1), vec![]);
-    order.into_iter().for_each(|node| client.on_connected(node));
-    client.submit(0, 0, Operation::Read { key: Key::new(KEY) }, 0, &mut calls);
-    let (id, mut outcomes) = (calls[0].1.id, Vec::new());
-    for node in order.into_iter().chain(order) {
-        client.on_reply(node, id, CallReply::Peeked(shard.peek(node)), 0, &mut calls);
-    }
-    client.take_outcomes(&mut outcomes);
-    !outcomes.is_empty()
-}
-
 #[test]
 fn a_replaced_life_and_a_replica_that_was_cut_off_with_it_answer_nothing() {
     let mut shard = leased();
     write_behind_the_back_of_a(&mut shard, &OTHERS);
     assert_eq!(shard.read(&[A, B]), None);
-    assert!(!is_read_directly(&shard, [A, B]));
-    assert!(is_read_directly(&shard, [C, D]));
+    assert_eq!(shard.read(&[C, D]), value("new"));
 }
 
 #[test]
@@ -83,7 +69,7 @@ fn a_recovery_counts_no_witness_that_it_asked_while_the_last_life_could_act() {
     shard.renew_leases(&ALL, LEASE_WAIT);
     shard.recover(A, &[B, C]);
     assert_eq!(shard.read(&[A, B]), value("new"));
-    assert_eq!(shard.peek(A).unwrap().reading, shard.peek(B).unwrap().reading);
+    assert_eq!(shard.reading(A).unwrap(), shard.reading(B).unwrap());
 }
 
 fn with_a_thawed() -> Script {
@@ -98,13 +84,6 @@ fn a_coordinator_does_not_count_a_replaced_life_whose_clock_stood_still() {
     let mut shard = with_a_thawed();
     shard.home = Some(B);
     assert_eq!(shard.read(&[A, B]), None);
-}
-
-#[test]
-fn a_client_does_not_count_a_replaced_life_whose_clock_stood_still() {
-    let shard = with_a_thawed();
-    assert!(shard.peek(A).is_none() && shard.peek(B).is_some());
-    assert!(!is_read_directly(&shard, [A, B]) && !is_read_directly(&shard, [B, A]));
 }
 
 #[test]
@@ -147,7 +126,6 @@ fn with_a_read_quorum_thawed() -> Script {
 #[test]
 fn a_whole_read_quorum_whose_clocks_stood_still_answers_nothing() {
     let mut shard = with_a_read_quorum_thawed();
-    assert!(!is_read_directly(&shard, [A, B]));
     assert_eq!(shard.read(&[A, B]), None);
     shard.home = Some(A);
     assert_eq!(shard.read(&[A, B]), None);

@@ -272,7 +272,7 @@ fn a_salvage_does_not_repeat_a_reset_whose_key_has_been_forgotten() {
     assert_eq!(ALL.map(|node| registers(&shard, node)), [0; 5]);
     salvage_own_disks(&mut shard, &ALL);
     assert!(ALL.iter().all(|&node| {
-        shard.peek(node).unwrap().reading.settled.is_none_or(|it| it.value().is_none())
+        shard.reading(node).unwrap().settled.is_none_or(|it| it.value().is_none())
     }));
 }
 

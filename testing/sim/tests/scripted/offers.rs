@@ -242,13 +242,7 @@ fn nor_does_the_library_make_it_again() {
             let (mut has_failed, mut outcomes) = (false, Vec::new());
             while let Some((node, call)) = calls.pop() {
                 let Ask::Run(Operation::Write(copy)) = call.ask else {
-                    library.on_reply(
-                        node,
-                        call.id,
-                        CallReply::Peeked(shard.peek(node)),
-                        0,
-                        &mut calls,
-                    );
+                    library.on_reply(node, call.id, CallReply::Pong, 0, &mut calls);
                     continue;
                 };
                 let is_acceptance = copy.relayed.as_ref().is_some_and(|it| it.accepts.is_some());

@@ -1,7 +1,6 @@
 //! Coordinators, clients and members that a move has left behind.
 
-use pawl_client_core::DirectClient;
-use pawl_core::{CallReply, Key, Membership, Operation, Outcome};
+use pawl_core::{Membership, Outcome};
 use pawl_operator_core::{Goal, Mover, Obstacle, Step};
 use pawl_sim::script::Round::{Confirm, Read, Store};
 use pawl_sim::script::*;
@@ -94,33 +93,6 @@ fn a_write_keeps_its_tag_on_a_new_membership() {
     shard.update(write);
     assert_eq!(shard.finish(write, &NEW), WRITTEN);
     assert_eq!(shard.read(&NEW), value("newer"));
-}
-
-#[test]
-fn a_direct_read_counts_the_replies_of_one_membership() {
-    for is_reply_late in [false, true] {
-        let mut shard = with_a_write_to_copy(&[C, X, Y], &[]);
-        let mut client = DirectClient::new(vec![shard.membership().clone()], 1);
-        let (mut calls, mut outcomes) = (Vec::new(), Vec::new());
-        NODES.iter().for_each(|&node| client.on_connected(node));
-        client.submit(0, 0, Operation::Read { key: Key::new(KEY) }, 0, &mut calls);
-        let id = calls[0].1.id;
-        shard.announce(&[C]);
-        let before_its_copy = (C, CallReply::Peeked(shard.peek(C)));
-        shard.finish_move(&[A, B, C, X]);
-        shard.announce(&[Y]);
-
-        let moved = (Y, CallReply::Moved(0, Box::new(shard.membership().clone())));
-        let mut replies = vec![before_its_copy, moved];
-        replies.rotate_left(is_reply_late.into());
-        replies.extend([Y, X].map(|node| (node, CallReply::Peeked(shard.peek(node)))));
-        for (from, reply) in replies {
-            client.on_reply(from, id, reply, 0, &mut calls);
-        }
-        client.take_outcomes(&mut outcomes);
-        let [(_, Outcome::Read(Some(record)))] = &outcomes[..] else { panic!("no answer") };
-        assert_eq!(record.value(), Some(&b"new"[..]));
-    }
 }
 
 #[test]

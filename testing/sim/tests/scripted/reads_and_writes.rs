@@ -90,22 +90,3 @@ fn a_write_is_withdrawn_only_if_it_has_stored_nothing() {
     assert_eq!(shard.finish(asking, &ALL), Outcome::Failed(Failure::Withdrawn));
     assert_eq!(shard.finish(storing, &ALL), WRITTEN);
 }
-
-#[test]
-fn a_peek_shows_a_write_that_is_complete_but_not_settled() {
-    let mut shard = Script::serving(5, 4);
-    let write = shard.begin_write(7, "seven", &ALL);
-    shard.deliver(Store, &[A, B, C, D]);
-    shard.deliver(Confirm, &[A, B, C, D]);
-    assert!(shard.is_acknowledged(write));
-
-    let peeked = shard.peek(A).unwrap();
-    assert_eq!((peeked.reading.exposed.highest().version, peeked.is_settling), (7, true));
-}
-
-#[test]
-fn only_a_serving_replica_answers_a_peek() {
-    let mut shard = Script::with_notaries(crate::ONE_BIG_RACK);
-    shard.restart(A, shard.disk(A));
-    assert_eq!([A, B, N1].map(|node| shard.peek(node).is_some()), [false, true, false]);
-}

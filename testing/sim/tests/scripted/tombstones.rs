@@ -264,6 +264,6 @@ fn a_counter_that_is_far_ahead_spreads_to_no_later_epoch() {
     shard.operate(pawl_operator_core::Goal::Resume, &ALL);
     collect_among(&mut shard, &ALL);
     assert_eq!((registers(&shard, A), shard.write(0, "new", &ALL)), (1, WRITTEN));
-    assert!(shard.peek(A).unwrap().reading.exposed.highest().counter < 1 << 40);
+    assert!(shard.reading(A).unwrap().exposed.highest().counter < 1 << 40);
     assert_eq!(shard.read(&ALL), value("new"));
 }

@@ -162,7 +162,9 @@ fn so_is_one_that_a_replica_has_only_caught_up_with() {
     for node in [D, E] {
         shard.recover(node, &[A]);
     }
-    assert!([D, E].iter().all(|&node| !shard.peek(node).unwrap().is_settling));
+    for reading in [D, E].map(|node| shard.reading(node).unwrap()) {
+        assert_eq!(reading.exposed.highest(), reading.settled.unwrap().tag());
+    }
     assert_eq!(site.next_round(shard, &[D, E]), told(&["new"]));
 }
 

@@ -52,7 +52,7 @@ fn the_library_yields_a_checked_history() {
     let open_loop = checked_report(&cluster, &format!("{LOAD} --instances 7"));
     assert_eq!(open_loop["connections"], 7 * 5);
     assert!(open_loop["costs"]["nodes"]["connections_of_each"][0].as_u64() >= Some(7));
-    assert!(open_loop["costs"]["library"]["peeked"].as_u64() > Some(0));
+    assert!(open_loop["costs"]["library"]["direct"].as_u64() > Some(0));
     let rate = |report: &Value| report["served_per_s"].as_f64().unwrap();
     assert!(rate(&open_loop) < 1_500.0);
 
@@ -97,7 +97,7 @@ fn proxies_yield_a_checked_history() {
     assert_eq!(costs["proxies"]["connections_of_each"], serde_json::json!([20, 20]));
     assert!(costs["proxies"]["cores"].as_f64() > Some(0.0), "{costs}");
     // Every read shows in the counts, whichever thread of whichever proxy served it.
-    let ways = ["peeked", "relayed", "shared"].map(|way| costs["library"][way].as_u64().unwrap());
+    let ways = ["direct", "relayed", "shared"].map(|way| costs["library"][way].as_u64().unwrap());
     assert!(Some(ways.iter().sum()) > report["read"]["served"].as_u64().map(|all| all * 3 / 4));
 }
 
@@ -123,8 +123,8 @@ fn the_recordings_of_two_machines_add_up() {
         report(&succeeds(&cluster, &format!("{LOAD} {flags}")))
     });
     let whole = checked_report(&cluster, &format!("bench --json --merge {}", files.join(" ")));
-    let peeked = |report: &Value| report["costs"]["library"]["peeked"].as_u64().unwrap();
-    assert_eq!(peeked(&whole), parts.iter().map(peeked).sum::<u64>());
+    let direct = |report: &Value| report["costs"]["library"]["direct"].as_u64().unwrap();
+    assert_eq!(direct(&whole), parts.iter().map(direct).sum::<u64>());
     assert_eq!(whole["costs"]["nodes"]["cores_of_each"].as_array().unwrap().len(), 8);
 }
 

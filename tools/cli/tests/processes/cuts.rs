@@ -21,14 +21,14 @@ fn a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back() {
     assert_eq!(ask(&mut connect(&cluster, 0), "SET key old"), "OK");
     eventually("node 0 to be in the map", || names(&cluster, 1, 0));
     let mut direct = Direct::connect(&cluster, 0);
-    eventually("a peek", || direct.can_peek(4));
+    eventually("a read", || direct.can_read(4));
 
     // Once the node has noticed the cut, it hangs up on a new client's greeting.
     let mut writer = connect(&cluster, 0);
     cluster.network().isolate(End::Node(0));
     assert_eq!(ask(&mut writer, "SET key refused"), "TRYAGAIN");
     await_cut_off(&cluster, 0);
-    assert!(!direct.can_peek(4));
+    assert!(!direct.can_read(4));
     let mut client = cluster.client(0).unwrap();
     assert_says(&refusal(&mut client, &[b"GET", b"key"]), "TRYAGAIN this node is cut off");
     assert!(client.receive().is_err());
@@ -36,7 +36,7 @@ fn a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back() {
 
     cluster.network().heal();
     eventually("node 0 to serve", || ask(&mut connect(&cluster, 0), "GET key") == "old");
-    eventually("a peek", || direct.can_peek(4));
+    eventually("a read", || direct.can_read(4));
     eventually("node 0 to be in the map again", || names(&cluster, 1, 0));
 }
 
@@ -203,12 +203,10 @@ fn a_node_that_stalls_just_after_a_cut_still_notices_it() {
 #[test]
 fn a_node_that_is_cut_off_while_its_peers_are_down_notices_it() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
-    let mut direct = Direct::connect(&cluster, 0);
     cluster.kill(&[1, 2, 3, 4]);
     eventually("their loss", || {
         http_get(&cluster, 0, "/metrics").contains("\npawl_unreachable_peers 4\n")
     });
-    assert!(direct.can_peek(4));
     cluster.network().isolate(End::Node(0));
     start(&cluster, &[1, 2, 3, 4]);
     // Each of them has met the other three, so it is the cut that keeps node 0 from them, and not their death.
@@ -217,8 +215,7 @@ fn a_node_that_is_cut_off_while_its_peers_are_down_notices_it() {
             http_get(&cluster, peer, "/metrics").contains("\npawl_unreachable_peers 1\n")
         });
     }
-    // Only a node that has noticed the silence refuses peeks. One whose peers are dead answers them.
-    eventually("node 0 to refuse a peek", || !direct.can_peek(4));
+    await_cut_off(&cluster, 0);
     assert_sends_clients_away(&cluster, 0);
 
     cluster.network().heal();

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use pawl_chaos::cluster::{Cluster, PATIENCE};
 use pawl_client::folder::ClientSettings;
-use pawl_core::{Ask, Call, CallId, CallReply, Key};
+use pawl_core::{Ask, Call, CallId, CallReply, Key, Operation};
 use pawl_resp::client::{Reply, encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, decode_frame, encode_frame, shard_of, slot};
 use rustls::StreamOwned;
@@ -36,26 +36,26 @@ impl Direct {
         direct
     }
 
-    pub fn can_peek(&mut self, shards: usize) -> bool {
-        self.try_peek(shards).expect("the node hung up")
+    pub fn can_read(&mut self, shards: usize) -> bool {
+        self.try_read(shards).expect("the node hung up")
     }
 
     /// `None` if the node hangs up first.
-    pub fn try_peek(&mut self, shards: usize) -> Option<bool> {
-        self.send_peek(shards);
+    pub fn try_read(&mut self, shards: usize) -> Option<bool> {
+        self.send_read(shards);
         loop {
             match self.try_receive(|input| decode_frame::<(CallId, _)>(input, 1 << 20).unwrap())? {
-                (_, CallReply::Peeked(peeked)) => return Some(peeked.is_some()),
-                (_, CallReply::Advice(_)) => {}
-                (_, other) => panic!("a peek got {other:?}"),
+                (_, CallReply::Ran(outcome)) => return Some(outcome.is_success()),
+                (_, CallReply::Advice(_) | CallReply::Revoked) => {}
+                (_, other) => panic!("a read got {other:?}"),
             }
         }
     }
 
-    pub fn send_peek(&mut self, shards: usize) {
+    pub fn send_read(&mut self, shards: usize) {
         let (key, mut request) = (Key::new(b"unwritten"), Vec::new());
-        let (shard, ask) = (shard_of(slot(&key), shards), Ask::Peek { key, wants_value: true });
-        encode_frame(&mut request, &Call { id: CallId::default(), shard, membership: 0, ask });
+        let (shard, ask) = (shard_of(slot(&key), shards), Ask::Run(Operation::Read { key }));
+        encode_frame(&mut request, &Call { id: CallId::default(), shard, edition: 0, ask });
         self.stream.write_all(&request).unwrap();
     }
 

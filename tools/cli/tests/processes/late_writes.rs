@@ -277,7 +277,7 @@ fn in_a_halt_such_a_connection_is_told_of_the_halt() {
     }
 }
 
-/// A client that may use only one node has no quorum to peek at.
+/// A client that may use only one node has no other to turn to.
 #[test]
 fn a_client_with_one_connection_writes_before_and_after_a_reset() {
     let cluster = launch_one_shard();

@@ -149,7 +149,7 @@ fn a_direct_client_whose_password_is_revoked_is_dropped() {
     let login = format!("AUTH writer {}", password(&cluster, "writer"));
     let mut direct = Direct::connect_with_a_digest(&cluster, 0, &login);
     succeeds(&cluster, "user remove writer");
-    direct.send_peek(4);
+    direct.send_read(4);
     assert!(direct.is_dropped());
 }
 

@@ -454,19 +454,17 @@ fn the_library_follows_shards_to_nodes_that_it_has_never_dialled() {
     eventually("a write", || runtime.block_on(busy.rotate("key", 1, "value")).is_ok());
 
     operator.prepare(&[1, 5, 6, 7, 8]);
-    eventually("connections to both sides", || {
-        read(&busy).is_some() && busy.stats().connected == 9
-    });
+    eventually("a read during the move", || read(&busy).is_some());
     operator.finish_moves();
 
     // The idle one has asked for nothing, and so must find out by losing its connections.
     cluster.kill(&[0, 2, 3, 4]);
     for client in [&busy, &idle] {
         eventually("the new side", || (client.stats().nodes, client.stats().connected) == (5, 5));
-        let before = client.stats().counts.peeked;
+        let before = client.stats().counts.direct;
         eventually("a direct read", || {
             read(client).is_some_and(|value| value == b"value")
-                && client.stats().counts.peeked > before
+                && client.stats().counts.direct > before
         });
     }
 }

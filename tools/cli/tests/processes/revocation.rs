@@ -172,13 +172,13 @@ fn a_removal_needs_two_notaries_and_then_outlives_all_five_replicas() {
     assert!(!ALL.iter().any(|&node| host.can_log_in(node)));
 }
 
-/// Node 0 takes its peers for dead, so it does not refuse peeks as a node that is cut off would.
+/// Node 0 takes its peers for dead, so it does not know that it is cut off.
 #[test]
-fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek() {
+fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_read() {
     let host = Host::of(plan(&[]));
     let (cluster, peers, shards) = (&host.cluster, &ALL[1..], 4);
     let mut earlier = Direct::connect_with_a_digest(cluster, 0, &host.old_login);
-    eventually("a peek", || earlier.can_peek(shards));
+    eventually("a read", || earlier.can_read(shards));
 
     cluster.kill(peers);
     cluster.pause(0);
@@ -189,26 +189,26 @@ fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek()
 
     let mut thief = Direct::connect_with_a_digest(cluster, 0, &host.old_login);
     for _ in 0..2 {
-        assert!(!thief.can_peek(shards), "a revoked password was shown a register");
-        assert!(!earlier.can_peek(shards), "its open connection was shown a register");
+        assert!(!thief.can_read(shards), "a revoked password was shown a register");
+        assert!(!earlier.can_read(shards), "its open connection was shown a register");
     }
 }
 
 #[test]
-fn a_node_shows_nothing_to_a_peek_that_came_after_its_peers_fell_silent() {
-    peek_beside_silent_peers(plan(&[]));
+fn a_node_shows_nothing_to_a_read_that_came_after_its_peers_fell_silent() {
+    read_beside_silent_peers(plan(&[]));
 }
 
 #[test]
 fn nor_does_a_node_whose_lease_still_runs() {
-    peek_beside_silent_peers(plan_with_notaries(&[]));
+    read_beside_silent_peers(plan_with_notaries(&[]));
 }
 
-/// The peek comes at once, so no clock has run out.
-fn peek_beside_silent_peers(plan: Plan) {
+/// The read comes at once, so no clock has run out.
+fn read_beside_silent_peers(plan: Plan) {
     let (shards, host) = (plan.shards, Host::of(plan));
     let mut client = Direct::connect_with_a_digest(&host.cluster, 0, &host.old_login);
-    eventually("a peek", || client.can_peek(shards));
+    eventually("a read", || client.can_read(shards));
     for peer in host.cluster.nodes().skip(1) {
         host.cluster.pause(peer);
         let tasks = format!("/proc/{}/task", host.cluster.pid(peer).unwrap());
@@ -217,16 +217,7 @@ fn peek_beside_silent_peers(plan: Plan) {
         };
         eventually("the pause", || !fs::read_dir(&tasks).unwrap().flatten().any(runs));
     }
-    assert_ne!(client.try_peek(shards), Some(true));
-}
-
-#[test]
-fn peeks_go_on_past_the_lease_while_a_quorum_can_be_read() {
-    let host = Host::of(plan(&[]));
-    let mut client = Direct::connect_with_a_digest(&host.cluster, 0, &host.old_login);
-    eventually("a peek", || client.can_peek(4));
-    sleep(Duration::from_micros(pawl_core::LOGIN_LEASE));
-    eventually("a peek after the lease", || client.can_peek(4));
+    assert_ne!(client.try_read(shards), Some(true));
 }
 
 #[test]

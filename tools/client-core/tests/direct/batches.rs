@@ -25,10 +25,7 @@ fn packets(rig: &mut Rig, time: Micros, takes: impl Fn(&Call) -> Micros) -> usiz
         rig.now += MILLISECOND;
         let now = rig.now;
         for (_, node, call) in under_way.extract_if(.., |(due_at, ..)| *due_at <= now) {
-            let reply = match is_peek(&call) {
-                true => CallReply::Peeked(Some(settled(1))),
-                false => CallReply::Ran(found(1)),
-            };
+            let reply = settled(1).reply_to(&call);
             rig.client.on_reply(node, call.id, reply, now, &mut rig.asked);
         }
         rig.client.tick(now, &mut rig.asked);
@@ -46,16 +43,7 @@ fn packets(rig: &mut Rig, time: Micros, takes: impl Fn(&Call) -> Micros) -> usiz
 }
 
 #[test]
-fn busy_replicas_are_read_through_one_of_them() {
-    for (clients, peeks, relays) in [(CROWD, 0, 1), (100, 2, 0)] {
-        let mut rig = one_of(clients, &REPLICAS, |_| pressed(Condition::FULL));
-        rig.submit(read());
-        assert_eq!((rig.peeked_at().len(), rig.coordinators().len()), (peeks, relays));
-    }
-}
-
-#[test]
-fn a_read_that_must_be_relayed_is_shed_like_any_other() {
+fn a_read_with_one_replica_in_reach_is_shed_like_any_other() {
     let shut = pressed(2 * Condition::FULL);
     let conditions = [Condition::AWAY, shut, pressed(0), Condition::AWAY, shut];
     let mut rig = one_of(CROWD, &[1], |node| conditions[usize::from(node)]);
@@ -69,14 +57,5 @@ fn the_slower_its_reads_the_fewer_packets_a_client_sends_without_any_advice() {
         let rig = &mut one_of(CROWD, &REPLICAS, |_| pressed(0));
         packets(rig, 20 * SECOND, |_| delay * MILLISECOND)
     });
-    assert!(sent[0] == 2_000 && sent[1] < 400 && sent[2] < sent[1], "{sent:?}");
-}
-
-#[test]
-fn it_goes_back_to_peeking_if_only_the_relays_are_slow() {
-    let rig = &mut one_of(CROWD, &REPLICAS, |_| pressed(0));
-    packets(rig, 2 * SECOND, |_| 300 * MILLISECOND);
-    let takes = |call: &Call| if is_peek(call) { MILLISECOND } else { 300 * MILLISECOND };
-    packets(rig, 20 * SECOND, takes);
-    assert_eq!(packets(rig, SECOND, takes), 100);
+    assert!(sent[0] == 1_000 && sent[1] < 400 && sent[2] < sent[1], "{sent:?}");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use pawl_client_core::LinkChange;
-use pawl_core::{Advice, Breadth, Condition, Room, ShardMap};
+use pawl_core::{Advice, Room, Route, Routes};
 
 use super::dials::advised;
 use super::*;
@@ -43,7 +43,7 @@ impl Covered {
                 }
             }
             for (node, call) in soundings.drain(..) {
-                for reply in [CallReply::Advice(advice.clone()), CallReply::Peeked(None)] {
+                for reply in [CallReply::Advice(advice.clone()), CallReply::Pong] {
                     client.on_reply(node, call.id, reply, *now, &mut Vec::new());
                 }
             }
@@ -60,20 +60,13 @@ impl Covered {
         }
         self.dead = nodes;
     }
-
-    fn can_peek_everywhere(&self) -> bool {
-        let can_peek = |it: &Membership| {
-            it.is_read_quorum(|node| it.is_replica(node) && self.open.contains(&node))
-        };
-        self.rig.client.memberships().runs().all(can_peek)
-    }
 }
 
 #[test]
 fn an_idle_client_follows_the_nodes_room() {
     let mut client = Covered::new(Room::Empty);
-    let fuller = [(Room::Ample, 30), (Room::Tight, 12), (Room::Scarce, 4), (Room::Full, 3)];
-    let emptier = [(Room::Scarce, 3), (Room::Tight, 4), (Room::Ample, 12), (Room::Empty, 30)];
+    let fuller = [(Room::Ample, 30), (Room::Tight, 3), (Room::Full, 3)];
+    let emptier = [(Room::Tight, 3), (Room::Ample, 3), (Room::Empty, 30)];
     for (room, connections) in fuller.into_iter().chain(emptier) {
         client.room = room;
         client.pass(60 * SECOND);
@@ -90,13 +83,7 @@ fn a_client_has_every_node_only_while_it_is_busy() {
     assert_eq!(client.open.len(), 30);
     client.rig.pass(2 * SECOND);
     for (node, call) in std::mem::take(&mut client.rig.asked) {
-        client.rig.client.on_reply(
-            node,
-            call.id,
-            CallReply::Peeked(None),
-            client.rig.now,
-            &mut Vec::new(),
-        );
+        client.rig.client.on_reply(node, call.id, CallReply::Pong, client.rig.now, &mut Vec::new());
     }
     client.pass(30 * SECOND);
     assert_eq!(client.open, cover);
@@ -118,13 +105,14 @@ fn a_connection_is_not_closed_while_a_request_waits_for_it() {
 }
 
 #[test]
-fn a_lost_node_is_replaced_only_if_there_is_room_and_only_until_it_returns() {
-    for room in [Room::Enough, Room::Tight] {
-        let mut client = Covered::new(room);
+fn a_lost_node_is_replaced_only_if_no_spare_is_left_and_only_until_it_returns() {
+    for lost in [1, 2] {
+        let mut client = Covered::new(Room::Tight);
         let cover = client.open.clone();
-        client.kill(Vec::from_iter(cover.first().copied()));
+        client.kill(Vec::from_iter(cover.iter().copied().take(lost)));
         client.pass(15 * SECOND);
-        assert_eq!(client.can_peek_everywhere(), room == Room::Enough);
+        assert_eq!(BTreeSet::from_iter(client.open.iter().map(|it| it % 3)).len(), 2);
+        assert!(client.open.len() <= 3);
         client.dead.clear();
         client.pass(2 * SECOND);
         assert_eq!(client.open, cover);
@@ -132,8 +120,31 @@ fn a_lost_node_is_replaced_only_if_there_is_room_and_only_until_it_returns() {
 }
 
 #[test]
+fn a_quiet_client_has_one_node_of_each_cell_and_reads_each_shard_through_its_own() {
+    let route = |first: NodeId| {
+        let nodes = Vec::from_iter(first..first + 5);
+        let membership = Membership::new(&nodes, &[100, 101, 102], QuorumRule::ByRack, |it| it % 3);
+        Route::of(&membership.unwrap(), |node| node / 10)
+    };
+    let routes = Vec::from_iter((0..18).map(|shard| route(5 * shard)));
+    let mut client = Covered::new(Room::Tight);
+    client.rig.client = DirectClient::new(Routes::from_iter(&routes), 1);
+    client.open = [0].into();
+    client.rig.client.on_connected(0);
+    client.rig.client.on_welcome(0, Advice::default().with_room(Room::Tight), client.rig.now);
+    client.pass(SECOND);
+    assert_eq!(Vec::from_iter(client.open.iter().map(|it| it / 10)), Vec::from_iter(0..9));
+
+    let Rig { client, now, asked, .. } = &mut client.rig;
+    for shard in 0..18 {
+        client.submit(0, shard, Operation::Read { key: Key::new(&[shard as u8]) }, *now, asked);
+        assert_eq!(asked.pop().unwrap().0 / 10, shard / 2);
+    }
+}
+
+#[test]
 fn a_client_that_loses_its_whole_cover_finds_the_nodes_that_are_left() {
-    let mut client = Covered::new(Room::Scarce);
+    let mut client = Covered::new(Room::Tight);
     let spared = Vec::from_iter((0..30).filter(|node| !client.open.contains(node)).take(2));
     client.kill((0..30).filter(|node| !spared.contains(node)).collect());
     client.pass(SECOND);
@@ -147,44 +158,14 @@ fn a_client_that_loses_its_whole_cover_finds_the_nodes_that_are_left() {
 }
 
 #[test]
-fn a_read_does_not_wait_for_a_replica_of_the_cover_that_is_away() {
-    let Covered { mut rig, open, .. } = Covered::new(Room::Tight);
-    let [one, other] = Vec::from_iter(open.range(..5).copied())[..] else { panic!("{open:?}") };
-    let advice = Advice::from_iter([(other, Condition::AWAY)]).with_room(Room::Tight);
-    rig.client.on_welcome(one, advice, rig.now);
-    rig.submit(Operation::Read { key: Key::new(b"key") });
-    assert_eq!(rig.client.breadth(), Breadth::Quorums);
-    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![], vec![one]));
-}
-
-#[test]
-fn nor_does_it_wait_for_one_that_the_other_replicas_reply_calls_away() {
-    let Covered { mut rig, open, .. } = Covered::new(Room::Tight);
-    let [one, other] = Vec::from_iter(open.range(..5).copied())[..] else { panic!("{open:?}") };
-    // A stall of the client's own process leaves it with long means.
-    rig.submit(Operation::Read { key: Key::new(b"key") });
-    rig.now += SECOND / 2;
-    rig.show_all(&settled(1));
-    rig.pass(10 * SECOND);
-    rig.asked.clear();
-
-    rig.submit(Operation::Read { key: Key::new(b"key") });
-    let advice = Advice::from_iter([(other, Condition::AWAY)]).with_room(Room::Tight);
-    rig.client.on_reply(one, 0, CallReply::Advice(advice), rig.now, &mut Vec::new());
-    rig.show(one, settled(1));
-    rig.pass(SECOND / 100);
-    assert_eq!(rig.coordinators(), [one]);
-}
-
-#[test]
 fn a_map_does_not_grow_with_shards_that_have_the_same_members() {
-    let few = advised(&[], Advice::default(), 30).client.memberships().clone();
-    let many = ShardMap::from_iter((0..15_000).map(|shard| &few[shard / 500]));
+    let few = advised(&[], Advice::default(), 30).client.routes().clone();
+    let many = Routes::from_iter((0..15_000).map(|shard| &few[shard / 500]));
     let bytes = borsh::to_vec(&many).unwrap();
     assert_eq!(bytes.len(), borsh::to_vec(&few).unwrap().len());
-    let many: ShardMap = borsh::from_slice(&bytes).unwrap();
+    let many: Routes = borsh::from_slice(&bytes).unwrap();
     assert_eq!((many.len(), many.get(15_000)), (15_000, None));
     assert!(many.iter().all(|(shard, membership)| *membership == few[shard / 500]));
     let unordered = borsh::to_vec(&vec![(1u16, &few[0]), (1, &few[1])]).unwrap();
-    assert!(borsh::from_slice::<ShardMap>(&unordered).is_err());
+    assert!(borsh::from_slice::<Routes>(&unordered).is_err());
 }

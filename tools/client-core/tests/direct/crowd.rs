@@ -13,8 +13,8 @@ const NODES: NodeId = 20;
 const RACKS: NodeId = 3;
 /// Each client makes three requests a second, of which half fetch three registers.
 const MEAN_GAP: Micros = SECOND / 3 / CLIENTS as u64;
-/// Requests that each cost two packets out and two back keep the queue busy for 70% of the time.
-const TIME_PER_PACKET: Micros = MEAN_GAP * 70 / 100 / 4;
+/// Requests that each cost a packet out and one back keep the queue busy for 70% of the time.
+const TIME_PER_PACKET: Micros = MEAN_GAP * 70 / 100 / 2;
 
 enum Event {
     Request,
@@ -122,10 +122,7 @@ impl Crowd {
                     (0..NODES).filter(is_known).map(|node| (node, Condition::AWAY)).collect();
                 self.clients[client].on_reply(node, 0, CallReply::Advice(advice), now, &mut out);
                 for call in calls {
-                    let reply = match is_peek(&call) {
-                        true => CallReply::Peeked(Some(settled(1))),
-                        false => CallReply::Ran(found(1)),
-                    };
+                    let reply = settled(1).reply_to(&call);
                     self.clients[client].on_reply(node, call.id, reply, now, &mut out);
                 }
                 client
@@ -211,9 +208,9 @@ fn a_crowd_that_has_just_started_sends_little_more_than_it_must() {
     crowd.run_until(7);
     let start = crowd.over(0..5);
     assert_eq!(start.failed, 0);
-    assert!(start.calls_per_read() < 2.3);
+    assert!(start.calls_per_read() < 1.15);
     // A request has two reads on average.
-    assert!((start.packets as f64) < 1.2 * start.reads as f64, "{}", start.packets);
+    assert!((start.packets as f64) < 0.6 * start.reads as f64, "{}", start.packets);
 }
 
 #[test]
@@ -227,7 +224,7 @@ fn a_crowd_recovers_from_a_stall_of_its_network() {
     assert!(after.p99() < 2 * before.p99());
 }
 
-/// One reply of a read is often several times as slow as the other, as if its node were dead.
+/// A reply is often several times as slow as the last, as if its node were dead.
 #[test]
 fn a_crowd_adds_little_to_a_network_that_is_slow_and_uneven() {
     let mut crowd = Crowd::new();
@@ -235,7 +232,7 @@ fn a_crowd_adds_little_to_a_network_that_is_slow_and_uneven() {
     crowd.jitter = 100 * MILLISECOND;
     crowd.run_until(62);
     let (early, late) = (crowd.over(10..40), crowd.over(40..60));
-    assert!(early.calls_per_read() < 2.5 && late.calls_per_read() < 2.2);
+    assert!(early.calls_per_read() < 1.25 && late.calls_per_read() < 1.1);
 }
 
 #[test]

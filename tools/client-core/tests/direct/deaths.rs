@@ -92,7 +92,8 @@ fn a_listings_node_has_as_long_to_answer_as_any_connection_has() {
 fn a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced() {
     let mut rig = Rig::new();
     rig.submit(read());
-    let [quick, slow] = rig.peeked_at()[..] else { panic!("two make a quorum") };
+    rig.wake();
+    let [slow, quick] = rig.readers()[..] else { panic!("it has hedged") };
     let shut = Condition { pressure: 2 * Condition::FULL, ..Condition::default() };
     let advice = CallReply::Advice(Advice::from_iter(REPLICAS.map(|node| (node, shut))));
     rig.client.on_reply(quick, 0, advice, rig.now, &mut rig.asked);
@@ -105,30 +106,11 @@ fn a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced() {
 }
 
 #[test]
-fn a_replica_that_is_called_away_is_peeked_at_only_if_it_has_answered_since() {
-    for has_answered in [true, false] {
-        let mut rig = Rig::connected_to(&[0, 2]);
-        rig.submit(read());
-        if !has_answered {
-            rig.show(2, settled(1));
-            rig.pass(MILLISECOND);
-        }
-        let away = Advice::from_iter([(2, Condition { is_away: true, ..Condition::default() })]);
-        for node in rig.peeked_at() {
-            rig.client.on_reply(node, 0, CallReply::Advice(away.clone()), rig.now, &mut rig.asked);
-        }
-        rig.client.on_welcome(0, away, rig.now);
-        rig.show_all(&settled(1));
-        assert_eq!(rig.outcomes(), [found(1)]);
-        rig.asked.clear();
-
-        rig.submit(read());
-        if has_answered {
-            assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![0, 2], vec![]));
-        } else {
-            assert_eq!(rig.coordinators(), [0]);
-        }
-    }
+fn a_node_that_is_called_away_is_given_no_read_while_another_is_there() {
+    let mut rig = Rig::connected_to(&[0, 5]);
+    rig.client.on_welcome(5, Advice::from_iter([(0, Condition::AWAY)]), rig.now);
+    rig.submit(read());
+    assert_eq!(rig.readers(), [5]);
 }
 
 /// The nodes never answer, and a read comes every 10 ms. Their share alone lets two in three through.
@@ -153,7 +135,7 @@ fn one_of_a_crowd_has_little_under_way_at_flooded_nodes() {
 
 /// The library replaces a connection by this measure.
 #[test]
-fn a_connection_that_carries_only_relayed_calls_is_found_silent() {
+fn a_connection_that_carries_only_slow_calls_is_found_silent() {
     for operation in [read(), listing()] {
         let mut rig = Rig::connected_to(&[DEAD]);
         rig.submit(operation);
@@ -166,14 +148,14 @@ fn a_connection_that_carries_only_relayed_calls_is_found_silent() {
 fn a_stall_long_ago_does_not_make_a_request_wait_for_a_dead_node() {
     let mut rig = Rig::new();
     rig.submit(rotation(0));
-    assert!(rig.peeked_at().contains(&DEAD));
+    assert!(rig.readers().contains(&DEAD));
     // The process is paused too, so every node seems to have stalled.
     rig.now += 1_100 * MILLISECOND;
     assert_eq!(serve_without(&mut rig, &[], &WRITTEN), [WRITTEN]);
 
     rig.pass(60 * SECOND);
     rig.submit(rotation(1));
-    assert!(rig.peeked_at().contains(&DEAD));
+    assert!(rig.readers().contains(&DEAD));
     assert_eq!(serve_without(&mut rig, &[DEAD], &WRITTEN), [WRITTEN]);
 }
 
@@ -186,7 +168,7 @@ fn nor_for_two_that_are_all_that_it_has_asked() {
 
     rig.pass(60 * SECOND);
     rig.submit(read());
-    let dead = rig.peeked_at();
+    let dead = rig.readers();
     assert_eq!(serve_without(&mut rig, &dead, &found(1)), [found(1)]);
 }
 
@@ -205,7 +187,7 @@ fn a_client_that_has_spent_its_hedges_finds_that_all_whom_it_asked_are_dead() {
 
     rig.pass(60 * SECOND);
     rig.submit(read());
-    let dead = rig.peeked_at();
+    let dead = rig.readers();
     assert_eq!(serve_without(&mut rig, &dead, &found(1)), [found(1)]);
 }
 

@@ -20,11 +20,18 @@ fn a_connection_may_close_during_a_pause_while_a_round_is_held() {
 #[test]
 fn a_shard_may_move_during_a_pause_while_a_round_is_held() {
     let mut rig = paused_with_a_held_round();
-    let before = &rig.client.memberships()[0];
+    let before = Membership::new(&REPLICAS, &[5, 6, 7], QuorumRule::ByRack, rack).unwrap();
     let other = Membership::new(&[0, 1, 2, 3, 8], &[5, 6, 7], QuorumRule::ByRack, rack).unwrap();
     let moved = before.preparing_for(other.side()).unwrap();
     let (node, id) = (rig.asked[0].0, rig.asked[0].1.id);
-    rig.client.on_reply(node, id, CallReply::Moved(0, moved.into()), rig.now, &mut rig.asked);
+    rig.client.on_reply(
+        node,
+        id,
+        CallReply::Moved(0, Box::new((&moved).into())),
+        rig.now,
+        &mut rig.asked,
+    );
+    rig.wake();
     assert_eq!(rig.outcomes().len(), 5);
 }
 
@@ -54,13 +61,13 @@ fn read_of(key: u32) -> Operation {
 fn a_node_that_dies_soon_after_a_freeze_fails_no_read() {
     let mut rig = Rig::new();
     let answer_all_but_4 = |rig: &mut Rig| {
-        for node in rig.peeked_at().into_iter().filter(|&node| node != 4) {
+        for node in rig.readers().into_iter().filter(|&node| node != 4) {
             rig.show(node, settled(1));
         }
         rig.pass(MILLISECOND);
     };
     (0..20).for_each(|key| rig.submit(read_of(key)));
-    assert!(rig.peeked_at().contains(&4));
+    assert!(rig.readers().contains(&4));
     (0..1_000).for_each(|_| answer_all_but_4(&mut rig));
     rig.show_all(&settled(1));
     for key in 0..1_000 {

@@ -16,8 +16,8 @@ mod writes;
 
 use pawl_client_core::DirectClient;
 use pawl_core::{
-    Ask, Call, CallId, CallReply, Exposure, Key, Membership, Micros, NodeId, Operation, Outcome,
-    Peeked, QuorumRule, Reading, Record, Tag,
+    Ask, Call, CallId, CallReply, Key, Membership, Micros, NodeId, Operation, Outcome, Period,
+    QuorumRule, Record, Tag,
 };
 
 const MILLISECOND: Micros = 1_000;
@@ -29,7 +29,6 @@ struct Rig {
     now: Micros,
     /// The calls that have not been answered, oldest first.
     asked: Vec<(NodeId, Call)>,
-    announced_to: Vec<NodeId>,
 }
 
 impl Rig {
@@ -41,44 +40,45 @@ impl Rig {
         let membership = Membership::new(&REPLICAS, &[5, 6, 7], QuorumRule::ByRack, rack).unwrap();
         let mut client = DirectClient::new(vec![membership], 0x9e37_79b9_7f4a_7c15);
         nodes.iter().for_each(|&node| client.on_connected(node));
-        Rig { client, now: 1_000 * SECOND, asked: Vec::new(), announced_to: Vec::new() }
+        Rig { client, now: 1_000 * SECOND, asked: Vec::new() }
     }
 
     fn submit(&mut self, operation: Operation) {
         self.client.submit(0, 0, operation, self.now, &mut self.asked);
-        let announcements =
-            self.asked.extract_if(.., |(_, call)| matches!(call.ask, Ask::Announce(_)));
-        self.announced_to.extend(announcements.map(|(node, _)| node));
         self.client.before_sending();
     }
 
-    /// The nodes that owe a reply to a peek.
-    fn peeked_at(&self) -> Vec<NodeId> {
-        self.asked.iter().filter(|(_, call)| is_peek(call)).map(|(node, _)| *node).collect()
+    /// The nodes that owe a reply to a ping, a read or a question for the epoch.
+    fn readers(&self) -> Vec<NodeId> {
+        self.asked.iter().filter(|(_, call)| is_brief(call)).map(|(node, _)| *node).collect()
     }
 
-    /// The nodes that have been given an operation to coordinate, and owe its outcome.
+    /// The nodes that have been given any other operation, and owe its outcome.
     fn coordinators(&self) -> Vec<NodeId> {
-        self.asked.iter().filter(|(_, call)| !is_peek(call)).map(|(node, _)| *node).collect()
+        self.asked.iter().filter(|(_, call)| !is_brief(call)).map(|(node, _)| *node).collect()
     }
 
     /// Answers the oldest call to `node` that this is a reply to.
     fn reply(&mut self, node: NodeId, reply: CallReply) -> CallId {
-        let fits = |call| is_peek(call) == matches!(reply, CallReply::Peeked(_));
+        let fits = |call: &Call| (call.ask == Ask::Ping) == (reply == CallReply::Pong);
         let index = self.asked.iter().position(|(to, call)| *to == node && fits(call));
         let (_, Call { id, .. }) = self.asked.remove(index.expect("it was asked"));
         self.client.on_reply(node, id, reply, self.now, &mut self.asked);
         id
     }
 
-    fn show(&mut self, node: NodeId, peeked: Peeked) -> CallId {
-        self.reply(node, CallReply::Peeked(Some(peeked)))
+    /// Answers the oldest brief call to `node`.
+    fn show(&mut self, node: NodeId, shown: Shown) -> CallId {
+        let index = self.asked.iter().position(|(to, call)| *to == node && is_brief(call));
+        let (_, call) = self.asked.remove(index.expect("it was asked"));
+        self.client.on_reply(node, call.id, shown.reply_to(&call), self.now, &mut self.asked);
+        call.id
     }
 
-    /// Answers every peek that has been made so far.
-    fn show_all(&mut self, peeked: &Peeked) {
-        for node in self.peeked_at() {
-            self.show(node, peeked.clone());
+    /// Answers every brief call that has been made so far.
+    fn show_all(&mut self, shown: &Shown) {
+        for node in self.readers() {
+            self.show(node, *shown);
         }
     }
 
@@ -116,8 +116,12 @@ fn rack(node: NodeId) -> u16 {
     node / 2
 }
 
-fn is_peek(call: &Call) -> bool {
-    matches!(call.ask, Ask::Peek { .. })
+fn is_brief(call: &Call) -> bool {
+    match &call.ask {
+        Ask::Ping | Ask::Run(Operation::Read { .. }) => true,
+        Ask::Run(Operation::Write(write)) => write.only_seeks_epoch(),
+        _ => false,
+    }
 }
 
 fn read() -> Operation {
@@ -132,9 +136,23 @@ fn found(version: u64) -> Outcome {
     Outcome::Read(Some(record(version)))
 }
 
-/// The reply of a replica that has settled this version.
-fn settled(version: u64) -> Peeked {
-    let (exposed, settled) = (Exposure::firm(record(version).tag()), Some(record(version)));
-    let reading = Reading { exposed, settled, ..Reading::default() };
-    Peeked { epoch: 1.into(), membership: 0, reading, is_settling: false, is_read_only: false }
+/// What a healthy node finds.
+#[derive(Clone, Copy)]
+struct Shown {
+    version: u64,
+    epoch: Period,
+}
+
+impl Shown {
+    fn reply_to(self, call: &Call) -> CallReply {
+        match call.ask {
+            Ask::Ping => CallReply::Pong,
+            Ask::Run(Operation::Read { .. }) => CallReply::Ran(found(self.version)),
+            _ => CallReply::Ran(Outcome::Epoch(self.epoch)),
+        }
+    }
+}
+
+fn settled(version: u64) -> Shown {
+    Shown { version, epoch: 1.into() }
 }

@@ -9,7 +9,7 @@ struct Run {
     reads_a_ms: u32,
     /// One versioned write is made this often.
     write_every: u32,
-    /// How long a node takes to coordinate.
+    /// How long a node takes to coordinate a write.
     relay_takes: u32,
     /// How many calls a node takes in this millisecond.
     rate: Box<dyn Fn(NodeId, u32) -> u32>,
@@ -32,7 +32,7 @@ impl Run {
     fn failures(&self) -> BTreeMap<String, u32> {
         let mut rig = Rig::new();
         let mut queues: [VecDeque<Call>; 5] = Default::default();
-        let mut on_way: [VecDeque<(u32, CallId)>; 5] = Default::default();
+        let mut on_way: [VecDeque<(u32, Call)>; 5] = Default::default();
         let mut relays = VecDeque::<(u32, NodeId, CallId, Outcome)>::new();
         let (mut failures, mut begun, mut ended) = (BTreeMap::new(), 0u32, 0);
         for time in 0..10_000 {
@@ -41,14 +41,12 @@ impl Run {
                 let taken = queue.len().min((self.rate)(node, time) as usize);
                 for call in queue.drain(..taken) {
                     let outcome = match call.ask {
-                        Ask::Peek { .. } => {
+                        _ if is_brief(&call) => {
                             let at = time + (self.delay)(node, time);
-                            on_way[usize::from(node)].push_back((at, call.id));
+                            on_way[usize::from(node)].push_back((at, call));
                             continue;
                         }
-                        Ask::Announce(_) | Ask::Epochs => continue,
-                        Ask::Run(Operation::Read { .. }) => found(1),
-                        Ask::Run(_) => Outcome::Written { existed: true },
+                        _ => Outcome::Written { existed: true },
                     };
                     let at = time + self.relay_takes + (self.delay)(node, time);
                     relays.push_back((at, node, call.id, outcome));
@@ -56,8 +54,8 @@ impl Run {
             }
             let Rig { client, now, asked, .. } = &mut rig;
             for (node, replies) in (0..).zip(&mut on_way) {
-                while let Some((_, id)) = replies.pop_front_if(|it| it.0 <= time) {
-                    client.on_reply(node, id, CallReply::Peeked(Some(settled(1))), *now, asked);
+                while let Some((_, call)) = replies.pop_front_if(|it| it.0 <= time) {
+                    client.on_reply(node, call.id, settled(1).reply_to(&call), *now, asked);
                 }
             }
             relays.make_contiguous().sort_by_key(|it| it.0);
@@ -143,7 +141,7 @@ fn nodes_that_serve_an_overload_by_turns_do_not_work_for_nothing() {
 #[test]
 fn a_shard_that_is_down_leaves_room_for_another() {
     let mut rig = Rig::new();
-    rig.client = DirectClient::new(vec![rig.client.memberships()[0].clone(); 2], 1);
+    rig.client = DirectClient::new(pawl_core::Routes::from_iter([&rig.client.routes()[0]; 2]), 1);
     REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
     let admitted = |rig: &mut Rig, shard: u16, count: u32| {
         for key in 0..count {

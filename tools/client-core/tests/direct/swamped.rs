@@ -29,21 +29,21 @@ fn no_swamped_node_is_sounded() {
     let mut rig = told_of(&REPLICAS, SWAMPED);
     begin(&mut rig, Operation::List { bucket: 0 });
     rig.pass(SECOND);
-    assert_eq!(rig.peeked_at(), []);
+    assert_eq!(rig.readers(), []);
 }
 
 #[test]
-fn no_hedge_is_sent_unless_some_quorum_is_not_swamped() {
+fn no_hedge_is_sent_while_nearly_all_replicas_are_swamped() {
     let mut rig = told_of(&[0, 1, 2, 3], SWAMPED);
     rig.pass(2 * SECOND);
     rig.disconnect(4);
     begin(&mut rig, read());
     rig.pass(800 * MILLISECOND);
-    assert_eq!(rig.peeked_at().len(), 2);
+    assert_eq!(rig.readers().len(), 1);
 }
 
 #[test]
-fn the_larger_its_crowd_the_longer_a_client_waits_for_a_first_reply() {
+fn the_larger_its_crowd_the_longer_a_client_waits_before_a_second_hedge() {
     for (clients, has_hedged) in [(1_000, true), (40_000, false)] {
         let mut rig = welcomed(Advice::default().for_a_crowd_of(clients));
         rig.submit(read());

@@ -16,22 +16,21 @@ fn write(version: u64) -> Operation {
 }
 
 /// A write of version 5 whose first coordinator is late, and the nodes that have its two copies.
-/// Its peeks find the version `floor`.
-fn hedged(floor: u64) -> (Rig, NodeId, NodeId) {
+fn hedged() -> (Rig, NodeId, NodeId) {
     let mut rig = Rig::new();
     rig.submit(write(5));
-    rig.show_all(&settled(floor));
+    rig.show_all(&settled(4));
     rig.wake();
     let [first, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
     assert_ne!(rack(first), rack(second));
     (rig, first, second)
 }
 
-/// Lets `node` fall silent under its copy, while the others answer their peeks.
+/// Lets `node` fall silent under its copy, while the others answer their pings.
 fn fall_silent(rig: &mut Rig, node: NodeId) {
     while rig.coordinators() == [node] {
         rig.wake();
-        let others = rig.peeked_at().into_iter().filter(|&it| it != node);
+        let others = rig.readers().into_iter().filter(|&it| it != node);
         others.for_each(|other| _ = rig.show(other, settled(0)));
     }
 }
@@ -100,7 +99,7 @@ fn a_write_in_doubt_is_inquired_after_for_as_long_as_its_client_allows() {
         rig.client.time_in_doubt = time;
         rig.submit(write(0));
         rig.end(0, offer(1, 40, &[]));
-        answer_peeks(&mut rig, 5_000);
+        answer_pings(&mut rig, 5_000);
         rig.end(0, UNCERTAIN);
         rig.pass(MILLISECOND);
         for node in rig.coordinators() {
@@ -114,7 +113,7 @@ fn a_write_in_doubt_is_inquired_after_for_as_long_as_its_client_allows() {
 fn a_plain_write_stays_with_a_slow_node_that_is_alive() {
     let mut rig = advised();
     rig.submit(write(0));
-    answer_peeks(&mut rig, 1_800);
+    answer_pings(&mut rig, 1_800);
     assert_eq!(rig.coordinators(), [0]);
     rig.end(0, NO_QUORUM);
     rig.pass(MILLISECOND);
@@ -130,7 +129,7 @@ fn so_does_the_next_of_its_key_if_it_has_only_waited_for_its_round() {
     {
         let mut rig = advised();
         rig.submit(write(0));
-        answer_peeks(&mut rig, 500);
+        answer_pings(&mut rig, 500);
         let Outcome::Offer(mut late) = offer(1, 40, &[]) else { unreachable!() };
         if is_a_change {
             late.id.proposal = Proposal::for_a_change(40, 0);
@@ -140,7 +139,7 @@ fn so_does_the_next_of_its_key_if_it_has_only_waited_for_its_round() {
         rig.asked.clear();
 
         rig.submit(next);
-        answer_peeks(&mut rig, 50);
+        answer_pings(&mut rig, 50);
         assert_eq!(rig.coordinators() == [0], stays, "{:?}", rig.coordinators());
     }
 }
@@ -170,18 +169,6 @@ fn a_copy_from_before_an_acceptance_gives_neither_the_outcome_nor_another_offer(
     }
 }
 
-/// Its machine may have lost power and returned meanwhile, which closes no connection.
-#[test]
-fn a_plain_write_peeks_first_at_a_coordinator_not_heard_since_the_client_was_idle() {
-    let mut rig = advised();
-    rig.pass(20 * SECOND);
-    rig.submit(Operation::List { bucket: 0 });
-    rig.asked.clear();
-    rig.client.on_welcome(4, Advice::default(), rig.now);
-    rig.submit(write(0));
-    assert_eq!((rig.peeked_at().first(), rig.coordinators()), (Some(&0), vec![]));
-}
-
 #[test]
 fn a_client_whose_only_replica_refuses_turns_to_a_node_that_has_none() {
     for (operation, outcome) in [(write(0), WRITTEN), (read(), found(1))] {
@@ -197,7 +184,7 @@ fn a_client_whose_only_replica_refuses_turns_to_a_node_that_has_none() {
 }
 
 #[test]
-fn a_coordinator_that_dies_after_the_peek_costs_no_plain_write() {
+fn a_coordinator_that_dies_with_it_costs_no_plain_write() {
     let mut rig = Rig::new();
     rig.submit(write(0));
     rig.show_all(&settled(0));
@@ -280,11 +267,11 @@ fn a_write_whose_time_is_up_is_not_sent() {
 
 #[test]
 fn one_copy_that_succeeds_is_enough() {
-    let (mut rig, _, second) = hedged(4);
+    let (mut rig, _, second) = hedged();
     rig.end(second, WRITTEN);
     assert_eq!(rig.outcomes(), [WRITTEN]);
 
-    let (mut rig, first, second) = hedged(4);
+    let (mut rig, first, second) = hedged();
     rig.end(second, Outcome::Stale { version: 6 });
     rig.end(first, WRITTEN);
     assert_eq!(rig.outcomes(), [WRITTEN]);
@@ -300,7 +287,7 @@ fn a_versioned_write_is_refused_cleanly_only_if_every_copy_was() {
             (|rig, _| rig.pass(2 * SECOND), UNCERTAIN),
         ];
         for (ending, outcome) in endings {
-            let (mut rig, first, second) = hedged(4);
+            let (mut rig, first, second) = hedged();
             rig.end(second, refusal.clone());
             assert_eq!(rig.outcomes(), []);
             ending(&mut rig, first);
@@ -391,13 +378,13 @@ fn misled() -> Rig {
     rig
 }
 
-/// Answers every peek for this long. Those who are called away answer first, so their advice does not stand.
-fn answer_peeks(rig: &mut Rig, milliseconds: Micros) {
+/// Answers every brief call for this long. Those who are called away answer first, so their advice does not stand.
+fn answer_pings(rig: &mut Rig, milliseconds: Micros) {
     for _ in 0..milliseconds {
-        let mut nodes = rig.peeked_at();
+        let mut nodes = rig.readers();
         nodes.sort_by_key(|&node| node < 2);
         nodes.into_iter().for_each(|node| _ = rig.show(node, settled(0)));
-        rig.client.on_reply(0, 0, CallReply::Peeked(None), rig.now, &mut rig.asked);
+        rig.client.on_reply(0, 0, CallReply::Pong, rig.now, &mut rig.asked);
         rig.pass(MILLISECOND);
     }
 }
@@ -406,14 +393,14 @@ fn answer_peeks(rig: &mut Rig, milliseconds: Micros) {
 fn a_node_that_has_answered_its_accusers_is_tried_before_one_that_has_been_slow() {
     let mut rig = misled();
     rig.submit(write(5));
-    answer_peeks(&mut rig, 600);
+    answer_pings(&mut rig, 600);
     assert_eq!(rig.coordinators(), [0, 1, 2]);
     rig.end(2, WRITTEN);
     assert_eq!(rig.outcomes(), [WRITTEN]);
 
     rig.asked.clear();
     rig.submit(write(6));
-    answer_peeks(&mut rig, 50);
+    answer_pings(&mut rig, 50);
     assert_eq!(rig.coordinators(), [2]);
 }
 
@@ -426,7 +413,7 @@ fn the_replicas_that_a_refuser_has_just_called_away_are_sounded() {
     let advice = Advice::from_iter([2, 3, 4].map(|node| (node, Condition::AWAY)));
     rig.client.on_reply(0, 0, CallReply::Advice(advice), rig.now, &mut rig.asked);
     rig.end(0, NO_QUORUM);
-    assert_eq!(rig.peeked_at(), [2, 3, 4]);
+    assert_eq!(rig.readers(), [2, 3, 4]);
 }
 
 /// It has died since its last reply, however lately that came.
@@ -434,13 +421,13 @@ fn the_replicas_that_a_refuser_has_just_called_away_are_sounded() {
 fn a_reply_answers_no_accusation_that_comes_after_it() {
     let mut rig = Rig::new();
     for node in REPLICAS {
-        rig.client.on_reply(node, 0, CallReply::Peeked(None), rig.now, &mut rig.asked);
+        rig.client.on_reply(node, 0, CallReply::Pong, rig.now, &mut rig.asked);
     }
     let advice = Advice::from_iter([(0, Condition::AWAY), (1, Condition::AWAY)]);
     rig.client.on_welcome(4, advice, rig.now);
     rig.submit(write(5));
     rig.show_all(&settled(0));
-    rig.client.on_reply(4, 0, CallReply::Peeked(None), rig.now, &mut rig.asked);
+    rig.client.on_reply(4, 0, CallReply::Pong, rig.now, &mut rig.asked);
     rig.pass(1_500 * MILLISECOND);
     assert_eq!(rig.coordinators(), [2, 4, 3]);
 }
@@ -468,7 +455,7 @@ fn only_a_write_that_is_being_refused_gives_up_its_last_tries() {
 #[test]
 fn a_write_in_doubt_is_stale_only_if_its_own_version_has_another_winner() {
     for (version, outcome) in [(5, Outcome::Stale { version: 5 }), (6, UNCERTAIN)] {
-        let (mut rig, first, second) = hedged(4);
+        let (mut rig, first, second) = hedged();
         rig.end(second, Outcome::Stale { version });
         rig.disconnect(first);
         assert_eq!(rig.outcomes(), [outcome]);
@@ -476,18 +463,15 @@ fn a_write_in_doubt_is_stale_only_if_its_own_version_has_another_winner() {
 }
 
 #[test]
-fn every_copy_names_the_epoch_of_the_peek() {
-    let (rig, ..) = hedged(4);
+fn every_copy_names_the_epoch_that_was_found() {
+    let (rig, ..) = hedged();
     assert_eq!(last_epochs(&rig), [Some(1); 2]);
 }
 
-/// A write whose peek has found no quorum, and the node that it has turned to.
-fn unpeeked(mut rig: Rig, version: u64) -> (Rig, NodeId) {
+/// A write, and the node that has its first copy.
+fn begun(mut rig: Rig, version: u64) -> (Rig, NodeId) {
     rig.submit(write(version));
-    while let Some(&node) = rig.peeked_at().first() {
-        rig.reply(node, CallReply::Peeked(None));
-    }
-    let [first] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    let [(first, _)] = rig.asked[..] else { panic!("{:?}", rig.asked) };
     (rig, first)
 }
 
@@ -515,14 +499,14 @@ fn accepting(counter: u64) -> Rig {
 }
 
 #[test]
-fn a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_epoch() {
+fn a_write_does_not_leave_until_a_node_has_found_its_epoch() {
     for version in [0, 5] {
-        let (mut rig, first) = unpeeked(Rig::new(), version);
+        let (mut rig, first) = begun(Rig::new(), version);
         rig.disconnect(first);
         rig.pass(2 * SECOND);
         assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
 
-        let (mut rig, first) = unpeeked(Rig::new(), version);
+        let (mut rig, first) = begun(Rig::new(), version);
         rig.end(first, epoch_for(version, 2));
         assert_eq!((last_epochs(&rig), rig.coordinators()), (vec![Some(2)], vec![first]));
         rig.end(first, WRITTEN);
@@ -532,7 +516,7 @@ fn a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_epoch() {
 
 #[test]
 fn a_late_refusal_to_find_the_epoch_is_not_taken_for_a_refusal_of_the_write() {
-    let (mut rig, first) = unpeeked(Rig::connected_to(&[0, 2]), 5);
+    let (mut rig, first) = begun(Rig::connected_to(&[0, 2]), 5);
     rig.wake();
     let [_, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
     rig.end(second, Outcome::Epoch(1.into()));
@@ -572,71 +556,12 @@ fn a_write_does_not_wait_long_for_connections_that_stay_closed() {
     assert_eq!(rig.coordinators(), [0]);
 }
 
-/// A copy that was held up could take effect after a reset or a salvage, though it had been refused.
 #[test]
-fn a_write_that_is_behind_is_answered_from_its_peek_and_never_sent() {
-    let same = Operation::write(b"key", 5, record(5).value());
-    let stale = |version| Outcome::Stale { version };
-    for (write, floor, outcome) in
-        [(same, 5, WRITTEN), (write(5), 5, stale(5)), (write(5), 6, stale(6))]
-    {
-        let mut rig = Rig::new();
-        rig.submit(write);
-        rig.show_all(&settled(floor));
-        assert_eq!((rig.outcomes(), rig.coordinators()), (vec![outcome], vec![]));
-    }
-}
-
-#[test]
-fn a_user_who_may_only_read_is_not_told_that_its_write_took_effect() {
-    let mut rig = Rig::new();
-    rig.submit(Operation::write(b"key", 5, record(5).value()));
-    rig.show(0, Peeked { is_read_only: true, ..settled(5) });
-    rig.show_all(&settled(5));
-    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![], vec![0]));
-}
-
-#[test]
-fn a_write_that_meets_another_of_its_version_waits_to_see_whether_that_completes() {
-    for has_completed in [true, false] {
-        let (mut rig, mut settling) = (Rig::new(), settled(4));
-        (settling.reading.exposed, settling.is_settling) = (Exposure::firm(record(5).tag()), true);
-        rig.submit(write(5));
-        let id = rig.show(0, settling.clone());
-        rig.show_all(&settling);
-        assert_eq!((rig.outcomes(), rig.coordinators()), (vec![], vec![]));
-
-        if has_completed {
-            rig.client.on_reply(0, id, CallReply::FollowUp(settled(5)), rig.now, &mut rig.asked);
-            assert_eq!(rig.outcomes(), [Outcome::Stale { version: 5 }]);
-            continue;
-        }
-        while rig.coordinators().len() < 2 {
-            rig.wake();
-        }
-        let [first, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
-        rig.end(second, Outcome::Stale { version: 6 });
-        rig.disconnect(first);
-        assert_eq!(rig.outcomes(), [UNCERTAIN]);
-    }
-}
-
-#[test]
-fn a_write_that_every_copy_found_stale_is_stale_whatever_the_floor() {
+fn a_write_that_every_copy_found_stale_is_stale() {
     let mut rig = Rig::new();
     rig.submit(write(5));
     rig.show_all(&settled(4));
     rig.end(0, Outcome::Stale { version: 6 });
-    assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
-}
-
-#[test]
-fn one_replica_alone_does_not_answer_a_write() {
-    let mut rig = Rig::new();
-    rig.submit(Operation::write(b"key", 5, record(5).value()));
-    rig.show(0, settled(5));
-    assert_eq!(rig.outcomes(), []);
-    rig.show_all(&settled(6));
     assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
 }
 
@@ -688,10 +613,10 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
     assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2.into())]);
 
-    let (mut rig, mut peeked) = (Rig::new(), settled(0));
-    peeked.epoch = 2.into();
+    let (mut rig, mut shown) = (Rig::new(), settled(0));
+    shown.epoch = 2.into();
     rig.submit(bound(5));
-    rig.show_all(&peeked);
+    rig.show_all(&shown);
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
 }
 
@@ -715,7 +640,7 @@ fn nor_is_it_ranked_in_an_earlier_one() {
 
     let mut rig = advised();
     rig.submit(read());
-    rig.show_all(&Peeked { epoch: 9.into(), ..settled(0) });
+    rig.show_all(&Shown { epoch: 9.into(), ..settled(0) });
     assert_eq!(rig.outcomes(), [found(0)]);
     rig.submit(bound(0, 9));
     rig.end(0, offer(4, 40, &[]));
@@ -740,7 +665,7 @@ fn a_bound_write_is_ranked_in_any_epoch_of_its_era_and_in_none_of_another() {
             let (mut rig, key, last_epoch) = (advised(), Key::new(b"key"), Some(period(4, 7)));
             rig.submit(Operation::Write(Write { last_epoch, ..Write::new(&key, version, None) }));
             rig.coordinators().into_iter().for_each(|node| rig.end(node, offer(found, 40, &[])));
-            rig.show_all(&Peeked { epoch: found, ..settled(0) });
+            rig.show_all(&Shown { epoch: found, ..settled(0) });
             assert_eq!(periods(&rig), Vec::from_iter(ranked.map(Some)), "{found:?}");
             assert_eq!(rig.outcomes().is_empty(), ranked.is_some());
         }
@@ -762,45 +687,12 @@ fn an_offer_that_is_read_after_the_deadline_is_not_accepted() {
 }
 
 #[test]
-fn a_plain_write_leaves_at_once_if_the_client_has_just_heard_from_the_cluster() {
-    let mut rig = advised();
-    rig.submit(write(0));
-    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![], vec![0]));
-
-    let mut rig = advised();
-    rig.pass(2 * SECOND);
-    rig.submit(write(0));
-    assert_eq!(rig.coordinators(), []);
-}
-
-#[test]
-fn a_versioned_write_is_announced_to_the_node_that_will_be_given_it() {
-    let mut rig = advised();
-    rig.submit(write(5));
-    assert_eq!(rig.coordinators(), []);
-    rig.show_all(&settled(4));
-    assert_eq!((rig.coordinators(), rig.announced_to), (vec![0], vec![0]));
-}
-
-/// Its peers may be able to reach it, so that no advice calls it away.
-#[test]
-fn a_plain_write_peeks_first_at_a_coordinator_that_has_not_answered_the_last() {
-    let mut rig = advised();
-    rig.submit(write(0));
-    rig.pass(3 * SECOND);
-    rig.asked.clear();
-    rig.client.on_welcome(4, Advice::default(), rig.now);
-    rig.submit(write(0));
-    assert_eq!((rig.peeked_at()[0], rig.coordinators()), (0, vec![]));
-}
-
-#[test]
-fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
+fn a_client_of_one_node_still_writes_to_a_shard_that_has_been_reset() {
     let mut rig = Rig::connected_to(&[0]);
     rig.client.on_welcome(0, Advice::default(), rig.now);
     rig.submit(write(5));
     for _ in 0..200 {
-        rig.show_all(&Peeked { epoch: 2.into(), ..settled(4) });
+        rig.show_all(&Shown { epoch: 2.into(), ..settled(4) });
         if rig.coordinators().len() > last_epochs(&rig).len() {
             rig.end(0, Outcome::Epoch(2.into()));
         }
@@ -813,24 +705,17 @@ fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
 }
 
 #[test]
-fn a_plain_write_peeks_first_at_a_coordinator_that_has_been_away() {
-    let mut rig = Rig::connected_to(&[0, 9]);
-    for advice in [Advice::from_iter([(0, Condition::AWAY)]), Advice::default()] {
-        rig.client.on_welcome(9, advice, rig.now);
-    }
-    rig.submit(write(0));
-    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![0], vec![]));
-}
-
-#[test]
 fn a_write_that_is_behind_is_not_left_uncertain_by_a_dead_rack() {
     let mut rig = advised();
     rig.submit(write(5));
     let mut outcomes = Vec::new();
     while outcomes.is_empty() {
         rig.asked.retain(|(node, _)| rack(*node) != 0);
+        rig.coordinators()
+            .into_iter()
+            .for_each(|node| rig.end(node, Outcome::Stale { version: 6 }));
         if rig.asked.is_empty() {
-            rig.wake()
+            rig.pass(MILLISECOND)
         } else {
             rig.show_all(&settled(6))
         }
@@ -854,4 +739,21 @@ fn a_node_that_holds_nothing_is_not_believed_that_a_shard_is_halted() {
     }
     rig.end(9, Outcome::Failed(Failure::Halted));
     assert_eq!(rig.outcomes(), []);
+}
+
+/// Its machine may have lost power and returned while the client was idle, which closes no connection.
+#[test]
+fn a_write_whose_coordinator_has_long_been_dead_soon_goes_to_another() {
+    for version in [0, 5] {
+        let mut rig = advised();
+        rig.pass(20 * SECOND);
+        rig.submit(write(version));
+        for _ in 0..250 {
+            rig.asked.retain(|(node, _)| *node != 0);
+            rig.show_all(&settled(4));
+            rig.pass(MILLISECOND);
+        }
+        rig.end(rig.coordinators()[0], WRITTEN);
+        assert_eq!(rig.outcomes(), [WRITTEN]);
+    }
 }

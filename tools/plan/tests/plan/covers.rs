@@ -1,7 +1,7 @@
 //! A crowd of quiet clients fits the nodes' limits, on the placements that `pawl plan` makes.
 
 use pawl_client_core::{DirectClient, LinkChange};
-use pawl_core::{Advice, Breadth, CallReply, Membership, Micros, NodeId, Room, ShardMap};
+use pawl_core::{Advice, Breadth, CallReply, Micros, NodeId, Room, Routes};
 use rayon::prelude::*;
 
 use super::*;
@@ -12,60 +12,49 @@ const SECOND: Micros = 1_000_000;
 const ROOM_AMONG_20: usize = 18_300;
 const ROOM_AMONG_100: usize = 16_400;
 
-fn three_zones(nodes: usize, shards: usize) -> ShardMap {
+fn three_zones(nodes: usize, shards: usize) -> Routes {
     let cluster = Cluster::planned_with(|args| {
         use_racks(args, &String::from_iter("abc".chars().cycle().take(nodes)));
         args.shards = Some(shards);
     });
-    cluster.node(0).manifest.memberships().iter().collect()
+    cluster.node(0).manifest.memberships().to_vec().into()
 }
 
 /// The fewest and the most connections that any node gets.
-fn connections(map: &ShardMap, clients: u64, room: Room) -> (usize, usize) {
+fn connections(map: &Routes, clients: u64, room: Room) -> (usize, usize) {
     let cover = |entropy| {
         let mut client = DirectClient::new(map.clone(), entropy);
         client.on_connected(0);
         client.on_welcome(0, Advice::default().with_room(room), 0);
         Vec::from_iter(client.wanted())
     };
-    let mut covers: Vec<_> = (0..clients).into_par_iter().map(cover).collect();
+    let covers: Vec<_> = (0..clients).into_par_iter().map(cover).collect();
     let mut counts = vec![0; DirectClient::new(map.clone(), 0).holders().len()];
     covers.iter().flatten().for_each(|&node| counts[usize::from(node)] += 1);
-    covers.sort();
-    covers.dedup();
-    for cover in &covers {
-        let can_peek = |shard: &Membership| {
-            shard.is_read_quorum(|it| cover.contains(&it) && shard.is_replica(it))
-        };
-        assert!(room == Room::Scarce || map.runs().all(can_peek));
-        let missed =
-            map.iter().filter(|(_, shard)| !cover.iter().any(|&it| shard.contains(it))).count();
-        assert!(missed < map.len() / 20, "{missed}");
-    }
     (*counts.iter().min().unwrap(), *counts.iter().max().unwrap())
 }
 
 #[test]
-fn forty_thousand_clients_of_twenty_nodes_can_all_read_in_one_round_trip() {
+fn forty_thousand_clients_fit_twenty_nodes() {
     for shards in [200, 2_048] {
         let (fewest, most) = connections(&three_zones(20, shards), 40_000, Room::Tight);
         println!("{shards} shards: {fewest} to {most}");
-        assert_eq!(Room::of(most, ROOM_AMONG_20), Room::Tight, "{most}");
+        assert!(Room::of(most, ROOM_AMONG_20) >= Room::Tight, "{most}");
         assert!(most < fewest * 11 / 10, "{fewest} to {most}");
     }
 }
 
 #[test]
-fn a_hundred_thousand_clients_of_a_hundred_nodes_can_all_have_a_member_of_nearly_every_shard() {
-    let (fewest, most) = connections(&three_zones(100, 2_048), 100_000, Room::Scarce);
+fn a_hundred_thousand_clients_fit_a_hundred_nodes() {
+    let (fewest, most) = connections(&three_zones(100, 2_048), 100_000, Room::Tight);
     println!("{fewest} to {most}");
-    assert_eq!(Room::of(most, ROOM_AMONG_100), Room::Tight, "{most}");
+    assert!(Room::of(most, ROOM_AMONG_100) >= Room::Tight, "{most}");
     assert!(most < fewest * 11 / 10, "{fewest} to {most}");
 }
 
 /// Idle clients, and nodes that only count them. A dial takes no time.
 struct Crowd {
-    map: ShardMap,
+    map: Routes,
     limit: usize,
     /// Each with the nodes that it is connected to.
     clients: Vec<(DirectClient, Vec<NodeId>)>,
@@ -111,7 +100,7 @@ impl Crowd {
             }
         }
         for (node, call) in calls {
-            for reply in [CallReply::Advice(self.advice(node)), CallReply::Peeked(None)] {
+            for reply in [CallReply::Advice(self.advice(node)), CallReply::Pong] {
                 self.clients[client].0.on_reply(node, call.id, reply, now, &mut Vec::new());
             }
         }
@@ -150,21 +139,17 @@ impl Crowd {
 
 /// With so many times fewer clients, and as much less room. Gives the percentage of dials that were refused.
 fn grow_and_shrink(scale: usize) -> usize {
-    let sizes = [
-        (20, ROOM_AMONG_20, 40_000, Breadth::Quorums),
-        (100, ROOM_AMONG_100, 100_000, Breadth::Members),
-    ];
-    let refused = sizes.map(|(nodes, limit, clients, breadth)| {
+    let sizes = [(20, ROOM_AMONG_20, 40_000), (100, ROOM_AMONG_100, 100_000)];
+    let refused = sizes.map(|(nodes, limit, clients)| {
         let mut crowd = Crowd::new(nodes, limit / scale);
         crowd.run(120, clients / scale);
         crowd.run(150, 0);
         let (dials, refusals) = (crowd.dials, crowd.refusals);
         crowd.run(30, 0);
-        let shares = [Breadth::Members, Breadth::Quorums].map(|it| crowd.percent_with(it));
         let (later, most) = (crowd.dials - dials, crowd.open.iter().max().unwrap());
-        println!("{nodes} nodes: {dials} dials, {refusals} refused, {later} later; {most} at most; {shares:?}%");
+        println!("{nodes} nodes: {dials} dials, {refusals} refused, {later} later; {most} at most");
         assert!(later < dials / 1_000);
-        assert!(crowd.percent_with(breadth) >= 95);
+        assert!(Room::of(*most, crowd.limit) > Room::Full);
 
         crowd.shrink_to(80);
         crowd.run(120, 0);

@@ -113,8 +113,8 @@ impl Peers {
     }
 
     /// How long the slowest of these nodes usually takes. The newest reply may be a refusal, which waits for no check.
-    pub fn slowest_usual(&self, nodes: &[NodeId]) -> Micros {
-        nodes.iter().map(|&it| self.of(it).round_trip.usual()).fold(self.newest_took(), Micros::max)
+    pub fn slowest_usual(&self, nodes: impl Iterator<Item = NodeId>) -> Micros {
+        nodes.map(|it| self.of(it).round_trip.usual()).fold(self.newest_took(), Micros::max)
     }
 
     /// How long its next reply is likely to take.

@@ -49,10 +49,10 @@ pub struct Load {
 }
 
 impl Load {
-    /// What it counts for that requests were found in a client's input. Each of the library's `relays` counts
-    /// like a quorum of peeks, so that a load does not seem to fall when its clients save packets.
-    pub fn arrivals_of(relays: u64) -> u64 {
-        (2 * relays).max(1)
+    /// What it counts for that requests were found in a client's input. The library's are counted by `shards`,
+    /// so that a load does not seem to fall when its clients save packets.
+    pub fn arrivals_of(shards: u64) -> u64 {
+        (2 * shards).max(1)
     }
 }
 

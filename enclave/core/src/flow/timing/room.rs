@@ -8,12 +8,8 @@ const SMALL_CROWD: usize = 2_048;
 /// Which nodes a client is connected to. The narrowest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Breadth {
-    /// Three, which coordinate every request.
-    Few,
-    /// A member of nearly every shard, which coordinates its requests.
-    Members,
-    /// A read quorum of every shard's replicas, so that a read is one round trip.
-    Quorums,
+    /// A node of each cell, and a spare.
+    Cells,
     /// Every node that holds a replica.
     All,
 }
@@ -34,9 +30,7 @@ pub enum Breadth {
 )]
 pub enum Room {
     Full,
-    Scarce,
     Tight,
-    Enough,
     Ample,
     #[default]
     Empty,
@@ -47,9 +41,7 @@ impl Room {
         match clients * 100 / limit.max(1) {
             ..25 if clients < SMALL_CROWD => Room::Empty,
             ..50 if clients < 2 * SMALL_CROWD => Room::Ample,
-            ..75 => Room::Enough,
-            75..94 => Room::Tight,
-            94..98 => Room::Scarce,
+            ..94 => Room::Tight,
             _ => Room::Full,
         }
     }
@@ -59,16 +51,13 @@ impl Room {
     pub fn breadths(self) -> (Breadth, Breadth) {
         match self {
             Room::Empty => (Breadth::All, Breadth::All),
-            Room::Ample => (Breadth::Quorums, Breadth::All),
-            Room::Enough => (Breadth::Quorums, Breadth::Quorums),
-            Room::Tight => (Breadth::Members, Breadth::Quorums),
-            Room::Scarce => (Breadth::Few, Breadth::Members),
-            Room::Full => (Breadth::Few, Breadth::Few),
+            Room::Ample => (Breadth::Cells, Breadth::All),
+            Room::Tight | Room::Full => (Breadth::Cells, Breadth::Cells),
         }
     }
 
-    /// Busy clients are few, and would load the nodes that coordinated for them.
+    /// Busy clients are few, and would overload the few nodes that they had.
     pub fn breadth_when_busy(self) -> Breadth {
-        if self >= Room::Tight { Breadth::All } else { Breadth::Quorums }
+        if self >= Room::Tight { Breadth::All } else { Breadth::Cells }
     }
 }

@@ -14,7 +14,6 @@
 //! | Handover  | both                    | the new side           |
 //! | Steady    | the new side            | the new side           |
 
-mod map;
 mod side;
 
 use std::io::{self, Read, Write};
@@ -23,7 +22,6 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-pub use self::map::ShardMap;
 pub use self::side::{NOTARIES, QuorumRule, Side, UnsoundMembership};
 
 /// A node's number in the manifest. Links authenticate it; an address never stands in for it.

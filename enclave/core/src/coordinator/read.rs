@@ -48,18 +48,19 @@ pub(super) struct Read {
 /// what the read will have, if that answer comes to count.
 pub(super) struct Hint {
     have: Tag,
-    digest: Option<Digest>,
+    /// As in [`Read`]. A member with the same digest answers with this tag, so it must be the register's own, even
+    /// where the answer has left the record out.
+    at_rest: Option<(Tag, Digest)>,
 }
 
 impl Hint {
     pub fn of(answer: &Answer) -> Option<Hint> {
-        match answer {
-            Answer::Read(reading) => Some(Hint { have: reading.settled_tag(), digest: None }),
-            Answer::AtRest(it, digest) => {
-                Some(Hint { have: it.settled_tag(), digest: Some(*digest) })
-            }
-            _ => None,
-        }
+        let (reading, at_rest) = match answer {
+            Answer::Read(reading) => (reading, None),
+            Answer::AtRest(reading, digest) => (reading, Some((reading.exposed.firm, *digest))),
+            _ => return None,
+        };
+        Some(Hint { have: reading.settled_tag(), at_rest })
     }
 }
 
@@ -121,8 +122,8 @@ impl Read {
         self.finish?.into_finish()
     }
 
-    pub fn on_hint(&mut self, Hint { have, digest }: Hint, context: &mut Context) {
-        self.at_rest = digest.map(|digest| (have, digest));
+    pub fn on_hint(&mut self, Hint { have, at_rest }: Hint, context: &mut Context) {
+        self.at_rest = at_rest;
         self.ask_planned(Some(have), context);
     }
 

@@ -189,6 +189,20 @@ fn a_read_takes_one_round_trip_and_its_member_is_one_of_its_voters() {
 }
 
 #[test]
+fn a_digest_is_sent_only_with_the_tag_that_it_stands_for() {
+    for settled in [None, Some(record(1))] {
+        let (mut rig, has_the_record) = (Loop::new(), settled.is_some());
+        let exposed = Exposure::firm(record(1).tag());
+        rig.coordinator.submit(1, 0, read(), rig.now, &mut rig.sent);
+        rig.reply(&[ME], 1, &Answer::AtRest(Reading { exposed, settled, ..Reading::default() }, 7));
+        rig.end_turn();
+        let compares =
+            matches!(rig.sent[0].1, Message::Request { request: Request::Compare { .. }, .. });
+        assert_eq!(compares, has_the_record);
+    }
+}
+
+#[test]
 fn no_reply_is_used_before_a_majority_has_voted() {
     let mut rig = Loop::with_replies();
     rig.vote(&[1, 2], &ordinary());

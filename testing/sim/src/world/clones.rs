@@ -77,8 +77,12 @@ impl World {
                 with_life(life)
             }
             // Only the life that asked will heed it.
-            Stimulus::Message(_, _, message @ (Message::Reply { .. } | Message::Page { .. })) => {
-                let is_reply = matches!(message, Message::Reply { .. });
+            Stimulus::Message(
+                _,
+                _,
+                message @ (Message::Reply { .. } | Message::Vote(_) | Message::Page { .. }),
+            ) => {
+                let is_reply = !matches!(message, Message::Page { .. });
                 let hearers = (0..ghosts.len()).filter(|&it| is_reply || ghosts[it].is_awake);
                 for index in Vec::from_iter(hearers.rev()) {
                     self.as_ghost(id, Some(index), |world| world.stimulate(id, stimulus.clone()));

@@ -1,4 +1,4 @@
-"""The named cases. Each changes one thing about the customer's load on five nodes."""
+"""The named cases. Each changes one thing about the customer's load on nine default nodes in three racks, with TLS."""
 
 import math
 import shutil
@@ -6,7 +6,7 @@ import signal
 import time
 import tomllib
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Callable
 
 from clusters import RACK_NODES, RACK_SHARDS, SHARDS, Shape, joined, wait_until
@@ -39,6 +39,11 @@ def workload(name):
 def saturated(pipeline):
     flags = ["--closed-loop", "--pipeline", pipeline]
     return lambda run: run.bench(*flags, connections=2000, threads=run.most_threads, pings=0)
+
+
+def pipelined_writes(run):
+    flags = ["--closed-loop", "--pipeline", 64]
+    return run.bench(*flags, workload="small-writes", connections=72, threads=run.most_threads, pings=0)
 
 
 def light(run):
@@ -176,19 +181,23 @@ def idle(run):
     return crowded | {"figures": figures}
 
 
+USUAL = Shape(9, tls=True, zones=True)
+
+
 @dataclass(frozen=True)
 class Case:
     about: str
     run: Callable = steady
     systems: tuple = ("pawl",)
-    shape: Shape = Shape()
+    shape: Shape = USUAL
     # Every run needs a newly loaded cluster.
     fresh: bool = False
 
 
 CACHES = ("pawl", "redis", "valkey", "replicated-valkey")
 ALL = (*CACHES, "etcd")
-ONE_CORE = Shape(cores_each=1)
+ONE_CORE = replace(USUAL, cores_each=1)
+ONE_THREAD = replace(USUAL, io_threads=1)
 
 CASES = {
     "customer": Case("126,000 requests a second over 40,000 connections", systems=CACHES),
@@ -202,11 +211,12 @@ CASES = {
         "36,000 writes a second, of 0.5 to 4 KB", workload("mass-rotation-large"), fresh=True
     ),
     "light": Case("a tenth of the rate, which etcd can hold too", light, ALL),
-    "saturated": Case("2,000 connections that never rest", saturated(1), ALL),
-    "highest-rate": Case("the most that keeps read p99 under 2 ms", highest_rate, ALL, Shape(tls=True)),
+    "saturated": Case("2,000 connections that never rest", saturated(1), ALL, ONE_THREAD),
+    "pipelined": Case("the same, 16 requests deep", saturated(16), CACHES, ONE_THREAD),
+    "pipelined-writes": Case("small writes alone, 64 deep", pipelined_writes, CACHES, ONE_THREAD),
+    "highest-rate": Case("the most that keeps read p99 under 2 ms", highest_rate, ALL),
     "one-core": Case("the customer's load, with one core a node", systems=CACHES, shape=ONE_CORE),
     "one-core-saturated": Case("saturated, with one core a node", saturated(1), CACHES, ONE_CORE),
-    "pipelined": Case("the same, 16 requests deep", saturated(16), CACHES),
     "storm": Case("40,000 more clients connect half-way through", storm, CACHES),
     "overload": Case("ten times what a node of one core holds", overload, shape=ONE_CORE),
     "overload-deep": Case(
@@ -214,13 +224,12 @@ CASES = {
     ),
     "kill": Case("one node is killed", kill),
     "freeze": Case("one node stops without closing its connections", freeze),
-    "tls": Case("clients use TLS and a password", shape=Shape(tls=True)),
-    "quorum-3": Case("a write quorum of 3", shape=Shape(write_quorum=3)),
-    "no-notaries": Case("nine nodes in three racks", shape=Shape(9, zones=True, notaries=0)),
-    "notaries": Case("the same, with notaries", shape=Shape(9, zones=True, notaries=3)),
-    "twenty-nodes": Case("20 nodes", shape=Shape(nodes=20)),
+    "five-nodes": Case("five nodes with no racks, no defence against clones and no client TLS", systems=CACHES, shape=Shape()),
+    "quorum-3": Case("the same, with a write quorum of 3", shape=Shape(write_quorum=3)),
+    "no-notaries": Case("a plan without notaries", shape=replace(USUAL, notaries=0)),
+    "twenty-nodes": Case("20 nodes", shape=replace(USUAL, nodes=20)),
     "rack": Case(
-        "60 shards lose 3 replicas, which return rolled back", rack, shape=Shape(20, rack=True)
+        "60 shards lose 3 replicas, which return rolled back", rack, shape=Shape(20, tls=True, rack=True)
     ),
     "compaction": Case("the logs are being compacted", compaction, fresh=True),
     "idle": Case("memory and CPU without requests", idle, CACHES, fresh=True),

@@ -16,6 +16,7 @@ sys.path.append(str(tools.ROOT / "testing"))
 from launcher import PawlNodes, Servers, joined, output_of, spawn  # noqa: E402, F401
 
 SHARDS = 200
+COPIES = 5
 RACK_NODES = [0, 1, 2]
 RACK_SHARDS = range(60)
 
@@ -36,6 +37,8 @@ class Shape:
     notaries: int | None = None
     # By default, an equal share of the servers' cores.
     cores_each: int = 0
+    # For Valkey. By default, one for each of a node's cores.
+    io_threads: int = 0
 
 
 @dataclass(frozen=True)
@@ -122,6 +125,10 @@ class Pawl(Cluster, PawlNodes):
     def bench_flags(self):
         return ["--dir", self.dir]
 
+    def login_flags(self) -> list[object]:
+        clients = self.dir / "clients"
+        return ["--tls-ca", clients / "ca.pem", "--password-file", clients / "writer.password"] * self.shape.tls
+
     def _rack_placement(self):
         """The rack holds three replicas of each of its shards, and nothing else."""
         others = [node for node in self.nodes if node not in RACK_NODES]
@@ -141,27 +148,50 @@ class Redis(Cluster):
 
     def command(self, node):
         return [
-            *(self.program("server"), "--bind", "127.0.0.1", "--port", self.port(node)),
-            *("--cluster-enabled", "yes", "--cluster-port", self.port(node, 1)),
-            *("--dir", self.folder, "--cluster-config-file", f"{node}.conf"),
-            *("--save", "", "--appendonly", "no", "--maxclients", 19_000, "--tcp-backlog", 4096),
+            *(self.program("server"), *self._listening(self.port(node))),
+            *("--dir", self.folder, "--cluster-config-file", f"{node}.conf", "--appendonly", "no"),
         ]
 
     def form(self):
-        cli = self.program("cli")
-
         def all_say(word, *command):
-            answers = (output_of(cli, "-p", self.port(node), *command) for node in self.nodes)
+            answers = (output_of(*self._cli(), "-p", self.port(node), *command) for node in self.nodes)
             return all(word in (answer or "") for answer in answers)
 
+        self._make_certificate()
         self.start(*self.nodes)
         wait_until(lambda: all_say("PONG", "PING"), "Redis to start")
-        create = [cli, "--cluster", "create", *self.addresses(), "--cluster-yes"]
+        create = [*self._cli(), "--cluster", "create", *self.addresses(), "--cluster-yes"]
         subprocess.run(create, check=True, stdout=subprocess.DEVNULL)
         wait_until(lambda: all_say("cluster_state:ok", "CLUSTER", "INFO"), "Redis Cluster to form")
 
     def bench_flags(self):
-        return ["--nodes", joined(self.addresses()), "--plain-writes"]
+        return ["--nodes", joined(self.addresses()), "--plain-writes", *["--tls-ca", self.folder / "ca.pem"] * self.shape.tls]
+
+    def _listening(self, port: int) -> list[object]:
+        tls = [
+            *("--port", 0, "--tls-port", port, "--tls-replication", "yes", "--tls-cluster", "yes"),
+            *("--tls-cert-file", self.folder / "server.pem", "--tls-key-file", self.folder / "server.key"),
+            *("--tls-ca-cert-file", self.folder / "ca.pem", "--tls-auth-clients", "no"),
+        ]
+        return [
+            *("--bind", "127.0.0.1", *(tls if self.shape.tls else ["--port", port])),
+            *("--cluster-enabled", "yes", "--cluster-port", port + 1),
+            *("--save", "", "--maxclients", 19_000, "--tcp-backlog", 4096),
+        ]
+
+    def _cli(self) -> list[str]:
+        return [str(self.program("cli")), *["--tls", "--cacert", str(self.folder / "ca.pem")] * self.shape.tls]
+
+    def _make_certificate(self) -> None:
+        def make(name: str, *flags: str) -> None:
+            key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
+            files = ["-keyout", f"{name}.key", "-out", f"{name}.pem", "-subj", f"/CN={name}"]
+            command = ["openssl", "req", "-x509", *key, *files, *flags]
+            subprocess.run(command, cwd=self.folder, check=True, capture_output=True)
+
+        make("ca")
+        extensions = ["basicConstraints=CA:FALSE", "subjectAltName=IP:127.0.0.1"]
+        make("server", "-CA", "ca.pem", "-CAkey", "ca.key", *(word for it in extensions for word in ("-addext", it)))
 
 
 class Valkey(Redis):
@@ -176,19 +206,19 @@ class Valkey(Redis):
     def io_threads(self, node: int) -> int:
         """They spin, so nodes that share their cores get none to spare."""
         share = max(1, len(self.site.server_cores) // len(self.nodes))
-        return min(share, len(self.cores(node)))
+        return min(self.shape.io_threads or share, len(self.cores(node)))
 
 
 class ReplicatedValkey(Valkey):
-    """As near to Pawl as Valkey comes. Each node leads one shard and has a replica of every other, each in a
-    process of its own. Every link has TLS, every copy flushes every write, and a write waits for all but one."""
+    """As near to Pawl as Valkey comes. Each node leads one shard and has replicas of four others, each in a
+    process of its own. Every copy flushes every write, and a write waits for all but one."""
 
     def command(self, node: int) -> list[object]:
         return self._server(node, node)
 
     def form(self) -> None:
         self._make_certificate()
-        replicas = [(node, shard) for node in self.nodes for shard in self.nodes if node != shard]
+        replicas = [((shard + step) % len(self.nodes), shard) for shard in self.nodes for step in range(1, COPIES)]
         self.start(*self.nodes)
         for node, shard in replicas:
             self.launch(f"{node}-{shard}", self._server(node, shard), self.cores(node))
@@ -215,8 +245,7 @@ class ReplicatedValkey(Valkey):
 
     def bench_flags(self) -> list[object]:
         # WAITAOF would wait for a report that each replica sends only once a second.
-        wait = ["--after-write", f"WAIT {len(self.nodes) - 2} 0"]
-        return [*super().bench_flags(), "--tls-ca", self.folder / "ca.pem", *wait]
+        return [*super().bench_flags(), "--after-write", f"WAIT {COPIES - 2} 0"]
 
     def _port(self, node: int, shard: int) -> int:
         return self.port(shard + len(self.nodes) * ((node - shard) % len(self.nodes)))
@@ -225,32 +254,13 @@ class ReplicatedValkey(Valkey):
         folder, port = self.folder / f"{node}-{shard}", self._port(node, shard)
         folder.mkdir(exist_ok=True)
         return [
-            *(self.program("server"), "--bind", "127.0.0.1", "--port", 0, "--tls-port", port),
-            *("--tls-cert-file", self.folder / "server.pem", "--tls-key-file", self.folder / "server.key"),
-            *("--tls-ca-cert-file", self.folder / "ca.pem", "--tls-auth-clients", "no"),
-            *("--tls-replication", "yes", "--tls-cluster", "yes", "--repl-diskless-sync-delay", 0),
-            *("--cluster-enabled", "yes", "--cluster-port", port + 1, "--dir", folder),
-            *("--save", "", "--appendonly", "yes", "--appendfsync", "always"),
-            *("--maxclients", 19_000, "--tcp-backlog", 4096),
+            *(self.program("server"), *self._listening(port), "--dir", folder),
+            *("--appendonly", "yes", "--appendfsync", "always", "--repl-diskless-sync-delay", 0),
             *("--io-threads", self.io_threads(node) if node == shard else 1),
         ]
 
-    def _cli(self) -> list[str]:
-        return [str(self.program("cli")), "--tls", "--cacert", str(self.folder / "ca.pem")]
-
     def _ask(self, node: int, shard: int, *command: object) -> str:
         return output_of(*self._cli(), "-p", self._port(node, shard), *command) or ""
-
-    def _make_certificate(self) -> None:
-        def make(name: str, *flags: str) -> None:
-            key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
-            files = ["-keyout", f"{name}.key", "-out", f"{name}.pem", "-subj", f"/CN={name}"]
-            command = ["openssl", "req", "-x509", *key, *files, *flags]
-            subprocess.run(command, cwd=self.folder, check=True, capture_output=True)
-
-        make("ca")
-        extensions = ["basicConstraints=CA:FALSE", "subjectAltName=IP:127.0.0.1"]
-        make("server", "-CA", "ca.pem", "-CAkey", "ca.key", *(word for it in extensions for word in ("-addext", it)))
 
 
 class Etcd(Cluster):
@@ -295,7 +305,7 @@ class EtcdWithGateways(Etcd):
 
 
 def split_cores():
-    """Five eighths for the servers, which on 32 cores is 4 for each of 5 nodes."""
+    """Five eighths for the servers, which on 32 cores is 2 for each of 9 nodes."""
     cores = sorted(os.sched_getaffinity(0))
     cut = max(1, len(cores) * 5 // 8)
     return cores[:cut], cores[cut:] or cores

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs cases side by side on Pawl, Redis Cluster and etcd, taking turns.
+"""Runs cases side by side on Pawl and other stores, taking turns.
 
 Each run prints a line of JSON, which is also added to the results file. A summary comes last.
 """
@@ -61,7 +61,7 @@ class Run:
         rate = sum(settings[name] for name in RATES) * rate_factor * self.options.scale
         target = self.cluster.bench_flags()
         if only_node is not None:
-            target = ["--nodes", self.cluster.addresses()[only_node], "--routing", "plain"]
+            target = ["--nodes", self.cluster.addresses()[only_node], "--routing", "plain", *self.cluster.login_flags()]
         command = [
             *(self.options.pawl, "bench", "--json", "--yes", *target, *flags),
             *("--workload", tools.ROOT / "testing/workloads" / f"{workload}.toml", "--rate", rate),
@@ -147,7 +147,7 @@ def systems_for(options, case):
 
 
 def new_cluster(options, system, shape):
-    base_port = options.base_port + 100 * summary.SYSTEMS.index(system)
+    base_port = options.base_port + 200 * summary.SYSTEMS.index(system)
     folder = options.results.parent.resolve() / f"clusters-{os.getpid()}-{system}"
     site = clusters.Site(folder, base_port, *clusters.split_cores())
     if system == "redis":
@@ -157,7 +157,7 @@ def new_cluster(options, system, shape):
     if system == "replicated-valkey":
         return clusters.ReplicatedValkey(site, shape)
     if system == "etcd":
-        return clusters.EtcdWithGateways(site, shape)
+        return clusters.EtcdWithGateways(site, clusters.Shape())
     if system == "baseline":
         return clusters.Pawl(site, shape, options.baseline, options.baseline_workers)
     shape = dataclasses.replace(shape, clone_safe=options.clone_safe)
@@ -175,8 +175,8 @@ def parse_options():
     add(
         "--systems",
         type=lambda text: text.split(","),
-        default="pawl,redis,etcd",
-        help="pawl,redis,etcd; add valkey or replicated-valkey, which need micromamba",
+        default="pawl,valkey",
+        help="pawl,valkey; there are also replicated-valkey, redis and etcd",
     )
     add("--repeats", type=int, default=3, help="runs of each case on each system (3)")
     add("--seconds", type=int, default=10, help="measured in each run (10)")
@@ -187,7 +187,7 @@ def parse_options():
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     add("--baseline", type=Path, help="another Pawl binary, which takes turns too")
     add("--baseline-workers", type=int, help="for each of its nodes (its own choice)")
-    add("--base-port", type=int, default=11000, help="600 ports from here are used (11000)")
+    add("--base-port", type=int, default=11000, help="1,200 ports from here are used (11000)")
     add(
         "--results",
         type=Path,

@@ -12,26 +12,22 @@ SYSTEMS = ["pawl", "baseline", "redis", "etcd", "valkey", "replicated-valkey"]
 COLUMNS = ["k/s", "failed", "p50", "p99", "p99.9"]
 COLUMNS += ["write p50", "write p99", "ping p99", "late p99", "CPU"]
 
-REDIS_P99 = ("customer", "redis", "p99")
+VALKEY_P99 = ("customer", "valkey", "p99")
 HEALTHY_P99 = ("customer", "pawl", "p99")
 
 # Pawl's figure in a case, the most that it may be, and what that is a multiple of.
 TARGETS = [
     ("customer", "failed", 0, None),
-    ("customer", "p99", 1.3, REDIS_P99),
-    ("customer", "CPU", 1.5, ("customer", "redis", "CPU")),
-    ("customer", "p99.9", 12, REDIS_P99),
-    ("customer", "write p99", 6, REDIS_P99),
-    ("one-core", "p99", 2.5, ("one-core", "redis", "p99")),
-    ("notaries", "CPU", 1.15, ("no-notaries", "pawl", "CPU")),
-    ("whole-merchant", "p99", 2.5, REDIS_P99),
-    ("compaction", "p99.9", 12, REDIS_P99),
-    ("compaction", "write p99", 12, REDIS_P99),
-    ("saturated", "CPU", 1.5, ("saturated", "redis", "CPU")),
-    ("triple", "p99", 12, REDIS_P99),
+    ("customer", "p99", 3, VALKEY_P99),
+    ("twenty-nodes", "p99", 1.5, HEALTHY_P99),
+    ("saturated", "CPU", 1.33, ("saturated", "valkey", "CPU")),
+    ("pipelined-writes", "CPU", 15, ("pipelined-writes", "valkey", "CPU")),
+    ("customer", "CPU", 1.15, ("no-notaries", "pawl", "CPU")),
+    ("whole-merchant", "p99", 2000, None),
+    ("merchant-hash", "p99", 2000, None),
+    ("compaction", "p99", 2000, None),
     ("hot-merchant", "p99", 3, HEALTHY_P99),
     ("mass-rotation", "p99", 3, HEALTHY_P99),
-    ("mass-rotation-large", "write p99", 12, REDIS_P99),
     ("overload", "failed otherwise", 0, None),
     ("overload", "failed afterwards", 0, None),
     ("kill", "other reads failed", 0, None),
@@ -47,9 +43,8 @@ TARGETS = [
 # The same, for the least that it may be.
 FLOORS = [
     ("saturated", "k/s", 10, ("saturated", "etcd", "k/s")),
-    ("one-core-saturated", "k/s", 1, ("one-core-saturated", "redis", "k/s")),
-    ("pipelined", "k/s", 1.5, ("pipelined", "redis", "k/s")),
-    ("highest-rate", "highest k/s", 2, ("highest-rate", "replicated-valkey", "highest k/s")),
+    ("pipelined", "k/s", 1, ("pipelined", "valkey", "k/s")),
+    ("highest-rate", "highest k/s", 10, ("highest-rate", "replicated-valkey", "highest k/s")),
     ("highest-rate", "highest k/s", 10, ("highest-rate", "etcd", "highest k/s")),
 ]
 

@@ -71,7 +71,15 @@ groups:
           summary: "{{ $labels.instance }} has no lease, and serves nothing."
           runbook: docs/runbook.md#a-lease-has-lapsed
 
-      # Only a clone-safe cluster raises these two. A rolling restart is one restart from the bound each time.
+      # In a clone-safe cell the shards may serve meanwhile, so no other rule need fire.
+      - alert: PawlCellShortOfVoters
+        expr: max by (cell) (pawl_cell_margin) < 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Cell {{ $labels.cell }} has too few voters to admit a node. `pawl status` says what to do.
+          runbook: docs/runbook.md#a-shard-waits-for-readmission
+
       - alert: PawlReadmitNeeded
         expr: |
           max by (shard, node) (pawl_shard_unadmitted)
@@ -82,6 +90,7 @@ groups:
           summary: Shard {{ $labels.shard }} takes no writes until node {{ $labels.node }} is readmitted.
           runbook: docs/runbook.md#a-shard-waits-for-readmission
 
+      # A rolling restart of a clone-safe cluster is one restart from the bound each time.
       - alert: PawlOneRestartFromReadmit
         expr: |
           count by (shard) (pawl_shard_one_restart_from_readmit)

@@ -244,6 +244,19 @@ tests:
         exp_samples: [{labels: '{alertname="PawlLeaseLapsed"}', value: 1}]
       - {expr: *firing, eval_time: 90s}
 
+  - name: one node and then every node of a cell sees too few voters
+    interval: 30s
+    input_series:
+      - {series: *up, values: 1x4}
+      - {series: 'pawl_cell_margin{instance="a",cell="1"}', values: -1 -1 -1 -1 5}
+      - {series: 'pawl_cell_margin{instance="b",cell="1"}', values: 0 0 -1 -1 5}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 30s}
+      - expr: *firing
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="PawlCellShortOfVoters"}', value: 1}]
+      - {expr: *firing, eval_time: 120s}
+
   - name: a clone-safe shard is one restart from the bound for long, and then past it
     interval: 30s
     input_series:

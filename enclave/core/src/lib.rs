@@ -33,6 +33,7 @@ pub use cell::lease::{
     Check, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport, LeaseState,
     ProcessId, Released, Term, Unchecked,
 };
+pub use cell::margin::CellHealth;
 pub use cell::roll::{Life, Roll};
 pub use cell::snapshot::{Credentials, OwnProcess, Snapshot};
 pub use cell::tally::{CheckRequest, Vote};

@@ -117,12 +117,12 @@ fn nodes_without_a_vote_come_and_go_in_one_step() {
     let large = Cell { nodes: vec![0, 1, 2], ..Cell::of_equals([0, 1]) };
     let mut cells = Cells::new(Defence::Majority, vec![large, Cell::of_equals([3])]);
     let active = BTreeSet::from([0, 1, 3, 4]);
-    cells.seat(&active);
+    cells.seat(&active, |_, _| 1);
     assert_eq!(
         (cells.validate(&active), cells.cell_of(2), cells.cell_of(4)),
         (Ok(()), None, Some(1))
     );
     let without_a_voter = BTreeSet::from([0, 3, 4]);
-    cells.seat(&without_a_voter);
+    cells.seat(&without_a_voter, |_, _| 1);
     assert_eq!(cells.validate(&without_a_voter), Err(UnsoundCells::Stranger(1)));
 }

@@ -378,17 +378,6 @@ pub(crate) fn refuse(survey: &Survey) -> anyhow::Result<()> {
     bail!("{reason}.\n  {remedy}")
 }
 
-/// The voters that the cluster is to have, unless it has them. A node that holds nothing may never have
-/// been started, so it must answer to be one.
-pub(crate) fn due_voters(survey: &Survey, leaving: &BTreeSet<NodeId>) -> Option<Vec<Cell>> {
-    let (manifest, cells) = (&survey.roster.manifest, survey.roster.manifest.cells.as_ref()?);
-    let is_member = |node| manifest.memberships().iter().any(|it| it.contains(node));
-    let due = vec![pawl_plan::one_cell(manifest, |node| {
-        !leaving.contains(&node) && (survey.status(node).is_ok() || is_member(node))
-    })];
-    (cells.is_changing() || due != cells.cells()).then_some(due)
-}
-
 /// It first finishes any change that was cut short. Cells that stay as they are take no part. The ledgers must be
 /// locked.
 pub(crate) fn change_cells(fleet: &mut Fleet, wanted: Vec<Cell>) -> anyhow::Result<()> {

@@ -23,12 +23,15 @@ mod users;
 mod vault;
 
 pub use certification::{NEXT_REQUEST, REQUEST, read_authority};
-pub use clone_guard::{CloneGuard, one_cell};
+pub use clone_guard::CloneGuard;
 pub use folder::{OBSERVER, node_dir};
 pub use observer::{open_observer, update_observer};
 pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};
 pub use pawl_client::folder::DEFAULT_DIR;
-pub use planner::{NewNode, Placed, PlanArgs, Planned, check_racks, plan, second_copies};
+pub use planner::{
+    CELL_SIZES, Divider, Groups, NewNode, Placed, PlanArgs, Planned, Wanted, cell_for, check_racks,
+    even_homes, nearest_home, plan, second_copies, with_voters,
+};
 pub use rotation::Certifier;
 pub use staleness::{KeyReports, Missed};
 pub use vault::Passphrase;

@@ -249,7 +249,14 @@ impl OperatorFolder {
         manifest.set_epochs(before.epochs().into_owned());
         change(&mut manifest)?;
         let active = manifest.active_node_ids().collect();
-        manifest.cells.iter_mut().for_each(|cells| cells.seat(&active));
+        let positions = pawl_trust::manifest::positions(
+            manifest.nodes.iter().map(|it| (&*it.rack, it.notary_only)),
+        );
+        if let Some(cells) = &mut manifest.cells {
+            cells.seat(&active, |node, all| {
+                crate::cell_for(node, all.iter().map(|it| &it.nodes), &positions)
+            });
+        }
         if !manifest.fits_in_a_frame() {
             let reason = "the change is refused: the manifest would be too large to send";
             return Err(Error::Request(reason.into()));

@@ -182,7 +182,7 @@ impl Cells {
     }
 
     /// The cell, and every old one that gives it a node. A process of that node may go by either.
-    fn deciding(&self, cell: CellId) -> impl Iterator<Item = &Cell> {
+    pub(super) fn deciding(&self, cell: CellId) -> impl Iterator<Item = &Cell> {
         self.cells.get(usize::from(cell)).into_iter().flat_map(|new| {
             let gives = |old: &&Cell| old.nodes.iter().any(|&node| new.contains(node));
             self.former.iter().filter(gives).chain([new])

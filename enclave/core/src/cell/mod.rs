@@ -4,6 +4,7 @@ pub(crate) mod cells;
 pub(crate) mod clearing;
 pub(crate) mod late_checks;
 pub(crate) mod lease;
+pub(crate) mod margin;
 pub(crate) mod roll;
 pub(crate) mod snapshot;
 mod steps;

@@ -103,15 +103,16 @@ impl Cells {
         has_handed_over.then(|| Cells { former: Vec::new(), vector, ..self.successor() })
     }
 
-    /// Puts each new node in the smallest cell, and takes out those that have been retired. No vote changes, so
+    /// Puts each new node in the cell of `choice`, and takes out those that have been retired. No vote changes, so
     /// this takes one step. It leaves a retired voter in, for [`Cells::validate`] to refuse.
-    pub fn seat(&mut self, active: &BTreeSet<NodeId>) {
+    pub fn seat(&mut self, active: &BTreeSet<NodeId>, choice: impl Fn(NodeId, &[Cell]) -> usize) {
         for Cell { nodes, voters } in self.cells.iter_mut().chain(&mut self.former) {
             nodes.retain(|node| active.contains(node) || voters.iter().any(|it| it.node == *node));
         }
         for &node in active {
             if self.cell_of(node).is_none()
-                && let Some(cell) = self.cells.iter_mut().min_by_key(|cell| cell.nodes.len())
+                && let chosen = choice(node, &self.cells)
+                && let Some(cell) = self.cells.get_mut(chosen)
             {
                 cell.nodes.insert(cell.nodes.partition_point(|&it| it < node), node);
             }

@@ -7,7 +7,7 @@ use pawl_core::{Alarm, LeaseState, Report, ShardState, Usage, View};
 use pawl_disk::DiskLog;
 use pawl_metrics::{Count, Exposition, seconds};
 
-use super::overview::{Notice, Shard, percent_recovered};
+use super::overview::{self, Notice, Shard, percent_recovered};
 use super::why_not_ready;
 use crate::state::{Meter, Node};
 
@@ -133,7 +133,16 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
         (ShardState::Halted, "halted"),
     ];
     let layout = node.layout();
-    let shards = Shard::of_each(&layout, view, node.shards.held());
+    let cells = overview::cells(&layout, view);
+    let shards = Shard::of_each(&layout, view, &cells, node.shards.held());
+    let own = || cells.iter().filter(|cell| cell.has_any(&[node.id]));
+    out.gauge(
+        "pawl_cell_margin",
+        "How many more voters of this node's cell may restart or be lost, or -1 if too many have been.",
+    )?
+    .by("cell", own().map(|it| (it.cell, it.margin)))?;
+    out.gauge("pawl_cell_absent_voters", "Its voters that are not seen to be up and admitted.")?
+        .by("cell", own().map(|it| (it.cell, it.absent_voters.len())))?;
     out.gauge("pawl_shards", "How many shards the cluster has, whoever holds them.")?
         .is(layout.manifest().memberships().len())?;
     out.gauge(
@@ -143,8 +152,14 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     .is(node.shards.active().len())?;
     out.gauge("pawl_shard_restarts_to_halt", "The fewest restarts that would halt the shard.")?
         .by("shard", shards.iter().map(|(id, shard)| (*id, shard.restarts_to_halt)))?;
-    out.gauge("pawl_shard_one_restart_from_readmit", "1 if the shard is clone-safe, and one more restart could stop its writes until `pawl readmit`.")?
-.by("shard", shards.iter().filter(|(_, it)| it.is_one_restart_from_readmit).map(|(id, _)| (*id, 1)))?;
+    out.gauge(
+        "pawl_shard_one_restart_from_readmit",
+        "1 if one more restart could leave the shard's cell waiting for `pawl readmit`.",
+    )?
+    .by(
+        "shard",
+        shards.iter().filter(|(_, it)| it.is_one_restart_from_readmit).map(|(id, _)| (*id, 1)),
+    )?;
     let mut unadmitted = out.gauge(
         "pawl_shard_unadmitted",
         "1 while the shard's member on that node waits for `pawl readmit`.",

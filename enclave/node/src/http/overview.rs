@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use pawl_core::{
-    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, View, lost_registers, serving_peers,
+    CellHealth, Defence, NodeId, QuorumRule, Report, ShardId, ShardState, Standing, View,
+    lost_registers, serving_peers,
 };
 use pawl_wire::Alarm;
 use serde::Serialize;
@@ -19,6 +20,8 @@ pub(super) struct Overview<'a> {
     node: NodeId,
     version: &'static str,
     shard_count: usize,
+    is_clone_safe: bool,
+    cells: Vec<CellHealth>,
     nodes: Vec<Machine<'a>>,
     shards: Vec<Tile>,
     hot_shards: Vec<ShardId>,
@@ -51,10 +54,9 @@ pub(super) struct Shard {
     pub restarts_to_halt: usize,
     /// The same, if every member were serving.
     restarts_to_halt_when_whole: usize,
-    is_clone_safe: bool,
-    /// One more restart, and it would write again only after `pawl readmit`.
+    /// One more restart of a voter, and its cell would need `pawl readmit`.
     pub is_one_restart_from_readmit: bool,
-    /// The nodes that wait for that command.
+    /// The members that wait for that command.
     pub unadmitted: Vec<NodeId>,
     pub lost: u64,
     rule: QuorumRule,
@@ -91,12 +93,15 @@ impl Overview<'_> {
         };
         let statuses = manifest.node_ids().filter_map(|id| view.status(id));
         let alarms = Alarm::shown(statuses.flat_map(|status| &status.alarms));
+        let cells = cells(layout, &view);
         Overview {
+            is_clone_safe: manifest.defence() == Some(Defence::CloneSafe),
             node: node.id,
             version: env!("CARGO_PKG_VERSION"),
             shard_count: manifest.memberships().len(),
             nodes: manifest.node_ids().filter(|&id| view.has_asked(id)).map(machine).collect(),
-            shards: tiles(Shard::of_each(layout, &view, manifest.shard_ids()), &hot_shards),
+            shards: tiles(Shard::of_each(layout, &view, &cells, manifest.shard_ids()), &hot_shards),
+            cells,
             hot_shards,
             alarms: alarms.iter().map(Notice::of).collect(),
         }
@@ -105,6 +110,11 @@ impl Overview<'_> {
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("plain data serialises")
     }
+}
+
+pub(super) fn cells(layout: &Layout, view: &View) -> Vec<CellHealth> {
+    let is_admitted = |node| Some(view.status(node)?.lease.as_ref()?.state.is_admitted());
+    layout.manifest().cells.as_ref().map(|it| it.health(is_admitted)).unwrap_or_default()
 }
 
 fn tiles(shards: Vec<(ShardId, Rc<Shard>)>, hot: &[ShardId]) -> Vec<Tile> {
@@ -129,6 +139,7 @@ impl Shard {
     pub fn of_each(
         layout: &Layout,
         view: &View,
+        cells: &[CellHealth],
         shards: impl IntoIterator<Item = ShardId>,
     ) -> Vec<(ShardId, Rc<Shard>)> {
         let mut last = None;
@@ -138,25 +149,26 @@ impl Shard {
             let facts = (membership, Vec::from_iter(membership.members().iter().map(report)));
             last.take_if(|(before, _)| *before != facts);
             let (_, it) =
-                last.get_or_insert_with(|| (facts, Rc::new(Shard::of(layout, view, shard))));
+                last.get_or_insert_with(|| (facts, Rc::new(Shard::of(layout, view, cells, shard))));
             (shard, Rc::clone(it))
         };
         shards.into_iter().map(of).collect()
     }
 
-    fn of(layout: &Layout, view: &View, shard: ShardId) -> Shard {
+    fn of(layout: &Layout, view: &View, cells: &[CellHealth], shard: ShardId) -> Shard {
         let membership = layout.settings.membership(shard);
         let reports = view.brief_reports(shard, &layout.settings);
         let (_, serving) = serving_peers(&reports);
         let can_recover = membership.is_read_quorum(|node| serving.contains(&node));
-        let member =
-            |&node: &NodeId| Member::of(node, view.brief_report(node, shard).as_ref(), can_recover);
-        let is_clone_safe = false;
+        let cells = cells.iter().filter(|cell| cell.has_any(membership.members()));
+        let mut unadmitted = Vec::from_iter(cells.clone().flat_map(|it| &it.unadmitted).copied());
+        unadmitted.retain(|&node| membership.contains(node));
+        let member = |&node: &NodeId| match unadmitted.contains(&node) {
+            true => Member { node, state: "unadmitted", percent: 0 },
+            false => Member::of(node, view.brief_report(node, shard).as_ref(), can_recover),
+        };
         Shard {
-            is_clone_safe,
-            is_one_restart_from_readmit: is_clone_safe
-                && membership.is_barely_a_write_quorum(|node| serving.contains(&node)),
-            unadmitted: Vec::new(),
+            is_one_restart_from_readmit: cells.map(|cell| cell.margin).min() == Some(0),
             state: ShardState::of(membership, &reports),
             restarts_to_halt: membership.restarts_to_halt(|node| serving.contains(&node)),
             restarts_to_halt_when_whole: membership.restarts_to_halt(|_| true),
@@ -164,6 +176,7 @@ impl Shard {
             rule: membership.rule(),
             replicas: membership.replicas().iter().map(member).collect(),
             notaries: membership.notaries().iter().map(member).collect(),
+            unadmitted,
         }
     }
 }

@@ -54,7 +54,10 @@ fn when_half_of_the_votes_restart_nothing_serves_until_a_readmission_and_nothing
         &cluster,
         "Unavailable, shards 0-1: too few voters stayed up to admit nodes 0-1, 5-6",
     );
-    await_status(&cluster, "Leases need 6 of the 11 votes, and 5 are in.");
+    await_status(
+        &cluster,
+        "Cell 0 has 4 of its 8 voters, and lacks nodes 0-1, 5-6. That is too few",
+    );
     assert_ne!(ask(&mut connect(&cluster, 4), "GET key"), "new");
     assert_says(&fails(&cluster, "stop"), "pawl readmit");
     assert_says(&succeeds(&cluster, "salvage --yes"), "pawl readmit");

@@ -3,6 +3,7 @@
 //! The manifest says how far each shard's move has come, and the [`Intent`] says what was asked
 //! for. A command that is run again plans afresh from those two, so it may be killed at any point.
 
+mod cells;
 mod checks;
 mod mover;
 mod planner;
@@ -55,6 +56,9 @@ pub(crate) struct Intent {
     pub leaving: BTreeSet<NodeId>,
     /// How many notaries every shard is to have.
     pub notaries: Option<usize>,
+    /// The nodes of each cell that the shards are moving into. Planned afresh, those could come out otherwise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    cells: pawl_plan::Groups,
 }
 
 impl Intent {
@@ -62,6 +66,7 @@ impl Intent {
     fn call_off(&mut self, manifest: &Manifest) {
         self.leaving.retain(|&node| manifest.is_retired(node));
         self.notaries = None;
+        self.cells.clear();
     }
 }
 
@@ -73,7 +78,7 @@ pub(crate) fn forget_intent(folder: &OperatorFolder) -> anyhow::Result<()> {
     if intent != before {
         folder.write_record(INTENT, &intent)?;
         println!(
-            "This folder has forgotten an unfinished retirement or change of notaries. If you still want it, give its command again."
+            "This folder has forgotten an unfinished retirement or change of notaries or cells. If you still want it, give its command again."
         );
     }
     Ok(())
@@ -130,12 +135,13 @@ impl Operation<'_> {
             println!("The racks will take the names that were given.");
             println!("{}", words::racks(&self.manifest));
         }
-        let has_new_voters = leases::due_voters(&self.fleet.survey, &self.intent.leaving).is_some();
-        if has_new_voters {
-            println!("The nodes that vote on leases will be chosen anew.");
+        let due = cells::due(&self.manifest, &self.fleet.survey, &plan, &self.intent.leaving);
+        let change = cells::describe_change(&self.manifest, &plan, &due);
+        if let Some(change) = &change {
+            println!("{change}");
         }
         let has_work =
-            has_moves || is_renaming || has_new_voters || !self.intent.leaving.is_empty();
+            has_moves || is_renaming || change.is_some() || !self.intent.leaving.is_empty();
         let consent = &self.args.consent;
         let goes_ahead = if has_work { consent.ask("go ahead")? } else { consent.without_asking() };
         if !goes_ahead {
@@ -143,6 +149,8 @@ impl Operation<'_> {
         }
 
         self.fleet.go_ahead();
+        let is_regrouping = !due.iter().map(|it| &it.nodes).eq(&cells::present(&self.manifest));
+        self.intent.cells = if is_regrouping { plan.cells.clone() } else { Vec::new() };
         self.save_intent()?;
         if is_renaming {
             self.fleet.sign(|folder| {
@@ -153,10 +161,10 @@ impl Operation<'_> {
                 })
             })?;
         }
-        self.make_moves(plan.routes)?;
-        if let Some(due) = leases::due_voters(&self.fleet.survey, &self.intent.leaving) {
-            leases::change_cells(&mut self.fleet, due)?;
-        }
+        self.make_moves(plan.routes.clone())?;
+        // Other nodes may answer by now.
+        let due = cells::due(&self.manifest, &self.fleet.survey, &plan, &self.intent.leaving);
+        leases::change_cells(&mut self.fleet, due)?;
         if !self.intent.leaving.is_empty() {
             self.shut_out_leavers()?;
         }
@@ -218,7 +226,9 @@ impl Operation<'_> {
         let has_shards = |node: &NodeId| sides.iter().any(|side| side.members().contains(node));
         let mut full = BTreeSet::new();
         let plan = loop {
-            let plan = planner::plan(&Request { sites: &sites, sides: &sides, scope, notaries })?;
+            let request = Request { sites: &sites, sides: &sides, scope, notaries };
+            let plan =
+                planner::plan(&request, &cells::present(&self.manifest), &self.intent.cells)?;
             let overflows = checks::overflows(&self.fleet.survey, &plan.routes);
             let before = full.len();
             full.extend(overflows.map(|it| it.node).filter(has_shards));

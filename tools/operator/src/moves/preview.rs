@@ -11,7 +11,7 @@ use crate::words;
 
 /// Returns whether there is anything to move.
 pub fn show(survey: &Survey, plan: &Plan, intent: &Intent) -> bool {
-    let Plan { routes, held_back } = plan;
+    let Plan { routes, held_back, .. } = plan;
     let manifest = &survey.roster.manifest;
     let before = |shard: ShardId| manifest.membership(shard).destination();
     let after = |shard: ShardId| routes[usize::from(shard)].last().unwrap_or(before(shard));

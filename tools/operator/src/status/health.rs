@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{LeaseState, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing};
+use pawl_core::{
+    CellId, LeaseState, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing,
+};
 use pawl_operator_core::Ledger;
 use pawl_plan::CloneGuard;
 use pawl_wire::Alarm;
 use serde::Serialize;
 
+use super::cells::{self, Cell, Votes};
 use super::diagnosis::{self, Diagnosis};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, Stored};
@@ -19,8 +22,9 @@ pub struct Health {
     pub(super) shards: Vec<Shard>,
     pub(super) nodes: Vec<Node>,
     pub(super) alarms: Vec<Raised>,
+    pub(super) cells: Vec<Cell>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) votes: Option<Votes>,
+    votes: Option<Votes>,
     /// What another copy of the operator's folder has done, and this one lacks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) folder_is_behind: Option<String>,
@@ -40,15 +44,6 @@ pub struct Health {
     can_stop: bool,
 }
 
-/// In a cluster with leases.
-#[derive(Serialize)]
-pub(super) struct Votes {
-    pub total: u32,
-    pub needed: u32,
-    /// Those of the voters that answer, and have been admitted.
-    pub admitted: u32,
-}
-
 #[derive(Serialize)]
 pub(super) struct Shard {
     pub shard: ShardId,
@@ -63,9 +58,8 @@ pub(super) struct Shard {
     pub kept_values: u64,
     /// The most that any serving replica holds, deleted ones included.
     pub registers: u64,
-    /// By what its members say.
     pub clone_safe: bool,
-    /// The nodes that wait for `pawl readmit`.
+    /// The members that wait for `pawl readmit`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unadmitted: Vec<NodeId>,
     /// The replicas whose disks do not yet hold all that they have recovered.
@@ -112,6 +106,7 @@ pub(super) struct Node {
     pub cannot_reach: Vec<NodeId>,
     pub flapping: bool,
     pub rack: String,
+    pub cell: Option<CellId>,
     pub votes: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lease: Option<LeaseState>,
@@ -140,13 +135,10 @@ impl Health {
         let survey = &fleet.survey;
         let (folder, alarms) = (&survey.roster, survey.alarms());
         let broken_links = BTreeMap::from_iter(survey.all_broken_links());
-        let votes = |counts: &dyn Fn(NodeId) -> bool| {
-            let voters =
-                survey.cells().into_iter().flat_map(|it| it.cells()).flat_map(|it| &it.voters);
-            voters.filter(|it| counts(it.node)).map(|it| u32::from(it.votes)).sum::<u32>()
-        };
+        let (planned, cells) = (folder.manifest.cells.as_ref(), cells::of(survey));
         let node = |node: NodeId| Node {
-            votes: votes(&|voter| voter == node),
+            votes: planned.map_or(0, |it| cells::votes_of(it, node)),
+            cell: planned.and_then(|it| it.cell_of(node)),
             lease: survey.lease(node),
             node,
             address: folder.addresses[usize::from(node)].peer.to_string(),
@@ -164,7 +156,7 @@ impl Health {
         let is_old = operator.map(Stored::read).transpose()?.is_some_and(|it| it.is_behind(survey));
         let ledgers = operator.map(Ledgers::read).transpose()?;
         let ledger = |shard| ledgers.as_ref().map(|all| &all[usize::from(shard)]);
-        let shard = |shard: ShardId| Shard::of(survey, shard, ledger(shard), is_old);
+        let shard = |shard: ShardId| Shard::of(survey, &cells, shard, ledger(shard), is_old);
         let can_stop = |shard| {
             let is_stopped = ledger(shard).is_some_and(|it| it.stopped().is_some());
             survey.is_remembered(shard) || (is_stopped && survey.has_write_quorum(shard))
@@ -172,11 +164,7 @@ impl Health {
         let guard = fleet.credential().folder.as_ref().map(|it| it.clone_guard()).transpose()?;
         Ok(Health {
             folder_is_behind: behind::describe(fleet)?,
-            votes: survey.cells().map(|_| Votes {
-                total: votes(&|_| true),
-                needed: votes(&|_| true) / 2 + 1,
-                admitted: votes(&|node| survey.lease(node).is_some_and(LeaseState::is_admitted)),
-            }),
+            votes: planned.and_then(|it| Votes::of(it, &cells)),
             awaits_guard: guard == Some(CloneGuard::Undecided)
                 && guard != Some(CloneGuard::default_for(&folder.manifest, &folder.addresses)),
             shards: folder.manifest.shard_ids().map(shard).collect(),
@@ -187,6 +175,7 @@ impl Health {
             kept: crate::redo::describe_kept(survey),
             cuts: reach::describe(survey.all_broken_links()),
             can_stop: folder.manifest.shard_ids().all(can_stop),
+            cells,
         })
     }
 
@@ -212,7 +201,13 @@ impl Health {
 }
 
 impl Shard {
-    fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>, is_old: bool) -> Shard {
+    fn of(
+        survey: &Survey,
+        cells: &[Cell],
+        shard: ShardId,
+        ledger: Option<&Ledger>,
+        is_old: bool,
+    ) -> Shard {
         let (membership, serving) = (survey.membership(shard), survey.serving(shard));
         let member = |&node: &NodeId| {
             let (state, percent) = match survey.report(node, shard) {
@@ -242,6 +237,7 @@ impl Shard {
             .into_iter()
             .filter_map(|node| survey.report(node, shard));
         let state = survey.state(shard);
+        let waiting = cells.iter().flat_map(|cell| &cell.health.unadmitted);
         Shard {
             shard,
             state,
@@ -253,7 +249,7 @@ impl Shard {
             kept_values: survey.reports(shard).iter().map(|it| it.1.kept_values).max().unwrap_or(0),
             registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
             clone_safe: survey.is_clone_safe(),
-            unadmitted: Vec::new(),
+            unadmitted: waiting.copied().filter(|&node| membership.contains(node)).collect(),
             disks_behind: survey.disks_behind(shard),
             moving,
             diagnosis: diagnosis::of(survey, shard, ledger, is_old),

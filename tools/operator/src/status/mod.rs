@@ -1,5 +1,6 @@
 //! `pawl status`.
 
+mod cells;
 mod diagnosis;
 mod health;
 mod text;
@@ -140,7 +141,7 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         .is_quorate_with(|other| other != node && stays(other) && !survey.is_shut_out(other))
     {
         println!(
-            "No: without node {node} the voters have no majority, so every lease would lapse. See `{}`.",
+            "No: without node {node} too few voters would be left to admit a node after a restart. See `{}`.",
             words::command("status", &survey.roster.dir)
         );
     } else if !without_room.is_empty() {

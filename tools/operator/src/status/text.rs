@@ -4,7 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use pawl_core::{LeaseState, MoveStage, ShardState};
 
-use super::health::{Build, Health, Member, MemberState, Move, Raised, Shard, Votes};
+use super::cells;
+use super::health::{Build, Health, Member, MemberState, Move, Raised, Shard};
 use crate::words::{group, list, registers};
 
 impl Display for Health {
@@ -49,10 +50,8 @@ impl Health {
                  `pawl stop` and `pawl resume` mend that."
             )?;
         }
-        if let Some(Votes { total, needed, admitted }) = self.votes
-            && admitted < total
-        {
-            write!(f, "\nLeases need {needed} of the {total} votes, and {admitted} are in.")?;
+        for line in cells::describe(&self.cells) {
+            write!(f, "\n{line}")?;
         }
         let remark = |state| match state {
             LeaseState::Unadmitted | LeaseState::Waiting | LeaseState::Held => None,

@@ -9,7 +9,7 @@ use pawl_trust::{
 };
 use serde::Deserialize;
 
-use super::{PlanArgs, hosts::Site, placement};
+use super::{Groups, PlanArgs, Wanted, hosts::Site, placement};
 
 #[derive(Deserialize)]
 #[serde(
@@ -32,7 +32,7 @@ pub fn read(
     args: &PlanArgs,
     sites: &[Site],
     nodes: &[Position],
-) -> Result<Vec<ShardEntry>, Error> {
+) -> Result<(Groups, Vec<ShardEntry>), Error> {
     let invalid = |reason| Error::Request(format!("--placement {}: {reason}", path.display()));
     let given: Vec<Given> = serde_json::from_str(&super::read_argument(path)?)
         .map_err(|cause| invalid(cause.to_string()))?;
@@ -43,7 +43,9 @@ pub fn read(
         _ => Ok(()),
     };
     agree("it lists", "shards", given.len(), args.shards)?;
-    let mut placed = place_notaries(&given, args, sites, nodes)?.into_iter();
+    let adds_notaries = args.notaries == Some(NOTARIES) && super::wants_notaries(args, nodes)?;
+    let (cells, placed) = cells_and_notaries(&given, adds_notaries, args, sites, nodes);
+    let mut placed = placed.into_iter();
     let entry = |(shard, given)| {
         let (replicas, notaries) = match given {
             Given::Replicas(replicas) => (replicas, placed.next().unwrap_or_default()),
@@ -54,23 +56,36 @@ pub fn read(
         agree(&what, "notaries", notaries.len(), args.notaries)?;
         Ok(super::entry(args, sites, replicas, notaries))
     };
-    given.into_iter().enumerate().map(entry).collect()
+    Ok((cells, given.into_iter().enumerate().map(entry).collect::<Result<_, Error>>()?))
 }
 
-/// Notaries for each plain array in turn, if they were asked for.
-fn place_notaries(
+/// The cells that best keep each shard together, and notaries for each plain array in turn if it gets any.
+fn cells_and_notaries(
     given: &[Given],
+    adds_notaries: bool,
     args: &PlanArgs,
     sites: &[Site],
     nodes: &[Position],
-) -> Result<Vec<Vec<NodeId>>, Error> {
-    if args.notaries != Some(NOTARIES) || !super::wants_notaries(args, nodes)? {
-        return Ok(Vec::new());
+) -> (Groups, Vec<Vec<NodeId>>) {
+    let (mut plain, mut whole, mut has_notaries) = (Vec::new(), Vec::new(), adds_notaries);
+    let existing = |all: &[NodeId]| {
+        Vec::from_iter(all.iter().copied().filter(|&node| usize::from(node) < nodes.len()))
+    };
+    for given in given {
+        match given {
+            Given::Replicas(replicas) => plain.push(existing(replicas)),
+            Given::Members { replicas, notaries } => {
+                has_notaries |= !notaries.is_empty();
+                whole.push([existing(replicas), existing(notaries)].concat());
+            }
+        }
     }
-    let exists = |node: &NodeId| usize::from(*node) < nodes.len();
-    let plain = given.iter().filter_map(|given| match given {
-        Given::Replicas(replicas) => Some(replicas.iter().copied().filter(exists).collect()),
-        Given::Members { .. } => None,
-    });
-    Ok(placement::notaries_for(nodes, super::has_named_racks(sites), &Vec::from_iter(plain)))
+    let wanted = Wanted {
+        replicas: args.replicas,
+        notaries: if has_notaries { NOTARIES } else { 0 },
+        has_named_racks: super::has_named_racks(sites),
+    };
+    let cells = super::divide(nodes, wanted, plain.iter().chain(&whole).map(Vec::as_slice));
+    let notaries = adds_notaries.then(|| placement::notaries_for(nodes, &cells, &wanted, &plain));
+    (cells, notaries.unwrap_or_default())
 }

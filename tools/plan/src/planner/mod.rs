@@ -1,6 +1,7 @@
 //! `pawl plan`: decide a cluster's shape, then make its keys and folders.
 
 mod addition;
+mod cells;
 mod explicit;
 mod hosts;
 mod hosts_file;
@@ -23,8 +24,10 @@ use pawl_trust::{
 
 use crate::{CloneGuard, Passphrase};
 pub use addition::NewNode;
+pub use cells::{CELL_SIZES, Divider, Groups, cell_for, even_homes, nearest_home, with_voters};
 use hosts::Site;
 pub(crate) use hosts::check_host;
+pub use placement::Wanted;
 pub use racks::{Placed, check_racks};
 pub use summary::second_copies;
 
@@ -144,7 +147,7 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
     }
     let sites = sites(args)?;
     let nodes = manifest::positions(sites.iter().map(|site| (site.rack(), site.notary_only)));
-    let shards = match &args.placement {
+    let (cells, shards) = match &args.placement {
         Some(path) => explicit::read(path, args, &sites, &nodes)?,
         None => place(args, &sites, &nodes)?,
     };
@@ -154,6 +157,7 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
         !has_named_racks(&sites) && shards.iter().any(|it| !it.notaries.is_empty());
     let layout = Layout {
         sites,
+        cells,
         shards,
         insecure_clients: args.insecure_clients,
         round_trip_ms: args.round_trip_ms,
@@ -171,6 +175,7 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
 /// A cluster that is decided, but has no keys yet.
 struct Layout {
     sites: Vec<Site>,
+    cells: Groups,
     shards: Vec<ShardEntry>,
     insecure_clients: bool,
     round_trip_ms: u16,
@@ -196,22 +201,33 @@ fn sites(args: &PlanArgs) -> Result<Vec<Site>, Error> {
     Ok(sites)
 }
 
-fn place(args: &PlanArgs, sites: &[Site], nodes: &[Position]) -> Result<Vec<ShardEntry>, Error> {
+fn place(
+    args: &PlanArgs,
+    sites: &[Site],
+    nodes: &[Position],
+) -> Result<(Groups, Vec<ShardEntry>), Error> {
     let default = if args.hosts.is_some() { DEFAULT_SHARDS } else { LOOPBACK_SHARDS };
     let shards = args.shards.unwrap_or(default);
     if !(1..=MAX_SHARDS).contains(&shards) {
         return Err(Error::Request(format!("--shards must be from 1 to {MAX_SHARDS}")));
     }
     let notaries = if wants_notaries(args, nodes)? { NOTARIES } else { 0 };
-    let wanted = placement::Wanted {
-        shards,
-        replicas: args.replicas,
-        notaries,
-        has_named_racks: has_named_racks(sites),
-    };
-    Ok(placement::place(nodes, &wanted, |replicas, notaries| {
-        entry(args, sites, replicas, notaries)
-    }))
+    let wanted =
+        Wanted { replicas: args.replicas, notaries, has_named_racks: has_named_racks(sites) };
+    let cells = divide(nodes, wanted, []);
+    let entry = |replicas, notaries| entry(args, sites, replicas, notaries);
+    let shards = placement::place_in_cells(nodes, &cells, shards, &wanted, entry);
+    Ok((cells, shards))
+}
+
+/// `placed` has the members that the operator has chosen, if any.
+fn divide<'a>(
+    nodes: &[Position],
+    wanted: Wanted,
+    placed: impl IntoIterator<Item = &'a [NodeId]>,
+) -> Groups {
+    let all = Vec::from_iter(0..nodes.len() as NodeId);
+    Divider::new(nodes, &all, wanted, placed).balance(vec![all])
 }
 
 fn has_named_racks(sites: &[Site]) -> bool {
@@ -249,10 +265,17 @@ fn entry(
     let racks: HashSet<_> = replicas.iter().filter_map(named_rack).collect();
     let rule = match args.write_quorum {
         Some(write) => QuorumRule::Counted { write },
-        None if !notaries.is_empty() && racks.len() >= RACKS_FOR_QUORUMS => QuorumRule::ByRack,
-        None => QuorumRule::Counted { write: replicas.len().saturating_sub(1) },
+        None => default_rule(&replicas, &notaries, racks.len()),
     };
     ShardEntry { replicas, notaries, rule }
+}
+
+fn default_rule(replicas: &[NodeId], notaries: &[NodeId], named_racks: usize) -> QuorumRule {
+    if !notaries.is_empty() && named_racks >= RACKS_FOR_QUORUMS {
+        QuorumRule::ByRack
+    } else {
+        QuorumRule::Counted { write: replicas.len().saturating_sub(1) }
+    }
 }
 
 /// Reads a file that a flag names, for which advice about `--dir` would mislead.

@@ -24,7 +24,7 @@ pub(super) fn write(
     layout: Layout,
     passphrase: Option<Passphrase>,
 ) -> Result<(Manifest, CloneGuard), Error> {
-    let Layout { sites, shards, insecure_clients, round_trip_ms, guard } = layout;
+    let Layout { sites, cells, shards, insecure_clients, round_trip_ms, guard } = layout;
     claim(dir)?;
     let current = KeySet::generate(0, None)?;
     let (cluster, digest_key) = (ClusterId(keys::random()), keys::random());
@@ -59,7 +59,7 @@ pub(super) fn write(
     manifest.observer = Some(observer);
     let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
     let guard = guard.unwrap_or_else(|| CloneGuard::default_for(&manifest, &addresses));
-    guard.apply_to(&mut manifest);
+    guard.apply_with(&cells, &mut manifest);
     let options = files::to_json(&Options { has_named_certificates: true, ..Options::default() });
     files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
     let manifest = signer.sign_and_verify(manifest);

@@ -1,51 +1,66 @@
 //! What a plan survives and what it does not, in plain words.
 //!
 //! Each claim comes from taking real members away from each shard, and asking its [`Membership`]
-//! about those that are left.
+//! and its [`Cells`] about those that are left.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_core::{
-    DEADLINE, Defence, LONGEST_UNREAD, Membership, NodeId, QuorumRule, Voter, deadline_for,
+    CellId, Cells, DEADLINE, LONGEST_UNREAD, Membership, NodeId, QuorumRule, deadline_for,
 };
 use pawl_trust::Manifest;
 
+use super::CELL_SIZES;
 use crate::clone_guard::{CloneGuard, FEWEST_NODES_FOR_LEASES};
 
-/// What becomes of a shard when some of its members lose power, from the best to the worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Outcome {
+/// What a shard does while some nodes are off, from the best to the worst.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Service {
+    #[default]
     Serves,
     OnlyReads,
     Waits,
-    LeasesLapse,
     Halts,
 }
 
+/// What becomes of a shard when some nodes lose power.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Outcome {
+    service: Service,
+    /// Too few voters are left to admit them when they are back.
+    needs_readmit: bool,
+}
+
+type IsOff<'a> = &'a dyn Fn(NodeId) -> bool;
+
 /// One sentence or two on each line.
 pub fn describe(manifest: &Manifest, guard: CloneGuard) -> Vec<String> {
+    let cells = manifest.cells.as_ref().expect("a new plan has cells");
     let rack = |node: NodeId| manifest.nodes[usize::from(node)].rack.as_str();
-    let node_loss = |most| worst_loss(manifest, most, |node| node);
-    let rack_loss = |most| worst_loss(manifest, most, rack);
+    let node_loss = |most| worst_loss(manifest, cells, most, |node| node);
+    let rack_loss = |most| worst_loss(manifest, cells, most, rack);
     let replica_loss = worst(manifest, |shard| {
         let is_off = |node| shard.is_replica(node);
-        Outcome::of(shard, is_off).max(Outcome::for_leases(manifest, is_off))
+        let of_cells =
+            cells_of(shard, cells).into_iter().map(|it| Outcome::of_cell(cells, it, &is_off));
+        of_cells.fold(Outcome::of(shard, &is_off), Outcome::and)
     });
 
     let mut lines = shapes(manifest);
     lines.push(second_copies(manifest, guard));
-    lines.push(node_loss(1).sentence("one node loses power", guard));
-    lines.push(node_loss(2).sentence("two nodes lose power", guard));
+    lines.extend(stretched_cells(manifest, cells));
+    lines.push(node_loss(1).sentence("one node loses power"));
+    lines.push(node_loss(2).sentence("two nodes lose power"));
     let has_racks = manifest.node_ids().any(|node| rack(node) != rack(0));
     if has_racks {
-        lines.push(rack_loss(1).sentence("one rack loses power", guard));
-        lines.push(rack_loss(2).sentence("two racks lose power", guard));
+        lines.push(rack_loss(1).sentence("one rack loses power"));
+        lines.push(rack_loss(2).sentence("two racks lose power"));
     } else {
-        lines.push(rack_loss(1).sentence("the one rack that has all the nodes loses power", guard));
+        lines.push(rack_loss(1).sentence("the one rack that has all the nodes loses power"));
     }
-    lines.push(replica_loss.sentence("all of a shard's replicas restart together", guard));
+    lines.push(replica_loss.sentence("all of a shard's replicas restart together"));
     lines.extend(halting(manifest));
-    if has_racks && rack_loss(1).outcome != Outcome::Serves {
+    if has_racks && rack_loss(1).outcome.service != Service::Serves {
         lines.push(RACK_ADVICE.into());
     }
     lines.extend(imbalance(manifest));
@@ -67,33 +82,73 @@ pub(super) fn distance(manifest: &Manifest) -> Option<String> {
 
 /// What a second copy of a node can do, and what that costs.
 pub fn second_copies(manifest: &Manifest, guard: CloneGuard) -> String {
-    let voters = voters(manifest);
-    let votes: u32 = voters.clone().map(|voter| u32::from(voter.votes)).sum();
+    let margins = manifest.cells.as_ref().map(margins).unwrap_or_default();
     match guard {
         CloneGuard::Leases => format!(
-            "A node may safely be replaced while it runs, since each process needs a lease from a majority \
-             of the voters. {} nodes have {votes} votes. While {} of those are out nothing serves, and if \
-             that many restart together you must run `pawl readmit`, which loses nothing.",
-            voters.count(),
-            votes.div_ceil(2)
+            "A node may safely be replaced while it runs, since a majority of its cell's voters admits each \
+             process. {margins} While more are off, that cell's shards serve nothing, and then you must run \
+             `pawl readmit`, which loses nothing."
         ),
-        CloneGuard::CloneSafe if manifest.active_node_ids().count() < FEWEST_NODES_FOR_LEASES => {
+        CloneGuard::CloneSafe => {
+            let alternative = match manifest.active_node_ids().count() < FEWEST_NODES_FOR_LEASES {
+                true => format!(
+                    " With {FEWEST_NODES_FOR_LEASES} nodes it could go by majorities instead, and heal from three restarts at once."
+                ),
+                false => String::new(),
+            };
             format!(
-                "{CLONE_SAFE} With {FEWEST_NODES_FOR_LEASES} nodes it could have leases instead, and heal from three restarts at once."
+                "No second copy of a node can cause a wrong answer. {margins} Past that, or past one rack of \
+                 three or more, a node that restarts waits for `pawl readmit`, which loses nothing.{alternative}"
             )
         }
-        CloneGuard::CloneSafe => CLONE_SAFE.into(),
         CloneGuard::SingleCopies => SINGLE_COPIES.into(),
         CloneGuard::Undecided => ON_LOOPBACK.into(),
     }
 }
 
-fn voters(manifest: &Manifest) -> impl Iterator<Item = &Voter> + Clone {
-    manifest.cells.iter().flat_map(|it| it.cells()).flat_map(|cell| &cell.voters)
+/// The cells, and how many voters each can spare.
+fn margins(cells: &Cells) -> String {
+    let span = |count: &dyn Fn(CellId) -> usize| {
+        let counts = cells.ids().map(count);
+        match (counts.clone().min().unwrap_or(0), counts.max().unwrap_or(0)) {
+            (least, most) if least == most => least.to_string(),
+            (least, most) => format!("{least} to {most}"),
+        }
+    };
+    let nodes = span(&|cell| cells.cells()[usize::from(cell)].nodes.len());
+    let voters = span(&|cell| cells.cells()[usize::from(cell)].voters.len());
+    let margin = span(&|cell| cells.margin(cell, |_| true).unwrap_or(0).max(0) as usize);
+    let shape = match cells.cells().len() {
+        1 => "The nodes form one cell, with".to_owned(),
+        count => format!("There are {count} cells of {nodes} nodes, each with"),
+    };
+    format!("{shape} {voters} voters, of which any {margin} may restart or be lost together.")
 }
 
-const CLONE_SAFE: &str = "No second copy of a node can cause a wrong answer. In return, a shard heals by \
-    itself only while a write quorum of it stays up. Past that it waits for `pawl readmit`, which loses nothing.";
+/// Says so if a cell is larger than usual, or a shard is not inside one.
+fn stretched_cells(manifest: &Manifest, cells: &Cells) -> impl Iterator<Item = String> {
+    let largest = cells.cells().iter().map(|cell| cell.nodes.len()).max().unwrap_or(0);
+    let large = (largest > *CELL_SIZES.end()).then(|| {
+        format!(
+            "A cell has {largest} nodes, since smaller ones would lack some rack or notary that a shard needs. \
+             Its voters are the busier for it."
+        )
+    });
+    let shards = manifest.memberships();
+    let spanning = shards.iter().filter(|shard| cells_of(shard, cells).len() > 1).count();
+    let spanning = (spanning > 0).then(|| {
+        format!(
+            "Of the {} shards, {spanning} span cells, and depend on the voters of each. `pawl rebalance` \
+             moves a shard into one.",
+            shards.len()
+        )
+    });
+    large.into_iter().chain(spanning)
+}
+
+fn cells_of(shard: &Membership, cells: &Cells) -> BTreeSet<CellId> {
+    shard.members().iter().filter_map(|&node| cells.cell_of(node)).collect()
+}
 
 const SINGLE_COPIES: &str = "This cluster trusts you that no node ever runs twice. If a node is replaced \
     while it still runs, stale values may be served.";
@@ -109,42 +164,62 @@ pub const UNNAMED_RACKS: &str = "No rack is named. If some of these nodes do sha
     Name the racks, or at least list the hosts rack by rack.";
 
 impl Outcome {
-    fn of(shard: &Membership, is_off: impl Fn(NodeId) -> bool) -> Outcome {
+    fn of(shard: &Membership, is_off: IsOff) -> Outcome {
         let is_left = |node| !is_off(node);
-        if !shard.is_read_quorum(is_left) {
-            Outcome::Halts
+        let service = if !shard.is_read_quorum(is_left) {
+            Service::Halts
         } else if !shard.can_read(is_left) {
-            Outcome::Waits
+            Service::Waits
         } else if !shard.is_write_quorum(is_left) {
-            Outcome::OnlyReads
+            Service::OnlyReads
         } else {
-            Outcome::Serves
+            Service::Serves
+        };
+        Outcome { service, needs_readmit: false }
+    }
+
+    fn of_cell(cells: &Cells, cell: CellId, is_off: IsOff) -> Outcome {
+        let is_left = |node| !is_off(node);
+        Outcome {
+            service: if cells.is_check(cell, is_left) { Service::Serves } else { Service::Waits },
+            needs_readmit: !cells.is_admission(cell, is_left),
         }
     }
 
-    fn for_leases(manifest: &Manifest, is_off: impl Fn(NodeId) -> bool) -> Outcome {
-        let has_majority = manifest.cells.iter().all(|it| {
-            it.defence != Defence::Majority
-                || it.ids().all(|cell| it.is_admission(cell, |node| !is_off(node)))
-        });
-        if has_majority { Outcome::Serves } else { Outcome::LeasesLapse }
+    /// The worst of both. A salvage admits the nodes too.
+    fn and(self, other: Outcome) -> Outcome {
+        let service = self.service.max(other.service);
+        let needs_readmit =
+            (self.needs_readmit || other.needs_readmit) && service != Service::Halts;
+        Outcome { service, needs_readmit }
     }
 }
 
 /// The worst that the loss of one group of nodes, or of two if `most` is 2, does.
-fn worst_loss<G: Ord>(manifest: &Manifest, most: usize, group: impl Fn(NodeId) -> G) -> Worst {
-    type IsOff<'a> = &'a dyn Fn(NodeId) -> bool;
+fn worst_loss<G: Ord>(
+    manifest: &Manifest,
+    cells: &Cells,
+    most: usize,
+    group: impl Fn(NodeId) -> G,
+) -> Worst {
     let among = |nodes: &[NodeId], outcome: &dyn Fn(IsOff) -> Outcome| {
         let groups: BTreeSet<G> = nodes.iter().map(|&node| group(node)).collect();
         let pairs = groups.iter().flat_map(|a| groups.range(a..).map(move |b| [a, b]));
         let losses = pairs.filter(|[a, b]| most > 1 || a == b);
         let outcome = |lost: [&G; 2]| outcome(&|node| lost.contains(&&group(node)));
-        losses.map(outcome).max().unwrap_or(Outcome::Serves)
+        losses.map(outcome).fold(Outcome::default(), Outcome::and)
     };
-    let voters = Vec::from_iter(voters(manifest).map(|it| it.node));
-    let for_all = among(&voters, &|is_off| Outcome::for_leases(manifest, is_off));
+    let of_cells = Vec::from_iter(cells.ids().map(|cell| {
+        among(&Vec::from_iter(cells.voters_of(cell)), &|is_off| {
+            Outcome::of_cell(cells, cell, is_off)
+        })
+    }));
     worst(manifest, |shard| {
-        among(shard.members(), &|is_off| Outcome::of(shard, is_off)).max(for_all)
+        let own = among(shard.members(), &|is_off| Outcome::of(shard, is_off));
+        cells_of(shard, cells)
+            .into_iter()
+            .map(|it| of_cells[usize::from(it)])
+            .fold(own, Outcome::and)
     })
 }
 
@@ -157,26 +232,32 @@ struct Worst {
 
 fn worst(manifest: &Manifest, outcome: impl Fn(&Membership) -> Outcome) -> Worst {
     let outcomes: Vec<_> = manifest.memberships().iter().map(outcome).collect();
-    let outcome = outcomes.iter().copied().max().unwrap_or(Outcome::Serves);
-    let at_risk = outcomes.iter().filter(|&&other| other == outcome).count();
+    let outcome = outcomes.iter().copied().fold(Outcome::default(), Outcome::and);
+    let is_as_bad = |it: &&Outcome| {
+        it.service == outcome.service || (it.needs_readmit && outcome.needs_readmit)
+    };
+    let at_risk = outcomes.iter().filter(is_as_bad).count();
     Worst { outcome, at_risk, shards: outcomes.len() }
 }
 
 impl Worst {
-    fn sentence(&self, event: &str, guard: CloneGuard) -> String {
-        let is_clone_safe = guard == CloneGuard::CloneSafe;
-        let consequence = match self.outcome {
-            Outcome::Serves => "reads and writes carry on",
-            Outcome::OnlyReads if is_clone_safe => {
+    fn sentence(&self, event: &str) -> String {
+        let consequence = match (self.outcome.service, self.outcome.needs_readmit) {
+            (Service::Serves, false) => "reads and writes carry on",
+            (Service::Serves, true) => {
+                "reads and writes carry on, but what was off may serve again only after `pawl readmit`"
+            }
+            (Service::OnlyReads, false) => {
+                "reads carry on, but writes may be refused until power returns"
+            }
+            (Service::OnlyReads, true) => {
                 "reads carry on, but writes may be refused until you run `pawl readmit`"
             }
-            Outcome::Waits if is_clone_safe => {
-                "a shard may serve nothing until you run `pawl readmit`"
+            (Service::Waits, false) => {
+                "a shard may serve nothing for that time, but it heals by itself"
             }
-            Outcome::OnlyReads => "reads carry on, but writes may be refused until power returns",
-            Outcome::Waits => "a shard may serve nothing for that time, but it heals by itself",
-            Outcome::LeasesLapse => "nothing may be served until you run `pawl readmit`",
-            Outcome::Halts => "a shard may halt, and need `pawl salvage`",
+            (Service::Waits, true) => "a shard may serve nothing until you run `pawl readmit`",
+            (Service::Halts, _) => "a shard may halt, and need `pawl salvage`",
         };
         let Worst { at_risk, shards, .. } = self;
         if at_risk == shards {

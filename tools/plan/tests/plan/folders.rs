@@ -69,7 +69,7 @@ fn adding_a_node_changes_no_membership() {
     let mut grown = manifest.clone().into_body();
     grown.nodes.push(Member { rack: "a".into(), ..grown.nodes[0].clone() });
     let active = grown.active_node_ids().collect();
-    grown.cells.as_mut().unwrap().seat(&active);
+    grown.cells.as_mut().unwrap().seat(&active, |_, _| 0);
     let grown: Manifest = serde_json::from_value(json!(grown)).unwrap();
     assert_eq!(grown.memberships(), manifest.memberships());
 }

@@ -1,8 +1,10 @@
 //! Nobody gets in who does not belong, shown through the public interfaces of this crate and
 //! `pawl-trust`.
 
+mod cells;
 mod covers;
 mod folders;
+mod healing;
 mod hosts;
 mod planning;
 mod succession;

@@ -97,11 +97,11 @@ fn a_clone_safe_plan_says_when_it_needs_the_operator() {
 }
 
 #[test]
-fn nine_nodes_have_leases_and_need_the_operator_once_five_restart() {
+fn nine_nodes_go_by_majorities_and_need_the_operator_once_five_restart() {
     let phrases = [
-        "9 nodes have 9 votes. While 5 of those are out nothing serves",
+        "one cell, with 9 voters, of which any 4 may restart or be lost together",
         "one rack loses power, reads and writes carry on",
-        "replicas restart together, nothing may be served until you run `pawl readmit`",
+        "replicas restart together, a shard may serve nothing until you run `pawl readmit`",
     ];
     assert_says(&summary(|args| use_racks(args, "aaabbbccc")), &phrases);
 }
@@ -118,14 +118,17 @@ fn five_replicas_heal_alone_among_eleven_nodes_or_beside_three_that_are_only_not
 #[test]
 fn fewer_than_seven_nodes_are_clone_safe_unless_they_are_on_loopback() {
     let apart = summary(|args| use_hosts(args, "h0\nh1\nh2\nh3\nh4\nh5\n"));
-    assert_says(&apart, &["No second copy", "With 7 nodes it could have leases"]);
+    assert_says(&apart, &["No second copy", "With 7 nodes it could go by majorities"]);
     assert_says(&summary(|args| args.nodes = Some(6)), &["on loopback trusts"]);
-    assert_says(&summary(|args| args.nodes = Some(7)), &["7 nodes have 7 votes"]);
+    assert_says(&summary(|args| args.nodes = Some(7)), &["7 voters, of which any 3 may restart"]);
 }
 
 #[test]
-fn there_are_at_most_21_voters_and_no_rack_has_half_of_the_votes() {
-    assert_says(&summary(|args| args.nodes = Some(40)), &["21 nodes have 21 votes"]);
+fn a_cell_has_at_most_11_voters_and_no_rack_has_half_of_the_votes() {
+    assert_says(
+        &summary(|args| args.nodes = Some(40)),
+        &["3 cells of 13 to 14 nodes, each with 11 voters"],
+    );
     for racks in ["aaaaaaabbcc", &("a".repeat(30) + "bbbccc")] {
         let summary = summary(|args| use_racks(args, racks));
         assert_says(&summary, &["one rack loses power, reads and writes carry on"]);

@@ -260,12 +260,6 @@ impl Membership {
         self.sides.side.restarts_to_halt(has)
     }
 
-    /// Whether these members are a write quorum that one restart could end.
-    pub fn is_barely_a_write_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
-        let is_needed = |&one: &NodeId| !self.is_write_quorum(|node| node != one && has(node));
-        self.is_write_quorum(&has) && self.sides.members.iter().any(is_needed)
-    }
-
     /// Whom to add to `has` to make a read quorum, favouring the first of `candidates`. Each one
     /// chosen is needed. `None` if all of them together are too few.
     pub fn complete_read_quorum(

@@ -37,7 +37,7 @@ function paint(target, state, percent = 0) {
 }
 
 /** The worst that is true of the cluster: a state, a headline and what to do. */
-function verdict({ shards }) {
+function verdict({ shards, cells }) {
   const shardsWhere = (test) => total(shards, (shard) => Boolean(test(shard)));
   const [, readOnly, unavailable, halted] =
     SHARD_STATES.map((state) => shardsWhere((shard) => shard.state === state));
@@ -49,12 +49,17 @@ function verdict({ shards }) {
     return ["halted", `${count(halted, "shard")} halted`,
       "Too few nodes remember them, so they wait for the operator. “pawl status” says what to run."];
   }
-  const unadmitted = [...new Set(shards.flatMap((shard) => shard.unadmitted))].sort((a, b) => a - b);
-  if (unadmitted.length) {
+  const waiting = cells.filter((cell) => cell.unadmitted.length);
+  if (waiting.length) {
     return [unavailable ? "unavailable" : "read-only",
-      `${count(shardsWhere((shard) => shard.unadmitted.length), "shard")} waiting for “pawl readmit”`,
-      `${subject("Node", unadmitted)} back, but too few members stayed up to admit anyone. ` +
+      `${subject("Cell", waiting.map(({ cell }) => cell))} waiting for “pawl readmit”`,
+      `${subject("Node", waiting.flatMap((cell) => cell.unadmitted))} back, but too few voters stayed up to admit anyone. ` +
       "Make sure that no other copy is running, and run that command."];
+  }
+  const silent = cells.filter((cell) => !cell.passes_checks).map(({ cell }) => cell);
+  if (silent.length) {
+    return ["unavailable", `${subject("Cell", silent)} short of voters`,
+      "This node reaches too few of them, and no shard there serves. Start or reconnect them, and restart nothing that runs."];
   }
   if (unavailable) {
     return ["unavailable", `${count(unavailable, "shard")} unavailable`,
@@ -72,10 +77,10 @@ function verdict({ shards }) {
     return ["lost", `${count(lost, "register")} lost`,
       "No serving replica has their values. “pawl lost” lists them, and writing one anew mends it."];
   }
-  const nearReadmit = shardsWhere((shard) => shard.is_one_restart_from_readmit);
-  if (nearReadmit) {
+  const nearReadmit = cells.filter((cell) => cell.margin <= 0).map(({ cell }) => cell);
+  if (nearReadmit.length) {
     return ["weakened", "Every shard serves reads and writes",
-      `One more restart could stop the writes of ${count(nearReadmit, "shard")} until you run “pawl readmit”, so restart no node.`];
+      `${subject("Cell", nearReadmit)} without a voter to spare. After one more restart you may have to run “pawl readmit”, so restart no node.`];
   }
   if (missing.length) {
     return [shards.some(isWeakened) ? "weakened" : "recovering", "Every shard serves reads and writes",
@@ -94,7 +99,7 @@ function showVerdict(state, headline, advice) {
   document.title = `Pawl: ${headline}`;
 }
 
-function showTotals({ shards }) {
+function showTotals({ shards, cells }) {
   const tile = (state, label, number, isShown = true) => {
     const made = element("div", number ? "" : "none", element("dt", "", label), element("dd", "", number.toLocaleString("en")));
     made.dataset.state = state;
@@ -105,6 +110,8 @@ function showTotals({ shards }) {
   byId("totals").replaceChildren(
     ...SHARD_STATES.flatMap((state) => tile(state, state, total(shards, (shard) => shard.state === state))),
     ...tile(isMarginLow ? "weakened" : "serving", "restarts to halt", leastMargin(shards), shards.length > 0),
+    ...tile(cells.some(({ margin, margin_when_whole }) => margin < margin_when_whole) ? "weakened" : "serving",
+      "voters to spare", Math.max(0, Math.min(...cells.map(({ margin }) => margin))), cells.length > 0),
     ...tile("lost", "lost registers", total(shards, (shard) => shard.lost), hasNotaries));
 }
 
@@ -201,6 +208,18 @@ function showNodes({ shards, nodes }) {
   }
 }
 
+function showCells({ cells }) {
+  const box = ({ cell, nodes, voters, absent_voters, margin, margin_when_whole }) => {
+    const spare = margin < 0 ? "too few to admit a node" : `${margin} more may restart or be lost`;
+    const made = element("div", "rack", element("p", "", `Cell ${cell}: nodes ${nodes.join(", ")}`),
+      element("div", "", `${voters.length - absent_voters.length} of ${count(voters.length, "voter")} in; ${spare}`));
+    made.dataset.state = margin < 0 ? "unavailable" : margin < margin_when_whole ? "weakened" : "serving";
+    return made;
+  };
+  byId("cell-section").hidden = !cells.length;
+  byId("cells").replaceChildren(...cells.map(box));
+}
+
 let layout = "";
 
 function show(overview) {
@@ -210,7 +229,7 @@ function show(overview) {
   layout = wanted;
   const shown = shards.length < shard_count ? `${shards.length} of ` : "";
   const source = `${shown}${count(shard_count, "shard")} as node ${node} sees them`;
-  const safety = shards.some((shard) => shard.is_clone_safe) ? ["clone-safe"] : [];
+  const safety = overview.is_clone_safe ? ["clone-safe"] : [];
   byId("source").textContent = [source, ...new Set(shards.map(ruleOf)), ...safety, `version ${version}`].join(" · ");
   byId("alarms").replaceChildren(
     ...alarms.map(({ alarm, node }) => element("li", "", `Node ${node} ${ALARMS[alarm]}`)));
@@ -219,6 +238,7 @@ function show(overview) {
   showPressure(overview);
   showShards(overview);
   showNodes(overview);
+  showCells(overview);
 }
 
 async function refresh() {

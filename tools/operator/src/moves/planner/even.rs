@@ -98,7 +98,15 @@ fn best_handover(
         let seats = present.exchanging(giver, taker);
         let (before, after) =
             (draft.standard.judge(shard, present), draft.standard.judge(shard, &seats));
-        let is_harmless = after.grave <= before.grave && (role != Role::Notary || after <= before);
+        // What the draft has gained in slight flaws is not worth a longer chain.
+        let at_first = || {
+            let side = &draft.request.sides[shard];
+            let is_whole = side.notaries().len() == seats.notaries.len()
+                && draft.request.vacancies(shard, &Seats::of(side)) == 0;
+            is_whole && after.slight <= draft.standard.judge(shard, &Seats::of(side)).slight
+        };
+        let is_harmless =
+            after.grave <= before.grave && (role != Role::Notary || after <= before || at_first());
         let (was, is) = (draft.effort(shard, present), draft.effort(shard, &seats));
         let has_room = is.new_on_full_nodes <= was.new_on_full_nodes;
         let rank = (

@@ -43,6 +43,8 @@ pub struct Standard<'a> {
     rack_sizes: Vec<usize>,
     /// With no rack named, neighbours in the list of nodes may share one.
     spacing: usize,
+    /// By node, how many that stay are before it in that list.
+    ranks: Vec<usize>,
     racks: usize,
     notaries_only: usize,
 }
@@ -55,7 +57,10 @@ impl<'a> Standard<'a> {
         let spacing = if has_names { 0 } else { request.staying().count() / NOTARIES };
         let racks = BTreeSet::from_iter(request.staying().map(|it| request.site(it).rack)).len();
         let notaries_only = request.staying().count() - request.holders().count();
+        let staying = Vec::from_iter(request.staying());
+        let rank = |node| staying.partition_point(|&it| usize::from(it) < node);
         Standard {
+            ranks: (0..request.sites.len()).map(rank).collect(),
             request,
             needs_safe_routes: true,
             rack_sizes: sizes.into_values().collect(),
@@ -121,11 +126,12 @@ impl<'a> Standard<'a> {
             crowded_notaries: self.surplus(notaries, 1),
             notaries_on_holders: notaries.iter().filter(|&&n| !request.site(n).notary_only).count(),
         };
-        let gaps = (0..notaries.len())
-            .flat_map(|at| notaries[..at].iter().map(move |other| other.abs_diff(notaries[at])));
+        let rank = |at: usize| self.ranks[usize::from(notaries[at])];
+        let gaps =
+            (0..notaries.len()).flat_map(|at| (0..at).map(move |it| rank(it).abs_diff(rank(at))));
         let beside = notaries.iter().filter(|&&node| self.rack_mates(node, replicas) > 0);
         let slight = Slight {
-            closeness: gaps.min().map_or(0, |gap| self.spacing.saturating_sub(gap.into())),
+            closeness: gaps.min().map_or(0, |gap| self.spacing.saturating_sub(gap)),
             notaries_beside_replicas: beside.count(),
         };
         Flaws { grave, slight }

@@ -1,9 +1,11 @@
 //! Where each shard should be, given where it is now. It asks no node and reads no file.
 //!
 //! The search starts from the present placement and makes only changes that gain something, so it
-//! moves little. It first mends each shard by itself (`mend`), by the standards of `flaws`, and then
-//! evens out the nodes' shares without undoing that (`even`). `route` gives the moves on the way.
+//! moves little. It gives each shard a cell (`cells`). There it mends each shard by itself (`mend`), by
+//! the standards of `flaws`, and then evens out the nodes' shares without undoing that (`even`).
+//! `route` gives the moves on the way.
 
+mod cells;
 mod draft;
 mod even;
 mod flaws;
@@ -14,6 +16,7 @@ mod tests;
 
 use pawl_core::{NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side};
 
+pub use self::cells::plan;
 use self::draft::{Draft, Seats};
 use crate::words;
 
@@ -72,14 +75,16 @@ pub enum Refusal {
 }
 
 pub struct Plan {
+    /// The nodes of each cell, without the leavers.
+    pub cells: pawl_plan::Groups,
     /// For each shard, the sides to move to in turn. There are none if it can stay as it is.
     pub routes: Vec<Vec<Side>>,
     /// The shards that could be placed better, but only by a step that a rack's loss would stop.
     pub held_back: Vec<ShardId>,
 }
 
-pub fn plan(request: &Request) -> Result<Plan, Refusal> {
-    request.count_nodes()?;
+/// The routes, and the shards that are held back.
+fn plan_cell(request: &Request) -> Result<(Vec<Vec<Side>>, Vec<ShardId>), Refusal> {
     let mut draft = Draft::new(request);
     improve(&mut draft);
 
@@ -106,7 +111,7 @@ pub fn plan(request: &Request) -> Result<Plan, Refusal> {
         let has_racks = draft.standard.has_racks_for_quorums();
         return Err(if has_racks { Refusal::NoWay(first) } else { Refusal::TooFewRacks(short) });
     }
-    Ok(Plan { routes, held_back: held_back(draft) })
+    Ok((routes, held_back(draft)))
 }
 
 fn improve(draft: &mut Draft) {

@@ -1,6 +1,6 @@
-//! One shard's replicas.
+//! The replicas of each shard.
 
-use pawl_core::NodeId;
+use pawl_core::{NOTARIES, NodeId};
 
 use super::ring::Ring;
 use crate::planner::RACKS_FOR_QUORUMS;
@@ -40,4 +40,33 @@ pub fn choose(
         }
     }
     (chosen.len() == count).then_some(chosen)
+}
+
+/// Racks of unequal size make a shard skip some of its nearest nodes. So this hands a replica from a busy node to
+/// the nearest that is less busy, until none is left to hand. The first replicas are even already, and stay.
+pub fn even_out(ring: &Ring, replicas: &mut [Vec<NodeId>], limits: Limits) {
+    let (shards, mut load) = (replicas.len(), vec![0_usize; ring.nodes.len()]);
+    replicas.iter().flatten().for_each(|&node| load[usize::from(node)] += 1);
+    let mut has_moved = true;
+    while std::mem::take(&mut has_moved) {
+        for (shard, chosen) in replicas.iter_mut().enumerate() {
+            for seat in 1..chosen.len() {
+                let (old, others) = (chosen[seat], [&chosen[..seat], &chosen[seat + 1..]].concat());
+                let is_better = |&new: &NodeId| {
+                    let seats = others.iter().copied().chain([new]);
+                    load[usize::from(new)] + 1 < load[usize::from(old)]
+                        && ring.rack_mates(new, &others) <= ring.rack_mates(old, &others)
+                        && choose(ring, seats, chosen.len(), limits).is_some()
+                };
+                // Looking past the shard's notaries would give each node more peers.
+                if let Some(new) =
+                    ring.holders(shard, shards).take(chosen.len() + NOTARIES).find(is_better)
+                {
+                    load[usize::from(old)] -= 1;
+                    load[usize::from(new)] += 1;
+                    (chosen[seat], has_moved) = (new, true);
+                }
+            }
+        }
+    }
 }

@@ -16,13 +16,20 @@ pub struct Ring<'a> {
 }
 
 impl Ring<'_> {
+    /// People list their hosts rack by rack, so neighbours may share a rack that nobody named. The thirds of the
+    /// list then take turns, as three racks would.
     pub fn new(nodes: &[Position], has_named_racks: bool) -> Ring<'_> {
         let mut rack_sizes = BTreeMap::new();
         nodes.iter().for_each(|node| *rack_sizes.entry(node.rack).or_default() += 1);
-        let [holders, notaries_only] = [false, true].map(|kind| interleave(nodes, kind));
-        // People list their hosts rack by rack, so neighbours may share a rack that nobody named.
+        let parts = if has_named_racks { 1 } else { NOTARIES };
+        let [holders, notaries_only] = [false, true].map(|kind| interleave(nodes, kind, parts));
+        Ring { nodes, rack_sizes, spacing: 0, holders, notaries_only }
+    }
+
+    /// Replicas that the operator has placed are no run of the ring, so there the notaries need spacing out.
+    pub fn for_given_replicas(nodes: &[Position], has_named_racks: bool) -> Ring<'_> {
         let spacing = if has_named_racks { 0 } else { nodes.len() / NOTARIES };
-        Ring { nodes, rack_sizes, spacing, holders, notaries_only }
+        Ring { spacing, ..Ring::new(nodes, true) }
     }
 
     pub fn spaces_notaries(&self) -> bool {
@@ -82,17 +89,26 @@ fn starting_at(
     after.iter().chain(before).copied()
 }
 
-/// Spaces each rack's nodes of one kind evenly around a ring.
-fn interleave(nodes: &[Position], notary_only: bool) -> Vec<NodeId> {
+/// Spaces each rack's nodes of one kind evenly around a ring. So many parts of the list take turns too.
+fn interleave(nodes: &[Position], notary_only: bool, parts: usize) -> Vec<NodeId> {
     let mut racks: BTreeMap<RackId, Vec<NodeId>> = BTreeMap::new();
     for (node, position) in (0..).zip(nodes).filter(|(_, node)| node.notary_only == notary_only) {
         racks.entry(position.rack).or_default().push(node);
     }
     let mut ring = Vec::new();
-    for rack in racks.values() {
+    for rack in in_turns(racks.values(), parts) {
         let angle = |index: usize| (index as f64 + 0.5) / rack.len() as f64;
-        ring.extend(rack.iter().enumerate().map(|(index, &node)| (angle(index), node)));
+        let rack = in_turns(rack.iter(), parts).enumerate();
+        ring.extend(rack.map(|(index, &node)| (angle(index), node)));
     }
     ring.sort_by(|a, b| a.0.total_cmp(&b.0));
     ring.into_iter().map(|(_, node)| node).collect()
+}
+
+/// Steps through a list by about one of so many parts at a time, until it has given every item.
+fn in_turns<T>(list: impl ExactSizeIterator<Item = T>, parts: usize) -> impl Iterator<Item = T> {
+    let length = list.len();
+    let mut turns = Vec::from_iter(list.enumerate().map(|(at, it)| (at * parts % length, it)));
+    turns.sort_by_key(|&(turn, _)| turn);
+    turns.into_iter().map(|(_, item)| item)
 }

@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use pawl_core::QuorumRule;
 
 use super::*;
@@ -18,8 +16,9 @@ fn entry(nodes: &[Position], replicas: Vec<NodeId>, notaries: Vec<NodeId>) -> Sh
 }
 
 fn placed(nodes: &[Position], shards: usize, notaries: usize) -> Vec<ShardEntry> {
-    let wanted = Wanted { shards, replicas: 5, notaries, has_named_racks: true };
-    let placed = place(nodes, &wanted, |replicas, notaries| entry(nodes, replicas, notaries));
+    let wanted = Wanted { replicas: 5, notaries, has_named_racks: true };
+    let placed =
+        place(nodes, shards, &wanted, |replicas, notaries| entry(nodes, replicas, notaries));
     assert_eq!(pawl_trust::manifest::memberships(&placed, nodes).unwrap().len(), shards);
     placed
 }
@@ -120,8 +119,8 @@ fn notaries_avoid_the_racks_of_the_replicas() {
 fn with_no_racks_named_notaries_are_far_apart_and_no_node_has_too_many() {
     for (sizes, least_gap) in [(&[10][..], 2), (&[20], 6), (&[1; 20], 6), (&[1; 100], 33)] {
         let nodes = racks(sizes);
-        let wanted = Wanted { shards: 200, replicas: 5, notaries: 3, has_named_racks: false };
-        let mut placed = place(&nodes, &wanted, |r, n| entry(&nodes, r, n));
+        let wanted = Wanted { replicas: 5, notaries: 3, has_named_racks: false };
+        let mut placed = place(&nodes, 200, &wanted, |r, n| entry(&nodes, r, n));
         let loads = loads(&nodes, placed.iter().flat_map(|shard| &shard.notaries));
         let share = 3 * 200 / nodes.len();
         assert!(loads.iter().all(|&load| 2 * load <= 3 * share), "{loads:?}");
@@ -141,7 +140,9 @@ fn with_no_racks_named_notaries_that_must_be_close_are_still_put_in_different_th
     for replicas in subsets(&all, 5) {
         let free = Vec::from_iter(all.iter().copied().filter(|node| !replicas.contains(node)));
         let best = subsets(&free, 3).map(|it| (gap(&it), is_apart(&it))).max().unwrap();
-        let mut chosen = notaries_for(&nodes, false, &[replicas]).remove(0);
+        let wanted = Wanted { replicas: 5, notaries: 3, has_named_racks: false };
+        let cells = std::slice::from_ref(&all);
+        let mut chosen = notaries_for(&nodes, cells, &wanted, &[replicas]).remove(0);
         chosen.sort_unstable();
         assert_eq!((gap(&chosen), is_apart(&chosen)), best, "{chosen:?} of {free:?}");
     }

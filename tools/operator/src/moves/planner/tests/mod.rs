@@ -1,15 +1,18 @@
 use pawl_core::Membership;
-use pawl_plan::PlanArgs;
+use pawl_plan::{Groups, PlanArgs};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 
+mod cells;
+
 /// A placement that `pawl plan` made, and that the planner's routes then change.
 struct Cluster {
     sites: Vec<Site>,
     sides: Vec<Side>,
+    cells: Groups,
 }
 
 /// What a plan asked for.
@@ -40,7 +43,8 @@ impl Cluster {
         args.notaries = notaries;
         let manifest = pawl_plan::plan(&args).unwrap().manifest;
         let sides = manifest.memberships().iter().map(|it| it.side().clone()).collect();
-        Cluster { sites: sites(racks), sides }
+        let cells = manifest.cells.unwrap().cells().iter().map(|it| it.nodes.clone()).collect();
+        Cluster { sites: sites(racks), sides, cells }
     }
 
     /// Each shard's five replicas and then its notaries, as `--placement` could give them.
@@ -51,7 +55,7 @@ impl Cluster {
             Side::new(&members[..5], &members[5..], QuorumRule::ByRack, rack).ok()
         };
         let sides = shards.iter().map(side).collect::<Option<_>>()?;
-        Some(Cluster { sites, sides })
+        Some(Cluster { sites, sides, cells: Groups::new() })
     }
 
     fn grow(&mut self, racks: &str) -> Work {
@@ -72,13 +76,15 @@ impl Cluster {
     }
 
     fn plan(&self, scope: Scope, notaries: Option<usize>) -> Result<Plan, Refusal> {
-        plan(&Request { sites: &self.sites, sides: &self.sides, scope, notaries })
+        let request = Request { sites: &self.sites, sides: &self.sides, scope, notaries };
+        plan(&request, &self.cells, &Groups::new())
     }
 
     /// Makes every move of the plan, and checks that the core would allow it, and that a shard
     /// which outlasts a rack at both ends does so on the way.
     fn follow(&mut self, scope: Scope, notaries: Option<usize>) -> Result<Work, Refusal> {
-        let routes = self.plan(scope, notaries)?.routes;
+        let Plan { cells, routes, .. } = self.plan(scope, notaries)?;
+        self.cells = cells;
         let mut work = Work::default();
         for (side, route) in self.sides.iter_mut().zip(routes) {
             let rack = |node: NodeId| self.sites[usize::from(node)].rack;
@@ -192,7 +198,7 @@ fn a_replica_that_must_become_a_notary_takes_two_moves() {
     let racks = sites("aaabbbccc");
     let rack = |node: NodeId| racks[usize::from(node)].rack;
     let side = Side::new(&[0, 1, 3, 4, 6], &[2, 5, 7], QuorumRule::ByRack, rack).unwrap();
-    let mut cluster = Cluster { sites: racks.clone(), sides: vec![side] };
+    let mut cluster = Cluster { sites: racks.clone(), sides: vec![side], cells: Groups::new() };
     assert_eq!(cluster.retire([2]).unwrap(), Work { moves: 2, replicas: 1, notaries: 1 });
     assert!(cluster.is_by_rack());
 }

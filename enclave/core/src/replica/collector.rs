@@ -6,13 +6,13 @@
 //! A counter itself shows no age, since a recovery or a wrong clock puts counters ahead.
 
 use super::Context;
-use super::pull::Arrival;
+use super::pull::{Arrival, Progress, Puller};
 use super::quota::Quota;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
 use crate::flow::timing::is_due;
 use crate::protocol::record::HIGHEST_CLOCK;
-use crate::{Content, Limits, Log, Micros, NodeId, Proposal, Record, Report, ShardId, Tag};
+use crate::{Content, Limits, Log, Micros, NodeId, Proposal, Pull, Record, Report, ShardId, Tag};
 
 /// So many failed transfers put an attempt off until the next period.
 const MOST_FAILURES: u32 = 4;
@@ -43,6 +43,11 @@ enum Stage {
     Scanning(u64, Option<u64>),
     /// Until a limit above this counter is complete, so that the promises will outlast restarts and moves.
     AwaitingLimit(u64),
+    /// A replica counts its own promise, so it asks itself for a page, which waits for a check. Had it been
+    /// replaced before that limit, its successor could take a record below the counter. A salvage would then read
+    /// this disk's horizon as a delete of that record.
+    Checking(u64, Puller),
+    Checked(u64),
     Copying(u64, Box<Witnesses>),
     Pausing(Micros),
 }
@@ -67,7 +72,7 @@ impl Collector {
 
     /// Those that have been copied so far may be no quorum with the rest.
     pub fn forget_witnesses(&mut self) {
-        if let Stage::Copying(counter, _) = self.stage {
+        if let Stage::Checking(counter, _) | Stage::Checked(counter) | Stage::Copying(counter, _) = self.stage {
             self.stage = Stage::AwaitingLimit(counter);
         }
     }
@@ -88,14 +93,15 @@ impl Serving {
             Stage::Scanning(from, due) if !context.must_wait => self.scan(from, due, context),
             Stage::AwaitingLimit(_) if self.holds_horizon() => Stage::Idle,
             Stage::AwaitingLimit(counter) if self.promises.may_promise_plain(counter) => {
-                let me = Some(context.me.node).filter(|_| !context.me.is_notary);
-                self.copy_promisers(
-                    counter,
-                    Witnesses::promising(counter, me).into(),
-                    peers,
-                    context,
-                )
+                let source = context.serving_in(self.epoch());
+                check_itself(counter, Puller::new(context.me.node, source, MOST_FAILURES), context)
             }
+            Stage::Checked(counter) => {
+                let me = Some(context.me.node).filter(|_| !context.me.is_notary);
+                let witnesses = Witnesses::promising(counter, me).into();
+                self.copy_promisers(counter, witnesses, peers, context)
+            }
+            Stage::Checking(counter, puller) => check_itself(counter, puller, context),
             Stage::Copying(counter, witnesses) => {
                 self.copy_promisers(counter, witnesses, peers, context)
             }
@@ -108,8 +114,14 @@ impl Serving {
 
     pub(super) fn on_collector_page(&mut self, arrival: &mut Arrival) {
         let mut stage = std::mem::take(&mut self.collector.stage);
-        if let Stage::Copying(_, witnesses) = &mut stage {
-            witnesses.on_page(arrival, self);
+        match &mut stage {
+            Stage::Checking(counter, puller) => {
+                if puller.accept(arrival).is_some() {
+                    stage = Stage::Checked(*counter);
+                }
+            }
+            Stage::Copying(_, witnesses) => witnesses.on_page(arrival, self),
+            _ => {}
         }
         self.collector.stage = stage;
     }
@@ -207,5 +219,12 @@ impl Serving {
         } else {
             Stage::Copying(counter, witnesses)
         }
+    }
+}
+
+fn check_itself(counter: u64, mut puller: Puller, context: &mut Context) -> Stage {
+    match puller.poll(context, |is_idle| is_idle.then_some(Pull::Fingerprint)) {
+        Progress::Running | Progress::Done => Stage::Checking(counter, puller),
+        Progress::Refused | Progress::TimedOut => Stage::Idle,
     }
 }

@@ -25,6 +25,16 @@ impl Script {
         self
     }
 
+    /// On the operator's word that no node runs twice.
+    pub fn readmit(&mut self, nodes: &[NodeId]) {
+        let report = |&id: &NodeId| Some((id, self.nodes[usize::from(id)].leasing.report()?));
+        let reports = Vec::from_iter(nodes.iter().filter_map(report));
+        let next = self.cells.as_ref().and_then(|it| it.readmitting(&reports)).expect("some wait");
+        nodes.iter().for_each(|&id| self.node(id).leasing.adopt(id, &next, 0));
+        self.cells = Some(next);
+        self.renew_leases(nodes, 5_000_000);
+    }
+
     /// Lets this much time pass, in which `nodes` get one another's probes.
     pub fn renew_leases(&mut self, nodes: &[NodeId], time: Micros) {
         for _ in 0..time / INTERVAL {

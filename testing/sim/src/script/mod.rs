@@ -379,7 +379,7 @@ impl Script {
     fn converse(&mut self, node: NodeId, peers: &[(NodeId, Report)]) {
         let cuts = self.cuts.clone();
         let is_reachable =
-            |to| peers.iter().any(|&(peer, _)| peer == to) && !cuts.contains(&(node, to));
+            |to| to == node || (peers.iter().any(|it| it.0 == to) && !cuts.contains(&(node, to)));
         for _ in 0..MOST_POLLS {
             self.poll(node, peers);
             let is_next = |it: &Envelope| it.from == node && is_reachable(it.to);

@@ -11,13 +11,20 @@ use crate::{Goal, ONE_BIG_RACK, WRITTEN, value};
 
 const SECOND: Micros = 1_000_000;
 
-fn clone_safe(shard: Script, nodes: usize) -> Script {
-    let cell = Cell::of_equals(0..nodes as NodeId);
-    shard.with_cells(Cells::new(Defence::CloneSafe, vec![cell]))
+pub const DEFENCES: [Defence; 2] = [Defence::Majority, Defence::CloneSafe];
+
+/// One cell, in which each node has a vote and a rack of its own.
+pub fn defended(shard: Script, defence: Defence) -> Script {
+    let cell = Cell::of_equals((0..).take(shard.disks().len()));
+    shard.with_cells(Cells::new(defence, vec![cell]))
+}
+
+fn clone_safe(shard: Script) -> Script {
+    defended(shard, Defence::CloneSafe)
 }
 
 pub fn serving(write_quorum: usize) -> Script {
-    clone_safe(Script::serving(5, write_quorum), 5)
+    clone_safe(Script::serving(5, write_quorum))
 }
 
 /// Gives these nodes all the time that they could want to admit one another's processes.
@@ -189,7 +196,7 @@ fn clones_that_reach_too_few_voters_put_nobody_out_of_service() {
 #[test]
 fn a_member_that_was_away_for_a_move_has_not_restarted() {
     let first = Script::among(6, Membership::counted(&ALL, 4).unwrap()).initialise();
-    let (mut shard, nodes) = (clone_safe(first, 6), [A, B, C, D, E, 5]);
+    let (mut shard, nodes) = (clone_safe(first), [A, B, C, D, E, 5]);
     let to = Membership::counted(&[A, B, C, D, 5], 4).unwrap();
     shard.issue(shard.membership().preparing_for(to.side()).unwrap());
     shard.finish_move(&nodes[1..]);
@@ -208,7 +215,7 @@ fn a_member_that_was_away_for_a_move_has_not_restarted() {
 fn processes_that_were_replaced_at_any_step_of_a_move_do_not_read_for_the_new_side() {
     for steps in 0..4 {
         let first = Membership::of(0, side(&OLD, &[]), None).unwrap();
-        let mut shard = clone_safe(Script::among(NODES.len(), first).initialise(), NODES.len());
+        let mut shard = clone_safe(Script::among(NODES.len(), first).initialise());
         shard.issue(shard.membership().preparing_for(&side(&NEW, &[])).unwrap());
         assert!((0..steps).all(|_| shard.move_on(&mut Mover::new(0), &[&NODES])));
         shard.announce(&NODES);
@@ -228,7 +235,7 @@ fn processes_that_were_replaced_at_any_step_of_a_move_do_not_read_for_the_new_si
 #[test]
 fn a_move_does_not_count_an_earlier_process() {
     let first = Membership::of(0, side(&OLD, &[]), None).unwrap();
-    let mut shard = clone_safe(Script::among(NODES.len(), first).initialise(), NODES.len());
+    let mut shard = clone_safe(Script::among(NODES.len(), first).initialise());
     shard.issue(shard.membership().preparing_for(&side(&NEW, &[])).unwrap());
     assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
     let mut other = replace(&mut shard, A, &NODES);

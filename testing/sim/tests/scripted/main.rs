@@ -9,6 +9,7 @@ mod clones;
 mod collection_in_moves;
 mod comparisons;
 mod deciders;
+mod delayed_requests;
 mod doubts;
 mod epochs;
 mod eras;

@@ -500,3 +500,24 @@ fn watches_take_bounded_memory_and_give_it_back() {
     assert_eq!(watches.wake_at(), None);
     assert!(watches.add("user", &keys(0)).is_some());
 }
+
+/// The poll's check has passed before A is replaced, so the earlier process answers it, and gives a bookmark.
+#[test]
+fn a_poll_that_a_replaced_process_has_answered_hides_no_change_from_the_next() {
+    for defence in crate::clones::DEFENCES {
+        let shard = &mut crate::clones::defended(holding_old(), defence);
+        let (mut site, _) = Site::watching(shard);
+        site.now += MEMORY;
+        let (ticket, poll) = site.begin(shard);
+        shard.retry(poll);
+        let mut earlier = crate::clones::replace(shard, A, &ALL);
+        assert_eq!(shard.write(0, "new", &[A, C, D, E]), crate::WRITTEN);
+        shard.swap(&mut earlier);
+        shard.deliver_for(poll, Follow, &[A, B]);
+        site.watches.on_outcome(ticket, shard.outcome(poll).unwrap().clone(), site.now);
+        assert_eq!(site.answer(), None);
+
+        shard.swap(&mut earlier);
+        assert_eq!(site.next_round(shard, &[A, B]), told(&["new"]));
+    }
+}

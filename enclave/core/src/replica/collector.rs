@@ -72,7 +72,9 @@ impl Collector {
 
     /// Those that have been copied so far may be no quorum with the rest.
     pub fn forget_witnesses(&mut self) {
-        if let Stage::Checking(counter, _) | Stage::Checked(counter) | Stage::Copying(counter, _) = self.stage {
+        if let Stage::Checking(counter, _) | Stage::Checked(counter) | Stage::Copying(counter, _) =
+            self.stage
+        {
             self.stage = Stage::AwaitingLimit(counter);
         }
     }
@@ -116,9 +118,8 @@ impl Serving {
         let mut stage = std::mem::take(&mut self.collector.stage);
         match &mut stage {
             Stage::Checking(counter, puller) => {
-                if puller.accept(arrival).is_some() {
-                    stage = Stage::Checked(*counter);
-                }
+                let checked = puller.accept(arrival).map(|_| Stage::Checked(*counter));
+                stage = checked.unwrap_or(stage);
             }
             Stage::Copying(_, witnesses) => witnesses.on_page(arrival, self),
             _ => {}

@@ -97,6 +97,11 @@ impl Script {
         self.in_flight.retain(|it| it.from != job.0 || it.round() != Round::Query);
     }
 
+    /// The members to which a request has something in flight.
+    pub fn asked_by(&self, job: Job) -> Vec<NodeId> {
+        self.in_flight.iter().filter(|it| it.from == job.0).map(|it| it.to).collect()
+    }
+
     /// Delivers only what this request has sent.
     pub fn deliver_for(&mut self, job: Job, round: Round, nodes: &[NodeId]) {
         self.exchange_all(|it| it.from == job.0 && it.round() == round && nodes.contains(&it.to));

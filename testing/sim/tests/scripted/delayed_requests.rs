@@ -1,7 +1,7 @@
 //! A round's check passes, and the host holds its request up until the receiver has been replaced. The earlier
 //! process then answers, and its reply counts.
 
-use pawl_core::{Defence, Membership, NodeId, Operation, Outcome};
+use pawl_core::{Defence, Membership, NodeId, Operation, Outcome, Relayed, Write};
 use pawl_operator_core::{Goal, Step};
 use pawl_sim::script::Round::{Confirm, Query, Read, Store};
 use pawl_sim::script::*;
@@ -19,12 +19,23 @@ fn serving(defence: Defence) -> Script {
     defended(Script::serving(5, 4), defence)
 }
 
-/// Has the earlier process of A take part in `step`, in the place of its successor.
-fn with_earlier<T>(shard: &mut Script, a: &mut Hidden, step: impl FnOnce(&mut Script) -> T) -> T {
-    shard.swap(a);
+/// Has an earlier process take part in `step`, in the place of its successor.
+fn with_earlier<T>(shard: &mut Script, it: &mut Hidden, step: impl FnOnce(&mut Script) -> T) -> T {
+    shard.swap(it);
     let result = step(shard);
-    shard.swap(a);
+    shard.swap(it);
     result
+}
+
+/// A coordinator that has heard from every member, and so queries only two.
+fn acquainted(shard: &mut Script) -> Job {
+    let job = shard.submit(set(0, "old").into());
+    assert_eq!(shard.finish(job, &ALL), WRITTEN);
+    job
+}
+
+fn all_but(node: NodeId) -> Vec<NodeId> {
+    ALL.into_iter().filter(|&it| it != node).collect()
 }
 
 #[test]
@@ -73,38 +84,53 @@ fn a_store_at_a_replaced_process_is_never_confirmed() {
     }
 }
 
-/// The earlier process of A hears of a limit that its successor has not copied.
+/// The earlier process hears of a limit that its successor has not copied.
 #[test]
 fn a_promise_from_a_replaced_process_makes_no_second_winner() {
     for mut shard in DEFENCES.map(serving) {
+        shard.after = Some(acquainted(&mut shard));
         let high = shard.at_time(1_000).submit(set(7, "high").into());
-        shard.retry(high);
-        let mut a = replace(&mut shard, A, &ALL);
+        let asked @ [replaced, lagging] = shard.asked_by(high).try_into().unwrap();
+        let mut earlier = replace(&mut shard, replaced, &ALL);
 
-        let low = shard.submit(set(7, "low").into());
-        shard.bid(low, &ALL_BUT_B);
-        [Store, Confirm].into_iter().for_each(|it| shard.deliver_for(low, it, &ALL_BUT_B));
+        let (low, holders) = (shard.submit(set(7, "low").into()), all_but(lagging));
+        shard.bid(low, &holders);
+        [Store, Confirm].into_iter().for_each(|it| shard.deliver_for(low, it, &holders));
         assert!(shard.is_acknowledged(low));
-        with_earlier(&mut shard, &mut a, |shard| {
-            shard.deliver_for(low, Round::Settle, &[A]);
-            shard.deliver_for(high, Query, &[A, B]);
+        with_earlier(&mut shard, &mut earlier, |shard| {
+            shard.deliver_for(low, Round::Settle, &asked);
+            shard.deliver_for(high, Query, &asked);
         });
         assert!(matches!(shard.finish(high, &ALL), Outcome::Stale { .. }));
         assert_eq!(shard.read(&ALL), value("low"));
     }
 }
 
-/// Only the earlier process of A has reserved it, of the read quorum that the later write asks.
+/// Of the two replicas that the later write asks, one has reserved nothing, and the other only by its predecessor.
 #[test]
 fn a_reservation_at_a_replaced_process_binds_its_successor() {
     for mut shard in DEFENCES.map(serving) {
-        let (write, fast) = (set(0, "held"), 1 << 50);
-        let (job, offer) = offered(shard.at_time(fast), &write, &ALL_BUT_B);
-        replace(&mut shard, A, &ALL);
-        let later = shard.submit(set(0, "later").into());
-        shard.bid(later, &[A, B]);
-        assert_eq!(shard.finish(later, &ALL), WRITTEN);
+        let coordinator = acquainted(&mut shard);
+        let begin_later = |shard: &mut Script| {
+            shard.after = Some(coordinator);
+            shard.submit(set(0, "later").into())
+        };
+        let mut trial = shard.clone();
+        let later = begin_later(&mut trial);
+        let [replaced, lagging] = trial.asked_by(later).try_into().unwrap();
+        let holders = all_but(lagging);
 
+        // An offer for another key has told the coordinator of the limit.
+        let first = Write::new(OTHER, 0, Some(b"first"));
+        shard.after = Some(offered(shard.at_time(1 << 50), &first, &holders).0);
+        let write = Write { relayed: Some(Relayed::default()), ..set(0, "held") };
+        let job = shard.at_time(1 << 50).submit(write.clone().into());
+        let mut earlier = replace(&mut shard, replaced, &ALL);
+        let outcome = with_earlier(&mut shard, &mut earlier, |it| it.finish(job, &holders));
+        let Outcome::Offer(offer) = outcome else { panic!("it ended as {outcome:?}") };
+
+        let later = begin_later(&mut shard);
+        assert_eq!(shard.finish(later, &ALL), WRITTEN);
         shard.submit_to(job, acceptance(&write, &offer).into());
         shard.finish(job, &ALL);
         assert_eq!(shard.read(&ALL), value("later"));
@@ -117,14 +143,16 @@ fn a_replaced_process_puts_no_horizon_on_its_disk() {
     for mut shard in DEFENCES.map(serving) {
         let mut a = replace(&mut shard, A, &ALL);
         put(&mut shard, OTHER, Some("new"), &ALL_BUT_B);
+        for _ in 0..5 {
+            let delete = shard.begin_change(Operation::write(b"gone", 0, None), &ALL[1..]);
+            for round in [Store, Confirm, Round::Settle] {
+                shard.deliver_for(delete, round, &ALL[1..]);
+            }
+            with_earlier(&mut shard, &mut a, |shard| shard.finish(delete, &[A]));
+        }
         shard.swap(&mut a);
         shard.isolate_lease(A, &[]);
-        for _ in 0..5 {
-            let delete = shard.submit(Operation::write(b"gone", 0, None));
-            shard.bid(delete, &[B, C, D, E]);
-            shard.deliver_for(delete, Store, &[B, C, D, E, A]);
-            assert!(shard.finish(delete, &ALL).is_success());
-        }
+        shard.isolate_lease(B, &[C, D, E]);
         shard.collect(A, &[B]);
 
         shard.roll_back(&ALL, &shard.disks());
@@ -187,7 +215,9 @@ fn a_replaced_coordinator_retracts_nothing_that_another_has_completed() {
         let mut a = replace(&mut shard, A, &ALL);
         let read = shard.submit(Operation::Read { key: pawl_core::Key::new(KEY) });
         while shard.outcome(read).is_none() {
-            [Read, Store, Confirm].into_iter().for_each(|it| shard.deliver_for(read, it, &ALL_BUT_B));
+            [Read, Store, Confirm]
+                .into_iter()
+                .for_each(|it| shard.deliver_for(read, it, &ALL_BUT_B));
             shard.retry(read);
         }
         shard.lose_messages();

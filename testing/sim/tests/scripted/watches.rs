@@ -509,12 +509,12 @@ fn a_poll_that_a_replaced_process_has_answered_hides_no_change_from_the_next() {
         let (mut site, _) = Site::watching(shard);
         site.now += MEMORY;
         let (ticket, poll) = site.begin(shard);
-        shard.retry(poll);
         let mut earlier = crate::clones::replace(shard, A, &ALL);
         assert_eq!(shard.write(0, "new", &[A, C, D, E]), crate::WRITTEN);
         shard.swap(&mut earlier);
-        shard.deliver_for(poll, Follow, &[A, B]);
-        site.watches.on_outcome(ticket, shard.outcome(poll).unwrap().clone(), site.now);
+        let outcome = shard.finish(poll, &[A, B]);
+        assert!(matches!(outcome, Outcome::Followed(_)));
+        site.watches.on_outcome(ticket, outcome, site.now);
         assert_eq!(site.answer(), None);
 
         shard.swap(&mut earlier);

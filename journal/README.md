@@ -17,6 +17,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [One history](one-history.md): numbers that no copy of the operator's folder repeats, and commands that take turns.
 - [Lasting revocations](lasting-revocations.md): how one outlasts a restore, a second operator and a salvage.
 - [Leases](leases.md): one life of a node at a time, what failed, and what it costs.
+- [Cells and the operator](cells-and-the-operator.md): the quorums of each setting, readmission by cell, and the upgrade.
 - [What the fixes since 0.4.1 cost](cost-of-the-fixes.md).
 - [Where the time goes](where-the-time-goes.md) in the main job at full size.
 - [Leases without clocks](leases-without-clocks.md): why every answer waits for the voters, and what that costs.

@@ -10,4 +10,4 @@
 
 **The cost.** Nothing more.
 
-**The test.** `a_member_that_waits_for_an_old_vouch_may_yet_serve_the_epoch_without_rolls`, in [clones.rs](../testing/sim/tests/scripted/clones.rs), with a mutation.
+**Since then.** A change of the defence [begins a generation](cells-and-the-operator.md#choices), which ends such a member's process, so the check has gone. [clone_safe.rs](../tools/cli/tests/processes/clone_safe.rs) tests that.

@@ -167,16 +167,6 @@ impl Ledger {
         self.past.merge_histories(&Vec::from_iter(epochs));
     }
 
-    /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
-    /// word from the operator. A vouch that was sent long ago may still be on its way.
-    pub fn may_yet_serve(&self, report: &Report) -> bool {
-        match report.standing {
-            Standing::Loading => false,
-            Standing::Fenced { ballot, .. } => ballot <= self.highest_possible_epoch(),
-            standing => !standing.is_stranded(),
-        }
-    }
-
     /// Whether this member waits for the vouch that is on record.
     pub fn owes_vouch(&self, node: NodeId, report: &Report) -> bool {
         self.vouch.as_ref().is_some_and(|vouch| {
@@ -193,13 +183,6 @@ impl Ledger {
     /// Whether a reset or an erasure has been decided, and has yet to be put in force.
     pub fn is_resetting(&self) -> bool {
         self.reset.is_some() || !self.erasure.is_empty()
-    }
-
-    /// No epoch above this has been vouched for.
-    pub(super) fn highest_possible_epoch(&self) -> Epoch {
-        self.vouch
-            .as_ref()
-            .map_or(0, |it| if it.members.is_empty() { self.ballot } else { it.epoch })
     }
 
     /// The last that was vouched for, or 0.

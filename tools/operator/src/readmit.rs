@@ -21,8 +21,8 @@ const RECOVERY: Duration = Duration::from_micros(pawl_core::MINUTE);
 
 /// Let restarted nodes back in, when too few stayed up to admit them
 ///
-/// A node that restarts must be admitted by a majority of the voters. If half of the votes restart
-/// together, nothing is served, since the earlier copies of those nodes might still be answering
+/// A node that restarts must be admitted by a majority of its cell's voters. If half of their votes
+/// restart together, that cell serves nothing, since the earlier copies of those nodes might still be answering
 /// somebody. In a clone-safe cluster it takes all the voters but one, or but one rack.
 ///
 /// This command gives your word that no other copy of them is running, and that none will start
@@ -66,9 +66,12 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::
     fleet.muster(PATIENCE, GRACE);
     let (shown, status) = (fleet.survey.clone(), words::command("status", &args.dir));
     ledgers.saved().refuse_if_old(&shown)?;
+    let mut stopped = Vec::from_iter(shown.roster.manifest.shard_ids());
+    stopped.retain(|&shard| ledgers.shards()[usize::from(shard)].stopped().is_some());
     let ailing = |survey: &Survey| {
         let shards = survey.roster.manifest.shard_ids();
-        Vec::from_iter(shards.filter(|&it| survey.state(it) != ShardState::Serving))
+        let is_ailing = |it: &_| survey.state(*it) != ShardState::Serving && !stopped.contains(it);
+        Vec::from_iter(shards.filter(is_ailing))
     };
     let helped = shown.readmissible();
     if shown.is_quorate() {
@@ -109,5 +112,9 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::
         "readmission cannot help {}. See `{status}`",
         words::list("shard", others)
     );
+    if !stopped.is_empty() {
+        let resume = words::command("resume", &args.dir);
+        println!("Still stopped: {}. Run `{resume}`.", words::list("shard", stopped));
+    }
     Ok(())
 }

@@ -144,21 +144,6 @@ fn a_rack_is_admitted_by_the_other_racks() {
     assert_eq!(shard.read(&[A, B, C, E, N1, N3]), None);
 }
 
-/// E misses the vouch of one resumption, and the stop after it.
-#[test]
-fn a_member_that_waits_for_an_old_vouch_may_yet_serve_the_epoch_before_the_stop() {
-    let mut shard = Script::serving(5, 4);
-    assert_eq!(shard.operate(Goal::Stop, &ALL), Step::Done);
-    let vouches = shard.withhold_vouch(&mut shard.procedure(Goal::Resume), &ALL);
-    shard.obey(&vouches, &[A, B, C, D]);
-    assert_eq!(shard.operate(Goal::Stop, &[A, B, C, D]), Step::Done);
-    let mut unsure = shard.reports(&ALL);
-    unsure.retain(|(_, report)| shard.ledger.may_yet_serve(report));
-    assert_eq!(Vec::from_iter(unsure.iter().map(|it| it.0)), [E]);
-    shard.obey(&vouches, &[E]);
-    assert!(shard.is_serving(E));
-}
-
 /// The earlier processes of A and B would go on serving.
 #[test]
 fn a_stop_does_not_count_a_process_that_was_never_admitted() {

@@ -43,6 +43,7 @@ mod overload;
 mod proxy;
 mod races;
 mod reach;
+mod readmission;
 mod redo;
 mod reset;
 mod rest;

@@ -108,11 +108,9 @@ fn a_backup_from_before_the_option_does_not_turn_clone_safety_off() {
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
 
     backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    pawl_plan::OperatorFolder::open(&cluster.dir()).unwrap().set_clone_safe(false).unwrap();
     assert_says(&fails(&cluster, "salvage --yes"), OLD);
     fs::write(&manifest, newest).unwrap();
-    assert_says(&fails(&cluster, "resume --accept-old-folder"), "add --clone-safe");
-    assert_says(&fails(&cluster, "resume --accept-old-folder --clone-safe"), "pawl salvage");
+    assert_says(&fails(&cluster, "resume --accept-old-folder"), "pawl salvage");
     succeeds(&cluster, "salvage --yes");
     assert!(cluster.status().unwrap().shards.iter().all(|it| it.more["clone_safe"] == true));
 }

@@ -174,6 +174,20 @@ fn a_clone_safe_cluster_of_an_earlier_release_keeps_everything_under_new_keys() 
     expected.check(&cluster);
 }
 
+/// Only the folder that made that choice had a record of it.
+#[test]
+fn an_old_copy_of_a_folder_from_before_cells_must_be_told_that_it_was_clone_safe() {
+    let (cluster, _) = install("d3928c8a-clone-safe-crashed");
+    fs::remove_file(cluster.dir().join("operator/options.json")).unwrap();
+    fs::remove_file(cluster.dir().join("operator/ledgers.json")).unwrap();
+    start(&cluster, &NODES);
+    assert_says(&fails(&cluster, "resume --accept-old-folder"), "add --clone-safe");
+    assert_says(&fails(&cluster, "resume --accept-old-folder --clone-safe"), "pawl salvage");
+    succeeds(&cluster, "salvage --yes --accept-old-folder");
+    let manifest = &OperatorFolder::open(&cluster.dir()).unwrap().manifest;
+    assert_eq!(manifest.defence(), Some(Defence::CloneSafe));
+}
+
 #[test]
 fn a_manifest_that_has_outgrown_a_frame_is_replaced() {
     let (cluster, expected) = install("0.4.1-crashed");

@@ -92,8 +92,11 @@ pub(super) fn of(
     };
     // A salvage, or the resume of a stopped cluster, admits the processes by itself.
     let lacks_majority = !survey.is_quorate_for(shard)
-        && !ledger.is_some_and(Ledger::is_at_rest)
-        && (survey.has_witnesses(shard) || is_frozen);
+        && match ledger.is_some_and(Ledger::is_at_rest) {
+            // Its cell has missed the resume of the others.
+            true => !survey.shards_in(ShardState::Serving).is_empty(),
+            false => survey.has_witnesses(shard) || is_frozen,
+        };
     let (reason, remedy) = match state {
         ShardState::Serving => return None,
         _ if lacks_majority => survey.lack_of_majority(),

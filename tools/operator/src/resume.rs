@@ -283,10 +283,10 @@ fn choose_guard(
     let is_stopped = ledgers.shards().iter().all(|ledger| ledger.stopped().is_some());
     let asked = if args.clone_safe {
         Some(CloneGuard::CloneSafe)
-    } else if args.trust_single_copies || (args.no_clone_safe && default != CloneGuard::Leases) {
+    } else if args.trust_single_copies || (args.no_clone_safe && default != CloneGuard::Majority) {
         Some(CloneGuard::SingleCopies)
     } else {
-        args.no_clone_safe.then_some(CloneGuard::Leases)
+        args.no_clone_safe.then_some(CloneGuard::Majority)
     };
     let guard = match (folder.clone_guard()?, asked) {
         (CloneGuard::Undecided, None) if is_stopped && default != CloneGuard::Undecided => default,

@@ -6,11 +6,11 @@ use pawl_trust::{Manifest, NodeAddresses};
 use crate::planner::with_voters;
 
 /// With fewer, three restarts at once would leave no majority.
-pub const FEWEST_NODES_FOR_LEASES: usize = 7;
+pub const FEWEST_NODES_FOR_MAJORITIES: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CloneGuard {
-    Leases,
+    Majority,
     CloneSafe,
     /// The operator's word that no node runs twice.
     SingleCopies,
@@ -22,8 +22,8 @@ pub enum CloneGuard {
 impl CloneGuard {
     pub fn default_for(manifest: &Manifest, addresses: &[NodeAddresses]) -> CloneGuard {
         let is_on_loopback = |node| addresses[usize::from(node)].peer.is_loopback();
-        if manifest.active_node_ids().count() >= FEWEST_NODES_FOR_LEASES {
-            CloneGuard::Leases
+        if manifest.active_node_ids().count() >= FEWEST_NODES_FOR_MAJORITIES {
+            CloneGuard::Majority
         } else if manifest.active_node_ids().all(is_on_loopback) {
             CloneGuard::Undecided
         } else {
@@ -33,7 +33,7 @@ impl CloneGuard {
 
     pub fn defence(self) -> Defence {
         match self {
-            CloneGuard::Leases => Defence::Majority,
+            CloneGuard::Majority => Defence::Majority,
             CloneGuard::CloneSafe => Defence::CloneSafe,
             CloneGuard::SingleCopies | CloneGuard::Undecided => Defence::TrustSingleCopies,
         }

@@ -42,7 +42,7 @@ const UNDELIVERED_PASSWORDS: &str = "undelivered-passwords.json";
 const MAX_ACCESS_BYTES_FOR_HOSTS: usize = 64 << 10;
 
 pub(crate) const OPTIONS: &str = "options.json";
-/// No earlier peer format has rolls.
+/// Before cells, a cluster that had ever been clone-safe required this peer format.
 pub const CLONE_SAFE_FORMAT: u32 = 9;
 
 /// The top of a plan, with the keys that command the cluster.
@@ -189,7 +189,7 @@ impl OperatorFolder {
     pub fn clone_guard(&self) -> Result<CloneGuard, Error> {
         let options = self.read_record::<Options>(OPTIONS)?.unwrap_or_default();
         Ok(match self.manifest.defence() {
-            Some(pawl_core::Defence::Majority) => CloneGuard::Leases,
+            Some(pawl_core::Defence::Majority) => CloneGuard::Majority,
             Some(pawl_core::Defence::CloneSafe) => CloneGuard::CloneSafe,
             None if options.clone_safe => CloneGuard::CloneSafe,
             None if options.trust_single_copies => CloneGuard::SingleCopies,

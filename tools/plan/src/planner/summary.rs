@@ -11,7 +11,7 @@ use pawl_core::{
 use pawl_trust::Manifest;
 
 use super::CELL_SIZES;
-use crate::clone_guard::{CloneGuard, FEWEST_NODES_FOR_LEASES};
+use crate::clone_guard::{CloneGuard, FEWEST_NODES_FOR_MAJORITIES};
 
 /// What a shard does while some nodes are off, from the best to the worst.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,15 +84,16 @@ pub(super) fn distance(manifest: &Manifest) -> Option<String> {
 pub fn second_copies(manifest: &Manifest, guard: CloneGuard) -> String {
     let margins = manifest.cells.as_ref().map(margins).unwrap_or_default();
     match guard {
-        CloneGuard::Leases => format!(
+        CloneGuard::Majority => format!(
             "A node may safely be replaced while it runs, since a majority of its cell's voters admits each \
              process. {margins} While more are off, that cell's shards serve nothing, and then you must run \
              `pawl readmit`, which loses nothing."
         ),
         CloneGuard::CloneSafe => {
-            let alternative = match manifest.active_node_ids().count() < FEWEST_NODES_FOR_LEASES {
+            let alternative = match manifest.active_node_ids().count() < FEWEST_NODES_FOR_MAJORITIES
+            {
                 true => format!(
-                    " With {FEWEST_NODES_FOR_LEASES} nodes it could go by majorities instead, and heal from three restarts at once."
+                    " With {FEWEST_NODES_FOR_MAJORITIES} nodes it could go by majorities instead, and heal from three restarts at once."
                 ),
                 false => String::new(),
             };

@@ -3,6 +3,7 @@
 //! simulator and the model checker all drive this same code.
 //!
 //! - A [`Membership`] says who holds a shard, and which sets of them are quorums.
+//! - An [`Engine`] is one event loop's logic: it joins a coordinator, the node's replicas and its links.
 //! - A [`Coordinator`] runs clients' operations against a shard's members.
 //! - A [`Forwarder`] sends the writes that a node cannot make to a peer that can.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
@@ -20,6 +21,7 @@
 
 mod cell;
 mod coordinator;
+mod engine;
 mod flow;
 mod protocol;
 mod replica;
@@ -37,8 +39,9 @@ pub use cell::margin::CellHealth;
 pub use cell::roll::{Life, Roll};
 pub use cell::snapshot::{Credentials, OwnProcess, Snapshot};
 pub use cell::tally::{CheckRequest, Vote};
-pub use coordinator::forwarder::{Forward, Forwarder};
+pub use coordinator::forwarder::{Forward, Forwarder, Relay};
 pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket};
+pub use engine::{Engine, Host, Links, Origin, Step};
 pub use flow::contests::{Contest, Contests};
 pub use flow::key_homes::KeyHomes;
 pub use flow::rounds::{Place, Rounds};

@@ -243,7 +243,7 @@ fn drain(node: &Node) {
     let is_drained = idle.recv_timeout(Duration::from_micros(pawl_core::HEALING))
         == Err(mpsc::RecvTimeoutError::Disconnected);
     if node.has_deputised.load(SeqCst) {
-        while node.errands.load(SeqCst) > 0 && began.elapsed() < DRAIN_TIMEOUT {
+        while node.relayed_writes.load(SeqCst) > 0 && began.elapsed() < DRAIN_TIMEOUT {
             thread::sleep(Duration::from_micros(BEAT));
         }
         // Its peers hand it writes until their next survey shows that it is stopping. It refuses those.

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
     Changes, Epoch, Finding, Incarnation, Inquiry, Key, LeaseEcho, LeaseProbe, Message, Order,
-    Outcome, Probe, Report, ShardId, Status, StatusPoll,
+    Probe, Report, ShardId, Status, StatusPoll,
 };
 use pawl_trust::manifest::MAX_MANIFEST_BYTES;
 use pawl_trust::{
@@ -73,18 +73,6 @@ pub enum Frame {
         latest: pawl_core::Dates,
         unix_time: pawl_core::Micros,
     },
-    /// Asks for `Delegated`. The receiver is better placed to coordinate this
-    /// write, which the access list of this version allowed.
-    Delegate {
-        number: u64,
-        shard: ShardId,
-        access_version: u64,
-        write: Box<pawl_core::Write>,
-    },
-    Delegated {
-        number: u64,
-        outcome: Box<Outcome>,
-    },
     /// The operator asks for a `Finding`, before a salvage.
     Inquiry {
         shard: ShardId,
@@ -106,8 +94,6 @@ pub enum Frame {
     KeyProof(Box<KeyProof>),
     /// The sender is stopping. It asks for `Marked`, once the writes that the receiver has under way have ended.
     Leaving,
-    /// The sender will never accept this offer, which came in a `Delegated`. There is no reply.
-    Decline(Box<pawl_core::OfferId>),
     /// The sender has gone over to this history, whose manifest the receiver has already.
     Lineage(Box<pawl_core::Lineage>),
 }

@@ -11,8 +11,8 @@ use pawl_core::{
     Action, Answer, Changes, Condition, Confirmation, Descent, Difference, Exposure, Finding,
     HashRange, Inquiry, Key, Limits, Membership, Message, Newest, Order, Outcome, Outline, Page,
     Parent, Prepare, Probe, Promise, Promised, Proposal, Pull, Question, RangeAnswer, Reading,
-    Record, RecordHeader, Refusal, Report, Request, Revision, Run, Settings, Source, Standing,
-    StatusPoll, Tag, Usage,
+    Record, RecordHeader, Refusal, Relay, Report, Request, Revision, Run, Settings, Source,
+    Standing, StatusPoll, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
@@ -72,10 +72,9 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Mark => "mark",
         Frame::Marked => "marked",
         Frame::Leaving => "leaving",
-        Frame::Decline(_) => "decline",
+
         Frame::Dismissal(_) => "dismissal",
-        Frame::Delegate { .. } => "delegate",
-        Frame::Delegated { .. } => "delegated",
+
         Frame::Inquiry { .. } => "inquiry",
         Frame::Finding(_) => "finding",
         Frame::LeaseProbe(_) => "lease-probe",
@@ -156,8 +155,8 @@ fn frames() -> Vec<Frame> {
             announced: Revision { process: 3, number: 4 },
         })),
         Frame::Changes(Box::new(changes())),
-        Frame::Delegated { number: 1, outcome: Box::new(Outcome::Offer(Box::new(offer))) },
-        Frame::Delegated { number: 1, outcome: Box::new(Outcome::Resolved(Some(proposal))) },
+        relay(Relay::Outcome(1, Box::new(Outcome::Offer(Box::new(offer))))),
+        relay(Relay::Outcome(1, Box::new(Outcome::Resolved(Some(proposal))))),
         Frame::AskKeys,
         Frame::Lineage(Box::new(manifest(7).lineage())),
         Frame::Keys(Some(Box::new(pawl_trust::KeyReport {
@@ -208,7 +207,7 @@ fn frames() -> Vec<Frame> {
         Frame::Mark,
         Frame::Marked,
         Frame::Leaving,
-        Frame::Decline(Box::new(id)),
+        relay(Relay::Decline(Box::new(id))),
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
         Frame::Claim {
             claim: pawl_core::Claim { subject: pawl_core::Subject::Users, folder: 1 },
@@ -220,9 +219,18 @@ fn frames() -> Vec<Frame> {
             latest: pawl_core::Dates { poll: 2, signature: 3 },
             unix_time: 1,
         },
-        Frame::Delegate { number: 1, shard: 2, access_version: 3, write: Box::new(write) },
-        Frame::Delegated { number: 1, outcome: Box::new(Outcome::Stale { version: 2 }) },
+        relay(Relay::Write(Box::new(pawl_core::Forward {
+            number: 1,
+            shard: 2,
+            access_version: 3,
+            write,
+        }))),
+        relay(Relay::Outcome(1, Box::new(Outcome::Stale { version: 2 }))),
     ]
+}
+
+fn relay(relay: Relay) -> Frame {
+    Frame::Message(Message::Relay(relay))
 }
 
 fn messages() -> impl Iterator<Item = Message> {

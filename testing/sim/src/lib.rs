@@ -21,6 +21,7 @@ pub mod kept;
 mod leasing;
 mod model;
 mod node;
+mod ports;
 pub mod race;
 pub mod script;
 mod sweep;

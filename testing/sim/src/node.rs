@@ -1,16 +1,17 @@
-//! One life of one node: the protocol's parts, wired together as the server wires them.
+//! One process of one node: the server's own engine, with its replicas and a simulated disk.
 
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Coordinator, Entry, Epoch, Key, LateChecks, Log, MembershipNumber, Message, Micros,
-    NodeId, Order, Outbox, PasswordId, ProcessId, Replica, Report, Request, Response, RoundId,
-    Settings, ShardId, Source, Tag,
+    Answer, Engine, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Operation,
+    Order, Origin, Outbox, Outcome, PasswordId, ProcessId, Replica, Report, Request, RoundId,
+    Settings, ShardId, Step, Tag, Ticket,
 };
 
 use crate::Image;
 use crate::disk::Disk;
 use crate::leasing::Leasing;
+use crate::ports::{Parts, Wires};
 
 /// Messages that a node has sent, each with its destination.
 pub type Sent = Vec<(NodeId, Message)>;
@@ -26,16 +27,14 @@ pub struct View {
 #[derive(Clone, Hash)]
 pub struct Node {
     id: NodeId,
-    pub coordinator: Coordinator,
+    pub engine: Engine<NodeId>,
     /// By shard.
     pub replicas: Vec<Option<Replica>>,
     pub disk: Disk,
     pub leasing: Leasing,
     pub revoked: Option<PasswordId>,
-    /// Replies that wait for a flush.
-    held: Vec<(NodeId, Response)>,
-    /// Pages that wait for a check.
-    unchecked: LateChecks<(NodeId, Message)>,
+    /// The replicas that it takes to be able to write, in order. With none, it forwards no write.
+    pub writers: Vec<NodeId>,
     is_loading: bool,
 }
 
@@ -51,13 +50,12 @@ impl Node {
         };
         Node {
             id,
-            coordinator: Coordinator::new(settings, id, entropy),
+            engine: Engine::new(settings, (id, 0), 0, entropy),
             replicas: (0..settings.memberships.len() as ShardId).map(replica).collect(),
             disk: Disk::new(image),
             leasing: Leasing::new(((entropy >> 64) as u64).wrapping_add(1)),
             revoked: None,
-            held: Vec::new(),
-            unchecked: LateChecks::default(),
+            writers: Vec::new(),
             is_loading: true,
         }
     }
@@ -90,7 +88,10 @@ impl Node {
                 }
             }
         }
-        self.coordinator.adopt(settings, now, out);
+        self.step(now, out, |step| {
+            step.host.newer_settings = Some(Arc::clone(settings));
+            step.catch_up()
+        });
         dropped
     }
 
@@ -133,60 +134,56 @@ impl Node {
         self.replicas[usize::from(shard)].as_ref().is_some_and(Replica::is_serving)
     }
 
-    /// Gives the message back if the lease allows it to be handled. A sender that is no node has no process.
-    pub fn screen(
-        &self,
-        from: NodeId,
-        process: Option<ProcessId>,
-        message: Message,
-        out: &mut Sent,
-    ) -> Option<Message> {
-        let is_latest = process.is_none_or(|it| self.leasing.is_latest(from, it));
-        let Some(refusal) = self.leasing.gate().refusal(&message, is_latest) else {
-            return Some(message);
-        };
-        out.push((from, refusal));
-        None
+    pub fn step<T>(
+        &mut self,
+        now: Micros,
+        out: &mut dyn Outbox,
+        action: impl FnOnce(&mut Step<Parts, Wires>) -> T,
+    ) -> T {
+        let Node { engine, replicas, disk, leasing, writers, .. } = self;
+        let host = &mut Parts { replicas, disk, leasing, writers, newer_settings: None };
+        action(&mut Step { engine, host, links: &mut Wires(out), now })
     }
 
-    /// Takes all that the node has made in one turn, and leaves what it sends.
-    pub fn end_turn(&mut self, now: Micros, out: &mut Sent) {
-        let Node { coordinator, leasing, unchecked, .. } = self;
-        for page in out.extract_if(.., |(_, message)| message.needs_a_late_check()) {
-            unchecked.hold(page, coordinator, now);
-        }
-        while let Some(checked) = unchecked.release(coordinator, leasing, now) {
-            out.push((checked.answer.0, checked.answer.1.after_late_check(checked.has_passed)));
-        }
-        coordinator.send_checks(leasing, now, out);
+    pub fn submit(
+        &mut self,
+        (ticket, shard, operation): (Ticket, ShardId, Operation),
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        self.step(now, out, |step| step.submit(ticket, shard, operation, 0));
     }
 
     pub fn receive(
         &mut self,
-        (from, process): (NodeId, ProcessId),
+        (node, process): (NodeId, ProcessId),
         message: Message,
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        let Some(shard) = message.shard() else {
-            let vote =
-                self.coordinator.on_message((from, process), message, &mut self.leasing, now, out);
-            return vote.into_iter().for_each(|vote| out.send(from, vote));
-        };
-        self.coordinator.overhear(&message);
-        let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
-        let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
-        let Some(response) = replica.receive(from, message, &self.disk) else {
-            return;
-        };
-        let has_answered = match &response.message {
-            Message::Reply { reply, .. } => reply.is_ok(),
-            Message::Page { page, .. } => wants_witness && page.is_some(),
-            _ => false,
-        };
-        assert!(self.is_serving(shard) || !has_answered, "a replica answered while not serving");
-        self.held.push((from, response));
-        self.release(out);
+        let shard = message.shard();
+        self.step(now, out, |step| {
+            step.on_message(Origin { node, process, route: node }, message);
+            if let Some(shard) = shard
+                && step.host.replicas[usize::from(shard)].as_mut().is_some_and(Replica::take_news)
+            {
+                step.send_hints(shard);
+            }
+        });
+    }
+
+    pub fn tick(&mut self, now: Micros, out: &mut dyn Outbox) {
+        self.step(now, out, |step| step.tick());
+    }
+
+    pub fn end_turn(&mut self, now: Micros, out: &mut dyn Outbox) {
+        self.step(now, out, |step| step.end_turn());
+    }
+
+    pub fn take_outcomes(&mut self, now: Micros, out: &mut dyn Outbox) -> Vec<(Ticket, Outcome)> {
+        let mut outcomes = Vec::new();
+        self.step(now, out, |step| step.take_outcomes(&mut outcomes));
+        outcomes
     }
 
     pub fn poll(
@@ -208,20 +205,19 @@ impl Node {
         let mut count = 0;
         for (shard, replica) in (0..).zip(&mut self.replicas) {
             for (epoch, record) in replica.iter_mut().flat_map(Replica::abandoned) {
-                self.coordinator.finish_abandoned(shard, epoch, record, now, out);
+                self.engine.coordinator.finish_abandoned(shard, epoch, record, now, out);
                 count += 1;
             }
             if let Some(limits) = replica.as_ref().and_then(Replica::wanted_limits) {
-                self.coordinator.raise_limits(shard, limits, now, out);
+                self.engine.coordinator.raise_limits(shard, limits, now, out);
             }
         }
         count
     }
 
-    pub fn flush(&mut self, entries: usize, out: &mut dyn Outbox) {
+    pub fn flush(&mut self, entries: usize, now: Micros, out: &mut dyn Outbox) {
         self.disk.flush(entries);
-
-        self.release(out);
+        self.step(now, out, |step| step.release_durable());
     }
 
     /// An honest disk must match its stamp, once it has all that a serving replica has appended.
@@ -257,11 +253,5 @@ impl Node {
         if self.disk.unflushed() == 0 {
             self.disk.behind.get_mut().clear();
         }
-    }
-
-    fn release(&mut self, out: &mut dyn Outbox) {
-        let durable = self.disk.durable();
-        let ready = self.held.extract_if(.., |(_, response)| response.after <= durable);
-        ready.for_each(|(to, response)| out.send(to, response.message));
     }
 }

@@ -37,7 +37,7 @@ pub struct Clearing {
 }
 
 /// One event loop's part.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LoopClearing {
     /// The last that this loop has heard of.
     number: u64,
@@ -45,6 +45,7 @@ pub struct LoopClearing {
 }
 
 /// In this order, since a frame that comes ahead of a mark can give a task a record to store.
+#[derive(Clone)]
 enum Awaited {
     Marks,
     Tasks,

@@ -29,6 +29,10 @@ impl<T> Default for LateChecks<T> {
 }
 
 impl<T> LateChecks<T> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// For an answer that has just been made.
     pub fn hold(&mut self, answer: T, coordinator: &mut Coordinator, now: Micros) {
         if self.0.len() < MAX_WAITING {

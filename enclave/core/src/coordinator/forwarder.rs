@@ -10,6 +10,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::flow::timing::{HEALING, INTERVAL, MINUTE};
 use crate::protocol::known_epochs::KnownEpochs;
 use crate::protocol::offer::Accepted;
@@ -39,8 +41,18 @@ pub struct Forwarder {
     outcomes: Vec<(Ticket, Outcome)>,
 }
 
+/// What the two ends of a forwarded write say to each other. Unlike other messages, none may be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Relay {
+    Write(Box<Forward>),
+    /// With the write's number.
+    Outcome(u64, Box<Outcome>),
+    /// The sender will never accept this offer, which came as an outcome. There is no reply.
+    Decline(Box<OfferId>),
+}
+
 /// Asks a peer to coordinate a write.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Forward {
     /// The answer repeats it.
     pub number: u64,

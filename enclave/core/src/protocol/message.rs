@@ -105,6 +105,7 @@ pub enum Message {
     /// From a coordinator to a voter.
     Check(crate::CheckRequest),
     Vote(crate::Vote),
+    Relay(crate::Relay),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -287,9 +288,11 @@ impl Message {
     /// The shard whose replica or notary is to receive it. `None` if it is for a coordinator.
     pub fn shard(&self) -> Option<ShardId> {
         match *self {
-            Message::Reply { .. } | Message::Hint { .. } | Message::Check(_) | Message::Vote(_) => {
-                None
-            }
+            Message::Reply { .. }
+            | Message::Hint { .. }
+            | Message::Relay(_)
+            | Message::Check(_)
+            | Message::Vote(_) => None,
             Message::Request { shard, .. }
             | Message::Settle { shard, .. }
             | Message::Retract { shard, .. }
@@ -331,6 +334,12 @@ impl Message {
     }
 
     pub fn expects_reply(&self) -> bool {
-        matches!(self, Message::Request { .. } | Message::Pull { .. } | Message::Check(_))
+        matches!(
+            self,
+            Message::Request { .. }
+                | Message::Pull { .. }
+                | Message::Check(_)
+                | Message::Relay(crate::Relay::Write(_))
+        )
     }
 }

@@ -228,9 +228,11 @@ impl Replica {
                 }
                 None
             }
-            Message::Reply { .. } | Message::Hint { .. } | Message::Check(_) | Message::Vote(_) => {
-                None
-            }
+            Message::Reply { .. }
+            | Message::Hint { .. }
+            | Message::Relay(_)
+            | Message::Check(_)
+            | Message::Vote(_) => None,
         }
     }
 

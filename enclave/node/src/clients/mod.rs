@@ -240,10 +240,10 @@ impl Clients {
         exchange.deliver();
         self.requests.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
-        exchange.take_outcomes(&mut outcomes);
+        exchange.step().take_outcomes(&mut outcomes);
         let were_any = !outcomes.is_empty();
         if were_any {
-            self.requests.meter().count_reads(exchange.coordinator.take_read_counts());
+            self.requests.meter().count_reads(exchange.engine.coordinator.take_read_counts());
         }
         for (ticket, outcome) in outcomes.drain(..) {
             let outcome = self.requests.qualify(ticket, outcome, exchange);
@@ -271,7 +271,7 @@ impl Clients {
 
     /// Most clients are told along with a reply. One that has just come from another worker has been touched too.
     pub fn give_new_addresses(&mut self, exchange: &mut Exchange) {
-        let node_count = exchange.layout.roster.addresses.len();
+        let node_count = exchange.host.layout.roster.addresses.len();
         self.address_round.follow(node_count, self.all.iter().map(|(slot, _)| slot));
         let next = self.address_round.take_due(self.node.worker_count.active(), exchange.links.now);
         if let Some(slot) = next.filter(|&slot| self.all.contains(slot)) {

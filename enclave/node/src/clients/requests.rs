@@ -103,7 +103,7 @@ impl Requests {
             .iter()
             .filter(|(_, it)| matches!(it.purpose, Purpose::Client((of, _)) if of == slot));
         let tickets = BTreeSet::from_iter(begun.map(|(ticket, _)| ticket as Ticket));
-        exchange.call_off(&tickets);
+        exchange.engine.call_off(&tickets);
     }
 
     pub fn meter(&self) -> &Meter {
@@ -115,7 +115,8 @@ impl Requests {
         if outcome != Outcome::Failed(Failure::NoRoomInReach) {
             return outcome;
         }
-        let membership = exchange.layout.settings.membership(self.pending[ticket as usize].shard);
+        let membership =
+            exchange.host.layout.settings.membership(self.pending[ticket as usize].shard);
         let is_lost = |node| self.node.reach.is_absent(node);
         let has_room = self.node.view.read().has_room_beyond_a_cut(membership, is_lost);
         Outcome::Failed(if has_room { Failure::NoQuorum } else { Failure::OutOfMemory })
@@ -143,7 +144,7 @@ impl Requests {
         exchange: &mut Exchange,
     ) {
         let ticket = self.begin(purpose, shard, exchange.links.now);
-        exchange.submit(ticket.into(), shard, operation, self.access.version);
+        exchange.step().submit(ticket.into(), shard, operation, self.access.version);
     }
 
     pub fn access_version(&self) -> u64 {
@@ -193,13 +194,13 @@ impl Serving<'_> {
                 audit.on_write(ticket, write);
             }
         }
-        self.exchange.submit(ticket.into(), shard, operation, self.requests.access.version);
+        self.exchange.step().submit(ticket.into(), shard, operation, self.requests.access.version);
     }
 }
 
 impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
-        readable_shard(&self.requests.node, &self.exchange.layout.settings)
+        readable_shard(&self.requests.node, &self.exchange.host.layout.settings)
     }
 
     fn check_of_logins(&self) -> Operation {
@@ -211,11 +212,11 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn round_trip_ms(&self) -> u16 {
-        self.exchange.layout.manifest().round_ms()
+        self.exchange.host.layout.manifest().round_ms()
     }
 
     fn map(&self) -> Arc<ClientMap> {
-        Arc::clone(self.exchange.layout.client_map.get_or_init(|| ClientMap::of(self).into()))
+        Arc::clone(self.exchange.host.layout.client_map.get_or_init(|| ClientMap::of(self).into()))
     }
 
     fn advice(&self) -> &Arc<Advice> {
@@ -328,9 +329,9 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn is_down(&self, shard: ShardId) -> bool {
         let view = self.requests.node.view.read();
-        let members = self.exchange.layout.settings.membership(shard).members();
+        let members = self.exchange.host.layout.settings.membership(shard).members();
         members.iter().all(|&member| view.has_asked(member))
-            && !is_readable(shard, &view, &self.exchange.layout.settings)
+            && !is_readable(shard, &view, &self.exchange.host.layout.settings)
     }
 
     fn isolation(&self) -> Isolation {
@@ -338,7 +339,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn shard_count(&self) -> usize {
-        self.exchange.layout.settings.memberships.len()
+        self.exchange.host.layout.settings.memberships.len()
     }
 
     fn identity(&self) -> pawl_resp::Identity<'_> {
@@ -373,7 +374,7 @@ impl pawl_resp::Server for Serving<'_> {
 
 impl pawl_resp::Topology for Serving<'_> {
     fn node_count(&self) -> usize {
-        self.exchange.layout.roster.addresses.len()
+        self.exchange.host.layout.roster.addresses.len()
     }
 
     fn this_node(&self) -> NodeId {
@@ -381,12 +382,12 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 
     fn membership(&self, shard: ShardId) -> &Membership {
-        self.exchange.layout.settings.membership(shard)
+        self.exchange.host.layout.settings.membership(shard)
     }
 
     fn is_live(&self, node: NodeId) -> bool {
         let Node { id, view, reach, .. } = &*self.requests.node;
-        let manifest = self.exchange.layout.manifest();
+        let manifest = self.exchange.host.layout.manifest();
         // Its peers have hung up on it, so their silence says nothing of them.
         if manifest.is_retired(*id) {
             return !manifest.is_retired(node);
@@ -404,7 +405,7 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {
-        let address = &self.exchange.layout.roster.addresses[usize::from(node)].client;
+        let address = &self.exchange.host.layout.roster.addresses[usize::from(node)].client;
         (address.host.clone(), address.port)
     }
 }

@@ -65,7 +65,7 @@ impl Clients {
     pub fn watch(&mut self, exchange: &mut Exchange) -> bool {
         let now = exchange.links.now;
         self.requests.watching.listeners.age(now);
-        if !exchange.hinted.is_empty() {
+        if !exchange.engine.hinted.is_empty() {
             self.pass_on_hints(exchange);
         }
         let Some(wake_at) = self.requests.watching.wake_at() else { return false };
@@ -87,7 +87,7 @@ impl Clients {
     }
 
     fn pass_on_hints(&mut self, exchange: &mut Exchange) {
-        for (shard, keys) in std::mem::take(&mut exchange.hinted) {
+        for (shard, keys) in std::mem::take(&mut exchange.engine.hinted) {
             let watching = &mut self.requests.watching;
             watching.watches.on_hint(shard, &keys);
             for (slot, keys) in Vec::from_iter(watching.listeners.hints(shard, &keys)) {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{
-    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Outbox,
-    ProcessId, SLOW_ROUND,
+    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Origin, Outbox,
+    ProcessId, Relay, SLOW_ROUND,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -175,7 +175,7 @@ impl Links {
         let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
         let expects_reply = match &frame {
             Frame::Message(message) => message.expects_reply(),
-            frame => !matches!(frame, Frame::Decline(_)),
+            _ => true,
         };
         if !expects_reply || self.await_reply(slot) {
             self.queue(slot, &frame);
@@ -256,14 +256,6 @@ impl Links {
         route.link.is_none_or(|(slot, serial)| {
             self.open.get(slot).is_some_and(|open| open.serial == serial)
         })
-    }
-
-    /// Whether this loop's own requests go by that link, so that its end would count as a loss.
-    pub(super) fn sends_by(&self, route: Route) -> bool {
-        let (Identity::Node(peer), Some((slot, _))) = (route.from, route.link) else {
-            return false;
-        };
-        self.is_open(route) && self.knows(peer) && self.slot_to(peer) == Some(slot)
     }
 
     pub fn reply(&mut self, route: Route, frame: Frame) {
@@ -520,11 +512,6 @@ impl Links {
         }
     }
 
-    pub(super) fn announce_access(&mut self) {
-        let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
-        slots.into_iter().for_each(|slot| self.send_access(slot));
-    }
-
     fn send_access(&mut self, slot: usize) {
         // The list may have come with a manifest that ends this link.
         let access = self.node.access();
@@ -665,7 +652,53 @@ impl Marks for Links {
     }
 }
 
+impl pawl_core::Links for Links {
+    type Route = Route;
+
+    #[inline]
+    fn reply(&mut self, route: Route, message: Message) {
+        self.reply(route, Frame::Message(message));
+    }
+
+    fn pass_on(&mut self, to: u16, from: Origin<Route>, relay: Relay) -> Option<Relay> {
+        if from.route.lane != self.lane {
+            return Some(relay);
+        }
+        let frame = Box::new(Frame::Message(Message::Relay(relay)));
+        self.node.mailbox(Lane::Worker(to)).post(Mail::Frame(from.route, frame));
+        None
+    }
+
+    fn announce_access(&mut self) {
+        let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
+        slots.into_iter().for_each(|slot| self.send_access(slot));
+    }
+
+    fn follow_manifest(&mut self) {
+        self.follow_manifest();
+    }
+
+    fn dismiss(&mut self, route: Route) {
+        self.reply(route, Frame::Marked);
+    }
+
+    fn has_link(&self, peer: NodeId) -> bool {
+        self.has_link(peer)
+    }
+
+    fn sends_by(&self, route: Route) -> bool {
+        let (Identity::Node(peer), Some((slot, _))) = (route.from, route.link) else {
+            return false;
+        };
+        self.is_open(route) && self.knows(peer) && self.slot_to(peer) == Some(slot)
+    }
+}
+
 impl Outbox for Links {
+    fn distance_to(&self, peer: NodeId) -> Micros {
+        self.node.reach.distance_to(peer)
+    }
+
     fn send(&mut self, to: NodeId, message: Message) {
         self.send_frame(to, Frame::Message(message));
     }

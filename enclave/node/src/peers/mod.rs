@@ -1,9 +1,8 @@
 //! Talking to other nodes.
 
-mod departures;
-mod errands;
 mod exchange;
 mod handshake;
+mod host;
 mod lease_loop;
 mod links;
 mod moved;

@@ -92,7 +92,7 @@ pub(crate) struct Node {
     pub is_stopping: AtomicBool,
     pub is_out_of_time: AtomicBool,
     /// The writes that it is making for peers, and whether it has ever been given one.
-    pub errands: AtomicUsize,
+    pub relayed_writes: AtomicUsize,
     pub has_deputised: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
@@ -179,7 +179,7 @@ impl Node {
             has_met_operator: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             is_out_of_time: AtomicBool::new(false),
-            errands: AtomicUsize::new(0),
+            relayed_writes: AtomicUsize::new(0),
             has_deputised: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),

@@ -84,8 +84,8 @@ impl StatusLoop {
         let exchange = Exchange::new(&node, Lane::Status, poll)?;
         let mut polls = Polls::default();
         Ok(StatusLoop {
-            peers_serial: exchange.layout.serial(),
-            heartbeat: adopt_peers(&node, &exchange.layout, &mut polls),
+            peers_serial: exchange.host.layout.serial(),
+            heartbeat: adopt_peers(&node, &exchange.host.layout, &mut polls),
             exchange,
             polls,
             announced: 0,
@@ -123,7 +123,7 @@ impl StatusLoop {
                 self.heartbeat.on_link_failed(peer);
                 self.polls.on_ended(peer);
             });
-            if self.exchange.layout.serial() > self.peers_serial {
+            if self.exchange.host.layout.serial() > self.peers_serial {
                 self.on_new_manifest();
             }
             for (route, frame) in frames {
@@ -153,7 +153,7 @@ impl StatusLoop {
     }
 
     fn on_new_manifest(&mut self) {
-        let (node, layout) = (&self.node, &self.exchange.layout);
+        let (node, layout) = (&self.node, &self.exchange.host.layout);
         self.heartbeat.change_peers(adopt_peers(node, layout, &mut self.polls));
         node.view.write().retain(|peer| self.polls.is_peer(peer), &layout.settings);
         (self.peers_serial, self.published) = (layout.serial(), None);
@@ -368,7 +368,8 @@ impl StatusLoop {
     }
 
     fn publish_losses(&mut self) {
-        let (node, layout, heartbeat) = (&self.node, &self.exchange.layout, &mut self.heartbeat);
+        let (node, layout, heartbeat) =
+            (&self.node, &self.exchange.host.layout, &mut self.heartbeat);
         let missing = [heartbeat.absent().collect(), heartbeat.unreached().collect()];
         let found = (missing, heartbeat.lost().collect(), heartbeat.is_silenced());
         if self.published.as_ref() == Some(&found) {
@@ -469,7 +470,7 @@ impl StatusLoop {
 
     /// Publishes what has changed in this node's status. It looks only at the active shards.
     fn review(&mut self) {
-        let (node, settings) = (&self.node, &self.exchange.layout.settings);
+        let (node, settings) = (&self.node, &self.exchange.host.layout.settings);
         let began = node.now();
         let is_backlogged = node.shards.log.is_backlogged();
         if std::mem::replace(&mut self.was_backlogged, is_backlogged) != is_backlogged {
@@ -528,7 +529,7 @@ impl StatusLoop {
 
     /// Moves wait while this node has a recovery that can make progress. Members that wait are polled only in the rounds.
     fn recovery_plan(&mut self, working: Vec<ShardId>) -> RecoveryPlan {
-        let settings = &self.exchange.layout.settings;
+        let settings = &self.exchange.host.layout.settings;
         let is_filling = |&shard: &ShardId| is_newcomer(settings.membership(shard), self.node.id);
         let (filling, recovering): (Vec<_>, Vec<_>) = working.into_iter().partition(is_filling);
         let cases = self.cases(&recovering);
@@ -552,7 +553,7 @@ impl StatusLoop {
 
     fn cases(&self, recovering: &[ShardId]) -> Vec<Case> {
         let (node, view) = (&self.node, self.node.view.read());
-        let settings = &self.exchange.layout.settings;
+        let settings = &self.exchange.host.layout.settings;
         let case = |&shard: &ShardId| {
             let (membership, reports) = (settings.membership(shard), view.reports(shard, settings));
             let need = Need::of(membership, node.id, &reports);
@@ -572,7 +573,7 @@ impl StatusLoop {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
         alarms.extend(node.shards.disk_alarms());
-        let roster = &self.exchange.layout.roster;
+        let roster = &self.exchange.host.layout.roster;
         if roster.authority.operator != roster.obeyed.operator {
             alarms.push(Alarm::OldKeys(node.id));
         }
@@ -587,9 +588,9 @@ impl StatusLoop {
             access_serial: access.serial,
             revoked_passwords: access.revoked.count() as u64,
             logged_access_version: node.shards.log.0.get().map_or(0, |log| log.access_version()),
-            manifest_serial: self.exchange.layout.serial(),
+            manifest_serial: self.exchange.host.layout.serial(),
             has_saved_both: node.saved_access_version.load(Relaxed) >= access.version
-                && node.saved_manifest_serial.load(Relaxed) >= self.exchange.layout.serial(),
+                && node.saved_manifest_serial.load(Relaxed) >= self.exchange.host.layout.serial(),
             release: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT_VERSION,
             quota_bytes: self.quota_bytes,
@@ -601,7 +602,7 @@ impl StatusLoop {
     }
 
     fn state(&self, shard: ShardId) -> ShardState {
-        let settings = &self.exchange.layout.settings;
+        let settings = &self.exchange.host.layout.settings;
         ShardState::of(settings.membership(shard), &self.node.view.read().reports(shard, settings))
     }
 
@@ -615,14 +616,14 @@ impl StatusLoop {
             if self.state(shard) != ShardState::Serving {
                 continue;
             }
-            let Exchange { coordinator, links, .. } = &mut self.exchange;
+            let Exchange { engine, links, .. } = &mut self.exchange;
             for (epoch, record) in
                 self.node.shards.with(shard, Replica::abandoned).unwrap_or_default()
             {
                 self.sweep.add(shard, epoch, record);
             }
             if let Some(limits) = self.node.shards.with(shard, |it| it.wanted_limits()).flatten() {
-                coordinator.raise_limits(shard, limits, links.now, links);
+                engine.coordinator.raise_limits(shard, limits, links.now, links);
             }
         }
     }

@@ -29,14 +29,14 @@ impl Sweep {
         }
     }
 
-    pub fn begin_more(&mut self, node: &Node, Exchange { coordinator, links, .. }: &mut Exchange) {
+    pub fn begin_more(&mut self, node: &Node, Exchange { engine, links, .. }: &mut Exchange) {
         while let Some((shard, epoch, record)) = self
             .waiting
-            .pop_front_if(|it| coordinator.operations() * it.2.size_bytes() < WINDOW_BYTES)
+            .pop_front_if(|it| engine.coordinator.operations() * it.2.size_bytes() < WINDOW_BYTES)
         {
             // A revocation's drain does not wait for this queue, so only a record that is still held may leave it.
             if node.shards.with(shard, |it| it.holds_unsettled(epoch, &record)) == Some(true) {
-                coordinator.finish_abandoned(shard, epoch, record, links.now, links);
+                engine.coordinator.finish_abandoned(shard, epoch, record, links.now, links);
             }
         }
     }

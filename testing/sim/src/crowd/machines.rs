@@ -74,7 +74,7 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
                 let node = &mut nodes[usize::from(id)];
                 node.obey(&order, 0);
                 node.poll(shard, 0, &[], &mut Sent::new());
-                node.flush(node.disk.unflushed(), &mut Sent::new());
+                node.flush(node.disk.unflushed(), 0, &mut Sent::new());
             }
         }
     }
@@ -162,7 +162,7 @@ impl Crowd {
             beat.probed = (0..NODES).filter(|&peer| peer != id).collect();
         }
         machine.advice = machine.heartbeat.advice();
-        machine.node.coordinator.on_advice(&machine.advice);
+        machine.node.engine.coordinator.on_advice(&machine.advice);
         machine.node.leasing.on_advice(&machine.advice);
         let (probe, condition) = (beat.probe, machine.advice.of(id));
         self.tally(now).note_pressure(condition.pressure);
@@ -200,15 +200,15 @@ impl Crowd {
     pub(super) fn tick_node(&mut self, id: NodeId) {
         let (now, mut out) = (self.now(), Out::default());
         if self.machine(id).tick_at.take_if(|at| *at <= now).is_some() {
-            self.machine(id).node.coordinator.tick(now, &mut out);
+            self.machine(id).node.tick(now, &mut out);
             self.end_node_turn(id, out);
         }
     }
 
     pub(super) fn flush_disk(&mut self, id: NodeId, entries: usize) {
-        let (machine, mut out) = (self.machine(id), Out::default());
+        let (now, machine, mut out) = (self.now(), self.machine(id), Out::default());
         machine.is_flushing = false;
-        machine.node.flush(entries, &mut out);
+        machine.node.flush(entries, now, &mut out);
         machine.node.disk.flushed.clear();
         self.end_node_turn(id, out);
     }
@@ -231,7 +231,7 @@ impl Crowd {
             Ask::Ping => self.reply((back, call.id), CallReply::Pong),
             Ask::Run(operation) => {
                 let ticket = machine.calls.insert((back, call.id)) as u64;
-                machine.node.coordinator.submit(ticket, call.shard, operation, now, out);
+                machine.node.submit((ticket, call.shard, operation), now, out);
             }
             Ask::Epochs => unreachable!("only a proxy asks that"),
         }
@@ -284,8 +284,8 @@ impl Crowd {
                 }
             }
         }
-        let (Machine { node, calls, .. }, mut outcomes) = (self.machine(id), Vec::new());
-        node.coordinator.take_outcomes(&mut outcomes);
+        let (now, Machine { node, calls, .. }) = (self.now(), self.machine(id));
+        let outcomes = node.take_outcomes(now, &mut out);
         let ran = |(ticket, outcome)| (calls.remove(ticket as usize), CallReply::Ran(outcome));
         let replies = Vec::from_iter(outcomes.into_iter().map(ran));
         replies.into_iter().for_each(|(caller, reply)| self.reply(caller, reply));
@@ -294,7 +294,7 @@ impl Crowd {
 
     fn set_node_timers(&mut self, id: NodeId) {
         let (now, machine) = (self.now(), &mut self.machines[usize::from(id)]);
-        let wake_at = machine.node.coordinator.wake_at().map(|at| at.max(now + 1));
+        let wake_at = machine.node.engine.wake_at(now).map(|at| at.max(now + 1));
         if let Some(at) = wake_at.filter(|&at| machine.tick_at.is_none_or(|set| at < set)) {
             machine.tick_at = Some(at);
             self.agenda.add(at - now, Event::NodeTick(id));

@@ -9,8 +9,8 @@ use pawl_core::{
 use pawl_operator_core::{Goal, Issuer, Ledger, MoveStep, Mover, Procedure, Step};
 
 use super::clients::Clients;
-use super::forwarding::{Forwarding, Frame};
-use super::proxy::{self, Proxy};
+
+use super::proxy::{Callers, Frame, Proxy};
 use super::{FIRST_REPLICAS, MILLISECOND, NODES, Race, WITH_DISKS};
 use crate::agenda::Agenda;
 use crate::node::{Node, Sent};
@@ -38,7 +38,7 @@ pub struct Cluster {
 
 struct Machine {
     node: Node,
-    forwarding: Forwarding,
+    callers: Callers,
     proxy: Proxy,
     settings: Arc<Settings>,
     /// What has come while it stands still.
@@ -51,7 +51,7 @@ struct Machine {
 enum Event {
     /// A link passes its sender's manifest on ahead of each message.
     Message(NodeId, Arc<Settings>, Message),
-    Forwarded(NodeId, Frame),
+    Client(NodeId, Frame),
     Manifest(Arc<Settings>),
     Order(Order),
     Request,
@@ -107,13 +107,13 @@ impl Cluster {
     pub fn restart(&mut self, victims: &[NodeId]) {
         let now = CLOCK_AT_START + self.agenda.now();
         for &id in victims {
-            let Machine { node, forwarding, .. } =
+            let Machine { node, callers, .. } =
                 Machine::new(&self.settings, id, self.dice.entropy());
             self.machines[usize::from(id)].node = node;
-            self.machines[usize::from(id)].forwarding = forwarding;
+            self.machines[usize::from(id)].callers = callers;
             for machine in &mut self.machines {
-                machine.node.coordinator.on_unreachable(id, now);
-                machine.forwarding.forwarder.on_link_failed(id);
+                machine.node.engine.coordinator.on_unreachable(id, now);
+                machine.node.engine.on_link_failed(id);
                 machine.proxy.client.on_disconnected(id, now, &mut machine.proxy.calls);
                 machine.proxy.client.on_connected(id);
             }
@@ -199,7 +199,7 @@ impl Cluster {
             self.machines[usize::from(id)].settings.membership(0).replicas().iter().copied();
         let writers =
             replicas.filter(|&it| self.machines[usize::from(it)].node.is_serving(0)).collect();
-        self.machines[usize::from(id)].forwarding.writers = writers;
+        self.machines[usize::from(id)].node.writers = writers;
         let (machine, agenda) = (&mut self.machines[usize::from(id)], &mut self.agenda);
         if let Event::Message(_, settings, _) | Event::Manifest(settings) = &event
             && settings.membership(0).number() > machine.settings.membership(0).number()
@@ -211,20 +211,13 @@ impl Cluster {
             Event::Message(from, _, message) => {
                 machine.node.receive((from, 0), message, now, &mut out)
             }
-            Event::Forwarded(from, Frame::Call(call)) => {
-                let Machine { node, forwarding, settings, .. } = machine;
-                proxy::answer((from, *call), node, forwarding, settings, now, &mut out)
+            Event::Client(from, Frame::Call(call)) => {
+                let Machine { node, callers, settings, .. } = machine;
+                callers.answer((from, *call), node, settings, now, &mut out)
             }
-            Event::Forwarded(from, Frame::Reply(call, reply)) => {
+            Event::Client(from, Frame::Reply(call, reply)) => {
                 machine.proxy.client.on_reply(from, call, *reply, now, &mut machine.proxy.calls)
             }
-            Event::Forwarded(from, frame) => machine.forwarding.receive(
-                from,
-                frame,
-                &mut machine.node.coordinator,
-                now,
-                &mut out,
-            ),
             Event::Manifest(_) => {}
             Event::Order(order) => machine.node.obey(&order, now),
             Event::Request if self.is_ending => {}
@@ -234,24 +227,15 @@ impl Cluster {
             }
             Event::Request => {
                 let (ticket, operation) = self.clients.begin(agenda.now(), &mut self.dice);
-                machine.forwarding.submit(
-                    ticket,
-                    operation,
-                    &mut machine.node.coordinator,
-                    now,
-                    &mut out,
-                );
+                machine.node.submit((ticket, 0, operation), now, &mut out);
             }
-            Event::Tick => {
-                machine.tick_at.take_if(|at| *at <= now);
-                machine.node.coordinator.tick(now, &mut out);
-            }
+            Event::Tick => _ = machine.tick_at.take_if(|at| *at <= now),
             Event::Flush if agenda.now() < machine.disk_stalls_until => {
                 agenda.add(machine.disk_stalls_until - agenda.now(), (id, Event::Flush))
             }
             Event::Flush => {
                 machine.is_flushing = false;
-                machine.node.flush(machine.node.disk.unflushed(), &mut out);
+                machine.node.flush(machine.node.disk.unflushed(), now, &mut out);
             }
             Event::Poll => agenda.add(POLL_INTERVAL, (id, Event::Poll)),
             Event::Sweep => {
@@ -272,11 +256,13 @@ impl Cluster {
             peers.retain(|&(peer, _)| peer != id);
             machine.node.poll(0, now, &peers, &mut out);
         }
-        let mut outcomes =
-            machine.forwarding.end_turn(&mut machine.node.coordinator, now, &mut out);
+        machine.node.tick(now, &mut out);
+        let mut outcomes = machine.node.take_outcomes(now, &mut out);
+        machine.node.end_turn(now, &mut out);
+        machine.callers.reply(&mut outcomes);
         machine.proxy.end_turn(&mut outcomes, now);
         let calls = machine.proxy.calls.drain(..).map(|(to, call)| (to, Frame::Call(call.into())));
-        machine.forwarding.sent.extend(calls);
+        machine.callers.sent.extend(calls);
         for (ticket, outcome) in outcomes {
             let pause = self.clients.end(ticket, outcome, agenda.now(), &mut self.dice);
             agenda.add(pause, (id, Event::Request));
@@ -284,11 +270,11 @@ impl Cluster {
         self.set_timers(id, now);
         let machine = &mut self.machines[usize::from(id)];
         let (settings, frames) =
-            (Arc::clone(&machine.settings), std::mem::take(&mut machine.forwarding.sent));
+            (Arc::clone(&machine.settings), std::mem::take(&mut machine.callers.sent));
         for (to, message) in out {
             self.send(id, to, Event::Message(id, Arc::clone(&settings), message));
         }
-        frames.into_iter().for_each(|(to, frame)| self.send(id, to, Event::Forwarded(id, frame)));
+        frames.into_iter().for_each(|(to, frame)| self.send(id, to, Event::Client(id, frame)));
     }
 
     fn set_timers(&mut self, id: NodeId, now: Micros) {
@@ -296,7 +282,7 @@ impl Cluster {
         if machine.node.disk.unflushed() > 0 && !std::mem::replace(&mut machine.is_flushing, true) {
             self.agenda.add(MILLISECOND + self.dice.span(8 * MILLISECOND), (id, Event::Flush));
         }
-        let timers = [machine.node.coordinator.wake_at(), machine.proxy.client.wake_at()];
+        let timers = [machine.node.engine.wake_at(now), machine.proxy.client.wake_at()];
         if let Some(at) = timers.into_iter().flatten().min()
             && machine.tick_at.is_none_or(|set| at < set)
         {
@@ -318,12 +304,12 @@ impl Machine {
         let mut node = Node::start(settings, id, entropy, Image::new());
         node.load(settings);
         let settings = Arc::clone(settings);
-        let forwarding = Forwarding::new(id, settings.deadline);
+
         let proxy = Proxy::new(&settings, entropy as u64, CLOCK_AT_START);
         let (backlog, tick_at, is_flushing, disk_stalls_until) = Default::default();
         Machine {
             node,
-            forwarding,
+            callers: Callers::default(),
             proxy,
             settings,
             backlog,

@@ -5,7 +5,7 @@
 
 mod clients;
 mod cluster;
-mod forwarding;
+
 mod proxy;
 
 use std::collections::BTreeMap;

@@ -40,7 +40,7 @@ impl Script {
     /// Ends a turn of a node's own coordinator.
     pub(super) fn post_with_checks(&mut self, id: NodeId, mut out: Sent) {
         let (now, node) = (self.now, self.node(id));
-        node.coordinator.send_checks(&mut node.leasing, now, &mut out);
+        node.engine.coordinator.send_checks(&mut node.leasing, now, &mut out);
         self.post(id, out);
         if !self.holds_checks {
             self.deliver_checks(id, id);
@@ -60,23 +60,34 @@ impl Script {
     pub(super) fn passes_a_late_check(&mut self, id: NodeId) -> bool {
         let (mut late, start) = (LateChecks::default(), self.now);
         let node = self.node(id);
-        node.coordinator.send_checks(&mut node.leasing, start, &mut Sent::new());
-        late.hold((), &mut node.coordinator, start);
+        node.engine.coordinator.send_checks(&mut node.leasing, start, &mut Sent::new());
+        late.hold((), &mut node.engine.coordinator, start);
         for now in (0..4).map(|tries| start + tries * INTERVAL) {
             let (node, mut out) = (self.node(id), Sent::new());
-            if let Some(checked) = late.release(&mut node.coordinator, &mut node.leasing, now) {
+            if let Some(checked) =
+                late.release(&mut node.engine.coordinator, &mut node.leasing, now)
+            {
                 return checked.has_passed;
             }
-            node.coordinator.send_checks(&mut node.leasing, now, &mut out);
+            node.engine.coordinator.send_checks(&mut node.leasing, now, &mut out);
             self.post(id, out);
             self.deliver_checks(id, id);
         }
         false
     }
 
-    /// What leaves `node` in place of an answer that it has just made.
-    pub(super) fn after_late_check(&mut self, node: NodeId, answer: Message) -> Message {
-        let has_passed = !answer.needs_a_late_check() || self.passes_a_late_check(node);
-        answer.after_late_check(has_passed)
+    /// The same for the node's pages, which it adds to `answers`. Those that still wait then run out of time.
+    pub(super) fn await_late_checks(&mut self, id: NodeId, answers: &mut Sent) {
+        let start = self.now;
+        for wait in (0..4).map(|tries| tries * INTERVAL).chain([self.settings.deadline]) {
+            if !self.nodes[usize::from(id)].engine.awaits_a_check() {
+                return;
+            }
+            let mut out = Sent::new();
+            self.node(id).end_turn(start + wait, &mut out);
+            answers.extend(out.extract_if(.., |it| matches!(it.1, Message::Page { .. })));
+            self.post(id, out);
+            self.deliver_checks(id, id);
+        }
     }
 }

@@ -259,7 +259,7 @@ impl Script {
     /// Drops from the node's disk all that its replica does not ask to keep.
     pub fn compact(&mut self, node: NodeId) {
         let node = self.node(node);
-        flush(node, &mut Sent::new());
+        flush(node, 0, &mut Sent::new());
         node.compact();
     }
 
@@ -323,7 +323,7 @@ impl Script {
         let (now, mut out) = (self.now, Sent::new());
         let node = self.node(id);
         node.poll(0, now, peers, &mut out);
-        if flush(node, &mut out) {
+        if flush(node, now, &mut out) {
             node.poll(0, now, peers, &mut out);
         }
         self.post(id, out);
@@ -336,24 +336,17 @@ impl Script {
             self.pulls.push(pull.clone());
         }
         let (now, mut replies) = (self.now, Sent::new());
-        // A replica tells its own node's reads more than it tells others.
-        let is_read = matches!(message, Message::Request { request: Request::Read { .. }, .. });
-        let sender =
-            if is_read { self.clients[usize::from(from) - self.nodes.len()].home } else { from };
         let (home, process) = match usize::from(from).checked_sub(self.nodes.len()) {
             Some(client) => (self.clients[client].home, self.clients[client].process),
             None => (from, Some(self.nodes[usize::from(from)].leasing.process)),
         };
         let node = self.node(to);
-        if let Some(message) = node.screen(home, process, message, &mut replies) {
-            node.receive((sender, process.unwrap_or(0)), message, now, &mut replies);
-        }
-        replies.iter_mut().for_each(|(asker, _)| *asker = from);
-
-        flush(node, &mut replies);
-        let answerer = (to, node.leasing.process);
-        for (asker, reply) in replies {
-            let reply = self.after_late_check(to, reply);
+        let process = process.unwrap_or(node.leasing.latest(home));
+        node.receive((home, process), message, now, &mut replies);
+        flush(node, now, &mut replies);
+        let (answerer, asker) = ((to, node.leasing.process), from);
+        self.await_late_checks(to, &mut replies);
+        for (_, reply) in replies {
             if let Message::Page { page: Some(page), .. } = &reply {
                 self.pages.push(page.clone());
             }
@@ -424,6 +417,7 @@ impl Envelope {
             Message::Reply { .. }
             | Message::Page { .. }
             | Message::Hint { .. }
+            | Message::Relay(_)
             | Message::Vote(_) => {
                 unreachable!("replies never wait")
             }
@@ -456,8 +450,8 @@ fn entropy(id: NodeId, life: u16) -> u128 {
 }
 
 /// False if nothing was flushed.
-fn flush(node: &mut Node, out: &mut Sent) -> bool {
+fn flush(node: &mut Node, now: Micros, out: &mut Sent) -> bool {
     let entries = if node.disk.is_stalled { 0 } else { node.disk.unflushed() };
-    node.flush(entries, out);
+    node.flush(entries, now, out);
     entries > 0
 }

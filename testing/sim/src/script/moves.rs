@@ -33,7 +33,7 @@ impl Script {
             self.lives[index] += 1;
             let entropy = entropy(id, self.lives[index]);
             self.node(id).adopt(&settings, entropy, now, &mut out);
-            flush(self.node(id), &mut out);
+            flush(self.node(id), now, &mut out);
             self.post(id, out);
         }
     }

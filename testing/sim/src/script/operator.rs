@@ -171,7 +171,7 @@ impl Script {
         for _ in 0..pages {
             let (now, mut out) = (self.now, Unpipelined(Vec::new()));
             self.node(node).poll(0, now, &[], &mut out);
-            super::flush(self.node(node), &mut out.0);
+            super::flush(self.node(node), now, &mut out.0);
             self.post(node, out.0);
             self.exchange_all(|envelope| envelope.from == node);
         }

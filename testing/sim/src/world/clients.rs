@@ -83,7 +83,7 @@ impl World {
         let (ticket, shard, operation) = self.open_request(Some(id), key, intent);
         self.trace(format_args!("REQUEST {ticket} at {id}: key {key}, {intent:?}"));
         let (clock, mut out) = (self.clock(id), Sent::new());
-        self.machine(id).node.coordinator.submit(ticket, shard, operation, clock, &mut out);
+        self.machine(id).node.submit((ticket, shard, operation), clock, &mut out);
         self.follow_up(id, out);
         Some(ticket)
     }
@@ -108,13 +108,12 @@ impl World {
     }
 
     pub fn take_outcomes(&mut self, id: NodeId) {
-        let machine = self.machine(id);
-        let mut outcomes = Vec::new();
-        machine.node.coordinator.take_outcomes(&mut outcomes);
+        let (clock, machine) = (self.clock(id), self.machine(id));
+        let outcomes = machine.node.take_outcomes(clock, &mut Sent::new());
         if outcomes.is_empty() || !machine.is_on {
             return;
         }
-        let counts = machine.node.coordinator.take_read_counts();
+        let counts = machine.node.engine.coordinator.take_read_counts();
         self.coverage.add(Mark::ReadRepeated, counts.repeated);
         self.coverage.add(Mark::ReadFinishing, counts.finishing);
         self.coverage.add(Mark::ReadShared, counts.shared);

@@ -158,7 +158,7 @@ impl World {
         self.trace(format_args!("client {} -> {id} {:x} {ask:x?}", caller.client, caller.id));
         if self.misfortune(self.plan.advice) {
             let advice = self.any_advice();
-            self.machine(id).node.coordinator.on_advice(&advice);
+            self.machine(id).node.engine.coordinator.on_advice(&advice);
             self.reply_to(caller, id, CallReply::Advice(advice));
         }
         match ask {
@@ -172,13 +172,7 @@ impl World {
                     let who = (caller.client, caller.connection);
                     self.machine(id).listeners.listen(who, caller.shard, &follow.interest);
                 }
-                self.machine(id).node.coordinator.submit(
-                    ticket,
-                    caller.shard,
-                    operation,
-                    clock,
-                    out,
-                );
+                self.machine(id).node.submit((ticket, caller.shard, operation), clock, out);
             }
         }
     }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Answer, Check, Entry, Hints, Listeners, Message, Micros, NodeId, Pull, Quota, Report,
-    Settings,
+    Action, Answer, Check, Entry, Listeners, Message, Micros, NodeId, Pull, Quota, Report, Settings,
 };
 
 use super::events::{Event, Stimulus, Timer};
@@ -48,7 +47,7 @@ pub struct Machine {
     pub manifest: usize,
     /// Until when no newer one reaches it.
     pub lags_until: Micros,
-    pub hints: Hints<NodeId>,
+
     /// Each is a direct client, and the number of its connection.
     pub listeners: Listeners<(usize, u32)>,
     pub life: u32,
@@ -75,7 +74,7 @@ impl Machine {
             last_check: 0,
             manifest: 0,
             lags_until: 0,
-            hints: Hints::default(),
+
             listeners: Listeners::default(),
             life: 0,
             polls: 0,
@@ -116,7 +115,7 @@ impl World {
         machine.life = self.starts;
         machine.node.disk.defers = self.starts.is_multiple_of(3);
         machine.last_check = Default::default();
-        (machine.hints, machine.listeners) = Default::default();
+        machine.listeners = Listeners::default();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
         self.follow_electorate(id);
@@ -185,12 +184,7 @@ impl World {
                 self.adopt(id, manifest, &mut out);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });
-                if let Some(message) =
-                    self.machine(id).node.screen(from, Some(process), message, &mut out)
-                {
-                    self.heed_hints(id, from, &message, &mut out);
-                    self.machine(id).node.receive((from, process), message, clock, &mut out);
-                }
+                self.machine(id).node.receive((from, process), message, clock, &mut out);
                 if is_page {
                     self.poll(id, &mut out);
                 }
@@ -219,13 +213,13 @@ impl World {
 
     /// Carries off what a node has produced, and sets the timers that it needs.
     pub fn follow_up(&mut self, id: NodeId, mut out: Sent) {
-        self.take_hints(id, &mut out);
+        self.take_hints(id);
         let clock = self.clock(id);
         self.machine(id).node.end_turn(clock, &mut out);
         self.send_all(id, out);
         self.take_outcomes(id);
         let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));
-        if let Some(wake_at) = machine.node.coordinator.wake_at() {
+        if let Some(wake_at) = machine.node.engine.wake_at(clock) {
             let delay = wake_at.saturating_sub(clock).clamp(1, SECOND);
             if machine.tick_at.is_none_or(|tick_at| now + delay < tick_at) {
                 machine.tick_at = Some(now + delay);
@@ -279,13 +273,13 @@ impl World {
             }
             Timer::Tick => {
                 machine.tick_at.take_if(|tick_at| *tick_at <= now);
-                machine.node.coordinator.tick(clock, out);
+                machine.node.tick(clock, out);
             }
             Timer::Flush => {
                 machine.is_flushing = false;
                 let waiting = machine.node.disk.unflushed();
                 let entries = if self.dice.chance(0.2) { waiting / 2 } else { waiting };
-                machine.node.flush(entries, out);
+                machine.node.flush(entries, clock, out);
                 let flushed = machine.node.disk.flushed.iter().rev().take(entries);
                 let dropped = flushed.filter(|(_, entry)| matches!(entry, Entry::Replace(..)));
                 self.coverage.add(Mark::RecordDropped, dropped.count() as u64);

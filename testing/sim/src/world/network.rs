@@ -31,7 +31,7 @@ impl World {
             }
             if !self.machine(to).is_on && self.dice.chance(0.5) {
                 let clock = self.clock(from);
-                self.machine(from).node.coordinator.on_unreachable(to, clock);
+                self.machine(from).node.engine.coordinator.on_unreachable(to, clock);
             }
             if self.misfortune(self.plan.duplication) {
                 let delay = self.dice.span(LONGEST_DELAY);

@@ -4,8 +4,8 @@
 //! from one site to another, as a Redis client does, and sometimes stays, as a stream does.
 
 use pawl_core::{
-    Cursor, Key, Message, Micros, NodeId, Outcome, Record, ShardId, Tag, Ticket, WatchAnswer,
-    WatcherId, Watches,
+    Cursor, Key, Micros, NodeId, Outcome, Record, ShardId, Tag, Ticket, WatchAnswer, WatcherId,
+    Watches,
 };
 
 use super::events::Event;
@@ -157,31 +157,13 @@ impl World {
         self.agenda.add(1, Event::Watch(WatchEvent::Turn(site)));
     }
 
-    /// A node's part in hints, before it handles a message.
-    pub fn heed_hints(&mut self, id: NodeId, from: NodeId, message: &Message, out: &mut Sent) {
-        if let Message::Hint { shard, keys } = message {
-            self.on_hint(id.into(), *shard, keys);
-            self.pass_on_hint(id, *shard, keys);
-        } else if let Some(shard) = self.machine(id).hints.on_message(from, message) {
-            self.take_hints_of(id, shard, out);
-        }
-    }
-
-    pub fn take_hints(&mut self, id: NodeId, out: &mut Sent) {
+    /// Passes on the hints that have come to a node.
+    pub fn take_hints(&mut self, id: NodeId) {
         let (now, machine) = (self.agenda.now(), self.machine(id));
         machine.listeners.age(now);
-        for shard in 0..machine.node.replicas.len() {
-            if self.machine(id).node.replicas[shard].as_mut().is_some_and(|it| it.take_news()) {
-                self.take_hints_of(id, shard as ShardId, out);
-            }
-        }
-    }
-
-    fn take_hints_of(&mut self, id: NodeId, shard: ShardId, out: &mut Sent) {
-        let (now, machine) = (self.agenda.now(), self.machine(id));
-        if machine.hints.has(shard, now) {
-            let replica = machine.node.replicas[usize::from(shard)].as_mut();
-            out.extend(replica.into_iter().flat_map(|replica| machine.hints.take(shard, replica)));
+        for (shard, keys) in std::mem::take(&mut machine.node.engine.hinted) {
+            self.on_hint(id.into(), shard, &keys);
+            self.pass_on_hint(id, shard, &keys);
         }
     }
 
@@ -275,13 +257,7 @@ impl World {
             } else {
                 let (id, mut out) = (site as NodeId, Sent::new());
                 let clock = self.clock(id);
-                self.machine(id).node.coordinator.submit(
-                    first + ticket,
-                    shard,
-                    operation,
-                    clock,
-                    &mut out,
-                );
+                self.machine(id).node.submit((first + ticket, shard, operation), clock, &mut out);
                 self.follow_up(id, out);
             }
         }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
-use pawl_core::{Accepted, Failure, Outcome, Relayed, ShardId, Write};
+use pawl_core::{Accepted, Failure, Forward, Message, Outcome, Relay, Relayed, ShardId, Write};
 use pawl_trust::NodeFolder;
 use pawl_wire::{Channel, Frame, Hello, Lane};
 
@@ -70,10 +70,11 @@ fn a_peers_write_is_made_only_if_it_is_marked_as_relayed_and_its_list_of_users_i
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     let mut delegate = |shard: ShardId, access_version, write: Write| {
-        let write = Box::new(write);
-        link.send(&Frame::Delegate { number: 7, shard, access_version, write }).unwrap();
+        link.send(&frame_of(Forward { number: 7, shard, access_version, write })).unwrap();
         loop {
-            if let Frame::Delegated { number: 7, outcome } = link.receive().unwrap() {
+            if let Frame::Message(Message::Relay(Relay::Outcome(7, outcome))) =
+                link.receive().unwrap()
+            {
                 return *outcome;
             }
         }
@@ -109,8 +110,8 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     cluster.pause_all(&[3, 4]);
-    let write = Box::new(forwarded());
-    link.send(&Frame::Delegate { number: 7, shard: 0, access_version, write }).unwrap();
+    let write = forwarded();
+    link.send(&frame_of(Forward { number: 7, shard: 0, access_version, write })).unwrap();
     link.send(&Frame::Mark).unwrap();
     let mut frames = std::iter::from_fn(|| link.receive().ok());
     let mut heard = Vec::from_iter(frames.by_ref().take_while(|it| !matches!(it, Frame::Marked)));
@@ -120,7 +121,7 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
     let took = signalled.elapsed();
     heard.extend(frames);
     assert!(
-        heard.iter().any(|it| matches!(it, Frame::Delegated { number: 7, .. })),
+        heard.iter().any(|it| matches!(it, Frame::Message(Message::Relay(Relay::Outcome(7, _))))),
         "it gave no answer"
     );
     assert!(took >= Duration::from_secs(1), "it exited after {took:?}");
@@ -146,10 +147,14 @@ fn an_acceptance_reaches_the_worker_of_its_offer_whichever_link_it_comes_by() {
         link
     });
     let mut delegate = |link: usize, write: Write| {
-        let (write, access_version) = (Box::new(write), peer.access.version);
-        links[link].send(&Frame::Delegate { number: 7, shard: 1, access_version, write }).unwrap();
+        let access_version = peer.access.version;
+        links[link]
+            .send(&frame_of(Forward { number: 7, shard: 1, access_version, write }))
+            .unwrap();
         loop {
-            if let Frame::Delegated { number: 7, outcome } = links[link].receive().unwrap() {
+            if let Frame::Message(Message::Relay(Relay::Outcome(7, outcome))) =
+                links[link].receive().unwrap()
+            {
                 return *outcome;
             }
         }
@@ -163,6 +168,10 @@ fn an_acceptance_reaches_the_worker_of_its_offer_whichever_link_it_comes_by() {
         let acceptance = Accepted::default().accept(&plain, *offer).unwrap();
         assert_eq!(delegate((link + 1) % 3, acceptance), Outcome::Written { existed: false });
     }
+}
+
+fn frame_of(forward: Forward) -> Frame {
+    Frame::Message(Message::Relay(Relay::Write(Box::new(forward))))
 }
 
 fn forwarded() -> Write {

@@ -1,22 +1,20 @@
 //! Early checks: no task sees a reply until a check of its sender's cell has passed that began after its round did.
 //!
-//! The rounds of one cell share a check, and their requests wait to leave in its packets. One check is under way at
-//! a time, so the busier a loop is, the more requests share each. [`Tally`] says when one has passed.
+//! The rounds of one cell share a check, and their requests wait to leave in its packets. [`Pacing`] says when one
+//! leaves, and [`Tally`] when it has passed.
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use super::{Coordinator, Shared, Work};
 use crate::cell::tally::{Ordinal, Tally};
-use crate::flow::timing::{GRANULE, INTERVAL};
+use crate::flow::timing::{INTERVAL, Pacing};
 use crate::protocol::voters::Voters;
 use crate::{
     Answer, CellId, CheckRequest, Epoch, Message, Micros, NodeId, Outbox, OwnProcess, ProcessId,
     Refusal, RoundId, Vote,
 };
 
-/// The next check does not wait longer than this for the last, so that distant voters add little to a round trip.
-const LONGEST_GAP: Micros = GRANULE / 4;
 /// For one cell. Past this, replies are dropped, as a network might drop them.
 const MAX_HELD: usize = 65_536;
 
@@ -37,12 +35,9 @@ pub(super) struct Checks {
 struct Queue {
     /// The latest round that needs one, until one has passed, and when that was last asked for.
     wanted: Option<(Ordinal, Micros)>,
-    /// The last check, and when it left.
+    /// The last check.
     begun: Ordinal,
-    begun_at: Micros,
-    /// After this long, every voter is asked.
-    timeout: Micros,
-    has_asked_all: bool,
+    pacing: Pacing,
     /// These leave with the next check.
     requests: Vec<(NodeId, RoundId, Message)>,
     /// In the order in which they came.
@@ -60,23 +55,20 @@ struct Held {
 impl Queue {
     fn want(&mut self, round: Ordinal, now: Micros) {
         self.wanted = Some((self.wanted.map_or(round, |(last, _)| last.max(round)), now));
+        if round >= self.begun {
+            self.pacing.on_demand();
+        }
     }
 
-    /// How long after the last check the next is due, if one is.
-    fn gap(&self, has_last_passed: bool) -> Option<Micros> {
-        let is_new = self.wanted?.0 >= self.begun;
-        Some(match (is_new, has_last_passed) {
-            (true, true) => 0,
-            (true, false) => LONGEST_GAP.min(self.timeout),
-            (false, _) => self.timeout,
-        })
+    /// Whether something needs a check that has not begun. `None` if nothing needs any.
+    fn has_demand(&self) -> Option<bool> {
+        Some(self.wanted?.0 >= self.begun)
     }
 }
 
 impl Checks {
     pub fn wake_at(&self) -> Option<Micros> {
-        let due = |it: &Queue| Some(it.begun_at.saturating_add(it.gap(false)?));
-        self.queues.iter().filter_map(due).min()
+        self.queues.iter().filter_map(|it| it.pacing.due_at(it.has_demand()?)).min()
     }
 
     /// That of the node's cell, unless a check has passed since this round began.
@@ -88,22 +80,25 @@ impl Checks {
 }
 
 impl Shared {
-    /// Sends a request whose reply will need a check. It would gain nothing by leaving ahead of that.
+    /// Sends a request whose reply will need a check. It would gain nothing by leaving ahead of that. Says whether
+    /// it has left.
     pub(super) fn send_with_check(
         &mut self,
         (to, round, request): (NodeId, RoundId, Message),
         now: Micros,
         out: &mut dyn Outbox,
-    ) {
+    ) -> bool {
         let ordinal = self.unique.ordinal(round).expect("it was drawn here");
         if let Some(queue) = self.checks.queue_for(to, ordinal) {
             queue.want(ordinal, now);
             if to != self.node && ordinal >= queue.begun {
-                return queue.requests.push((to, round, request));
+                queue.requests.push((to, round, request));
+                return false;
             }
         }
         self.choice.peers.on_request(to, round, now);
         out.send(to, request);
+        true
     }
 }
 
@@ -137,7 +132,6 @@ impl Coordinator {
             let Checks { tally: Some(tally), queues, .. } = &mut self.shared.checks else { return };
             let queue = &mut queues[usize::from(cell)];
             let Some((wanted, wanted_at)) = queue.wanted else { continue };
-            let has_last_passed = queue.begun == 0 || tally.covers(cell, queue.begun - 1);
             if tally.covers(cell, wanted) {
                 // This process's own vote has come to be enough.
                 self.send_requests(cell, now, out);
@@ -146,11 +140,8 @@ impl Coordinator {
                 && queue.requests.is_empty()
             {
                 *queue = Queue::default();
-            } else if queue
-                .gap(has_last_passed)
-                .is_some_and(|it| now.abs_diff(queue.begun_at) >= it)
-            {
-                self.begin_check(cell, has_last_passed, now, out);
+            } else if queue.pacing.is_due(wanted >= queue.begun, now) {
+                self.begin_check(cell, now, out);
             }
         }
     }
@@ -254,10 +245,10 @@ impl Coordinator {
         for cell in 0..self.shared.checks.queues.len() as CellId {
             let Checks { tally: Some(tally), queues, .. } = &mut self.shared.checks else { return };
             let queue = &mut queues[usize::from(cell)];
-            if check == queue.begun && tally.has_abstained(from) && !queue.has_asked_all {
-                queue.timeout = 0;
+            if check == queue.begun && tally.has_abstained(from) {
+                queue.pacing.on_abstention();
             }
-            if queue.wanted.is_some() && tally.count(cell) {
+            if tally.voters_of(cell).contains(&from) && tally.count(cell) {
                 self.release_held(cell, now, out);
             }
         }
@@ -271,29 +262,29 @@ impl Coordinator {
         let is_covered = |it: &mut Held| {
             self.shared.unique.ordinal(it.round).is_some_and(|round| tally.covers(cell, round))
         };
+        queue.pacing.on_passed(tally.covers(cell, queue.begun.saturating_sub(1)), now);
         ready.extend(queue.held.extract_if(.., is_covered));
         queue.wanted.take_if(|(round, _)| tally.covers(cell, *round) && queue.requests.is_empty());
         ready.drain(..).for_each(|held| self.use_checked(held, now, out));
         self.shared.checks.spare = ready;
     }
 
-    fn begin_check(&mut self, cell: CellId, has_passed: bool, now: Micros, out: &mut dyn Outbox) {
+    fn begin_check(&mut self, cell: CellId, now: Micros, out: &mut dyn Outbox) {
         let id = self.shared.unique.draw();
-        let queue = &self.shared.checks.queues[usize::from(cell)];
-        let is_late = !has_passed && now.abs_diff(queue.begun_at) >= queue.timeout;
+        let is_late = self.shared.checks.queues[usize::from(cell)].pacing.is_late(now);
         let addressed = self.send_requests(cell, now, out);
         let Shared { checks, choice, unique, node: me, .. } = &mut self.shared;
         let Checks { tally: Some(tally), queues, differing, .. } = checks else { return };
         let (queue, snapshot) = (&mut queues[usize::from(cell)], tally.snapshot());
-        let (asked, patience) = choice.voters(tally, cell, *me, &addressed, is_late, now);
+        let (asked, needed) = choice.voters(tally, cell, *me, &addressed, is_late, now);
+        queue.pacing.on_sent(choice.path_to(&asked[..needed], *me, out), now);
+        queue.begun = unique.drawn();
         for voter in asked {
             let vector = differing.contains(voter).then(|| snapshot.vector().clone());
             differing.remove(voter);
             choice.peers.on_request(voter, id, now);
             out.send(voter, Message::Check(CheckRequest { id, digest: snapshot.digest(), vector }));
         }
-        queue.timeout = patience.max(if is_late { 4 * queue.timeout } else { 0 }).min(INTERVAL);
-        (queue.begun, queue.begun_at, queue.has_asked_all) = (unique.drawn(), now, is_late);
         if is_late {
             queue.held.retain(|it| super::is_awaited(&self.tasks, unique, it.round));
         }
@@ -304,7 +295,9 @@ impl Coordinator {
         let Shared { checks, choice, unique, .. } = &mut self.shared;
         let mut addressed = Voters::default();
         for (to, round, request) in checks.queues[usize::from(cell)].requests.drain(..) {
-            if super::is_awaited(&self.tasks, unique, round) {
+            let task = self.tasks.get_mut(unique.label(round) as usize);
+            if let Some(task) = task.filter(|task| task.work.awaits(round)) {
+                task.retry.on_left(now);
                 addressed.insert(to);
                 choice.peers.on_request(to, round, now);
                 out.send(to, request);

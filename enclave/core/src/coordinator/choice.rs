@@ -3,9 +3,9 @@
 use smallvec::SmallVec;
 
 use crate::cell::tally::Tally;
-use crate::flow::timing::{DEADLINE, GRANULE, INTERVAL, MEMORY, Peers, SLOW_ROUND, is_due};
+use crate::flow::timing::{DEADLINE, GRANULE, INTERVAL, MEMORY, Path, Peers, SLOW_ROUND, is_due};
 use crate::protocol::voters::Voters;
-use crate::{CellId, Membership, Micros, NodeId, RoundId, Settings, ShardId};
+use crate::{CellId, Membership, Micros, NodeId, Outbox, RoundId, Settings, ShardId};
 
 /// How long a replica that has said it is not serving is left alone. It outlasts one retry.
 const REFUSAL_MEMORY: Micros = INTERVAL * 3 / 2;
@@ -149,7 +149,7 @@ impl Choice {
         ranked
     }
 
-    /// Whom a check asks, and how long it waits for them. It counts on the voters that have lately been quickest.
+    /// Whom a check asks, and how many of them it needs. It counts on the voters that have lately been quickest.
     /// Among those within a factor of two, it prefers the `addressed`, which are being sent a packet anyway, and
     /// then the same peers as [`Choice::rank`] does.
     pub fn voters(
@@ -160,7 +160,7 @@ impl Choice {
         addressed: &Voters,
         wants_all: bool,
         now: Micros,
-    ) -> (SmallVec<[NodeId; 16]>, Micros) {
+    ) -> (SmallVec<[NodeId; 16]>, usize) {
         let cells = &tally.snapshot().cells;
         let score = |node| {
             let time =
@@ -177,7 +177,6 @@ impl Choice {
             cells.is_check(cell, |node| node == me || ranked[..count].contains(&node))
         };
         let needed = (1..ranked.len()).find(is_enough).unwrap_or(ranked.len());
-        let patience = ranked[..needed].iter().map(|&node| self.patience_of(me, node)).max();
         let mut place = 0;
         ranked.retain(|&mut node| {
             place += 1;
@@ -186,12 +185,20 @@ impl Choice {
                 || addressed.contains(node)
                 || self.is_due_for_probe(node, now)
         });
-        (ranked, patience.unwrap_or(INTERVAL))
+        (ranked, needed)
     }
 
-    /// A packet may have to wait at each end of a paced link.
-    fn patience_of(&self, me: NodeId, node: NodeId) -> Micros {
-        self.peers.patience(node) + 2 * self.peers.advice.pace_between(me, node)
+    pub fn path_to(&self, voters: &[NodeId], me: NodeId, out: &dyn Outbox) -> Path {
+        let most = |of: &dyn Fn(NodeId) -> Micros| voters.iter().map(|&it| of(it)).max();
+        let link_pace = most(&|node| self.peers.advice.pace_between(me, node)).unwrap_or(0);
+        Path {
+            distance: most(&|node| out.distance_to(node)).unwrap_or(0),
+            usual: most(&|node| self.peers.usual(node)).unwrap_or(0),
+            // A packet may have to wait at each end of a paced link.
+            patience: most(&|node| self.peers.hedge_after(node)).unwrap_or(INTERVAL)
+                + 2 * link_pace,
+            link_pace,
+        }
     }
 
     /// Choosing a route takes longer than all the rest of a read, so one without probes is kept.
@@ -217,6 +224,12 @@ impl Choice {
     /// Whether replies from `node` are still coming in, however old their requests.
     pub fn is_answering(&self, node: NodeId, now: Micros) -> bool {
         self.broken_at(node).is_none() && self.peers.is_answering(node, now)
+    }
+
+    /// The same, by the measure of a request that another node could answer as well.
+    pub fn is_keeping_up(&self, node: NodeId, now: Micros) -> bool {
+        self.is_answering(node, now)
+            && self.peers.quiet_for(node, now) < self.peers.hedge_after(node)
     }
 
     /// Whether a request that left at this time, and has had no reply, is in a long queue.

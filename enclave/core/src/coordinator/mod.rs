@@ -477,6 +477,11 @@ impl Coordinator {
             }
             let task = &mut self.tasks[slot];
             let (shard, waited) = (task.shard, now.abs_diff(task.started));
+            // Nobody is late yet, and more requests would only join the same packets.
+            if task.retry.is_waiting_to_leave && waited < BRIEF_WAIT {
+                task.retry.at = now.saturating_add(GRANULE);
+                continue;
+            }
             let context =
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
             // If this process was itself held up, the time has gone and the replicas are not to

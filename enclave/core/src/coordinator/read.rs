@@ -206,7 +206,7 @@ impl Read {
     fn is_only_queued(&self, context: &Context) -> bool {
         let has_replied = |node| self.readings.includes(node);
         let is_coming = |node| {
-            self.hopeful.contains(node) && context.shared.choice.is_answering(node, context.now)
+            self.hopeful.contains(node) && context.shared.choice.is_keeping_up(node, context.now)
         };
         !context.membership.can_read(has_replied)
             && context.membership.can_read(|node| has_replied(node) || is_coming(node))
@@ -270,7 +270,7 @@ impl Read {
             self.ask(node, hinted.unwrap_or(have), context);
             if is_needed {
                 self.hopeful.insert(node);
-                hedge = hedge.max(context.patience(node));
+                hedge = hedge.max(context.shared.choice.peers.hedge_after(node));
             } else {
                 self.outstanding -= 1;
             }

@@ -23,6 +23,8 @@ pub(super) struct Retry {
     interval: Micros,
     /// Since the round began.
     timeouts: u8,
+    /// Some of its requests have yet to leave with a check.
+    pub is_waiting_to_leave: bool,
 }
 
 impl Retry {
@@ -32,6 +34,13 @@ impl Retry {
 
     pub fn age_of_round(&self, now: Micros) -> Micros {
         now.abs_diff(self.began_at)
+    }
+
+    /// The members' time counts from now.
+    pub fn on_left(&mut self, now: Micros) {
+        if std::mem::take(&mut self.is_waiting_to_leave) && self.timeouts == 0 {
+            (self.at, self.began_at) = (now.saturating_add(self.interval), now);
+        }
     }
 
     /// Waits longer than last time, but not past `checkpoint` if that is still to come.
@@ -94,7 +103,7 @@ impl Context<'_> {
         let pace = members.iter().map(|&node| advice.pace_between(me, node)).max();
         let interval = (interval + 2 * pace.unwrap_or(0)).min(INTERVAL);
         let (at, began_at) = (self.now.saturating_add(interval), self.now);
-        *self.retry = Retry { at, began_at, interval, timeouts: 0 };
+        *self.retry = Retry { at, began_at, interval, timeouts: 0, ..*self.retry };
     }
 
     pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
@@ -103,7 +112,9 @@ impl Context<'_> {
         let (shard, membership) = (self.shard, self.membership.number());
         let message = Message::Request { round, shard, membership, request };
         if !is_a_store {
-            return self.shared.send_with_check((node, round, message), self.now, self.out);
+            let has_left = self.shared.send_with_check((node, round, message), self.now, self.out);
+            self.retry.is_waiting_to_leave |= !has_left;
+            return;
         }
         // A replica's reply to a record waits for the disk, so it says nothing of its speed at reads.
         if !has_a_record || self.membership.is_notary(node) {

@@ -352,7 +352,10 @@ fn reads_that_come_while_a_check_is_under_way_share_the_next() {
     let mut rig = Loop::new();
     (1..=20).for_each(|ticket| rig.submit(ticket, 0, read_of(ticket)));
     assert_eq!(rig.sent.len(), 1 + VOTERS.len());
+    rig.now += 100;
     rig.answer_all(&VOTERS);
+    assert_eq!(rig.sent, []);
+    rig.wake();
     assert_eq!(
         (rig.answered(), rig.members(), rig.voters()),
         (vec![1], vec![1; 19], VOTERS.into())
@@ -375,6 +378,29 @@ fn a_silent_voter_is_given_up_after_about_a_millisecond_and_is_not_counted_on_ag
     rig.sent.clear();
     rig.submit(2, 0, read());
     assert_eq!(rig.voters(), [1, 2, 4]);
+}
+
+/// Node 1 stands still for 0.3 s in each 0.5, and a read comes every 200 µs.
+#[test]
+fn a_node_that_keeps_pausing_slows_few_reads_and_none_by_much() {
+    let (mut rig, mut began, mut took) = (Loop::new(), Vec::new(), Vec::new());
+    for step in 0..30_000 {
+        rig.now += 100;
+        let is_paused = step % 5_000 >= 2_000;
+        let running = Vec::from_iter((0..7).filter(|&node| node != 1 || !is_paused));
+        rig.reply(&running, 1, &settled());
+        rig.vote(&running, &ordinary());
+        rig.coordinator.tick(rig.now, &mut rig.sent);
+        if step % 2 == 0 {
+            rig.submit(began.len() as Ticket, 0, read_of(step));
+            began.push(rig.now);
+        }
+        rig.end_turn();
+        took.extend(rig.answered().into_iter().map(|it| rig.now - began[it as usize]));
+    }
+    took.sort_unstable();
+    let (p99, longest) = (took[began.len() * 99 / 100], took[took.len() - 1]);
+    assert!(p99 <= 400 && longest <= 3 * MILLISECOND, "{p99} and {longest} µs");
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //! | May another node be asked as well? | [`Budget`] |
 //! | How much may be under way at once? | [`Admission`], by Little's law |
 //! | How often may a client of a crowd send? | [`Batching`], by Nagle's rule |
+//! | When does a cell's next check leave? | `Pacing` |
 //! | Which nodes are gone, and which are busy? | [`Heartbeat`], whose findings are [`Advice`] |
 //! | How busy is this node? | `Pressure`, by CoDel's test for a standing queue |
 //! | How many connections may a client keep? | [`Room`] |
@@ -18,6 +19,7 @@ mod advice;
 mod batching;
 mod budget;
 mod heartbeat;
+mod pacing;
 mod peers;
 mod pressure;
 mod room;
@@ -29,6 +31,7 @@ pub use self::advice::{Draw, Welcome};
 pub use self::batching::Batching;
 pub use self::budget::Budget;
 pub use self::heartbeat::{Beat, Heartbeat, Probe};
+pub(crate) use self::pacing::{Pacing, Path};
 pub use self::peers::Peers;
 pub use self::pressure::{Load, hot_shard};
 pub use self::room::{Breadth, Room};

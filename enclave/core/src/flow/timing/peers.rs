@@ -12,6 +12,8 @@ type RequestId = u128;
 
 /// A reply from a busy node may wait for a whole write, each of whose messages waits for a packet.
 const PACED_HOPS: Micros = 10;
+/// A request turns to another node after this many.
+const USUAL_ROUND_TRIPS: Micros = 4;
 /// A node that owes no more replies than this may only have lost the requests.
 const FEW_OWED: u32 = 16;
 
@@ -107,6 +109,19 @@ impl Peers {
         remembered.max(unseen_queue).max(if is_news { newest } else { 0 }) + paced
     }
 
+    /// How long to wait for it where another node would do as well. One that keeps pausing has earned much patience,
+    /// and yet is chosen for its quick replies in between, so it is held to those.
+    pub fn hedge_after(&self, node: NodeId) -> Micros {
+        let usual = USUAL_ROUND_TRIPS * self.usual(node).max(self.newest_took() / 2);
+        let is_exempt = self.is_quiet || self.advice.of(node).pace() > 0;
+        self.patience(node).min(if is_exempt { Micros::MAX } else { usual + GRANULE })
+    }
+
+    /// How long its replies have lately taken.
+    pub fn usual(&self, node: NodeId) -> Micros {
+        self.of(node).round_trip.usual()
+    }
+
     /// How long the newest reply from any node took.
     pub fn newest_took(&self) -> Micros {
         self.newest.map_or(0, |(_, took)| took.min(DEADLINE))
@@ -184,7 +199,9 @@ impl Peers {
     fn overdue(&self, node: NodeId, now: Micros) -> Option<Micros> {
         let (_, sent_at) = self.of(node).timed?;
         // No patience is shorter than a granule, and few requests take as long.
-        Some(now.abs_diff(sent_at)).filter(|&it| it >= GRANULE && it >= self.patience(node))
+        let has_stopped = || self.silence(node, now) >= self.hedge_after(node);
+        Some(now.abs_diff(sent_at))
+            .filter(|&it| it >= GRANULE && (it >= self.patience(node) || has_stopped()))
     }
 
     #[inline]

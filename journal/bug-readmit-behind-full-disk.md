@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The test.** `a_readmission_does_not_wait_for_a_recovery_that_cannot_end`, in [full_disks.rs](../tools/cli/tests/processes/full_disks.rs).
+**The test.** `an_admission_does_not_wait_for_a_recovery_that_cannot_end`, in [full_disks.rs](../tools/cli/tests/processes/full_disks.rs).

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use pawl_core::{NodeId, ShardState};
-use pawl_operator_core::Obstacle;
+use pawl_core::{NodeId, ShardState, is_remembered};
+use pawl_operator_core::{Goal, Obstacle};
 
-use crate::drive::advice;
+use crate::drive::{advice, drive};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
@@ -44,7 +44,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
-    let ledgers = Ledgers::lock(fleet.folder())?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
     let count = fleet.folder().manifest.nodes.len();
     for &node in &args.nodes {
         ensure!(
@@ -59,10 +59,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         words::command("status", &args.dir)
     );
     args.unread.apply(&mut fleet);
-    readmit_voters(&mut fleet, &ledgers, args)
+    readmit_voters(&mut fleet, &mut ledgers, args)
 }
 
-fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Result<()> {
+fn readmit_voters(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyhow::Result<()> {
     fleet.muster(PATIENCE, GRACE);
     let (shown, status) = (fleet.survey.clone(), words::command("status", &args.dir));
     ledgers.saved().refuse_if_old(&shown)?;
@@ -93,6 +93,16 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::
         println!("Readmitted: {nodes}.");
         if !fleet.survey.is_quorate() {
             return leases::refuse(&fleet.survey);
+        }
+        // A command that was cut short has frozen these, and no resume could end that without the admissions.
+        let survey = &fleet.survey;
+        let mut frozen = ailing(survey);
+        frozen.retain(|&it| {
+            !survey.has_witnesses(it) && is_remembered(survey.membership(it), &survey.reports(it))
+        });
+        if !frozen.is_empty() {
+            drive(fleet, ledgers, Goal::Resume, frozen)?;
+            crate::history::conclude(fleet, ledgers);
         }
     }
     fleet.wait_until(RECOVERY, |survey| {

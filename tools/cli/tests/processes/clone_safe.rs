@@ -26,6 +26,11 @@ fn await_diagnosis(cluster: &Cluster, phrase: &str) {
     eventually(phrase, || cluster.operate(&["status"]).unwrap().stdout.contains(phrase));
 }
 
+fn await_fresh_start(cluster: &Cluster, node: usize) {
+    eventually("a fresh start", || cluster.log(node).contains("start afresh"));
+    cluster.wait_until_whole().unwrap();
+}
+
 #[test]
 fn past_the_bound_the_cluster_reads_says_why_it_does_not_write_and_is_readmitted() {
     let cluster = launch_clone_safe(plan(&[]));
@@ -33,10 +38,7 @@ fn past_the_bound_the_cluster_reads_says_why_it_does_not_write_and_is_readmitted
     assert_says(&succeeds(&cluster, "readmit"), "No node waits");
     go_past_the_bound(&cluster);
 
-    await_diagnosis(
-        &cluster,
-        "Read-only, shards 0-3: too few members stayed up to admit nodes 0-2",
-    );
+    await_diagnosis(&cluster, "Read-only, shards 0-3: too few voters stayed up to admit nodes 0-2");
     assert_eq!(cluster.status().unwrap().shards[0].more["unadmitted"], serde_json::json!(RACK));
     let gauge = r#"pawl_shard_unadmitted{shard="0",node="2"} 1"#;
     eventually(gauge, || http_get(&cluster, 4, "/metrics").contains(gauge));
@@ -47,10 +49,10 @@ fn past_the_bound_the_cluster_reads_says_why_it_does_not_write_and_is_readmitted
     assert_says(&fails(&cluster, "stop"), "readmit");
     assert_says(&fails(&cluster, "status --can-stop 3"), "clone-safe");
 
-    assert_says(&lacks_consent(&cluster, "readmit"), "every other copy of nodes 0-2 is off");
-    assert_says(&fails(&cluster, "readmit --node 0 --yes"), "cannot readmit enough members");
+    assert_says(&lacks_consent(&cluster, "readmit"), "no node is running twice");
+    assert_says(&fails(&cluster, "readmit --node 0 --yes"), "to admit nodes 1-2");
     await_diagnosis(&cluster, "to admit nodes 1-2");
-    assert_says(&succeeds(&cluster, "readmit --yes"), "writing again: shards 0-3");
+    assert_says(&succeeds(&cluster, "readmit --yes"), "Readmitted: nodes 1-2");
     heals(client, "SET other value", "OK");
     cluster.wait_until_whole().unwrap();
     cluster.kill(&[2, 3, 4]);
@@ -92,18 +94,17 @@ fn a_readmission_that_cannot_make_a_write_quorum_says_so_at_once() {
     assert_eq!(http_get(&cluster, 2, "/readyz"), "ready\n");
 }
 
-/// Node 4 is only paused, so it goes on serving the epoch that had no rolls.
+/// Node 4 is only paused, so it still serves the epoch that had no defence.
 #[test]
-fn the_option_is_not_turned_on_while_a_node_may_have_missed_the_stop() {
+fn a_process_that_missed_the_stop_starts_afresh_when_the_option_is_turned_on() {
     let cluster = launch();
     cluster.pause(4);
     succeeds(&cluster, "stop");
     (0..4).for_each(|node| cluster.wait_for_exit(node).unwrap());
     start(&cluster, &[0, 1, 2, 3]);
-    assert_says(&fails(&cluster, "resume --clone-safe"), "node 4 may have missed the stop");
-    cluster.kill(&[4]);
-    start(&cluster, &[4]);
     assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
+    cluster.unpause(4);
+    await_fresh_start(&cluster, 4);
 }
 
 #[test]
@@ -119,7 +120,7 @@ fn a_resume_that_cannot_begin_does_not_change_the_choice() {
 
 /// Node 4 is fenced under the ballot that opened the last epoch, as if it had missed that vouch.
 #[test]
-fn the_option_is_not_turned_on_while_a_member_may_yet_be_vouched_into_the_last_epoch() {
+fn so_does_one_that_may_yet_be_vouched_into_the_last_epoch() {
     let cluster = launch();
     // A stop signs a manifest, which a node would send to a caller that lacked it.
     let open = || OperatorFolder::open(&cluster.dir()).unwrap();
@@ -142,10 +143,8 @@ fn the_option_is_not_turned_on_while_a_member_may_yet_be_vouched_into_the_last_e
         matches!(survey(&mut link).reports[0].standing, Standing::Fenced { .. })
     });
 
-    assert_says(&fails(&cluster, "resume --clone-safe"), "node 4 may have missed the stop");
-    cluster.kill(&[4]);
-    start(&cluster, &[4]);
     assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
+    await_fresh_start(&cluster, 4);
 }
 
 /// Their earlier lives could go on answering the old password.
@@ -163,7 +162,7 @@ fn lives_that_were_never_admitted_do_not_confirm_a_revocation() {
 fn the_choice_changes_across_a_planned_stop_and_an_old_manifest_does_not_undo_it() {
     let cluster = launch();
     let manifest = fs::read(cluster.node_dir(0).join("manifest.json")).unwrap();
-    assert_says(&fails(&cluster, "readmit"), "no shard is running as clone-safe");
+    assert_says(&fails(&cluster, "readmit"), "no node needs admitting");
     assert_says(&fails(&cluster, "resume --clone-safe"), "only across a planned stop");
 
     stop_and_start(&cluster);

@@ -73,25 +73,28 @@ fn a_whole_rack_finds_that_it_is_cut_off_and_the_survivors_serve() {
 
 #[test]
 fn a_rack_that_is_cut_off_still_reads_the_shards_that_it_can() {
-    assert_eq!(read_in_a_rack_that_is_cut_off(true), "nil");
+    let trusting = Plan { trust_single_copies: true, ..plan_with_notaries(&[]) };
+    assert_eq!(read_in_a_rack_that_is_cut_off(trusting), "nil");
 }
 
 /// It cannot tell that its nodes have not been replaced.
 #[test]
 fn a_rack_that_is_cut_off_from_the_voters_reads_nothing() {
-    assert_eq!(read_in_a_rack_that_is_cut_off(false), "TRYAGAIN");
+    for clone_safe in [false, true] {
+        let plan = Plan { clone_safe, ..plan_with_notaries(&[]) };
+        assert_eq!(read_in_a_rack_that_is_cut_off(plan), "TRYAGAIN");
+    }
 }
 
 /// Of a shard that has a read quorum there.
-fn read_in_a_rack_that_is_cut_off(clone_safe: bool) -> String {
+fn read_in_a_rack_that_is_cut_off(plan: Plan) -> String {
     let members = |replicas: [usize; 5]| Members { replicas: replicas.into(), notaries: vec![] };
     let cluster = Cluster::launch(&Plan {
-        clone_safe,
         proxied: RACK.map(End::Node).into(),
         notaries: false,
         write_quorum: Some(4),
         placement: Some(vec![members(ALL), members([0, 4, 5, 6, 7])]),
-        ..plan_with_notaries(&[])
+        ..plan
     })
     .unwrap();
     let [near, far] = [0, 1].map(|shard| {

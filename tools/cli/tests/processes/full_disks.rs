@@ -106,19 +106,14 @@ fn restart_empty_and_write_another(cluster: &Cluster) {
     start(cluster, &[0, 1, 2, 3]);
 }
 
+/// A process votes whatever its disk does, so it admits another while it cannot recover itself.
 #[test]
-fn a_readmission_does_not_wait_for_a_recovery_that_cannot_end() {
+fn an_admission_does_not_wait_for_a_recovery_that_cannot_end() {
     let cluster = Cluster::launch(&Plan { clone_safe: true, ..plan(&[]) }).unwrap();
     fill_disks_until_noticed(&cluster, &[4]);
-    // The reset goes on without node 4, which is admitted again and cannot flush.
+    // The reset goes on without node 4, which then cannot flush what it recovers.
     succeeds(&cluster, RESET);
-    // Its report looks the same before and after its admission.
-    std::thread::sleep(std::time::Duration::from_secs(2));
     cluster.restart(3, &Disk::Honest).unwrap();
-    within(HEALING, "a call for readmission", || {
-        cluster.operate(&["status"]).unwrap().stdout.contains("to admit node").then_some(())
-    });
-    succeeds(&cluster, "readmit --yes");
     heals(&mut connect(&cluster, 0), "PAWL.SET key 8 next", "OK");
 }
 

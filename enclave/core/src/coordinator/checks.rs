@@ -317,7 +317,7 @@ impl Coordinator {
             Some(tally) if tally.can_follow(snapshot) => tally.follow(snapshot),
             _ => {
                 let tally = Tally::new(*node, snapshot, unique.drawn());
-                choice.make_room_for(tally.node_count());
+                choice.on_new_cells(&tally, *node);
                 checks.begin_again(tally, unique.drawn(), now);
             }
         }

@@ -48,6 +48,8 @@ struct Link {
     stored_at: Option<Micros>,
     /// When the node said on it that it is stopping.
     leaving_since: Option<Micros>,
+    /// While all are well, the checks of its cell ask it.
+    is_usual_voter: bool,
 }
 
 impl Choice {
@@ -67,7 +69,20 @@ impl Choice {
         self.make_room_for(members.max().map_or(0, |&last| usize::from(last) + 1));
     }
 
-    pub fn make_room_for(&mut self, nodes: usize) {
+    pub fn on_new_cells(&mut self, tally: &Tally, me: NodeId) {
+        self.make_room_for(tally.node_count());
+        self.links.iter_mut().for_each(|link| link.is_usual_voter = false);
+        for cell in tally.snapshot().cells.ids() {
+            let mut ranked =
+                Vec::from_iter(tally.voters_of(cell).iter().copied().filter(|&it| it != me));
+            ranked.sort_unstable_by_key(|&node| node ^ me);
+            for &node in &ranked[..fewest_for_a_check(tally, cell, me, &ranked)] {
+                self.links[usize::from(node)].is_usual_voter = true;
+            }
+        }
+    }
+
+    fn make_room_for(&mut self, nodes: usize) {
         self.links.resize(nodes.max(self.links.len()), Link::default());
     }
 
@@ -117,7 +132,7 @@ impl Choice {
     }
 
     /// The members, best first for a read. Among the replicas that are within a factor of two of the
-    /// fastest the order is fixed, so that a node's reads travel to the same peer and share packets. A
+    /// fastest the order is fixed, so that a node's reads travel to the same peers as its checks do. A
     /// replica goes by a distance that is the same from both ends, so that those packets also carry its
     /// replies to that peer's reads. Notaries come after every replica that is not absent.
     pub fn rank(
@@ -133,6 +148,7 @@ impl Choice {
         } else {
             ranked.rotate_left(usize::from(me) % membership.replicas().len());
         }
+        ranked.sort_by_key(|&node| !self.links[usize::from(node)].is_usual_voter);
         let is_rival = |&&node: &&NodeId| node != me && !self.is_absent(shard, node, now);
         let fastest =
             ranked.iter().filter(is_rival).map(|&node| self.peers.expected(node, now)).min();
@@ -161,7 +177,6 @@ impl Choice {
         wants_all: bool,
         now: Micros,
     ) -> (SmallVec<[NodeId; 16]>, usize) {
-        let cells = &tally.snapshot().cells;
         let score = |node| {
             let time =
                 self.peers.expected(node, now).max(self.peers.silence(node, now).min(DEADLINE));
@@ -173,10 +188,7 @@ impl Choice {
         let good = 2 * scored.iter().min().map_or(0, |fastest| fastest.1) + GRANULE / 4;
         scored.sort_unstable_by_key(|it| (it.0, it.1.max(good), it.2, it.3));
         let mut ranked: SmallVec<[_; 16]> = scored.iter().map(|it| it.3 ^ me).collect();
-        let is_enough = |&count: &usize| {
-            cells.is_check(cell, |node| node == me || ranked[..count].contains(&node))
-        };
-        let needed = (1..ranked.len()).find(is_enough).unwrap_or(ranked.len());
+        let needed = fewest_for_a_check(tally, cell, me, &ranked);
         let mut place = 0;
         ranked.retain(|&mut node| {
             place += 1;
@@ -290,6 +302,14 @@ impl Choice {
             None => seats.push((node, seat)),
         }
     }
+}
+
+/// How many of the `ranked` a check needs, beside this node.
+fn fewest_for_a_check(tally: &Tally, cell: CellId, me: NodeId, ranked: &[NodeId]) -> usize {
+    let cells = &tally.snapshot().cells;
+    let is_enough =
+        |&count: &usize| cells.is_check(cell, |it| it == me || ranked[..count].contains(&it));
+    (0..ranked.len()).find(is_enough).unwrap_or(ranked.len())
 }
 
 #[cfg(test)]

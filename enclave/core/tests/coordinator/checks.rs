@@ -189,6 +189,19 @@ fn a_read_takes_one_round_trip_and_its_member_is_one_of_its_voters() {
 }
 
 #[test]
+fn reads_of_any_shard_go_to_the_voters_that_checks_ask_anyway() {
+    let mut rig = Loop::new();
+    let shards = [[11, 12, 13, 9, 10], [7, 13, 12, 11, 8]];
+    let memberships = shards.iter().map(|it| Membership::counted(it, 4).unwrap()).collect();
+    rig.coordinator.adopt(&Arc::new(Settings::new(memberships, [0; 32])), rig.now, &mut rig.sent);
+    (0..2).for_each(|shard| {
+        rig.coordinator.submit(1, shard, read_of(shard.into()), rig.now, &mut rig.sent)
+    });
+    rig.end_turn();
+    assert_eq!((rig.members(), rig.voters()), (vec![9, 10, 7, 8], vec![7, 8, 9, 10]));
+}
+
+#[test]
 fn a_digest_is_sent_only_with_the_tag_that_it_stands_for() {
     for settled in [None, Some(record(1))] {
         let (mut rig, has_the_record) = (Loop::new(), settled.is_some());

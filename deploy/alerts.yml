@@ -63,13 +63,13 @@ groups:
           summary: Shard {{ $labels.shard }} has members that are not serving. Restart nothing that is.
           runbook: docs/runbook.md#a-rack-loses-power
 
-      - alert: PawlLeaseLapsed
-        expr: sum by (instance) (pawl_lease_state{state=~"lapsed|unadmitted|duplicate"}) == 1
+      - alert: PawlNodeNotAdmitted
+        expr: sum by (instance) (pawl_process_state{state=~"cut_off|unadmitted|duplicate"}) == 1
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no lease, and serves nothing."
-          runbook: docs/runbook.md#a-lease-has-lapsed
+          summary: "{{ $labels.instance }} is not admitted by its cell, or is cut off from that cell's voters."
+          runbook: docs/runbook.md#a-node-is-cut-off-from-its-voters
 
       # In a clone-safe cell the shards may serve meanwhile, so no other rule need fire.
       - alert: PawlCellShortOfVoters
@@ -117,7 +117,7 @@ groups:
         expr: max by (node) (pawl_alarm{alarm="cloned"})
         labels: {severity: critical}
         annotations:
-          summary: Two copies of node {{ $labels.node }} are running, which can give stale reads unless the cluster has leases or is clone-safe.
+          summary: Two copies of node {{ $labels.node }} are running, which can give stale reads if the cluster trusts single copies.
           runbook: docs/runbook.md#alarms
 
       - alert: PawlNodeAlarm

@@ -192,7 +192,7 @@ A node or proxy counts as back in service once it has answered a read and a plai
 
 ## Results with clones
 
-These are of commit 1de1d37, with the default seed, on 32 cores. They are the 41 trials that concern [clones](../docs/protocol.md#clones), from one run of the whole check. This plays only those, in about three minutes:
+These are of commit 1de1d37, with the default seed, on 32 cores. They are the 41 trials that concern [clones](../docs/protocol.md#cells), from one run of the whole check. This plays only those, in about three minutes:
 
 ```sh
 testing/audit/run --only safe-w4 safe-w3 safe-notaries safe-racks safe-zones clone admitted-clone forgotten-clone \

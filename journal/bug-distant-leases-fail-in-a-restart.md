@@ -4,7 +4,7 @@
 
 **How it shows.** Nine nodes were 90 ms apart, on a default plan and a debug build. In two runs each, a rolling restart failed 7 of 266 and 7 of 269 lone writes, and with no fault one failed. With `--round-trip-ms 90`, none of 325 did.
 
-**The cause.** With [checks](../docs/protocol.md#leases), a query or a confirmation takes about 2.5 round trips. A write in a quiet shard took 11 to 13 of the 18 to 20 that its deadline allows at 100 ms. We traced each stage of the writes that failed.
+**The cause.** With [checks](../docs/protocol.md#cells), a query or a confirmation takes about 2.5 round trips. A write in a quiet shard took 11 to 13 of the 18 to 20 that its deadline allows at 100 ms. We traced each stage of the writes that failed.
 
 | What took the rest | The fix |
 |---|---|

@@ -7,7 +7,7 @@ After three other restarts it halted, although two of its replicas had never res
 
 **What caused it.** A life crossed to a new side only if it had shown, during that move, that it had not been outlived. Any other began again, and a move does not wait for a member that is away.
 
-**How it was fixed.** Such a life now keeps its memory, and answers nobody until it has the roll of a *sponsor*: one member of the new side that knows every life which the old side admitted. [The protocol](../docs/protocol.md#clones) has the argument.
+**How it was fixed.** Such a life now keeps its memory, and answers nobody until it has the roll of a *sponsor*: one member of the new side that knows every life which the old side admitted. [The protocol](../docs/protocol.md#cells) has the argument.
 
 We first thought of letting it cross unasked, if every read quorum of the members that stay is also one of the old side. That fails once it has missed two moves, since it cannot know the side in between.
 Nor will any member that serves do as a sponsor. A leaver has not had to cross. And an earlier life that has missed a move and the move back sees no change of side, so it would let an earlier life from the side in between serve an old value with it.

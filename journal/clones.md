@@ -3,7 +3,7 @@
 ## The problem
 
 A host can start a node twice and keep both lives running. At `fbf301c`, with five real nodes, the old life and one replica that missed a write were a read quorum, and served the value before that write.
-[The protocol](../docs/protocol.md#clones) has the rules that prevent this. This page says how we came to them.
+[The protocol](../docs/protocol.md#cells) has the rules that prevent this. This page says how we came to them.
 
 ## Choices
 

@@ -12,7 +12,7 @@ We had [argued](bug-clone-reads-stale.md) that no fix was possible. That holds o
 | A weaker rule for five or six nodes | Stale in the model: restarting three nodes beside two replaced ones looks just like the rack event |
 | **A lease for each process, from a majority of the cluster** | No such rack strands a shard, and a read is still one round trip. The model gave no stale read in 623,200 runs |
 
-[The protocol](../docs/protocol.md#leases) has the rules. Each has a scripted run and a mutation.
+[The protocol](../docs/protocol.md#cells) has the rules. Each has a scripted run and a mutation.
 
 ## What changed between the design and the code
 

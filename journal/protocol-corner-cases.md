@@ -454,10 +454,10 @@ The command does not try to stop such a write. It waits until there is none, by 
 The command first finds every node running with the new list, and every member serving. It asks for a clearing everywhere, and when all have ended, for a second. Last it finds the same members serving, as the same incarnations and in the same epochs.
 
 **Afterwards every record of the old password is complete, outranked by one that is, or gone for good.** When the first clearings have ended, no write of that password is under way, since the list turned away those that had stored nothing.
-Nothing that an earlier life of any node has sent can arrive (with [leases](../docs/protocol.md#leases), even if it still runs), and no task that heard from one is left. So the record is gone unless a present member holds it, or a frame that has already left is bringing it to one. A disk does not count, since recovery keeps only what a witness names.
+Nothing that an earlier life of any node has sent can arrive (with [leases](../docs/protocol.md#cells), even if it still runs), and no task that heard from one is left. So the record is gone unless a present member holds it, or a frame that has already left is bringing it to one. A disk does not count, since recovery keeps only what a witness names.
 The second clearing's marks come behind those frames. So the first of the present members to hold the record has it by the third step of its second clearing, and waits for it there.
 
-**In a clone-safe shard an earlier life may still run, and hold such a record.** A store does not show which life sent it, but a page does. So a member refuses the store of a revoked password's record, unless it has settled that record or a higher one, or holds the same write unsettled under any tag. It copies from the sender instead, which [its roll](../docs/protocol.md#clones) allows only from the latest life.
+**In a clone-safe shard an earlier life may still run, and hold such a record.** A store does not show which life sent it, but a page does. So a member refuses the store of a revoked password's record, unless it has settled that record or a higher one, or holds the same write unsettled under any tag. It copies from the sender instead, which [its roll](../docs/protocol.md#cells) allows only from the latest life.
 The command also finds that each shard's members have one roll. With `--trust-single-copies` there is no such defence.
 
 A clearing gives no order and holds up no request. All that it can do is drop a few frames, as the network may. A write that cannot be finished, or a link that goes on bringing frames but no answer to its mark, only makes the command fail.

@@ -55,7 +55,7 @@ class Shard:
 
     def __init__(self, status, nodes, racks, layout):
         self.votes = {node["node"]: node["votes"] for node in nodes if layout.leases}
-        self.admitted = nodes_of(node for node in nodes if node.get("lease") in ("waiting", "held", "lapsed"))
+        self.admitted = nodes_of(node for node in nodes if node.get("process") in ("admitted", "cut_off"))
         self.number, self.state, self.lost = status["shard"], status["state"], status["lost"]
         self.racks, self.write_quorum, self.clone_safe = racks, layout.write_quorum, layout.clone_safe
         self.replicas, self.notaries = nodes_of(status["replicas"]), nodes_of(status["notaries"])

@@ -51,7 +51,7 @@ def overload(result):
     share = writes["uncertain"] / (writes["served"] + writes["failed"])
     yield _line("Fewer than 1% of writes are uncertain", share < 0.01, f"{share:.2%}")
     yield _p99_under(10, "read", _span(result, result["main_s"] + 3), "from 3 s after the end")
-    yield _no_lease_lapses(result)
+    yield _no_node_is_cut_off(result)
 
 
 def shortage(result: dict) -> Iterator[dict]:
@@ -59,7 +59,7 @@ def shortage(result: dict) -> Iterator[dict]:
         served = result["summary"][kind]["completed_per_s"]
         share = served / result["load"]["workload"][f"{kind}s_per_s"]
         yield _line(f"At least 40% of the {kind}s are served", share >= 0.4, f"{share:.0%}")
-    yield _no_lease_lapses(result)
+    yield _no_node_is_cut_off(result)
 
 
 def saturation(result: dict) -> Iterator[dict]:
@@ -73,7 +73,7 @@ def saturation(result: dict) -> Iterator[dict]:
     p99_ms = result["summary"]["read"]["median_p99_ms"]
     target = "Read p99 is under 250 ms in the median second"
     yield _line(target, 0 < p99_ms < 250, f"{p99_ms:,.1f} ms")
-    yield _no_lease_lapses(result)
+    yield _no_node_is_cut_off(result)
 
 
 def cheap_writes(result):
@@ -141,10 +141,10 @@ def _after(seconds):
     return "not by the end" if seconds is None else f"after {seconds:.1f} s"
 
 
-def _no_lease_lapses(result: dict) -> dict:
+def _no_node_is_cut_off(result: dict) -> dict:
     logs = Path(result["folder"]).glob("node-*.log")
-    lapses = sum(log.read_text().count("lease has lapsed") for log in logs)
-    return _line("No node's lease lapses", lapses == 0, f"{lapses} did")
+    times = sum(log.read_text().count("too few voters") for log in logs)
+    return _line("No node is cut off from its voters", times == 0, f"{times} were")
 
 
 def _none_failed(target, requests):

@@ -231,17 +231,17 @@ tests:
           - {labels: '{alertname="PawlNodeBusy"}', value: 1}
           - {labels: '{alertname="PawlShardHot"}', value: 1}
 
-  - name: a lease lapses, and is renewed
+  - name: a node is cut off from its voters, and reaches them again
     interval: 30s
     input_series:
       - {series: *up, values: 1x3}
-      - {series: 'pawl_lease_state{instance="a",state="held"}', values: 1 0 0 1}
-      - {series: 'pawl_lease_state{instance="a",state="lapsed"}', values: 0 1 1 0}
+      - {series: 'pawl_process_state{instance="a",state="admitted"}', values: 1 0 0 1}
+      - {series: 'pawl_process_state{instance="a",state="cut_off"}', values: 0 1 1 0}
     promql_expr_test:
       - {expr: *firing, eval_time: 30s}
       - expr: *firing
         eval_time: 60s
-        exp_samples: [{labels: '{alertname="PawlLeaseLapsed"}', value: 1}]
+        exp_samples: [{labels: '{alertname="PawlNodeNotAdmitted"}', value: 1}]
       - {expr: *firing, eval_time: 90s}
 
   - name: one node and then every node of a cell sees too few voters

@@ -8,7 +8,7 @@
 //! - A [`Forwarder`] sends the writes that a node cannot make to a peer that can.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
 //!   A notary is a `Replica` too: one with no disk.
-//! - A [`Lease`] keeps two processes of one node from acting at the same time.
+//! - A [`Process`] is admitted by its cell, so that no answer of a replaced one counts.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`View`] is what a node last heard from the others.
 //! - A [`Clearing`] waits out the writes that a revoked password began.
@@ -31,11 +31,12 @@ mod watch;
 pub use cell::cells::{Cell, CellId, Cells, Defence, UnsoundCells, Voter};
 pub use cell::clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use cell::late_checks::{Checked, LateChecks};
-pub use cell::lease::{
-    Check, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport, LeaseState,
-    ProcessId, Released, Term, Unchecked,
-};
+pub use cell::lost_cells::LostCells;
 pub use cell::margin::CellHealth;
+pub use cell::process::{
+    AdmissionMessage, AdmissionRequest, AdmissionVote, Process, ProcessId, ProcessReport,
+    ProcessState,
+};
 pub use cell::roll::{Life, Roll};
 pub use cell::snapshot::{Credentials, OwnProcess, Snapshot};
 pub use cell::tally::{CheckRequest, Vote};

@@ -1,12 +1,11 @@
 //! The server: one process that holds replicas and notaries of many shards.
 //!
-//! It has four kinds of event loop, each with its own link to each peer. Replicas are shared among
+//! It has three kinds of event loop, each with its own link to each peer. Replicas are shared among
 //! them, each behind its own lock.
 //!
 //! - Each *worker* has its own clients, and coordinates their reads and writes. Only the writes of a hot key change thread.
 //! - The *recovery loops* copy state: for recovery, catch-up and moves.
-//! - The *status loop* watches the cluster, and takes the operator's orders.
-//! - The *lease loop* renews this process's lease, and votes on those of others.
+//! - The *status loop* watches the cluster, has processes admitted, and takes the operator's orders.
 //!
 //! Other threads accept connections and do their handshakes, serve HTTP, and read the disk.
 //!

@@ -26,10 +26,10 @@ use crate::capacity::{
     Cores, Files, default_quota_bytes, release_after_bursts, return_free_memory,
 };
 use crate::layout::check_format;
-use crate::peers::{LeaseLoop, Replaced};
+
 use crate::recovery_loop::RecoveryLoop;
 use crate::state::{Mail, Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
-use crate::status_loop::{CALM_TICK, StatusLoop};
+use crate::status_loop::{CALM_TICK, Replaced, StatusLoop};
 use crate::worker::Worker;
 
 use crate::{adoption, clients, http, loading, peers, rekeying, retirement};
@@ -145,15 +145,15 @@ fn serve(args: &Args) -> anyhow::Result<()> {
 
     let polls = new_polls(workers)?;
     let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
-    let (status_poll, lease_poll) = (Poll::new()?, Poll::new()?);
-    let mailboxes = [Mailbox::new(&status_poll)?, Mailbox::new(&lease_poll)?];
+    let status_poll = Poll::new()?;
+    let status_loop = Mailbox::new(&status_poll)?;
     let recovery_polls = new_polls(cores.recovery_loops(workers))?;
     let recovery_loops = recovery_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let (mut node, adopted) = Node::new(
         folder,
         (queues, worker_count),
-        mailboxes,
+        status_loop,
         recovery_loops,
         peers::new_runtime()?,
         stop,
@@ -184,7 +184,6 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     }
     let quota_bytes = node.quota_bytes.unwrap_or(u64::MAX);
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
-    spawn(&node, "lease", move |node| LeaseLoop::new(node, lease_poll)?.run())?;
     spawn(&node, "handshakes", |node| node.handshakes.block_on(std::future::pending()))?;
     spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener, files.places))?;
     spawn(&node, "client-listener", move |node| {

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Changes, Epoch, Finding, Incarnation, Inquiry, Key, LeaseEcho, LeaseProbe, Message, Order,
-    Probe, Report, ShardId, Status, StatusPoll,
+    AdmissionMessage, Changes, Epoch, Finding, Incarnation, Inquiry, Key, Message, Order, Probe,
+    Report, Roll, ShardId, Status, StatusPoll,
 };
 use pawl_trust::manifest::MAX_MANIFEST_BYTES;
 use pawl_trust::{
@@ -48,9 +48,9 @@ pub enum Frame {
     /// The heartbeat. It asks for an `Echo`.
     Probe(Probe),
     Echo(Probe),
-    /// The operator asks for `Cleared`, and perhaps first for a new clearing to begin.
+    /// The operator asks for `Cleared`, and perhaps first for a new clearing of these processes to begin.
     Clear {
-        begins: bool,
+        begins: Option<Roll>,
     },
     /// The numbers of the last clearings that this process has begun and ended.
     Cleared {
@@ -80,9 +80,10 @@ pub enum Frame {
     },
     /// With the member's incarnation. `None` if the node has no member of that shard.
     Finding(Option<Box<(Incarnation, Finding)>>),
-    /// Asks a voter for a `LeaseEcho`.
-    LeaseProbe(Box<LeaseProbe>),
-    LeaseEcho(Box<LeaseEcho>),
+    /// Between a new process and a voter of its cell.
+    Admission(Box<AdmissionMessage>),
+    /// For the receiver to merge into its crash vector. There is no reply.
+    Vector(Roll),
     /// One node asks another for `Changes` to its status.
     StatusPoll(Box<StatusPoll>),
     Changes(Box<Changes>),

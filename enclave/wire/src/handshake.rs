@@ -33,8 +33,6 @@ pub struct Hello {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Outlook {
     pub lineage: pawl_core::Lineage,
-    /// Of its manifest's leases.
-    pub generation: Option<pawl_core::Epoch>,
     pub relocations: pawl_trust::Relocations,
 }
 
@@ -47,8 +45,6 @@ pub enum Lane {
     Status,
     /// Recovery and catch-up.
     Recovery(u16),
-    /// The votes on leases, which must wait behind nothing.
-    Lease,
 }
 
 #[derive(Debug, thiserror::Error)]

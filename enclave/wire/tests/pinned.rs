@@ -77,8 +77,8 @@ fn name(frame: &Frame) -> &'static str {
 
         Frame::Inquiry { .. } => "inquiry",
         Frame::Finding(_) => "finding",
-        Frame::LeaseProbe(_) => "lease-probe",
-        Frame::LeaseEcho(_) => "lease-echo",
+        Frame::Admission(_) => "admission",
+        Frame::Vector(_) => "vector",
         Frame::StatusPoll(_) => "status-poll",
         Frame::Changes(_) => "changes",
         Frame::AskKeys => "ask-keys",
@@ -90,8 +90,8 @@ fn name(frame: &Frame) -> &'static str {
 
 // Neighbouring fields of one type have different values throughout, so that a swap shows.
 
-fn hellos() -> [Hello; 4] {
-    [Lane::Worker(3), Lane::Status, Lane::Recovery(4), Lane::Lease].map(|lane| {
+fn hellos() -> [Hello; 3] {
+    [Lane::Worker(3), Lane::Status, Lane::Recovery(4)].map(|lane| {
         let access = (lane == Lane::Status).then(access);
         let [client, peer, http] =
             [6, 7, 8].map(|port| pawl_trust::Address { host: "h".into(), port });
@@ -103,17 +103,19 @@ fn hellos() -> [Hello; 4] {
                 ancestors: vec![0, 4],
                 last_epoch: 3,
             },
-            generation: Some(10),
+
             relocations: pawl_trust::Relocations([moved].into()),
         };
         Hello { manifest_serial: 1, incarnation: 2, lane, access, outlook }
     })
 }
 
-fn lease(node: u16) -> pawl_core::Lease {
+fn process(node: u16) -> pawl_core::Process {
     let cell = pawl_core::Cell { nodes: vec![1, 2, node], ..pawl_core::Cell::of_equals([2]) };
     let cells = pawl_core::Cells::new(pawl_core::Defence::Majority, vec![cell]);
-    pawl_core::Lease::new(node, u128::from(node) + 5, &cells, 9)
+    let mut process = pawl_core::Process::new(node, u128::from(node) + 5, 9);
+    process.adopt(Some(&cells));
+    process
 }
 
 fn frames() -> Vec<Frame> {
@@ -145,11 +147,13 @@ fn frames() -> Vec<Frame> {
     };
     let rest =
         Inquiry::List { buckets: vec![6], after: Some(key()), only_revoked: true, kept: Some(7) };
-    let probe = lease(1).poll(3).remove(0).1;
-    let echo = lease(2).on_probe(1, probe.clone(), 4).unwrap();
+    let request = process(1).poll(3).remove(0).1;
+    let vote = process(2).receive(1, request.clone(), 4).unwrap();
+    let vector = pawl_core::Roll::from_iter([(1, process(1).report(0).life)]);
     vec![
-        Frame::LeaseProbe(Box::new(probe)),
-        Frame::LeaseEcho(Box::new(echo)),
+        Frame::Admission(Box::new(request)),
+        Frame::Admission(Box::new(vote)),
+        Frame::Vector(vector.clone()),
         Frame::StatusPoll(Box::new(StatusPoll {
             known: Revision { process: 1, number: 2 },
             announced: Revision { process: 3, number: 4 },
@@ -179,7 +183,7 @@ fn frames() -> Vec<Frame> {
         Frame::Echo(PROBE),
         Frame::Manifest(Box::new(signed(after))),
         Frame::Amendment(Box::new(amendment)),
-        Frame::Clear { begins: true },
+        Frame::Clear { begins: Some(vector) },
         Frame::Cleared { begun: 2, ended: 1 },
         Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Outline { kept: Some(2) }) },
         Frame::Inquiry {
@@ -418,7 +422,7 @@ fn status() -> Status {
         is_stopping: true,
         has_foreign_files: true,
         absent_peers: vec![3],
-        lease: Some(lease(1).report(0)),
+        process: process(1).report(0),
     }
 }
 

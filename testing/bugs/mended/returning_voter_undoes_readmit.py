@@ -17,9 +17,9 @@ def scenario(rig):
     rig.cut(SURVIVORS, [*RESTARTED, AWAY])
     for node in RESTARTED:
         rig.kill(node)
-        held = rig.log(f"node-{node}").count("holds its lease")
+        held = rig.log(f"node-{node}").count("is admitted")
         rig.start(node, under=[] if CONTROL else ahead)
-        assert until(lambda node=node, held=held: rig.log(f"node-{node}").count("holds its lease") > held, 30)
+        assert until(lambda node=node, held=held: rig.log(f"node-{node}").count("is admitted") > held, 30)
     rig.kill(*RESTARTED)
     rig.mend(f"ip saddr {ip(AWAY)} drop")
     rig.start(*RESTARTED)

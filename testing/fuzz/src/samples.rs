@@ -133,7 +133,7 @@ revoked_passwords: 2,
         is_stopping: false,
         has_foreign_files: true,
         absent_peers: vec![3],
-lease: None,
+process: pawl_core::Process::new(0, 1, 0).report(0),
     };
     let others = [
         Frame::Status(Box::new(status)),

@@ -102,13 +102,12 @@ marks! {
     /// A node started with an older manifest than it had had.
     OldManifest,
     Cloned,
-    /// A process got its lease while another of its node was running.
+    /// A process was admitted while another of its node was running.
     TookOverFromGhost,
     /// It did not ask to be admitted, since the voters heard another.
     DuplicateWaited,
     /// It learnt that it had been replaced.
     LifeEnded,
-    LeaseLapsed,
     VotersChanged,
     VotersReadmitted,
     MovedAmongClones,

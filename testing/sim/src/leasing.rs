@@ -1,23 +1,33 @@
-//! One process's lease, and the clock that it goes by.
+//! One process's place in its cell, and the clock that it goes by.
 
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Cells, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId, OwnProcess,
-    ProcessId, Roll, Snapshot, Term,
+    AdmissionMessage, Cells, Micros, NodeId, OwnProcess, Process, ProcessId, ProcessReport, Roll,
+    Snapshot, TICK,
 };
 
 #[derive(Clone, Hash)]
 pub struct Leasing {
     pub process: ProcessId,
-    /// `None` in a cluster without leases.
-    lease: Option<Box<Lease>>,
+    /// `None` where the test gives the nodes no cells, so that each is admitted and nothing is checked.
+    own: Option<(NodeId, Box<Process>)>,
+    polled_at: Option<Micros>,
     /// Of its clock, in percent.
     pub rate: Micros,
-    /// The voters that its probes do not reach.
+    /// The voters that its signals and checks do not reach.
     pub unheard_by: Vec<NodeId>,
     /// In hundredths of a microsecond, and the true time at which it read so.
     clock: (u64, Micros),
+}
+
+/// What the status loops say to each other about processes.
+#[derive(Clone, Debug)]
+pub enum Signal {
+    Admission(AdmissionMessage),
+    /// Of the receiver's status.
+    Poll(ProcessId),
+    Vector(Roll),
 }
 
 /// Of all the nodes, in order.
@@ -35,80 +45,89 @@ pub fn begin_first_generation<'a>(
 
 impl OwnProcess for Leasing {
     fn snapshot(&mut self) -> Option<&Arc<Snapshot>> {
-        self.lease.as_mut()?.snapshot()
+        self.known()
     }
 
     fn merge(&mut self, vector: &Roll) {
-        self.lease.iter_mut().for_each(|lease| lease.merge(vector));
+        self.own.iter_mut().for_each(|(_, own)| own.merge(vector));
     }
 }
 
 impl Leasing {
     pub fn new(process: ProcessId) -> Leasing {
-        Leasing { process, lease: None, rate: 100, unheard_by: Vec::new(), clock: (0, 0) }
+        Leasing {
+            process,
+            own: None,
+            polled_at: None,
+            rate: 100,
+            unheard_by: Vec::new(),
+            clock: (0, 0),
+        }
     }
 
     pub fn adopt(&mut self, node: NodeId, cells: &Cells, unix_time: Micros) {
-        let new = || Box::new(Lease::new(node, self.process.into(), cells, unix_time));
-        self.lease.get_or_insert_with(new).adopt(cells);
-    }
-
-    pub fn on_advice(&mut self, advice: &Advice) {
-        self.lease.iter_mut().for_each(|lease| lease.on_advice(advice));
+        let new = || (node, Box::new(Process::new(node, self.process.into(), unix_time)));
+        self.own.get_or_insert_with(new).1.adopt(Some(cells));
     }
 
     pub fn set_time(&mut self, now: Micros) {
-        if self.lease.is_some() {
+        if self.own.is_some() {
             self.clock = (self.clock.0 + (now - self.clock.1) * self.rate, now);
         }
     }
 
-    pub fn gate(&self) -> Gate {
-        self.term().gate(self.now())
+    pub fn known(&self) -> Option<&Arc<Snapshot>> {
+        Some(self.own.as_ref()?.1.snapshot())
     }
 
-    pub fn term(&self) -> Term {
-        self.lease.as_deref().map_or(Term::ENDLESS, Lease::term)
-    }
-
-    /// A sleep ends after the true time, whatever the clock's rate.
-    pub fn until_next_check(&self) -> Option<Micros> {
-        Some(self.lease.as_ref()?.wake_at(self.now())?.saturating_sub(self.now()).max(100))
-    }
-
-    pub fn latest(&self, node: NodeId) -> ProcessId {
-        self.lease.as_ref().map_or(0, |lease| lease.latest(node))
-    }
-
-    pub fn is_latest(&self, node: NodeId, process: ProcessId) -> bool {
-        self.lease.is_none() || self.latest(node) == process
+    pub fn is_admitted(&self) -> bool {
+        self.known().is_none_or(|it| it.is_admitted)
     }
 
     pub fn has_ended(&self) -> bool {
-        self.lease.as_deref().is_some_and(Lease::has_ended)
+        self.own.as_ref().is_some_and(|(_, own)| own.has_ended())
     }
 
-    pub fn report(&self) -> Option<LeaseReport> {
-        Some(self.lease.as_ref()?.report(self.now()))
+    pub fn introduction(&self) -> Option<Roll> {
+        self.own.as_ref()?.1.introduction()
     }
 
-    pub fn poll(&mut self) -> Vec<(NodeId, LeaseProbe)> {
+    pub fn report(&self) -> Option<ProcessReport> {
+        Some(self.own.as_ref()?.1.report(self.now()))
+    }
+
+    /// Gives what is due to the voters that hear it.
+    pub fn poll(&mut self) -> Vec<(NodeId, Signal)> {
         let now = self.now();
-        self.lease.as_mut().map_or(Vec::new(), |lease| lease.poll(now))
+        let Some((me, own)) = &mut self.own else { return Vec::new() };
+        let requests = own.poll(now).into_iter().map(|(to, it)| (to, Signal::Admission(it)));
+        let mut due = Vec::from_iter(requests);
+        if self.polled_at.is_none_or(|at| now >= at + TICK) {
+            self.polled_at = Some(now);
+            let cells = &own.snapshot().cells;
+            let voters = cells.cell_of(*me).into_iter().flat_map(|cell| cells.voters_of(cell));
+            due.extend(voters.filter(|it| it != me).map(|it| (it, Signal::Poll(self.process))));
+        }
+        due.retain(|(to, _)| !self.unheard_by.contains(to));
+        due
     }
 
-    pub fn on_probe(&mut self, from: NodeId, probe: LeaseProbe) -> Option<LeaseEcho> {
+    /// Gives what to send back.
+    pub fn receive(&mut self, from: NodeId, signal: Signal) -> Option<Signal> {
         let now = self.now();
-        self.lease.as_mut()?.on_probe(from, probe, now)
-    }
-
-    pub fn on_echo(&mut self, from: NodeId, echo: LeaseEcho) {
-        let now = self.now();
-        self.lease.as_mut().expect("it has sent a probe").on_echo(from, echo, now);
+        let (_, own) = self.own.as_mut()?;
+        match signal {
+            Signal::Admission(message) => own.receive(from, message, now).map(Signal::Admission),
+            Signal::Poll(process) => own.on_heard(from, process, now).map(Signal::Vector),
+            Signal::Vector(vector) => {
+                own.merge(&vector);
+                None
+            }
+        }
     }
 
     pub fn on_hang_up(&mut self, node: NodeId, process: ProcessId) {
-        self.lease.iter_mut().for_each(|lease| lease.on_hang_up(node, process));
+        self.own.iter_mut().for_each(|(_, own)| own.on_hang_up(node, process));
     }
 
     fn now(&self) -> Micros {

@@ -97,7 +97,7 @@ impl Node {
 
     pub fn obey(&mut self, order: &Order, now: Micros) {
         if let Some(replica) = &mut self.replicas[usize::from(order.shard)]
-            && self.leasing.gate().is_open()
+            && self.leasing.is_admitted()
         {
             replica.obey(order, now, &self.disk);
         }
@@ -194,9 +194,8 @@ impl Node {
         out: &mut dyn Outbox,
     ) {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
-            let gate = self.leasing.gate();
-            replica.set_early(!gate.has_opened);
-            replica.poll(now, peers, !gate.is_leased, &self.disk, out);
+            replica.set_early(!self.leasing.is_admitted());
+            replica.poll(now, peers, false, &self.disk, out);
         }
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Gate, Host, KeyHomes, Links, Log, Marks, Message, NodeId, Origin, Outbox, OwnProcess, Position,
-    ProcessId, Prospect, Relay, Replica, Response, Roll, Settings, ShardId, Snapshot, Source,
+    Host, KeyHomes, Links, Log, Marks, Message, NodeId, Origin, Outbox, OwnProcess, Position,
+    Prospect, Relay, Replica, Response, Roll, Settings, ShardId, Snapshot, Source,
 };
 
 use crate::disk::Disk;
@@ -48,14 +48,6 @@ impl Host for Parts<'_> {
 
     fn is_stopping(&self) -> bool {
         false
-    }
-
-    fn gate(&mut self) -> Gate {
-        self.leasing.gate()
-    }
-
-    fn is_latest(&self, node: NodeId, process: ProcessId) -> bool {
-        self.leasing.is_latest(node, process)
     }
 
     fn receive(&mut self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {

@@ -7,7 +7,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pawl_core::{Epoch, Incarnation, NodeId, Report, ShardId};
+use pawl_core::{Epoch, Incarnation, NodeId, Report, Roll, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 
@@ -72,25 +72,29 @@ fn clear_twice(fleet: &Fleet) -> Result<(), Holdup> {
     let call = |node| (node, Caller::new(fleet.credential(), node));
     let mut callers = Vec::from_iter(manifest.active_node_ids().map(call));
     let look = |caller: &mut Caller| match caller.survey(None) {
-        Contact::Answered(status) if status.manifest_serial == manifest.serial => lives(&status),
+        Contact::Answered(status) if status.manifest_serial == manifest.serial => {
+            Some((lives(&status)?, status.process.vector))
+        }
         _ => None,
     };
     let before = with_each(&mut callers, Cause::NotServing, look)?;
+    let drained: Roll = before.iter().flat_map(|(_, vector)| vector.entries()).collect();
     for _ in 0..2 {
-        with_each(&mut callers, Cause::Uncleared, clear)?;
+        with_each(&mut callers, Cause::Uncleared, |caller| clear(caller, &drained))?;
     }
     // A member that has stopped serving meanwhile may have passed a record on, and then forgotten it.
     let after = with_each(&mut callers, Cause::NotServing, look)?;
-    let changed = callers.iter().zip(before.iter().zip(&after)).filter(|(_, (was, is))| was != is);
+    let changed =
+        callers.iter().zip(before.iter().zip(&after)).filter(|(_, (was, is))| was.0 != is.0);
     none_of(Cause::NotServing, changed.map(|((node, _), _)| *node))
 }
 
-fn clear(caller: &mut Caller) -> Option<()> {
+fn clear(caller: &mut Caller, drained: &Roll) -> Option<()> {
     let deadline = Instant::now() + CLEARING_PATIENCE;
-    let (begun, _) = caller.clear(true).ok()?;
+    let (begun, _) = caller.clear(Some(drained)).ok()?;
     while Instant::now() < deadline {
         thread::sleep(PACE);
-        if caller.clear(false).ok()?.1 >= begun {
+        if caller.clear(None).ok()?.1 >= begun {
             return Some(());
         }
     }

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use pawl_core::{Action, LeaseState, Micros, NodeId, Report, ShardId, Standing};
+use pawl_core::{Action, Micros, NodeId, ProcessState, Report, ShardId, Standing};
 use pawl_operator_core::{Goal, Ledger, Obstacle, Procedure, Step};
 use pawl_wire::Orders;
 
@@ -74,7 +74,7 @@ pub(crate) fn drive_procedures(
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
-        let without_lease = fleet.survey.with_lease(|state| state != LeaseState::Held);
+        let without_lease = fleet.survey.with_lease(|state| state != ProcessState::Admitted);
         running.retain(|&shard, procedure| {
             procedure.note_unsteady(without_lease.iter().copied());
             procedure.set_time(now);
@@ -263,10 +263,10 @@ fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {
             words::list("node", loading)
         )
     });
-    let without_lease = survey.with_lease(|state| !state.is_granted());
+    let without_lease = survey.with_lease(|state| state != ProcessState::Admitted);
     let leases = (!without_lease.is_empty()).then(|| {
         format!(
-            "It was waiting for {} to get a lease. Mend the links to the voters, or stop any second copy, and run this again.",
+            "It was waiting for {} to be admitted and checked. Mend the links to the voters, or stop any second copy, and run this again.",
             words::list("node", without_lease)
         )
     });

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use pawl_core::{
-    Cell, CellId, Cells, Defence, Epoch, LEASE_WAIT, LeaseReport, LeaseState, NodeId, ProcessId,
-    ShardId,
+    Cell, CellId, Cells, Epoch, NodeId, ProcessId, ProcessReport, ProcessState, ShardId,
 };
 use pawl_operator_core::{Ledger, Obstacle};
 use pawl_plan::CloneGuard;
@@ -17,8 +16,8 @@ use crate::ledgers::Ledgers;
 use crate::survey::Survey;
 use crate::words;
 
-/// For a process to be admitted and to open, or to start afresh.
-const PATIENCE: Duration = Duration::from_micros(2 * LEASE_WAIT);
+/// For a process to be admitted, or to start afresh.
+const PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
 /// Each is spoilt only if processes restart while it is made.
 const MOST_ATTEMPTS: usize = 3;
 
@@ -27,22 +26,22 @@ pub(crate) const ASSUMPTION: &str =
 
 impl Survey {
     pub fn cells(&self) -> Option<&Cells> {
-        self.roster.manifest.cells.as_ref().filter(|it| it.defence != Defence::TrustSingleCopies)
+        self.roster.manifest.cells.as_ref()
     }
 
-    /// `None` if the node does not answer, or has no leases.
-    pub fn lease(&self, node: NodeId) -> Option<LeaseState> {
-        Some(self.status(node).ok()?.lease.as_ref()?.state)
+    /// `None` if the node does not answer.
+    pub fn lease(&self, node: NodeId) -> Option<ProcessState> {
+        Some(self.status(node).ok()?.process.state)
     }
 
-    /// Whether it answers the operator, and nobody else for lack of a lease.
+    /// Whether it answers the operator, and nobody else since its cell shuts it out.
     pub fn is_shut_out(&self, node: NodeId) -> bool {
         self.status(node).is_ok_and(|status| status.is_shut_out())
     }
 
-    /// Whether it ignores orders for lack of a lease, though others have theirs.
+    /// Whether it is unadmitted or cut off, though its cell has a quorum.
     pub fn is_left_out(&self, node: NodeId) -> bool {
-        self.lease(node).is_some_and(|state| !state.is_granted())
+        self.lease(node).is_some_and(|state| state != ProcessState::Admitted)
             && self.is_quorate_in(&self.cell_of(node))
     }
 
@@ -68,7 +67,7 @@ impl Survey {
 
     /// Whether every cell could still admit a process with these voters.
     pub fn is_quorate_with(&self, stays: impl Fn(NodeId) -> bool) -> bool {
-        let votes = |node| stays(node) && self.lease(node).is_some_and(LeaseState::is_admitted);
+        let votes = |node| stays(node) && self.lease(node).is_some_and(ProcessState::was_admitted);
         self.cells().is_none_or(|cells| cells.ids().all(|cell| cells.is_admission(cell, votes)))
     }
 
@@ -112,10 +111,10 @@ impl Survey {
     /// The processes of these cells that nobody has admitted.
     pub fn waiting_in(&self, cells: &[CellId]) -> Vec<NodeId> {
         let reports = self.reports_in(cells).into_iter();
-        reports.filter(|it| !it.1.state.is_admitted()).map(|it| it.0).collect()
+        reports.filter(|it| !it.1.state.was_admitted()).map(|it| it.0).collect()
     }
 
-    pub fn with_lease(&self, test: impl Fn(LeaseState) -> bool) -> Vec<NodeId> {
+    pub fn with_lease(&self, test: impl Fn(ProcessState) -> bool) -> Vec<NodeId> {
         self.present().map(|it| it.0).filter(|&node| self.lease(node).is_some_and(&test)).collect()
     }
 
@@ -155,7 +154,7 @@ impl Survey {
     fn has_all_restarted(&self) -> bool {
         !self.is_quorate()
             && self.has_write_quorums()
-            && self.with_lease(LeaseState::is_admitted).is_empty()
+            && self.with_lease(ProcessState::was_admitted).is_empty()
     }
 
     /// If so, readmission would bring nothing back.
@@ -172,12 +171,12 @@ impl Survey {
         among.iter().flat_map(nodes).collect()
     }
 
-    fn reports_in(&self, cells: &[CellId]) -> Vec<(NodeId, LeaseReport)> {
-        let report = |node| Some((node, self.status(node).ok()?.lease.clone()?));
+    fn reports_in(&self, cells: &[CellId]) -> Vec<(NodeId, ProcessReport)> {
+        let report = |node| Some((node, self.status(node).ok()?.process.clone()));
         self.nodes_of(cells).into_iter().filter_map(report).collect()
     }
 
-    fn lease_reports(&self) -> Vec<(NodeId, LeaseReport)> {
+    fn lease_reports(&self) -> Vec<(NodeId, ProcessReport)> {
         self.reports_in(&self.all_cells())
     }
 }
@@ -282,13 +281,11 @@ pub(crate) fn change_defence(fleet: &mut Fleet, guard: CloneGuard) -> anyhow::Re
     // The processes that had been admitted start afresh.
     fleet.wait_until(PATIENCE, |survey| {
         let manifest = &survey.roster.manifest;
-        let is_current = |it: &LeaseReport| Some(it.life.generation()) >= manifest.generation();
+        let is_current = |it: &ProcessReport| Some(it.life.generation()) >= manifest.generation();
         present.iter().all(|&node| {
-            survey.status(node).is_ok_and(|it| {
-                it.manifest_serial >= manifest.serial
-                    && it.lease.is_some() == survey.cells().is_some()
-                    && it.lease.as_ref().is_none_or(is_current)
-            })
+            survey
+                .status(node)
+                .is_ok_and(|it| it.manifest_serial >= manifest.serial && is_current(&it.process))
         })
     });
     Ok(())
@@ -316,7 +313,7 @@ pub(crate) fn readmit(
         begin_generation(fleet, ledgers)?;
     } else {
         let mut twice = fleet.survey.waiting_in(&fleet.survey.without_quorum(among));
-        twice.retain(|&node| fleet.survey.lease(node) == Some(LeaseState::Duplicate));
+        twice.retain(|&node| fleet.survey.lease(node) == Some(ProcessState::Duplicate));
         ensure!(
             twice.is_empty(),
             "voters hear a second copy of {}. Stop it, and run this again",
@@ -327,7 +324,7 @@ pub(crate) fn readmit(
         seen.retain(|node, _| {
             named.is_empty()
                 || named.contains(node)
-                || shown.lease(*node).is_some_and(LeaseState::is_admitted)
+                || shown.lease(*node).is_some_and(ProcessState::was_admitted)
         });
         admit(fleet, ledgers, among, |cells, mut reports| {
             reports.retain(|(node, it)| {
@@ -344,7 +341,7 @@ fn admit(
     fleet: &mut Fleet,
     ledgers: &Ledgers,
     among: &[CellId],
-    next: impl Fn(&Cells, Vec<(NodeId, LeaseReport)>) -> Option<Cells>,
+    next: impl Fn(&Cells, Vec<(NodeId, ProcessReport)>) -> Option<Cells>,
 ) -> anyhow::Result<()> {
     for _ in 0..MOST_ATTEMPTS {
         let survey = &fleet.survey;
@@ -359,9 +356,9 @@ fn admit(
         // A new generation makes the processes of the last one start afresh, and may need them for a quorum.
         let is_done = |survey: &Survey, node| match survey.lease(node) {
             _ if !present.iter().any(|&it| next.admits(it)) => {
-                survey.lease(node) == Some(LeaseState::Unadmitted)
+                survey.lease(node) == Some(ProcessState::Unadmitted)
             }
-            Some(LeaseState::Held) => true,
+            Some(ProcessState::Admitted) => true,
             Some(_) if next.admits(node) => {
                 next.cell_of(node).is_some_and(|it| !survey.has_check_in_sight(it))
             }
@@ -391,7 +388,7 @@ pub(crate) fn change_cells(fleet: &mut Fleet, wanted: Vec<Cell>) -> anyhow::Resu
     }
     // Otherwise the step would stop their service.
     let can_serve = |survey: &Survey| {
-        let votes = |node| survey.lease(node).is_some_and(LeaseState::is_granted);
+        let votes = |node| survey.lease(node) == Some(ProcessState::Admitted);
         let mut new = next.ids().zip(next.cells()).filter(|it| !cells.cells().contains(it.1));
         new.all(|(cell, _)| next.is_check(cell, votes))
     };

@@ -3,8 +3,10 @@
 pub(crate) mod cells;
 pub(crate) mod clearing;
 pub(crate) mod late_checks;
-pub(crate) mod lease;
+
+pub(crate) mod lost_cells;
 pub(crate) mod margin;
+pub(crate) mod process;
 pub(crate) mod roll;
 pub(crate) mod snapshot;
 mod steps;

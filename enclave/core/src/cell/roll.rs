@@ -23,7 +23,7 @@ use crate::{Epoch, Incarnation, Micros, NodeId, ProcessId};
     Deserialize,
 )]
 pub struct Life {
-    /// For the life of a whole process, which holds a [`crate::Lease`], this is its generation.
+    /// For the life of a whole process, this is its generation.
     pub epoch: Epoch,
     /// 0 for one that the operator vouched for.
     number: u64,
@@ -64,11 +64,7 @@ impl Life {
         self.epoch
     }
 
-    pub(crate) fn is_vouched(self) -> bool {
-        self.number == 0
-    }
-
-    pub(crate) fn process(self) -> ProcessId {
+    pub fn process(self) -> ProcessId {
         self.tiebreak
     }
 }

@@ -3,18 +3,20 @@
 use std::collections::BTreeSet;
 
 use super::cells::in_order;
-use crate::{Cell, CellId, Cells, Defence, Epoch, LeaseReport, Life, NodeId, Roll};
+use crate::{Cell, CellId, Cells, Defence, Epoch, Life, NodeId, ProcessReport, Roll};
 
 /// One for each node that answers.
-type Reports<'a> = &'a [(NodeId, LeaseReport)];
+type Reports<'a> = &'a [(NodeId, ProcessReport)];
 
 impl Cells {
     /// Whether the cell needs no operator: enough of these processes have been admitted to pass its checks, and to
     /// admit any that wait.
     pub fn is_quorate(&self, cell: CellId, reports: Reports) -> bool {
-        let is_in = |it: &LeaseReport| it.state.is_admitted() && it.life.epoch >= self.generation;
+        let is_in =
+            |it: &ProcessReport| it.state.was_admitted() && it.life.epoch >= self.generation;
         let votes = |node| reports.iter().any(|it| it.0 == node && is_in(&it.1));
-        let waits = |it: &(NodeId, LeaseReport)| !is_in(&it.1) && self.cell_of(it.0) == Some(cell);
+        let waits =
+            |it: &(NodeId, ProcessReport)| !is_in(&it.1) && self.cell_of(it.0) == Some(cell);
         self.is_check(cell, votes) && (self.is_admission(cell, votes) || !reports.iter().any(waits))
     }
 
@@ -30,7 +32,7 @@ impl Cells {
     /// `fresh` is to be above any generation that a lost copy of the operator's folder may have begun.
     pub fn with_new_generation(&self, reports: Reports, fresh: Epoch) -> Cells {
         let next = self.with_defence(self.defence, reports, fresh);
-        let unspent = reports.iter().filter(|(_, report)| !report.state.is_admitted());
+        let unspent = reports.iter().filter(|(_, report)| !report.state.was_admitted());
         let first = Vec::from_iter(unspent.map(|(node, it)| (*node, it.life.process().into())));
         let is_first = |node| first.iter().any(|it| it.0 == node);
         // The rest start afresh. If these cannot admit them, the next generation would have to do without these.
@@ -72,7 +74,8 @@ impl Cells {
         let others = self.admitted.entries().filter(|it| !nodes.contains(&it.0));
         let admitted = seen.clone().map(|(node, life)| (node, raise(life))).chain(others).collect();
         let vector = seen.chain(self.vector.entries()).collect();
-        let waits = |it: &(NodeId, LeaseReport)| nodes.contains(&it.0) && !it.1.state.is_admitted();
+        let waits =
+            |it: &(NodeId, ProcessReport)| nodes.contains(&it.0) && !it.1.state.was_admitted();
         current.clone().any(waits).then_some(Cells { admitted, vector, ..next })
     }
 
@@ -93,9 +96,9 @@ impl Cells {
     /// The second, which hands the new voters all that the old ones knew. `None` until an admission's quorum of each
     /// old cell has taken the first. No process is admitted and no check passes without the new voters after that.
     pub fn changed(&self, reports: Reports) -> Option<Cells> {
-        let is_informed = |it: &LeaseReport| it.cells == self.number && it.state.is_admitted();
+        let is_informed = |it: &ProcessReport| it.cells == self.number && it.state.was_admitted();
         let informed = reports.iter().filter(|it| is_informed(&it.1));
-        let informed = informed.filter_map(|(node, it)| Some((*node, it.life, it.roll.as_ref()?)));
+        let informed = informed.map(|(node, it)| (*node, it.life, &it.vector));
         let vectors = informed.clone().map(|it| it.2).chain([&self.vector]);
         let vector: Roll = vectors.flat_map(Roll::entries).collect();
         let votes = |node| informed.clone().any(|it| it.0 == node && Some(it.1) == vector.of(node));

@@ -186,9 +186,11 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         let answer = match reply {
-            // A store counts only once it has been confirmed, and a refusal counts toward nothing.
-            Ok((_, Answer::Stored { .. } | Answer::Outbid(_))) | Err(_) => {
-                return self.use_reply(from, round, reply, now, out);
+            Err(_) => return self.use_reply(from, round, reply, now, out),
+            // A store counts only once it has been confirmed. But a process that is known to have been replaced
+            // would fail every confirm round, and its write would begin again without end.
+            Ok(answer @ (_, Answer::Stored { .. } | Answer::Outbid(_))) => {
+                return self.use_checked(Held { from, process, round, answer }, now, out);
             }
             Ok(answer) => answer,
         };

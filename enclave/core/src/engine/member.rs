@@ -9,8 +9,9 @@ const MAX_HELD: usize = 65_536;
 impl<H: Host, L: Links> Step<'_, H, L> {
     #[inline]
     pub(super) fn serve(&mut self, from: Origin<L::Route>, shard: ShardId, message: Message) {
-        let is_latest = self.host.is_latest(from.node, from.process);
-        if let Some(refusal) = self.host.gate().refusal(&message, is_latest) {
+        if let Some(refusal) =
+            self.host.snapshot().and_then(|own| own.refusal((from.node, from.process), &message))
+        {
             return self.links.reply(from.route, refusal);
         }
         self.engine.coordinator.overhear(&message);

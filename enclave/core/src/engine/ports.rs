@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Gate, KeyHomes, Marks, Message, NodeId, Outbox, Outcome, OwnProcess, Position, ProcessId,
-    Prospect, Relay, Replica, Response, Settings, ShardId, Ticket, Write,
+    KeyHomes, Marks, Message, NodeId, Outbox, Outcome, OwnProcess, Position, ProcessId, Prospect,
+    Relay, Replica, Response, Settings, ShardId, Ticket, Write,
 };
 
 /// Where a message came from.
@@ -25,8 +25,6 @@ pub trait Host: OwnProcess {
     /// This loop has done its part in that one.
     fn on_cleared(&mut self, clearing: u64);
     fn is_stopping(&self) -> bool;
-    fn gate(&mut self) -> Gate;
-    fn is_latest(&self, node: NodeId, process: ProcessId) -> bool;
 
     /// Hands a message to this node's member of the shard, if it has one.
     fn receive(&mut self, from: NodeId, shard: ShardId, message: Message) -> Option<Response>;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Incarnation, LeaseReport, LeaseState, NodeId, Report, ShardId};
+use crate::{Incarnation, NodeId, ProcessReport, ProcessState, Report, ShardId};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Status {
@@ -33,8 +33,7 @@ pub struct Status {
     pub has_foreign_files: bool,
     /// The peers that do not answer this node.
     pub absent_peers: Vec<NodeId>,
-    /// `None` in a cluster without leases.
-    pub lease: Option<LeaseReport>,
+    pub process: ProcessReport,
 }
 
 /// Something that a node has noticed and the operator should hear of.
@@ -66,20 +65,19 @@ impl Alarm {
 }
 
 impl Status {
-    /// Whether its members answer nobody for lack of a lease, whatever their reports say.
+    /// Whether no answer of its members would count, whatever their reports say.
     pub fn is_shut_out(&self) -> bool {
-        let state = self.lease.as_ref().map(|lease| lease.state);
-        matches!(state, Some(LeaseState::Lapsed | LeaseState::Duplicate))
+        matches!(self.process.state, ProcessState::CutOff | ProcessState::Duplicate)
     }
 
-    /// Whether no other process of its node is acting, or the cluster has no leases.
+    /// Whether it is admitted. To the operator, that also says that it had no successor when it made this.
     pub fn is_open(&self) -> bool {
-        self.lease.as_ref().is_none_or(|lease| lease.state == LeaseState::Held)
+        self.process.state == ProcessState::Admitted
     }
 
     /// Whether the two agree in all that every other node should hear of at once, apart from the reports.
     pub(crate) fn has_health_of(&self, other: &Status) -> bool {
-        let flags = |it: &Status| (it.is_stopping, it.is_shut_out());
+        let flags = |it: &Status| (it.is_stopping, it.process.state);
         self.alarms == other.alarms && flags(self) == flags(other)
     }
 
@@ -89,7 +87,7 @@ impl Status {
             alarms: self.alarms.clone(),
             release: self.release.clone(),
             absent_peers: self.absent_peers.clone(),
-            lease: self.lease.clone(),
+            process: self.process.clone(),
             ..*self
         }
     }

@@ -298,7 +298,7 @@ impl Replica {
         }
     }
 
-    /// Says whether an earlier process of this node may still hold its lease, and so may still be helping to
+    /// Says whether this process has yet to be admitted, so that an earlier one may still be helping to
     /// complete writes. A recovery then only fetches ahead. Its witnesses are asked again once that is over.
     pub fn set_early(&mut self, is_early: bool) {
         if std::mem::replace(&mut self.is_early, is_early) && !is_early {

@@ -65,13 +65,6 @@ impl Stream {
         SockRef::from(&self.socket).set_tcp_keepalive(&probes)
     }
 
-    /// Asks the kernel's queue, and any router that heeds it, to send these packets ahead of others.
-    pub fn hurry(&self) {
-        const LOW_DELAY: u32 = 0x10;
-        // Linux takes the socket's priority from this option, under either version of IP.
-        SockRef::from(&self.socket).set_tos_v4(LOW_DELAY).ok();
-    }
-
     /// For a stream whose handshake was read elsewhere, perhaps with the start of another record.
     pub fn after(self, records: Records) -> Stream {
         Stream { records, ..self }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Alarm, LeaseState, Report, ShardState, Usage, View};
+use pawl_core::{Alarm, ProcessState, Report, ShardState, Usage, View};
 use pawl_disk::DiskLog;
 use pawl_metrics::{Count, Exposition, seconds};
 
@@ -17,7 +17,7 @@ pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
     requests(&node.meters, out)?;
     audit(node, out)?;
     pressure(node, out)?;
-    lease(node, out)?;
+    cells(node, out)?;
     shards(node, &view, out)?;
     storage(node, own_reports(node, &view), out)?;
     peers(node, &view, out)
@@ -112,16 +112,21 @@ fn pressure(node: &Node, out: &mut Exposition) -> fmt::Result {
         )
 }
 
-fn lease(node: &Node, out: &mut Exposition) -> fmt::Result {
-    let own = node.leasing.state();
-    let states = own.map(|own| LeaseState::ALL.map(|it| (it.name(), u32::from(it == own))));
+fn cells(node: &Node, out: &mut Exposition) -> fmt::Result {
+    let own = node.process.report(node.now()).state;
+    let states = ProcessState::ALL.map(|it| (it.name(), u32::from(it == own)));
+    out.gauge("pawl_process_state", "1 for the state of this process in its cell.")?
+        .by("state", states)?;
     out.gauge(
-        "pawl_lease_state",
-        "1 for the state of this process's lease, if the cluster has leases.",
+        "pawl_cells_out_of_reach",
+        "Cells of which this node reaches too few voters, and so refuses requests.",
     )?
-    .by("state", states.into_iter().flatten())?;
-    out.counter("pawl_lease_lapses_total", "How often this process's lease has run out.")?
-        .is(node.leasing.lapses.load(Relaxed))
+    .is(node.process.lost_cells.load(Relaxed))?;
+    out.counter(
+        "pawl_cut_offs_total",
+        "How often too few voters of its own cell have been in reach.",
+    )?
+    .is(node.process.cut_offs.load(Relaxed))
 }
 
 /// Only the shards that this node holds, so that each has as many reporters as members.

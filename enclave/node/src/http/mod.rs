@@ -60,8 +60,10 @@ fn why_not_ready(node: &Node) -> Option<String> {
         Some("no serving peer has confirmed that this node holds nothing\n".into())
     } else if waiting > 0 {
         Some(format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))
-    } else if !node.leasing.gate().is_open() {
-        Some("this process does not hold its lease\n".into())
+    } else if !node.process.is_admitted() {
+        Some("this process has not been admitted\n".into())
+    } else if node.process.is_shut_out() {
+        Some("too few voters of its cell are in reach\n".into())
     } else if node.reach.isolation() != Isolation::None {
         Some("cut off from its peers\n".into())
     } else {

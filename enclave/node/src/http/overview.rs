@@ -113,7 +113,7 @@ impl Overview<'_> {
 }
 
 pub(super) fn cells(layout: &Layout, view: &View) -> Vec<CellHealth> {
-    let is_admitted = |node| Some(view.status(node)?.lease.as_ref()?.state.is_admitted());
+    let is_admitted = |node| Some(view.status(node)?.process.state.was_admitted());
     layout.manifest().cells.as_ref().map(|it| it.health(is_admitted)).unwrap_or_default()
 }
 

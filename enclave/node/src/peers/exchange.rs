@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    Checked, Engine, LateChecks, LeaseReport, Log, Marks, Message, Micros, NodeId, Origin,
+    Checked, Engine, LateChecks, Log, Marks, Message, Micros, NodeId, Origin, OwnProcess,
     PREFETCH_KEYS, Position, Step,
 };
 use pawl_trust::Identity;
@@ -159,7 +160,6 @@ impl Exchange {
 
     /// Empties the inbox, which each message that this node sends to itself fills again.
     pub fn deliver(&mut self) {
-        self.host.gate = None;
         let mut prefetched = 0;
         while prefetched > 0 || self.links.fill_inbox(PREFETCH_KEYS) {
             if prefetched == 0 {
@@ -208,6 +208,7 @@ impl Exchange {
                 self.node.offer_amendment(&amendment);
                 self.step().catch_up();
             }
+            (Identity::Node(_), Frame::Vector(vector)) => self.host.merge(&vector),
             (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
             (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
             (Identity::Node(node), Frame::Leaving) => {
@@ -269,12 +270,16 @@ impl Exchange {
     }
 
     fn release_checked(&mut self) {
-        while let Some(Checked { answer: (route, frame), has_passed }) =
-            self.unchecked.release(&mut self.engine.coordinator, &mut self.host, self.links.now)
+        while let Some(Checked { answer: (route, frame), has_passed }) = self
+            .unchecked
+            .release(&mut self.engine.coordinator, &mut self.host, self.links.now)
+            .or_else(|| {
+                self.node.process.is_cut_off.load(SeqCst).then(|| self.unchecked.give_up())?
+            })
         {
             let frame = match frame {
                 Frame::Status(mut status) if !has_passed => {
-                    status.lease = status.lease.map(LeaseReport::lapsed);
+                    status.process = status.process.cut_off();
                     Some(Frame::Status(status))
                 }
                 frame => has_passed.then_some(frame),

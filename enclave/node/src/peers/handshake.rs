@@ -214,7 +214,6 @@ fn admit(
     clearings: u64,
 ) -> Result<Box<Link>, Error> {
     let (mut lane, own, theirs) = (Lane::Status, layout.manifest().lineage(), &hello.outlook);
-    let is_ahead = layout.serial() > hello.manifest_serial;
     let is_node = matches!(channel.peer, Identity::Node(_));
     if is_node && own.is_apart_from(&theirs.lineage) {
         return Err(Error::OtherHistory);
@@ -227,12 +226,6 @@ fn admit(
         return Err(Error::OtherHistory);
     }
     if let Identity::Node(peer) = channel.peer {
-        // Its lives would end all of these. Another link brings it the manifest.
-        let is_later =
-            layout.manifest().generation().is_some_and(|own| theirs.generation > Some(own));
-        if is_ahead && is_later && hello.lane == Lane::Lease {
-            return Err(io::Error::other("it has yet to hear of a restore").into());
-        }
         node.take_up_relocations(theirs);
         node.peer_restarts.lock().record(peer, hello.incarnation, node.now());
         lane = hello.lane;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pawl_core::{
-    Clearable, Gate, KeyHomes, Log, Message, NodeId, Outcome, OwnProcess, Position, ProcessId,
-    Prospect, Replica, Response, Roll, Settings, ShardId, Snapshot, Ticket, Write,
+    Clearable, KeyHomes, Log, Message, NodeId, Outcome, OwnProcess, Position, Prospect, Replica,
+    Response, Roll, Settings, ShardId, Snapshot, Ticket, Write,
 };
 use pawl_wire::Lane;
 
@@ -20,8 +20,6 @@ pub(crate) struct Host {
     /// The engine's. The node's replicas have this one or a newer.
     pub layout: Arc<Layout>,
     process: ProcessHandle,
-    /// Nothing is read from a socket while frames are handled, so one look at the clock does for them all.
-    pub(super) gate: Option<Gate>,
     /// What the audit log is to say of the writes that peers have forwarded.
     attempts: HashMap<Ticket, (NodeId, Attempt)>,
 }
@@ -33,7 +31,6 @@ impl Host {
             lane,
             layout: node.adopted_layout(),
             process: ProcessHandle::new(node),
-            gate: None,
             attempts: HashMap::new(),
         }
     }
@@ -82,14 +79,6 @@ impl pawl_core::Host for Host {
 
     fn is_stopping(&self) -> bool {
         self.node.is_stopping.load(SeqCst)
-    }
-
-    fn gate(&mut self) -> Gate {
-        *self.gate.get_or_insert_with(|| self.node.leasing.gate())
-    }
-
-    fn is_latest(&self, node: NodeId, process: ProcessId) -> bool {
-        self.node.leasing.is_latest(node, process)
     }
 
     #[inline]

@@ -52,14 +52,16 @@ pub(crate) struct Links {
     /// It sets the pace of each link.
     pub advice: Arc<Advice>,
     scratch: Box<[u8]>,
+    /// Every open link has been sent this process's [introduction](pawl_core::Process::introduction).
+    is_introduced: bool,
     /// The time of this turn.
     pub now: Micros,
     /// Frames to be handled, those that this node has sent to itself among them.
     pub(super) inbox: VecDeque<(Route, Frame)>,
     /// Peers to which a link has just failed.
     pub(super) lost: Vec<NodeId>,
-    /// The processes whose calls to the lease loop have just ended.
-    pub(super) hung_up: Vec<(NodeId, ProcessId)>,
+    /// The processes whose calls to the status loop have just ended.
+    pub hung_up: Vec<(NodeId, ProcessId)>,
 }
 
 struct Open {
@@ -115,6 +117,7 @@ impl Links {
             inbox: VecDeque::new(),
             lost: Vec::new(),
             hung_up: Vec::new(),
+            is_introduced: false,
         }
     }
 
@@ -136,7 +139,7 @@ impl Links {
         self.knows(peer) && self.slot_to(peer).is_some()
     }
 
-    pub(super) fn knows(&self, peer: NodeId) -> bool {
+    pub fn knows(&self, peer: NodeId) -> bool {
         usize::from(peer) < self.outgoing.len()
     }
 
@@ -284,14 +287,14 @@ impl Links {
     }
 
     /// A peer dials again only when it has given up on its old link, which may never close. But a second
-    /// copy of it does not take the link of the process that holds its lease.
+    /// copy of it does not take the link of the process that has been admitted.
     pub(super) fn on_accepted(&mut self, link: Link) {
         if let Identity::Node(peer) = link.peer {
-            let latest = self.node.leasing.latest(peer);
+            let latest = self.node.process.snapshot().vector().of(peer).map(|it| it.process());
             let replaced = self.open.iter().filter(|(_, Open { link: old, is_dialled, .. })| {
                 !is_dialled
                     && (old.peer, old.lane) == (link.peer, link.lane)
-                    && (old.process == link.process || old.process != latest)
+                    && (old.process == link.process || Some(old.process) != latest)
             });
             for slot in Vec::from_iter(replaced.map(|(slot, _)| slot)) {
                 self.close(slot, &"it was replaced");
@@ -481,7 +484,7 @@ impl Links {
         !(self.readable.is_empty() && self.inbox.is_empty() && self.unflushed.is_empty())
     }
 
-    /// Comes before each frame is queued, so none overtakes a manifest that its maker had seen.
+    /// Comes before each frame is queued, so none overtakes a manifest or an admission that its maker had seen.
     pub(super) fn follow_manifest(&mut self) {
         if self.node.layout_edition() > self.layout.edition {
             self.layout = self.node.layout();
@@ -492,6 +495,19 @@ impl Links {
             let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
             slots.into_iter().for_each(|slot| self.apply_manifest(slot));
         }
+        if !self.is_introduced && self.node.process.introduction().is_some() {
+            self.is_introduced = true;
+            let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
+            slots.into_iter().for_each(|slot| self.introduce(slot));
+        }
+    }
+
+    fn introduce(&mut self, slot: usize) {
+        if let Some(introduction) = self.node.process.introduction().cloned()
+            && matches!(self.open[slot].link.peer, Identity::Node(_))
+        {
+            self.queue(slot, &Frame::Vector(introduction));
+        }
     }
 
     /// A peer that the manifest shuts out is sent it too, so that it learns why its link ends.
@@ -500,9 +516,7 @@ impl Links {
         if matches!(link.peer, Identity::Node(_)) && link.is_apart_from(&self.layout) {
             return self.close(slot, &"it is of another history");
         }
-        if self.lane != Lane::Lease {
-            link.follow(&self.layout);
-        }
+        link.follow(&self.layout);
         if !link.is_allowed_by(&self.layout) {
             link.announce();
             link.flush().ok();
@@ -580,9 +594,8 @@ impl Links {
         self.apply_manifest(slot);
         self.open.get_mut(slot)?.link.announce();
         self.mark_unflushed(slot);
-        if self.lane == Lane::Lease {
-            self.open[slot].link.stream.hurry();
-        } else if self.node.access_version() > self.node.folder.access.version {
+        self.introduce(slot);
+        if self.node.access_version() > self.node.folder.access.version {
             self.send_access(slot);
         }
         self.open.contains(slot).then_some(slot)
@@ -608,7 +621,7 @@ impl Links {
         tracing::debug!(peer = ?link.peer, %why, "closed a link");
         let Identity::Node(peer) = link.peer else { return };
         self.hung_up
-            .extend((self.lane == Lane::Lease && !is_dialled).then_some((peer, link.process)));
+            .extend((self.lane == Lane::Status && !is_dialled).then_some((peer, link.process)));
         let Some(shared) = self.shared.get_mut(usize::from(peer)) else { return };
         let was_in_use = shared.map_or(is_dialled, |shared| shared == slot);
         shared.take_if(|shared| *shared == slot);

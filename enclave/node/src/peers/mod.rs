@@ -3,7 +3,7 @@
 mod exchange;
 mod handshake;
 mod host;
-mod lease_loop;
+
 mod links;
 mod moved;
 mod pending_handshakes;
@@ -11,7 +11,6 @@ mod porch;
 
 pub(crate) use exchange::Exchange;
 pub(crate) use handshake::{FILES_PER_PLACE, accept, new_runtime};
-pub(crate) use lease_loop::{LeaseLoop, Replaced};
 pub(crate) use links::Links;
 
 pub(crate) use crate::connection::Route;

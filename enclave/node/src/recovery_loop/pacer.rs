@@ -162,12 +162,12 @@ impl Pacer {
         let weight =
             (most_bytes as f32 / layout.settings.page_bytes as f32).clamp(LEAST_WEIGHT, 1.0);
         let (must_wait, out) = (
-            is_held || is_full || is_disk_behind || !node.leasing.gate().is_leased,
+            is_held || is_full || is_disk_behind || node.process.is_shut_out(),
             &mut CountingOutbox { node, links, pacer: self, shard, weight },
         );
         let polled = shards.with(shard, |replica| {
-            // Under the lock, so that no other loop's older look at the clock can come after this one.
-            replica.set_early(!node.leasing.gate().has_opened);
+            // Under the lock, so that no other loop's older look can come after this one.
+            replica.set_early(!node.process.is_admitted());
             replica.poll(now, &peers, must_wait, &shards.log, out);
             (replica.wants_another_turn(&shards.log), replica.is_transferring())
         });

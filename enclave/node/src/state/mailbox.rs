@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{Gate, NodeId, Position};
+use pawl_core::{NodeId, Position};
 use pawl_wire::Frame;
 
 use crate::connection::{Client, Link, Route};
@@ -19,8 +19,6 @@ pub(crate) struct Mailbox {
     waker: Waker,
     /// The log position that the loop is waiting for, if any.
     awaited: AtomicU64,
-    /// The same for a check, or 0.
-    awaited_check: AtomicU64,
     /// The last clearing in which the loop has done its part.
     pub cleared: AtomicU64,
 }
@@ -89,7 +87,6 @@ impl Mailbox {
             mail: Mutex::default(),
             waker,
             awaited: AtomicU64::new(Position::MAX),
-            awaited_check: AtomicU64::new(0),
             cleared: AtomicU64::new(0),
         })
     }
@@ -112,13 +109,6 @@ impl Mailbox {
     pub fn await_flush(&self, position: Position) {
         self.awaited.store(position, SeqCst);
         fence(SeqCst);
-    }
-
-    pub fn on_gate(&self, gate: Gate) {
-        let ends = |check| (check > 0 && gate.ends_wait_for(check)).then_some(0);
-        if self.awaited_check.fetch_update(SeqCst, SeqCst, ends).is_ok() {
-            self.wake();
-        }
     }
 
     pub fn on_flush(&self, durable: Position) {

@@ -1,13 +1,13 @@
 //! What all of a node's threads share. It knows nothing of the event loops that use it.
 
 mod copy_turns;
-mod leasing;
 mod logins;
 mod mailbox;
 mod memory;
 mod meter;
 mod page_window;
 mod peer_restarts;
+mod process;
 mod reach;
 mod shard_set;
 mod shards;
@@ -23,7 +23,8 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use pawl_core::{
-    Clearable, Incarnation, Membership, Micros, NodeId, Prospect, Replica, RoundId, ShardId, View,
+    Clearable, Incarnation, Membership, Micros, NodeId, Process, Prospect, Replica, Report, Roll,
+    RoundId, ShardId, Standing, View,
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
@@ -34,13 +35,13 @@ use pawl_trust::{
 use pawl_wire::{Hello, Lane, Outlook};
 
 use self::copy_turns::CopyTurns;
-use self::leasing::Leasing;
-pub(crate) use self::leasing::ProcessHandle;
 use self::logins::Logins;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail};
 pub(crate) use self::meter::Meter;
 pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};
 use self::peer_restarts::PeerRestarts;
+pub(crate) use self::process::ProcessHandle;
+use self::process::SharedProcess;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
@@ -60,10 +61,10 @@ pub(crate) struct Node {
     pub key_homes: pawl_core::KeyHomes,
     pub status_loop: Mailbox,
     pub recovery_loops: Vec<Mailbox>,
-    pub lease_loop: Mailbox,
+
     /// Runs the handshakes of all the loops' links.
     pub handshakes: tokio::runtime::Runtime,
-    pub leasing: Leasing,
+    pub process: SharedProcess,
     pub view: RwLock<View>,
     pub reach: Reach,
     pub recovery_plan: RwLock<RecoveryPlan>,
@@ -131,7 +132,7 @@ impl Node {
         folder: NodeFolder,
         (workers, worker_count): (Vec<WorkQueue<WorkerMail>>, WorkerCount),
 
-        [status_loop, lease_loop]: [Mailbox; 2],
+        status_loop: Mailbox,
         recovery_loops: Vec<Mailbox>,
         handshakes: tokio::runtime::Runtime,
         stop: SyncSender<anyhow::Result<()>>,
@@ -139,14 +140,14 @@ impl Node {
         let layout = Layout::new(Arc::clone(&folder.roster), Arc::clone(&folder.enclave));
         let (adopted, adoptions) = mpsc::channel();
         let incarnation = folder.enclave.random_u128();
-        let leasing = Leasing::new(folder.node, incarnation);
+        let started_unix =
+            SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as Micros);
         let shards = Shards::new(&layout.settings, Arc::clone(&folder.enclave));
         let node = Node {
             id: folder.node,
             incarnation,
             shards: Arc::new(shards),
-            leasing,
-            lease_loop,
+            process: SharedProcess::new(Process::new(folder.node, incarnation, started_unix)),
             handshakes,
             reach: Reach::new(layout.settings.memberships.len()),
             manifest_serial: AtomicU64::new(layout.serial()),
@@ -185,12 +186,10 @@ impl Node {
             access: RwLock::new(Arc::new(folder.access.clone())),
             access_version: AtomicU64::new(folder.access.version),
             started: Instant::now(),
-            started_unix: SystemTime::UNIX_EPOCH
-                .elapsed()
-                .map_or(0, |since| since.as_micros() as Micros),
+            started_unix,
             folder,
         };
-        node.leasing.adopt(node.folder.manifest.cells.as_ref(), node.now());
+        node.adopt_cells(&node.folder.manifest);
         (node, adoptions)
     }
 
@@ -203,7 +202,6 @@ impl Node {
         match lane {
             Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()].mailbox,
             Lane::Status => &self.status_loop,
-            Lane::Lease => &self.lease_loop,
             Lane::Recovery(index) => {
                 &self.recovery_loops[usize::from(index) % self.recovery_loops.len()]
             }
@@ -215,8 +213,11 @@ impl Node {
     }
 
     pub fn isolation(&self) -> Isolation {
-        let has_no_lease = self.leasing.turns_clients_away.load(SeqCst);
-        if has_no_lease { Isolation::Total } else { self.reach.isolation() }
+        if self.process.is_duplicate.load(SeqCst) {
+            Isolation::Total
+        } else {
+            self.reach.isolation()
+        }
     }
 
     /// Of the loops that carry the shards' messages.
@@ -231,7 +232,6 @@ impl Node {
         let (manifest_serial, access) = (layout.serial(), Some(self.access().signed().clone()));
         let outlook = Outlook {
             lineage: layout.manifest().lineage(),
-            generation: layout.manifest().generation(),
             relocations: layout.roster.relocations(),
         };
         Hello { manifest_serial, incarnation: self.incarnation, lane, access, outlook }
@@ -312,7 +312,7 @@ impl Node {
     fn publish(&self, layout: Arc<Layout>) {
         *self.layout.write() = Arc::clone(&layout);
         self.layout_edition.store(layout.edition, SeqCst);
-        self.mailboxes().chain([&self.lease_loop]).for_each(Mailbox::wake);
+        self.mailboxes().for_each(Mailbox::wake);
     }
 
     /// Adopts the manifest if it is genuine and follows the one in force. It is published before any replica takes it
@@ -336,15 +336,30 @@ impl Node {
             return;
         };
         let layout = Arc::new(before.followed_by(roster));
-        self.leasing.adopt(layout.manifest().cells.as_ref(), self.now());
+        self.adopt_cells(layout.manifest());
         *self.layout.write() = Arc::clone(&layout);
         self.layout_edition.store(layout.edition, SeqCst);
         self.manifest_serial.store(layout.serial(), SeqCst);
-        self.lease_loop.wake();
         adopted.send(Box::new(self.shards.adopt(&before.settings, &layout))).ok();
         drop(adopted);
         tracing::info!(serial = layout.serial(), "adopted a newer manifest");
         self.mailboxes().for_each(Mailbox::wake);
+    }
+
+    /// It must come before anything is done under that manifest.
+    fn adopt_cells(&self, manifest: &Manifest) {
+        let was_admitted = self.process.is_admitted();
+        self.process.with(|process| process.adopt(manifest.cells.as_ref()));
+        // No member begins to serve, or is fenced, from here on. A process that ended regardless would do so at every start, if it
+        // could not save the manifest.
+        let serves =
+            |it: Report| matches!(it.standing, Standing::Serving { .. } | Standing::Fenced { .. });
+        if was_admitted
+            && !self.process.is_admitted()
+            && self.shards.reports().into_iter().any(serves)
+        {
+            self.process.with(Process::end);
+        }
     }
 
     /// For what would take an event loop too long to free.
@@ -424,6 +439,10 @@ impl Node {
 pub(crate) struct LostList;
 
 impl Clearable for Node {
+    fn merge(&self, vector: &Roll) {
+        self.process.with(|process| process.merge(vector));
+    }
+
     fn begin_clearing(&self) {
         self.clearings.fetch_add(1, SeqCst);
     }

@@ -1,6 +1,7 @@
 //! The event loop that watches the cluster: status, alarms, abandoned writes and the operator's
 //! orders.
 
+mod admission;
 mod danger_log;
 mod recovery_order;
 mod sweep;
@@ -13,9 +14,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Changes, Claim, Clearing, Dates, Heartbeat, INTERVAL, LeaseReport, Load, Log, Micros,
-    NodeId, Polls, ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll,
-    Turns,
+    BEAT, Changes, Claim, Clearing, Dates, Heartbeat, INTERVAL, Load, Log, Micros, NodeId, Polls,
+    ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Turns,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -23,6 +23,8 @@ use pawl_wire::{
     Alarm, Dismissal, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
 };
 
+use self::admission::Admission;
+pub(crate) use self::admission::Replaced;
 use self::danger_log::DangerLog;
 use self::recovery_order::{Case, Need, RecoveryOrder};
 use self::sweep::Sweep;
@@ -49,6 +51,7 @@ pub(crate) struct StatusLoop {
     /// The revision of this node's status at which it last polled every peer.
     announced: u64,
     heartbeat: Heartbeat,
+    admission: Admission,
     /// The absent peers, the lost ones and whether this node is silenced, as the other threads have been told.
     published: Option<([Vec<NodeId>; 2], Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
@@ -89,6 +92,7 @@ impl StatusLoop {
             exchange,
             polls,
             announced: 0,
+            admission: Admission::default(),
             published: None,
             rebuilding: node.shards.held(),
             fenced: 0,
@@ -133,6 +137,10 @@ impl StatusLoop {
             if self.exchange.links.now >= self.beat_at {
                 self.beat();
             }
+            if self.admission.take_turn(&self.node, &mut self.exchange.links)? {
+                // Its peers hear of that in this tick's polls.
+                self.calm_tick_at = 0;
+            }
             self.publish_reach();
             if self.exchange.links.now >= self.tick_at() {
                 self.tick();
@@ -166,6 +174,9 @@ impl StatusLoop {
         match (route.from, frame) {
             (Identity::Node(from), Frame::StatusPoll(poll)) => self.answer(route, from, *poll),
             (Identity::Node(from), Frame::Changes(changes)) => self.record(route, from, *changes),
+            (Identity::Node(from), Frame::Admission(message)) => {
+                Admission::receive(&self.node, &mut self.exchange.links, route, from, *message)
+            }
             (Identity::Node(from), Frame::Probe(probe)) => {
                 let echo = self.heartbeat.on_probe(from, probe);
                 self.exchange.links.reply(route, Frame::Echo(echo));
@@ -186,13 +197,13 @@ impl StatusLoop {
                     status.reports.iter_mut().for_each(|report| report.digest = 0);
                 }
                 if from == Identity::Operator {
-                    status.lease = self.node.leasing.report();
+                    status.process = self.node.process.report(self.exchange.links.now);
                 }
                 self.exchange.answer(route, Frame::Status(Box::new(status)));
             }
             (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
-            // Another process may be acting for this node. The operator repeats an order until it is obeyed.
-            (Identity::Operator, Frame::Orders(_)) if !self.node.leasing.gate().is_open() => {}
+            // An earlier process may still be acting for this node. The operator repeats an order until it is obeyed.
+            (Identity::Operator, Frame::Orders(_)) if !self.node.process.is_admitted() => {}
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
             (Identity::Operator, Frame::Dismissal(dismissal)) => self.consider(*dismissal),
             (Identity::Operator, Frame::Inquiry { shard, inquiry }) => {
@@ -210,7 +221,7 @@ impl StatusLoop {
                 self.exchange.links.reply(route, Frame::Keys(report.map(Box::new)))
             }
             (Identity::Operator, Frame::Clear { begins }) => {
-                let (begun, ended) = self.clearing.answer(&*self.node, begins);
+                let (begun, ended) = self.clearing.answer(&*self.node, begins.as_ref());
                 self.exchange.links.reply(route, Frame::Cleared { begun, ended })
             }
             (Identity::Operator | Identity::Observer, Frame::ListLost { shard, after }) => {
@@ -237,6 +248,7 @@ impl StatusLoop {
 
     /// The peer's poll is not taken for an answer, since a cut may go only one way.
     fn answer(&mut self, route: Route, peer: NodeId, poll: StatusPoll) {
+        Admission::on_poll(&self.node, &mut self.exchange.links, route, peer);
         let (layout, view) = (self.node.layout(), self.node.view.read());
         let (changes, has_news) =
             (view.answer(peer, poll, &layout.settings), view.is_behind(peer, poll));
@@ -260,7 +272,7 @@ impl StatusLoop {
         if !self.polls.is_peer(peer) {
             return;
         }
-        self.node.leasing.with(|lease, now| lease.on_reached(peer, route.process, now));
+        self.node.process.with(|it| it.on_reached(peer, route.process, self.exchange.links.now));
         self.heartbeat.on_status(peer);
         let news = self.node.view.write().record(peer, changes, self.exchange.links.now);
         self.node.shards.activate(news.shards);
@@ -340,7 +352,7 @@ impl StatusLoop {
         self.beat_at = node.now() + BEAT;
         links.dialling().for_each(|peer| self.heartbeat.on_dialling(peer));
         let is_unready = node.is_stopping.load(Relaxed)
-            || node.leasing.turns_clients_away.load(Relaxed)
+            || node.process.is_shut_out()
             || node.view.read().is_rebuilding(node.id);
         let clients = node.clients.load(Relaxed);
         let mut load = Load {
@@ -360,6 +372,9 @@ impl StatusLoop {
             beat.newly_gone.iter().for_each(|&peer| mailbox.post(Mail::Gone(peer)));
         }
         *node.reach.hot_shards.lock() = self.heartbeat.hot_shards();
+        if self.admission.judge_cells(node, &self.heartbeat, links.now) {
+            self.published = None;
+        }
     }
 
     fn publish_reach(&mut self) {
@@ -377,8 +392,11 @@ impl StatusLoop {
         }
         let (before, view) = (node.reach.isolation(), node.view.read());
         let hears = |peer, other| view.says_it_hears(peer, other);
-        let shards = heartbeat.judge_shards(&layout.settings.memberships, hears);
+        let mut shards = heartbeat.judge_shards(&layout.settings.memberships, hears);
         drop(view);
+        for (is_cut_off, membership) in shards.iter_mut().zip(&layout.settings.memberships) {
+            *is_cut_off |= self.admission.lost_cells.stop_reads_of(membership);
+        }
         node.reach.publish(heartbeat, &shards, layout);
         self.published = Some(found);
         if shards.contains(&true) {
@@ -437,8 +455,8 @@ impl StatusLoop {
             }
         }
         // A process that answered its last poll, however long ago, is still the one at its node's address.
-        node.leasing.with(|lease, now| {
-            reached.into_iter().for_each(|(peer, process)| lease.on_reached(peer, process, now))
+        node.process.with(|own| {
+            reached.into_iter().for_each(|(peer, process)| own.on_reached(peer, process, links.now))
         });
     }
 
@@ -459,7 +477,12 @@ impl StatusLoop {
             return self.polls.peers().iter().copied().collect();
         }
         let is_settled = |peer| view.status(peer).is_some() && !self.heartbeat.owes_status(peer);
-        self.polls.due(self.heartbeat.absent(), is_settled)
+        let mut due = self.polls.due(self.heartbeat.absent(), is_settled);
+        // While they hear this process, a second copy of its node waits.
+        let cells = &self.node.process.snapshot().cells;
+        let voters = cells.cell_of(self.node.id).into_iter().flat_map(|it| cells.voters_of(it));
+        due.extend(voters.filter(|&voter| self.polls.is_peer(voter)));
+        due
     }
 
     fn publish_distances(&self) {
@@ -597,7 +620,7 @@ impl StatusLoop {
             is_stopping: node.is_stopping.load(Relaxed),
             has_foreign_files: node.shards.log.0.get().is_some_and(|log| log.has_foreign()),
             absent_peers: self.heartbeat.unreached().collect(),
-            lease: node.leasing.report().map(LeaseReport::without_roll),
+            process: node.process.report(self.exchange.links.now).without_vector(),
         }
     }
 

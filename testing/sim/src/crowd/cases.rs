@@ -101,7 +101,7 @@ impl Trial {
         let mut crowd =
             Crowd::with_room(Room::of(self.full_percent, 100), self.clients, packets, self.seed);
         if self.leases {
-            crowd.use_leases();
+            crowd.use_cells();
         }
         if self.connections > 0 {
             crowd.limit_connections(self.connections);

@@ -21,7 +21,6 @@ const FLUSH_TIME: Micros = MILLISECOND;
 
 pub struct Machine {
     pub node: Node,
-    pub lease_at: Option<Micros>,
     /// By the coordinator's ticket.
     calls: Slab<Caller>,
     heartbeat: Heartbeat,
@@ -80,7 +79,6 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
     }
     let machine = |(id, node)| Machine {
         node,
-        lease_at: None,
         heartbeat: heartbeat(id),
         advice: Advice::default(),
         advised: HashMap::new(),
@@ -102,6 +100,14 @@ fn heartbeat(id: NodeId) -> Heartbeat {
 }
 
 impl Crowd {
+    /// One cell, in which each node has one vote.
+    pub(super) fn use_cells(&mut self) {
+        let cell = pawl_core::Cell::of_equals((0..).take(self.machines.len()));
+        let planned = pawl_core::Cells::new(pawl_core::Defence::Majority, vec![cell]);
+        let processes = self.machines.iter_mut().map(|it| &mut it.node.leasing);
+        crate::leasing::begin_first_generation(processes, &planned);
+    }
+
     /// A frozen node loses its clients and all that it knew of the load. It is ready 2 s after it wakes.
     pub fn restart_node(&mut self, id: NodeId) {
         let machine = self.machine(id);
@@ -163,7 +169,7 @@ impl Crowd {
         }
         machine.advice = machine.heartbeat.advice();
         machine.node.engine.coordinator.on_advice(&machine.advice);
-        machine.node.leasing.on_advice(&machine.advice);
+
         let (probe, condition) = (beat.probe, machine.advice.of(id));
         self.tally(now).note_pressure(condition.pressure);
         for peer in beat.probed {

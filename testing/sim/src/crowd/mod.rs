@@ -7,7 +7,6 @@ mod cases;
 mod clients;
 mod cores;
 mod dials;
-mod leases;
 mod machines;
 mod network;
 mod tally;
@@ -27,7 +26,7 @@ use self::clients::Open;
 use self::cores::{Cores, Input};
 use self::machines::Machine;
 pub use self::network::Link;
-use self::network::{End, Lane, Network, Payload, Way};
+use self::network::{End, Network, Payload, Way};
 pub use self::tally::{Requests, Tally};
 pub use self::traffic::Traffic;
 use crate::agenda::Agenda;
@@ -74,7 +73,6 @@ enum Event {
     Acknowledge(Way),
     Retransmit(Way),
     NodeTick(NodeId),
-    LeaseDue(NodeId),
     /// With how many the node has made.
     Beat(NodeId, u64),
     DiskFlushed(NodeId, usize),
@@ -202,9 +200,6 @@ impl Crowd {
             }
             Event::Packet(way, payloads) => {
                 match (way.from, way.to) {
-                    (_, End::Node(id)) if matches!(way.lane, Lane::Lease(_)) => {
-                        self.on_lease_packet(id, way, payloads)
-                    }
                     (_, End::Node(id)) => self.node_receives(id, way, payloads),
                     (End::Node(from), End::Client(to)) => {
                         self.give_client(to as usize, Input::Packet(from, payloads))
@@ -218,7 +213,6 @@ impl Crowd {
             Event::Acknowledge(way) => self.on_acknowledgement_due(way),
             Event::Retransmit(way) => _ = self.send_packet(way),
             Event::NodeTick(id) => self.tick_node(id),
-            Event::LeaseDue(id) => self.on_lease_due(id),
             Event::Beat(id, count) => self.beat(id, count),
             Event::DiskFlushed(id, entries) => self.flush_disk(id, entries),
             Event::ClientTick(client) => self.tick_client(client),
@@ -241,7 +235,6 @@ impl Event {
         match *self {
             Event::Packet(Way { to: End::Node(id), .. }, _)
             | Event::NodeTick(id)
-            | Event::LeaseDue(id)
             | Event::Beat(id, _)
             | Event::DiskFlushed(id, _) => Some(id),
             _ => None,

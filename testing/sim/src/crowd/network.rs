@@ -7,9 +7,7 @@
 
 use hashbrown::HashMap;
 
-use pawl_core::{
-    Advice, Call, CallId, CallReply, LeaseEcho, LeaseProbe, Message, Micros, NodeId, Probe,
-};
+use pawl_core::{Advice, Call, CallId, CallReply, Message, Micros, NodeId, Probe};
 
 use super::{Crowd, Event, MILLISECOND, SECOND};
 
@@ -34,8 +32,6 @@ pub enum Lane {
     Writes,
     /// It is never paced.
     Status,
-    /// For this node's probes, and their echoes.
-    Lease(NodeId),
 }
 
 /// One direction of one connection.
@@ -52,8 +48,6 @@ pub enum Payload {
     Reply(CallId, CallReply),
     Probe(Probe),
     Echo(Probe),
-    LeaseProbe(Box<LeaseProbe>),
-    LeaseEcho(Box<LeaseEcho>),
     /// With how many round trips a dial has left, and the node's advice on the way back.
     Handshake(u8, Advice),
 }

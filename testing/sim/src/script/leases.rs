@@ -1,8 +1,8 @@
-//! A script whose nodes hold leases.
+//! A script whose nodes are in cells.
 
 use std::sync::Arc;
 
-use pawl_core::{Cell, Cells, Defence, INTERVAL, Micros, NodeId, Report};
+use pawl_core::{Cell, Cells, Defence, INTERVAL, Micros, NodeId, OwnProcess, ProcessId, Report};
 
 use super::Script;
 use crate::leasing::begin_first_generation;
@@ -35,7 +35,7 @@ impl Script {
         self.renew_leases(nodes, 5_000_000);
     }
 
-    /// Lets this much time pass, in which `nodes` get one another's probes.
+    /// Lets this much time pass, in which `nodes` poll one another and ask for votes.
     pub fn renew_leases(&mut self, nodes: &[NodeId], time: Micros) {
         for _ in 0..time / INTERVAL {
             self.wait(INTERVAL);
@@ -56,13 +56,22 @@ impl Script {
         reports
     }
 
+    /// What a link carries ahead of the sender's messages.
+    pub(super) fn introduce(&mut self, (from, process): (NodeId, ProcessId), to: NodeId) {
+        let sender = self.nodes.get(usize::from(from)).filter(|it| it.leasing.process == process);
+        if let Some(introduction) = sender.and_then(|it| it.leasing.introduction())
+            && usize::from(to) < self.nodes.len()
+        {
+            self.node(to).leasing.merge(&introduction);
+        }
+    }
+
     fn probe(&mut self, asker: NodeId, is_reached: impl Fn(NodeId) -> bool) {
-        for (voter, probe) in self.node(asker).leasing.poll() {
+        for (voter, signal) in self.node(asker).leasing.poll() {
             if is_reached(voter)
-                && !self.node(asker).leasing.unheard_by.contains(&voter)
-                && let Some(echo) = self.node(voter).leasing.on_probe(asker, probe)
+                && let Some(answer) = self.node(voter).leasing.receive(asker, signal)
             {
-                self.node(asker).leasing.on_echo(voter, echo);
+                self.node(asker).leasing.receive(voter, answer);
             }
         }
     }

@@ -340,12 +340,15 @@ impl Script {
             Some(client) => (self.clients[client].home, self.clients[client].process),
             None => (from, Some(self.nodes[usize::from(from)].leasing.process)),
         };
+        process.into_iter().for_each(|it| self.introduce((home, it), to));
         let node = self.node(to);
-        let process = process.unwrap_or(node.leasing.latest(home));
+        let latest = node.leasing.known().and_then(|it| it.vector().of(home));
+        let process = process.or(latest.map(|it| it.process())).unwrap_or(0);
         node.receive((home, process), message, now, &mut replies);
         flush(node, now, &mut replies);
         let (answerer, asker) = ((to, node.leasing.process), from);
         self.await_late_checks(to, &mut replies);
+        self.introduce(answerer, home);
         for (_, reply) in replies {
             if let Message::Page { page: Some(page), .. } = &reply {
                 self.pages.push(page.clone());

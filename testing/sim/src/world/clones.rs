@@ -140,10 +140,10 @@ impl World {
                 ghosts.chain([&mut self.machines[usize::from(id)]]).filter(|it| it.is_on)
             {
                 node.leasing.set_time(self.agenda.now());
-                // A replaced life passes no further check, as `check_lease` demands.
+                // A replaced life passes no further check.
                 let is_replaced =
                     node.leasing.report().is_some_and(|it| self.leases.has_replaced(id, it.life));
-                if node.leasing.gate().is_open() && !is_replaced {
+                if node.leasing.is_admitted() && !is_replaced {
                     views.extend(node.view(shard, key).map(|view| (id, view)));
                 }
             }

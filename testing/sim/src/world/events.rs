@@ -1,8 +1,9 @@
 //! What can happen in a seeded run.
 
-use pawl_core::{Ask, LeaseEcho, LeaseProbe, Message, NodeId, Order, ProcessId};
+use pawl_core::{Ask, Message, NodeId, Order, ProcessId};
 
 use super::direct::{Caller, ClientEvent};
+use crate::leasing::Signal;
 
 #[derive(Debug)]
 
@@ -24,9 +25,9 @@ pub enum Stimulus {
     /// With the number of the sender's manifest, which a link would have delivered first.
     Message((NodeId, ProcessId), usize, Message),
     /// From the life with this number.
-    Probe(NodeId, u32, LeaseProbe),
+    Probe(NodeId, u32, Signal),
     /// To the life with this number.
-    Echo(u32, NodeId, LeaseEcho),
+    Echo(u32, NodeId, Signal),
     Manifest(usize),
     Order(Order),
     /// From a direct client, on a connection to the life with this number.

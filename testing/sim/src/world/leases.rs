@@ -1,10 +1,11 @@
-//! Leases: the probes, the operator's part, and the promise that a node has one life at a time.
+//! Cells: admissions, and the operator's part in them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Cell, Cells, Defence, LeaseEcho, LeaseProbe, LeaseReport, LeaseState, Life, Micros, NodeId,
-    Voter,
+    Cell, Cells, Defence, Life, Micros, NodeId, OwnProcess, ProcessId, ProcessReport, ProcessState,
+    Roll, Voter,
 };
 
 use super::calm::PROMISE;
@@ -12,14 +13,16 @@ use super::events::{Event, Stimulus};
 use super::{SECOND, World};
 use crate::Mark;
 use crate::dice::Dice;
+use crate::leasing::Signal;
 
 #[derive(Default)]
 pub struct Leases {
     /// One for each manifest, in a cluster that has leases.
     pub electorates: Vec<Cells>,
-    /// For each node, the highest life that has been admitted, and those that have had a lease.
+    /// For each node, the highest life that has been admitted, and all those that have.
     highest: Vec<Option<Life>>,
     acted: Vec<Vec<Life>>,
+    introductions: BTreeMap<ProcessId, Roll>,
     /// The operator gives its last admission until then to work.
     patient_until: Micros,
     /// The first manifest of the latest generation.
@@ -73,25 +76,30 @@ impl World {
     pub fn send_probes(&mut self, id: NodeId) {
         let life = self.machine(id).life;
         for (voter, probe) in self.machine(id).node.leasing.poll() {
-            if !self.machine(id).node.leasing.unheard_by.contains(&voter) {
-                self.transmit(voter, Stimulus::Probe(id, life, probe));
-            }
+            self.transmit(voter, Stimulus::Probe(id, life, probe));
         }
     }
 
-    pub fn on_probe(&mut self, id: NodeId, from: NodeId, life: u32, probe: LeaseProbe) {
+    pub fn on_probe(&mut self, id: NodeId, from: NodeId, life: u32, probe: Signal) {
         if self.hears(id, from)
-            && let Some(echo) = self.machine(id).node.leasing.on_probe(from, probe)
+            && let Some(echo) = self.machine(id).node.leasing.receive(from, probe)
         {
             self.transmit(from, Stimulus::Echo(life, id, echo));
             self.ambush(id, 0.01);
         }
     }
 
-    pub fn on_echo(&mut self, id: NodeId, from: NodeId, echo: LeaseEcho) {
+    pub fn on_echo(&mut self, id: NodeId, from: NodeId, echo: Signal) {
         if self.hears(id, from) {
-            self.machine(id).node.leasing.on_echo(from, echo);
+            self.machine(id).node.leasing.receive(from, echo);
             self.send_probes(id);
+        }
+    }
+
+    /// What a link carries ahead of the sender's messages.
+    pub fn introduce(&mut self, sender: ProcessId, id: NodeId) {
+        if let Some(introduction) = self.leases.introductions.get(&sender) {
+            self.machines[usize::from(id)].node.leasing.merge(introduction);
         }
     }
 
@@ -104,32 +112,23 @@ impl World {
     /// Follows everything that a process does.
     pub fn check_lease(&mut self, id: NodeId) {
         let (index, machine) = (usize::from(id), self.machine(id));
-        let Some(LeaseReport { state, life, .. }) = machine.node.leasing.report() else { return };
+        let Some(ProcessReport { state, life, .. }) = machine.node.leasing.report() else { return };
         if machine.node.leasing.has_ended() && std::mem::take(&mut machine.is_on) {
             self.trace(format_args!("node {id} has been replaced, and starts afresh"));
             self.coverage.hit(Mark::LifeEnded);
             self.oracle.abandon_requests(id);
             self.agenda.add(1, Event::Start(id));
         }
-        if self.leases.has_replaced(id, life) {
-            let machine = self.machine(id);
-            let passed = machine.node.leasing.term().passed;
-            assert!(
-                passed <= machine.last_check,
-                "{life:x?} of node {id} answers after its successor"
-            );
-        } else {
-            self.machine(id).last_check = self.machine(id).node.leasing.term().begun;
-        }
+        let leasing = &self.machines[index].node.leasing;
+        self.leases.introductions.extend(leasing.introduction().map(|it| (leasing.process, it)));
         let Leases { highest, acted, .. } = &mut self.leases;
-        highest[index] = highest[index].max(state.is_admitted().then_some(life));
+        highest[index] = highest[index].max(state.was_admitted().then_some(life));
         match state {
-            LeaseState::Waiting | LeaseState::Held if !acted[index].contains(&life) => {
+            ProcessState::Admitted if !acted[index].contains(&life) => {
                 acted[index].push(life);
                 self.coverage.add(Mark::TookOverFromGhost, (!self.ghosts[index].is_empty()).into());
             }
-            LeaseState::Lapsed => self.coverage.hit(Mark::LeaseLapsed),
-            LeaseState::Duplicate => self.coverage.hit(Mark::DuplicateWaited),
+            ProcessState::Duplicate => self.coverage.hit(Mark::DuplicateWaited),
             _ => {}
         }
     }
@@ -168,7 +167,8 @@ impl World {
                 since = now;
                 world.admit(&cells);
             }
-            reports.len() == world.plan.nodes && reports.iter().all(|it| it.1.state.is_granted())
+            reports.len() == world.plan.nodes
+                && reports.iter().all(|it| it.1.state == ProcessState::Admitted)
         });
         since
     }
@@ -186,8 +186,8 @@ impl World {
         // The operator's word: no node runs twice, and what runs has not been replaced.
         self.end_ghosts(0..self.plan.nodes as NodeId);
         for (id, machine) in (0..).zip(&mut self.machines) {
-            let is_replaced = |it: LeaseReport| {
-                it.state.is_admitted() && Some(it.life) < self.leases.highest[usize::from(id)]
+            let is_replaced = |it: ProcessReport| {
+                it.state.was_admitted() && Some(it.life) < self.leases.highest[usize::from(id)]
             };
             if machine.node.leasing.report().is_some_and(is_replaced)
                 && std::mem::take(&mut machine.is_on)
@@ -212,7 +212,7 @@ impl World {
     }
 
     /// The host chooses which life of each node answers the operator.
-    fn lease_reports(&mut self) -> Vec<(NodeId, LeaseReport)> {
+    fn lease_reports(&mut self) -> Vec<(NodeId, ProcessReport)> {
         let (now, mut reports) = (self.agenda.now(), Vec::new());
         for id in 0..self.plan.nodes as NodeId {
             let (index, ghost) = (usize::from(id), self.any_ghost(id));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Answer, Check, Entry, Listeners, Message, Micros, NodeId, Pull, Quota, Report, Settings,
+    Action, Answer, Entry, Listeners, Message, Micros, NodeId, Pull, Quota, Report, Settings,
 };
 
 use super::events::{Event, Stimulus, Timer};
@@ -39,8 +39,6 @@ pub struct Machine {
     pub full_until: Micros,
     /// For each sender, until when nothing from it arrives.
     pub deaf_until: Vec<Micros>,
-    /// The latest check that it had begun when a successor was admitted.
-    pub last_check: Check,
     /// For each shard, the reports of the others as this node has them.
     peers: Vec<Vec<(NodeId, Report)>>,
     /// Its place among those that the operator has signed.
@@ -71,7 +69,6 @@ impl Machine {
             full_until: 0,
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
-            last_check: 0,
             manifest: 0,
             lags_until: 0,
 
@@ -114,7 +111,7 @@ impl World {
         self.starts += 1;
         machine.life = self.starts;
         machine.node.disk.defers = self.starts.is_multiple_of(3);
-        machine.last_check = Default::default();
+
         machine.listeners = Listeners::default();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
@@ -182,6 +179,7 @@ impl World {
             Stimulus::Manifest(manifest) => self.adopt(id, manifest, &mut out),
             Stimulus::Message((from, process), manifest, message) => {
                 self.adopt(id, manifest, &mut out);
+                self.introduce(process, id);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });
                 self.machine(id).node.receive((from, process), message, clock, &mut out);

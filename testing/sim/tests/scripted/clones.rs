@@ -1,8 +1,6 @@
 //! A host that starts a node again while its earlier process is still running, under `--clone-safe`.
 
-use pawl_core::{
-    Cell, Cells, Defence, LEASE_WAIT, Membership, Micros, NodeId, Outcome, RackId, Voter,
-};
+use pawl_core::{Cell, Cells, Defence, Membership, Micros, NodeId, Outcome, RackId, Voter};
 use pawl_operator_core::{Mover, Step};
 use pawl_sim::script::*;
 
@@ -29,7 +27,7 @@ pub fn serving(write_quorum: usize) -> Script {
 
 /// Gives these nodes all the time that they could want to admit one another's processes.
 pub fn admit(shard: &mut Script, nodes: &[NodeId]) {
-    shard.renew_leases(nodes, 2 * SECOND + LEASE_WAIT);
+    shard.renew_leases(nodes, 2 * SECOND);
 }
 
 /// The same, and they then recover.

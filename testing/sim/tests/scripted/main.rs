@@ -3,6 +3,7 @@
 //! Unless it says otherwise, each begins with five serving replicas that hold "old".
 //! `testing/mutations/run` takes rules out of the protocol and sees these tests fail.
 
+mod admissions;
 mod changes;
 mod checkpoints;
 mod clones;
@@ -24,7 +25,6 @@ mod incomplete_disks;
 mod kept_values;
 mod laggards;
 mod late_orders;
-mod leases;
 mod listings;
 mod long_watches;
 mod lost_pages;

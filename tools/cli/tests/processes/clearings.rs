@@ -209,7 +209,7 @@ fn await_mark(link: &mut Channel) {
 }
 
 fn clear(operator: &mut Channel, begins: bool) -> (u64, u64) {
-    operator.send(&Frame::Clear { begins }).unwrap();
+    operator.send(&Frame::Clear { begins: begins.then(Default::default) }).unwrap();
     let Frame::Cleared { begun, ended } = operator.receive().unwrap() else { panic!("no answer") };
     (begun, ended)
 }

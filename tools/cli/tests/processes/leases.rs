@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Members, Plan};
-use pawl_core::LEASE;
+use pawl_core::DEADLINE;
 
 use crate::support::*;
 
@@ -26,8 +26,8 @@ fn await_status(cluster: &Cluster, phrase: &str) {
     eventually(phrase, || cluster.operate(&["status"]).unwrap().stdout.contains(phrase));
 }
 
-fn await_lease(cluster: &Cluster, node: usize, state: &str) {
-    let gauge = format!("pawl_lease_state{{state=\"{state}\"}} 1");
+fn await_state(cluster: &Cluster, node: usize, state: &str) {
+    let gauge = format!("pawl_process_state{{state=\"{state}\"}} 1");
     eventually(&gauge, || http_get(cluster, node, "/metrics").contains(&gauge));
 }
 
@@ -48,8 +48,8 @@ fn when_half_of_the_votes_restart_nothing_serves_until_a_readmission_and_nothing
     heals(&mut connect(&cluster, 4), "SET key new", "OK");
     restart(&cluster, &HALF);
 
-    await_lease(&cluster, 4, "lapsed");
-    eventually("a count", || cluster.metric(4, "pawl_lease_lapses_total").unwrap() == 1);
+    await_state(&cluster, 4, "cut_off");
+    eventually("a count", || cluster.metric(4, "pawl_cut_offs_total").unwrap() == 1);
     await_status(
         &cluster,
         "Unavailable, shards 0-1: too few voters stayed up to admit nodes 0-1, 5-6",
@@ -74,11 +74,11 @@ fn when_half_of_the_votes_restart_nothing_serves_until_a_readmission_and_nothing
 fn a_node_that_is_cut_off_loses_its_lease_and_keeps_its_memory() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(3)], ..leased() }).unwrap();
     cluster.network().isolate(End::Node(3));
-    await_lease(&cluster, 3, "lapsed");
+    await_state(&cluster, 3, "cut_off");
     cluster.network().heal();
     // It closes new connections until its heartbeat, too, has heard the peers again. So long it is not ready.
     within(HEALING, "readiness", || (http_get(&cluster, 3, "/readyz") == "ready\n").then_some(()));
-    await_lease(&cluster, 3, "held");
+    await_state(&cluster, 3, "admitted");
     heals(&mut connect(&cluster, 3), "SET key value", "OK");
     assert!(!cluster.log(3).contains("start afresh"));
 }
@@ -125,7 +125,7 @@ fn a_stop_goes_on_without_a_member_that_reaches_its_shard_but_too_few_voters() {
         matches!((from, to), (End::Node(0), End::Node(5..)) | (End::Node(5..), End::Node(0)))
     };
     cluster.network().set(is_cut, Link::Cut);
-    await_status(&cluster, "No lease, node 0");
+    await_status(&cluster, "Shut out, node 0");
     succeeds(&cluster, "stop");
 }
 
@@ -140,8 +140,8 @@ fn an_added_node_becomes_a_voter_and_a_retired_one_ceases_to_be() {
 
     // Those that are left are no majority of the first voters.
     cluster.kill(&[1, 2, 3]);
-    sleep(Duration::from_micros(LEASE + LEASE / 4));
-    assert_eq!(cluster.metric(4, "pawl_lease_lapses_total").unwrap(), 0);
+    sleep(Duration::from_micros(DEADLINE + DEADLINE / 2));
+    assert_eq!(cluster.metric(4, "pawl_cut_offs_total").unwrap(), 0);
 }
 
 #[test]

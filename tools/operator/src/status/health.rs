@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pawl_core::{
-    CellId, LeaseState, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing,
+    CellId, MoveStage, NodeId, ProcessState, Report, ShardId, ShardState, Side, Standing,
 };
 use pawl_operator_core::Ledger;
 use pawl_plan::CloneGuard;
@@ -109,7 +109,7 @@ pub(super) struct Node {
     pub cell: Option<CellId>,
     pub votes: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub lease: Option<LeaseState>,
+    pub process: Option<ProcessState>,
     #[serde(flatten)]
     pub build: Option<Build>,
     /// Why it cannot be reached.
@@ -139,7 +139,7 @@ impl Health {
         let node = |node: NodeId| Node {
             votes: planned.map_or(0, |it| cells::votes_of(it, node)),
             cell: planned.and_then(|it| it.cell_of(node)),
-            lease: survey.lease(node),
+            process: survey.lease(node),
             node,
             address: folder.addresses[usize::from(node)].peer.to_string(),
             reachable: survey.status(node).is_ok(),
@@ -263,7 +263,7 @@ impl Raised {
             Alarm::Cloned(node) => (
                 "cloned",
                 node,
-                "two copies are running, which can give stale reads unless the cluster has leases or is clone-safe: stop one now",
+                "two copies are running, which can give stale reads if the cluster trusts single copies: stop one now",
             ),
             Alarm::Flapping(node) => (
                 "flapping",

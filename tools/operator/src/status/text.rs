@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use pawl_core::{LeaseState, MoveStage, ShardState};
+use pawl_core::{MoveStage, ProcessState, ShardState};
 
 use super::cells;
 use super::health::{Build, Health, Member, MemberState, Move, Raised, Shard};
@@ -27,7 +27,7 @@ impl Display for Health {
         if let Some(lag) = &self.folder_is_behind {
             write!(f, "\n{lag}")?;
         }
-        self.write_leases(f)?;
+        self.write_cells(f)?;
         for Raised { node, message, .. } in &self.alarms {
             write!(f, "\nALARM, node {node}: {message}.")?;
         }
@@ -42,7 +42,7 @@ impl Display for Health {
 }
 
 impl Health {
-    fn write_leases(&self, f: &mut Formatter) -> fmt::Result {
+    fn write_cells(&self, f: &mut Formatter) -> fmt::Result {
         if self.awaits_guard {
             write!(
                 f,
@@ -54,15 +54,15 @@ impl Health {
             write!(f, "\n{line}")?;
         }
         let remark = |state| match state {
-            LeaseState::Unadmitted | LeaseState::Waiting | LeaseState::Held => None,
-            LeaseState::Duplicate => Some("the voters hear another copy, so stop one of the two"),
-            LeaseState::Lapsed => {
-                Some("no majority of the voters renews it, so nothing is served there")
+            ProcessState::Unadmitted | ProcessState::Admitted => None,
+            ProcessState::Duplicate => Some("the voters hear another copy, so stop one of the two"),
+            ProcessState::CutOff => {
+                Some("it reaches too few of its voters, so none of its answers counts")
             }
         };
-        let remarks = self.nodes.iter().filter_map(|it| Some((it.node, remark(it.lease?)?)));
+        let remarks = self.nodes.iter().filter_map(|it| Some((it.node, remark(it.process?)?)));
         for (remark, nodes) in group(remarks) {
-            write!(f, "\nNo lease, {}: {remark}.", list("node", nodes))?;
+            write!(f, "\nShut out, {}: {remark}.", list("node", nodes))?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! When to ask, whom, and how much. The coordinator and the client both use this, and nothing else
 //! in them judges time. The host may lie about the clock, so nothing here bears on safety.
 //!
-//! The programs' timeouts derive from the first nine figures below. The leases have their own.
+//! The programs' timeouts derive from the first nine figures below.
 //!
 //! | Question | Answer |
 //! |---|---|
@@ -78,7 +78,7 @@ pub const LONGEST_UNREAD: Micros = MEMORY;
 
 const _: () = assert!(GRANULE < TARGET && TARGET < SLOW_ROUND && 4 * BRIEF_WAIT < DEADLINE);
 
-/// Between any two nodes or clients. Beyond it, leases and status polls would run out of time.
+/// Between any two nodes or clients. Beyond it, admissions and status polls would run out of time.
 pub const LONGEST_ROUND_TRIP_MS: u16 = 600;
 
 /// The time that a request has, where a round takes this long. A versioned write through the library

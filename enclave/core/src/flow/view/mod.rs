@@ -73,7 +73,7 @@ impl View {
         self.nodes.get(usize::from(node)).is_some_and(|it| it.is_unreachable || it.heard.is_some())
     }
 
-    /// One for each member that can be reached, and is not shut out by its lease, of a shard that this node holds.
+    /// One for each member that can be reached, and is not shut out by its cell, of a shard that this node holds.
     pub fn reports(&self, shard: ShardId, settings: &Settings) -> Vec<(NodeId, Report)> {
         let members = self.acting(settings.membership(shard));
         members.filter_map(|(node, it)| Some((node, *it.report(shard)?))).collect()

@@ -5,7 +5,7 @@ const TIMEOUT_MS = 2000;
 const MOST_NAMED = 8;
 const SHARD_STATES = ["serving", "read-only", "unavailable", "halted"];
 const ALARMS = {
-  "cloned": "is running twice, which can give stale reads unless the cluster has leases or is clone-safe. Stop one copy now.",
+  "cloned": "is running twice, which can give stale reads if the cluster trusts single copies. Stop one copy now.",
   "flapping": "keeps restarting. Each restart brings its shards nearer to a halt for a while.",
   "disk-failing": "cannot write to its disk.",
   "memory-quota": "is at its memory quota, and refuses writes that need more.",

@@ -1,0 +1,62 @@
+//! What a process says of itself, to its peers and to the operator.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::ProcessId;
+use crate::{Life, Roll};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProcessReport {
+    pub state: ProcessState,
+    pub life: Life,
+    /// The number of its lists of voters.
+    pub(crate) cells: u64,
+    /// Empty, except to the operator.
+    pub vector: Roll,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProcessState {
+    Unadmitted,
+    /// It does not ask to be admitted, since voters hear another process of its node.
+    Duplicate,
+    Admitted,
+    /// It was admitted, and too few voters answer to say that it has not been replaced since.
+    CutOff,
+}
+
+impl ProcessState {
+    pub const ALL: [ProcessState; 4] =
+        [Self::Unadmitted, Self::Duplicate, Self::Admitted, Self::CutOff];
+
+    /// If so it votes, though it may be cut off.
+    pub fn was_admitted(self) -> bool {
+        matches!(self, ProcessState::Admitted | ProcessState::CutOff)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            ProcessState::Unadmitted => "unadmitted",
+            ProcessState::Duplicate => "duplicate",
+            ProcessState::Admitted => "admitted",
+            ProcessState::CutOff => "cut_off",
+        }
+    }
+}
+
+impl ProcessReport {
+    pub fn process(&self) -> ProcessId {
+        self.life.process()
+    }
+
+    /// For one whose check has not passed.
+    pub fn cut_off(self) -> ProcessReport {
+        let state = if self.state.was_admitted() { ProcessState::CutOff } else { self.state };
+        ProcessReport { state, ..self }
+    }
+
+    pub fn without_vector(self) -> ProcessReport {
+        ProcessReport { vector: Roll::default(), ..self }
+    }
+}

@@ -17,8 +17,8 @@ use crate::state::{Mail, Node};
 pub(crate) const REFUSALS_AT_ONCE: usize = 8;
 /// For the log, the listeners and HTTP.
 const OTHER_FILES: usize = 128 + REFUSALS_AT_ONCE;
-/// For an event loop's poll, the copies of it, and its waker.
-const FILES_PER_LOOP: usize = 4;
+/// For an event loop's poll, the copies of it, its timer and its waker.
+const FILES_PER_LOOP: usize = 5;
 const FEWEST_CLIENTS: usize = 64;
 /// For handshakes on the peer port. Members and strangers each have so many.
 const MOST_PLACES: usize = 128;

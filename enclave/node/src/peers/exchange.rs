@@ -18,6 +18,7 @@ use pawl_wire::{Frame, Lane};
 
 use super::host::Host;
 use super::links::FIRST_LINK_TOKEN;
+use super::timer::{TIMER, Timer};
 use super::{Links, Route};
 use crate::state::{MAIL, Mail, Node};
 
@@ -29,6 +30,7 @@ pub(crate) struct Exchange {
     node: Arc<Node>,
     poll: Poll,
     events: Events,
+    timer: Timer,
     pub engine: Engine<Route>,
     pub host: Host,
     pub links: Links,
@@ -53,6 +55,7 @@ impl Exchange {
             engine: Engine::new(&host.layout.settings, place, node.access_version(), entropy),
             host,
             links: Links::new(node, lane, poll.registry().try_clone()?),
+            timer: Timer::new(poll.registry())?,
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
             awaited: Position::MAX,
@@ -75,8 +78,12 @@ impl Exchange {
         longest: Option<Micros>,
         mut other: impl FnMut(&Event, Micros),
     ) -> io::Result<bool> {
-        let timeout =
-            self.longest_wait().into_iter().chain(longest).min().map(Duration::from_micros);
+        let now = self.node.now();
+        let due = self.due_at().into_iter().chain(longest.map(|it| now.saturating_add(it))).min();
+        let timeout = due.filter(|&at| at <= now).map(|_| Duration::ZERO);
+        if let Some(at) = due.filter(|_| timeout.is_none()) {
+            self.timer.ring_by(at, now)?;
+        }
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.links.now = self.node.now(),
@@ -89,6 +96,7 @@ impl Exchange {
         for event in &self.events {
             match event.token() {
                 MAIL => was_called = true,
+                TIMER => self.timer.on_event(),
                 Token(token) if token >= FIRST_LINK_TOKEN => self.links.on_event(event),
                 Token(_) => other(event, self.links.now),
             }
@@ -232,14 +240,14 @@ impl Exchange {
         frames.len()
     }
 
-    fn longest_wait(&self) -> Option<Micros> {
+    fn due_at(&self) -> Option<Micros> {
         let awaited = self.awaited.min(self.engine.awaited_position());
         self.node.mailbox(self.links.lane()).await_flush(awaited);
         if self.links.has_work() || self.node.shards.log.durable() >= awaited {
             return Some(0);
         }
         let due = [self.engine.wake_at(self.links.now), self.links.flush_at()];
-        due.into_iter().flatten().min().map(|at| at.saturating_sub(self.links.now))
+        due.into_iter().flatten().min()
     }
 
     fn read_mail(&mut self) {

@@ -14,6 +14,7 @@ use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
+use super::backlog::Backlog;
 use super::handshake;
 use crate::connection::{Link, OwedReplies, Route};
 use crate::layout::Layout;
@@ -46,6 +47,7 @@ pub(crate) struct Links {
     readable: Vec<usize>,
     /// Those that have been read, and may have frames that are not in the inbox yet.
     undecoded: VecDeque<usize>,
+    backlog: Backlog<Route>,
     unflushed: Vec<usize>,
     /// The links that hold frames back, each with when they must leave.
     holding: BTreeSet<(Micros, usize)>,
@@ -109,6 +111,7 @@ impl Links {
             may_lose_large_packets: BTreeSet::new(),
             readable: Vec::new(),
             undecoded: VecDeque::new(),
+            backlog: Backlog::new(),
             unflushed: Vec::new(),
             holding: BTreeSet::new(),
             advice: Arc::default(),
@@ -124,6 +127,7 @@ impl Links {
     pub(super) fn shrink_buffers(&mut self) {
         self.open.iter_mut().for_each(|(_, open)| open.link.shrink_buffers());
         self.inbox.shrink_to_fit();
+        self.backlog.shrink();
     }
 
     pub(super) fn lane(&self) -> Lane {
@@ -421,6 +425,7 @@ impl Links {
     /// Reads each link once. [`Links::fill_inbox`] must then be called until it gives false.
     pub(super) fn read(&mut self) {
         self.follow_manifest();
+        self.backlog.begin_turn();
         let mut readable = std::mem::take(&mut self.readable);
         readable.retain(|&slot| {
             let Some(Open { link, .. }) = self.open.get_mut(slot) else { return false };
@@ -466,11 +471,20 @@ impl Links {
                     if let Frame::Message(message) = &frame {
                         owed.on_received(message);
                     }
-                    self.inbox.push_back((route, frame))
+                    if !matches!(self.lane, Lane::Worker(_)) || self.backlog.admits(&frame) {
+                        self.inbox.push_back((route, frame))
+                    } else {
+                        self.backlog.push(route, frame)
+                    }
                 }
                 Ok(None) => _ = self.undecoded.pop_front(),
                 Err(error) => self.close(slot, &error),
             }
+        }
+        while self.inbox.len() < frames
+            && let Some(next) = self.backlog.pop()
+        {
+            self.inbox.push_back(next);
         }
         !self.inbox.is_empty()
     }
@@ -481,7 +495,10 @@ impl Links {
     }
 
     pub(super) fn has_work(&self) -> bool {
-        !(self.readable.is_empty() && self.inbox.is_empty() && self.unflushed.is_empty())
+        !(self.readable.is_empty()
+            && self.inbox.is_empty()
+            && self.unflushed.is_empty()
+            && self.backlog.is_empty())
     }
 
     /// Comes before each frame is queued, so none overtakes a manifest or an admission that its maker had seen.
@@ -617,6 +634,7 @@ impl Links {
     fn close(&mut self, slot: usize, why: &dyn std::fmt::Display) {
         self.hold(slot, None);
         self.undecoded.retain(|&it| it != slot);
+        self.backlog.discard(|route| route.link.is_some_and(|it| it.0 == slot));
         let Open { link, is_dialled, .. } = self.open.remove(slot);
         tracing::debug!(peer = ?link.peer, %why, "closed a link");
         let Identity::Node(peer) = link.peer else { return };

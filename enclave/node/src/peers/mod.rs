@@ -1,5 +1,6 @@
 //! Talking to other nodes.
 
+mod backlog;
 mod exchange;
 mod handshake;
 mod host;
@@ -8,6 +9,7 @@ mod links;
 mod moved;
 mod pending_handshakes;
 mod porch;
+mod timer;
 
 pub(crate) use exchange::Exchange;
 pub(crate) use handshake::{FILES_PER_PLACE, accept, new_runtime};

@@ -122,8 +122,8 @@ impl Exchange {
         self.links.flush();
     }
 
-    pub fn had_events(&self) -> bool {
-        !self.events.is_empty()
+    pub fn has_work(&self) -> bool {
+        !self.events.is_empty() || self.links.has_work()
     }
 
     /// Wakes the loop at the next flush.

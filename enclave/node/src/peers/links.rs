@@ -58,6 +58,8 @@ pub(crate) struct Links {
     is_introduced: bool,
     /// The time of this turn.
     pub now: Micros,
+    /// When this turn had read the sockets.
+    pub read_at: Micros,
     /// Frames to be handled, those that this node has sent to itself among them.
     pub(super) inbox: VecDeque<(Route, Frame)>,
     /// Peers to which a link has just failed.
@@ -117,6 +119,7 @@ impl Links {
             advice: Arc::default(),
             scratch: vec![0; READ_BYTES].into(),
             now: node.now(),
+            read_at: 0,
             inbox: VecDeque::new(),
             lost: Vec::new(),
             hung_up: Vec::new(),
@@ -441,6 +444,7 @@ impl Links {
             }
         });
         self.readable = readable;
+        self.read_at = self.node.now();
     }
 
     /// Decodes until the inbox has so many frames, and says whether it has any. A frame takes several times

@@ -3,9 +3,8 @@
 //! Waking a thread and sending a packet cost far more than answering a read. One busy worker shares
 //! those costs among several requests, where four idle ones would each pay them in full.
 //!
-//! Time awake says little, since a worker is awake nearly always, long before it is full. What shows that
-//! it cannot keep up is the length of its turns, which is what its clients wait. What shows that it can be
-//! spared is its *load*: the time spent on clients' own requests, which does not shrink as batches grow.
+//! Time awake says little, since a worker is awake nearly always, long before it is full. So the count follows the
+//! *load*: the time spent on requests, without that on peers' sockets, which shrinks as batches grow.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -13,8 +12,8 @@ use pawl_core::Micros;
 
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 4 * pawl_core::TARGET;
-/// A worker that spends most of two periods running in turns this long calls in more.
-const LONG_TURN: Micros = pawl_core::GRANULE;
+/// A worker that has this load for two periods running calls in more.
+const FULL_PERCENT: u64 = 72;
 /// Workers are stood down for as long as the rest would be no more loaded than this.
 const COMFORTABLE_PERCENT: u64 = 56;
 /// Long, because every change moves clients, and that shows in the tail.
@@ -40,7 +39,7 @@ pub(crate) struct WorkerCount {
 pub(crate) struct WorkerLoad {
     began: Micros,
     load: Micros,
-    in_long_turns: Micros,
+
     was_full: bool,
 }
 
@@ -111,19 +110,18 @@ impl WorkerCount {
 }
 
 impl WorkerLoad {
-    /// `load` is the part of this `turn` that went on clients.
-    pub fn record(&mut self, turn: Micros, load: Micros, now: Micros, worker_count: &WorkerCount) {
+    pub fn record(&mut self, load: Micros, now: Micros, worker_count: &WorkerCount) {
         self.load += load;
-        self.in_long_turns += if turn >= LONG_TURN { turn } else { 0 };
+
         if now - self.began < PERIOD {
             return;
         }
-        let is_full = 2 * self.in_long_turns > now - self.began;
+        let is_full = 100 * self.load > FULL_PERCENT * (now - self.began);
         if is_full && self.was_full {
             worker_count.grow(now);
         }
         worker_count.load.fetch_add(self.load, Relaxed);
-        *self = WorkerLoad { began: now, was_full: is_full, ..WorkerLoad::default() };
+        *self = WorkerLoad { began: now, load: 0, was_full: is_full };
     }
 }
 
@@ -139,7 +137,7 @@ mod tests {
             let busy = (load * 10 / active as u64).min(1_000);
             loads[..active]
                 .iter_mut()
-                .for_each(|load| load.record(busy, busy * 3 / 4, now, worker_count));
+                .for_each(|load| load.record(busy * 3 / 4, now, worker_count));
             worker_count.review(now);
         }
     }

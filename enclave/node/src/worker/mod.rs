@@ -58,8 +58,9 @@ impl Worker {
     }
 
     fn take_turn(&mut self) {
+        let has_work = self.exchange.has_work() || self.clients.has_work();
         self.exchange.receive();
-        let peers_heard = self.node.now();
+
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) || self.clients.watch(&mut self.exchange) {}
         self.clients.give_new_addresses(&mut self.exchange);
@@ -71,15 +72,10 @@ impl Worker {
         let clients_told = self.node.now();
         self.exchange.flush();
 
-        let now = self.node.now();
-        if self.exchange.had_events() || self.clients.has_work() {
-            let for_clients = (clients_heard - peers_heard) + (clients_told - peers_told);
-            self.load.record(
-                now - self.exchange.links.now,
-                for_clients,
-                now,
-                &self.node.worker_count,
-            );
+        // A worker that never sleeps has many turns with nothing to do.
+        if has_work {
+            let load = (clients_heard - self.exchange.links.read_at) + (clients_told - peers_told);
+            self.load.record(load, clients_told, &self.node.worker_count);
         }
         if self.node.is_stopping.load(Relaxed) && self.clients.close_answered() {
             self.draining = None;
@@ -90,7 +86,6 @@ impl Worker {
         for mail in self.node.workers[self.index].collect() {
             match mail {
                 WorkerMail::Serve(client) => self.clients.add(*client),
-
                 WorkerMail::Drain(busy) => self.draining = Some(busy),
             }
         }

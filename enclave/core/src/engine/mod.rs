@@ -172,11 +172,11 @@ impl<H: Host, L: Links> Step<'_, H, L> {
     pub fn tick(&mut self) {
         self.engine.coordinator.tick(self.now, self.links);
         self.engine.forwarder.tick(self.now);
-        self.redirect_writes();
     }
 
     /// Moves the outcomes of this loop's clients to the end of `into`, and sends those of its peers.
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
+        self.redirect_writes();
         into.append(&mut self.engine.refused);
         self.engine.coordinator.take_outcomes(into);
         self.answer_relayed(into);

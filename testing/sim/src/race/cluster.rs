@@ -229,7 +229,10 @@ impl Cluster {
                 let (ticket, operation) = self.clients.begin(agenda.now(), &mut self.dice);
                 machine.node.submit((ticket, 0, operation), now, &mut out);
             }
-            Event::Tick => _ = machine.tick_at.take_if(|at| *at <= now),
+            Event::Tick => {
+                machine.tick_at.take_if(|at| *at <= now);
+                machine.node.tick(now, &mut out);
+            }
             Event::Flush if agenda.now() < machine.disk_stalls_until => {
                 agenda.add(machine.disk_stalls_until - agenda.now(), (id, Event::Flush))
             }
@@ -256,7 +259,7 @@ impl Cluster {
             peers.retain(|&(peer, _)| peer != id);
             machine.node.poll(0, now, &peers, &mut out);
         }
-        machine.node.tick(now, &mut out);
+
         let mut outcomes = machine.node.take_outcomes(now, &mut out);
         machine.node.end_turn(now, &mut out);
         machine.callers.reply(&mut outcomes);

@@ -11,7 +11,7 @@ stored. Beyond the read quorum, it counts on a member without asking if that mem
 store, has been heard in the last second, and is not [away](#advice). A wrong guess
 can only turn a refusal into an uncertain write. So a stored record does not show that a write quorum
 serves in its epoch. A plain write's counter is one more than the highest seen, or the clock when the write began if that is
-greater, unless [a direct client](../docs/protocol.md#direct-reads) has given it. No tag is chosen after the write's deadline. Then the record is finished. Any failure after the first store has left is reported as uncertain.
+greater, unless [a direct client](../docs/protocol.md#the-library) has given it. No tag is chosen after the write's deadline. Then the record is finished. Any failure after the first store has left is reported as uncertain.
 
 That is all for a plain `SET` or `DEL`, which is a *blind* write. Every other write is a [change](../docs/protocol.md#changes).
 
@@ -24,7 +24,7 @@ peer whose digest differs. That keeps reads to one round. Safety does not need i
 
 ### A write that is handed on
 
-A node may have lost too many of a shard's members to write it, while one that it hears says that it still hears a write quorum. The node then makes that member its *deputy*, and acts as [a direct client](../docs/protocol.md#direct-reads) would.
+A node may have lost too many of a shard's members to write it, while one that it hears says that it still hears a write quorum. The node then makes that member its *deputy*, and acts as [a direct client](../docs/protocol.md#the-library) would.
 It does the same if it hears a write quorum only by counting members that last said that they take no new record, and the deputy hears one without them. Those are the members that do not serve, have a backlogged log, or are at their quota.
 Their reports may be old, so they only choose between nodes and refuse nothing. And a node that has lost no member hands nothing on.
 It finds the register's floor from a read quorum, and ranks the write: it names the floor's epoch, and for a plain write a counter that is above the floor's and no lower than the clock. Under a versioned floor that counter is a guess. A write that a direct client has ranked keeps its rank.
@@ -325,7 +325,7 @@ A stopped shard must be resumed before it is reset.
 
 A versioned write is safe to repeat only because versions rise. So a copy of one that arrives after a reset takes
 effect if its version is the higher, even if another copy was answered long before. So every copy names an epoch.
-The library [does that itself](../docs/protocol.md#direct-reads).
+The library [does that itself](../docs/protocol.md#the-library).
 
 **A reset opens an era, and so does a salvage.** Each vouch names an *era*, and so does each write. A shard begins in era 1. After that, an era is the ballot of the vouch that put a reset in force, or of a salvage, whose disks may have a reset that the ledger does not know of.
 A ledger that does not know the present era opens one too. Every other vouch keeps the era. A member that recovers takes it from the reports of those that serve in its epoch.
@@ -503,7 +503,7 @@ become the holders.
 coordinates it has the list by the time that it has a quorum. A read's login is checked again before it is answered, and a
 new list turns away, with `TRYAGAIN`, every write that has stored nothing yet. Both hold for each request in a [shared round](../docs/protocol.md#shared-rounds).
 
-**A peek asks no quorum.** So a node answers no [peek](../docs/protocol.md#direct-reads) of a new connection until a quorum has answered
+**A peek asks no quorum.** So a node answers no [peek](../docs/protocol.md#the-library) of a new connection until a quorum has answered
 a read that began after its login, and it then checks the login again. It does not matter whose read that was, or of which shard: its quorum had a holder, and the list belongs to the whole process.
 The node numbers its logins, and a read counts only for those from before it began, so no clock is involved. If the read fails, the peek is refused.
 

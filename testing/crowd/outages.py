@@ -90,36 +90,36 @@ def flapping(rig):
 
 def _outage(rig, main, hit, begin, seconds, end):
     """A node that is ready may still be shunned, so it *serves* once it has half its reads back."""
-    _, usual_peeks_per_s = next(_watch(rig.nodes, hit, 1))
+    _, usual_reads_per_s = next(_watch(rig.nodes, hit, 1))
     sleep_until(main.start)
     begin()
     sleep_until(main.start + seconds)
     end()
     returned = time.monotonic()
     found = {"returned_in_second": returned - main.start}
-    for is_ready, peeks_per_s in _watch(rig.nodes, hit, 0.5):
+    for is_ready, reads_per_s in _watch(rig.nodes, hit, 0.5):
         after_s = time.monotonic() - returned
         if is_ready:
             found.setdefault("ready_after_s", after_s)
-            if peeks_per_s >= usual_peeks_per_s / 2:
+            if reads_per_s >= usual_reads_per_s / 2:
                 return found | {"serving_after_s": after_s}
         if time.monotonic() > main.start + main.seconds:
             return found
 
 
 def _watch(nodes, hit, interval_s):
-    """Says after each interval whether all are ready, and how many direct reads they answer."""
+    """Says after each interval whether all are ready, and how many reads they answer."""
 
     def total(pages, metric):
         return sum(float(re.search(rf"^{metric} (\S+)", page, re.M)[1]) for page in pages if page)
 
-    peeks, since = total(nodes.metrics(hit), "pawl_peeks_total"), time.monotonic()
+    reads, since = total(nodes.metrics(hit), "pawl_read_duration_seconds_count"), time.monotonic()
     while True:
         time.sleep(interval_s)
         pages = nodes.metrics(hit)
-        before, peeks = peeks, total(pages, "pawl_peeks_total")
+        before, reads = reads, total(pages, "pawl_read_duration_seconds_count")
         then, since = since, time.monotonic()
-        yield total(pages, "pawl_ready") == len(hit), (peeks - before) / (since - then)
+        yield total(pages, "pawl_ready") == len(hit), (reads - before) / (since - then)
 
 
 def _copy_disk(state, copy):

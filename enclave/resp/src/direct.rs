@@ -1,55 +1,27 @@
-//! The protocol of Pawl's own client library, which a connection enters with `PAWL.DIRECT`.
+//! A node's side of a connection that has entered the library's protocol, with `PAWL.DIRECT`.
 //!
-//! The node answers that command with a [`Welcome`]. From then on each side sends frames: a
-//! four-byte length, and a Borsh-encoded [`Call`] or reply. Unlike RESP, replies come in any order,
-//! so one connection carries reads that take microseconds beside writes that wait for a disk.
+//! The node answers that command with a [`Welcome`]. From then on each side sends frames. Unlike RESP, replies come
+//! in any order, so one connection carries reads that take microseconds beside writes that wait for a disk.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_ATTEMPTS, MAX_CALLS,
-    MAX_HASH_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, NodeId, Operation, Outcome, Period, Route,
-    Routes, ShardId, Write,
+    MAX_HASH_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, Operation, Outcome, Period, ShardId,
 };
 use slab::Slab;
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::answer::author;
 use crate::denial::report_denied;
 use crate::login::Login;
-use crate::{Server, Topology, shard_of, slot};
-
-/// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
-pub const DIRECT_FORMAT: &str = "7";
+use crate::{ClientMap, Server, Topology, Welcome, decode_frame, encode_frame, shard_of, slot};
 
 /// Room for the largest write, and its attempts.
 const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (3 << 10);
 /// A client has one at a time, unless it has given up on some. Each may take the replicas long.
 const MAX_FOLLOWS_PER_SHARD: u8 = 4;
-
-/// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Welcome {
-    /// A client believes this, and not the address that it dialled.
-    pub node: NodeId,
-    /// As the plan states it, or twice that with leases. See [`pawl_core::deadline_for`].
-    pub round_trip_ms: u16,
-    /// This and the addresses are the *map*, which is left empty for a client that
-    /// has given its digest.
-    pub routes: Routes,
-    /// Each node's host and client port. The host may have changed these.
-    pub addresses: Vec<(String, u16)>,
-}
-
-/// The map, as a node gives it. Making one takes time for each shard, so a node keeps it.
-pub struct ClientMap {
-    /// As in a [`Welcome`].
-    encoded: Vec<u8>,
-    digest: String,
-}
 
 /// What a session needs of a node, beyond [`Server`], to serve a direct client.
 pub trait Replicas {
@@ -109,47 +81,6 @@ enum Pending {
     Write,
 }
 
-pub fn encode_frame(out: &mut Vec<u8>, body: &impl BorshSerialize) {
-    let start = out.len();
-    out.extend_from_slice(&[0; 4]);
-    body.serialize(out).expect("writing to memory succeeds");
-    let length = (out.len() - start - 4) as u32;
-    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
-}
-
-/// The first frame in `input` and its length, or `None` if it has not all come.
-pub fn decode_frame<T: BorshDeserialize>(
-    input: &[u8],
-    limit: usize,
-) -> io::Result<Option<(T, usize)>> {
-    let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
-    let length = u32::from_le_bytes(*length) as usize;
-    if length > limit {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "the frame is too long"));
-    }
-    rest.get(..length).map(|body| Ok((borsh::from_slice(body)?, 4 + length))).transpose()
-}
-
-impl Welcome {
-    /// Of the map.
-    pub fn digest(&self) -> String {
-        ClientMap::new(&self.routes, &self.addresses).digest
-    }
-}
-
-impl ClientMap {
-    pub fn of(node: &dyn Topology) -> ClientMap {
-        let shards = (0..=ShardId::MAX).take(node.shard_count());
-        let routes = Vec::from_iter(shards.map(|shard| route(node, shard)));
-        ClientMap::new(&routes.iter().collect(), &addresses(node))
-    }
-
-    fn new(routes: &Routes, addresses: &[(String, u16)]) -> ClientMap {
-        let encoded = borsh::to_vec(&(routes, addresses)).expect("it is plain data");
-        ClientMap { digest: format!("{:x}", xxh3_128(&encoded)), encoded }
-    }
-}
-
 impl Direct {
     /// Also gives the welcome. `digest` is that of the map which the client has.
     pub fn enter(digest: Option<&[u8]>, server: &mut impl Server) -> (Direct, Vec<u8>) {
@@ -158,12 +89,9 @@ impl Direct {
         let crate::Identity::Node(node) = server.identity() else {
             unreachable!("it has replicas")
         };
-        let (addresses_given, empty) = (node.node_count(), ClientMap::new(&Routes::default(), &[]));
-        let map = if digest == Some(map.digest.as_bytes()) { &empty } else { &*map };
-        let mut bytes =
-            borsh::to_vec(&(node.this_node(), round_trip_ms)).expect("it is plain data");
-        bytes.extend(&map.encoded);
-        advice.serialize(&mut bytes).expect("it is plain data");
+        let addresses_given = node.node_count();
+        let (node, given) = (node.this_node(), Advice::clone(&advice));
+        let bytes = Welcome { node, round_trip_ms, advice: given, ..map.welcome(digest) }.encode();
         let advice = Some(advice);
         (
             Direct {
@@ -192,7 +120,7 @@ impl Direct {
     pub fn give_new_addresses(&mut self, id: CallId, node: &dyn Topology, out: &mut Vec<u8>) {
         if self.addresses_given < node.node_count() {
             self.addresses_given = node.node_count();
-            encode_frame(out, &(id, CallReply::Addresses(addresses(node))));
+            encode_frame(out, &(id, CallReply::Addresses(node.client_addresses())));
         }
     }
 
@@ -211,7 +139,6 @@ impl Direct {
     pub fn take_call(
         &mut self,
         input: &[u8],
-        is_held_up: bool,
         login: &Login,
         server: &mut impl Server,
         out: &mut Vec<u8>,
@@ -238,7 +165,7 @@ impl Direct {
             && node.membership(shard).number() > edition
         {
             self.give_new_addresses(id, node, out);
-            let moved = CallReply::Moved(shard, Box::new(route(node, shard)));
+            let moved = CallReply::Moved(shard, Box::new(node.route(shard)));
             encode_frame(out, &(id, moved));
         }
         let is_listing = matches!(ask, Ask::Run(Operation::List { .. }));
@@ -251,6 +178,7 @@ impl Direct {
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {
             Ask::Ping => CallReply::Pong,
+            Ask::Unknown => CallReply::Unsupported,
             Ask::Epochs => {
                 let all = (0..=ShardId::MAX).zip(replicas(server).epochs());
                 CallReply::Epochs(all.filter(|&(_, (epoch, _))| epoch != Period::FIRST).collect())
@@ -258,10 +186,6 @@ impl Direct {
             Ask::Run(ref operation) if !is_permitted(operation, login) => {
                 report_denied(&ask, login, server);
                 refusal(Failure::Forbidden)
-            }
-            // It would be ranked only now, above whatever was written while it waited.
-            Ask::Run(Operation::Write(Write { relayed: None, .. })) if is_held_up => {
-                refusal(Failure::NoQuorum)
             }
             Ask::Run(_) if !accepts && replicas(server).is_stopping() => refusal(Failure::NoQuorum),
             Ask::Run(Operation::Follow(_))
@@ -381,14 +305,6 @@ fn replicas(server: &mut impl Server) -> &mut dyn Replicas {
     server.replicas().expect("only a node welcomes a direct client")
 }
 
-fn route(node: &dyn Topology, shard: ShardId) -> Route {
-    node.membership(shard).into()
-}
-
-fn addresses(server: &dyn Topology) -> Vec<(String, u16)> {
-    (0..server.node_count() as NodeId).map(|node| server.client_address(node)).collect()
-}
-
 /// That is longer than any round trip which a plan allows.
 fn is_recent(offered_at: Micros, now: Micros) -> bool {
     now.abs_diff(offered_at) < pawl_core::MEMORY
@@ -411,7 +327,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
             *bucket < BUCKETS || *bucket == pawl_core::NO_BUCKET
         }
         Ask::Run(Operation::Follow(follow)) => follow.is_well_formed(),
-        Ask::Ping | Ask::Epochs => true,
+        Ask::Ping | Ask::Epochs | Ask::Unknown => true,
     }
 }
 

@@ -11,6 +11,7 @@ mod command;
 mod connection;
 mod denial;
 mod direct;
+mod frames;
 mod glob;
 mod hang_up;
 mod hold_up;
@@ -34,7 +35,8 @@ mod wire;
 mod writes;
 
 pub use denial::{Denial, DenialReason};
-pub use direct::{ClientMap, DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame};
+pub use direct::Replicas;
+pub use frames::{ClientMap, DIRECT_FORMAT, Frame, Welcome, decode_frame, encode_frame};
 pub use hang_up::Activity;
 pub use pawl_core::{Binding, Epochs};
 pub use refusal::{Refusal, TOO_MANY_CLIENTS};

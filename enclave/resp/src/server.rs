@@ -1,6 +1,6 @@
 //! What a session needs from the node or the proxy that runs it.
 
-use pawl_core::{Membership, Micros, NodeId, Operation, Outcome, Period, ShardId};
+use pawl_core::{CellId, Membership, Micros, NodeId, Operation, Outcome, Period, Route, ShardId};
 use pawl_trust::Access;
 
 use crate::{Binding, Refusal, Replicas, WatchRequest};
@@ -158,4 +158,16 @@ pub trait Topology: Server {
 
     /// The host and the port at which clients reach `node`.
     fn client_address(&self, node: NodeId) -> (String, u16);
+
+    fn client_addresses(&self) -> Vec<(String, u16)> {
+        (0..self.node_count() as NodeId).map(|node| self.client_address(node)).collect()
+    }
+
+    fn cell_of(&self, _node: NodeId) -> CellId {
+        0
+    }
+
+    fn route(&self, shard: ShardId) -> Route {
+        Route::of(self.membership(shard), |node| self.cell_of(node))
+    }
 }

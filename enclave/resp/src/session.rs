@@ -521,8 +521,7 @@ impl Session {
         }
         self.connection.login.refresh(server.access());
         if let Some(direct) = &mut self.direct {
-            let is_held_up = self.pipeline.holds_writes();
-            let taken = direct.take_call(input, is_held_up, &self.connection.login, server, out);
+            let taken = direct.take_call(input, &self.connection.login, server, out);
             self.connection.closing = taken.is_err();
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }

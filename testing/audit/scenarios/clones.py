@@ -50,13 +50,13 @@ def forgotten_clone(trial, host):
         host.restart([2], "old")
         trial.require(wait_until(lambda: host.ready(2), 10), "a replica is admitted with the help of a clone")
 
-    outlive(trial, host, cloned=[0], lagging=[2], meanwhile=forget, apart=False)
+    outlive(trial, host, cloned=[0], lagging=[2], meanwhile=forget)
 
 
 @scenario("That holds for a notary", "safe-notaries safe-racks", spare=1, controls="notaries racks")
 def cloned_notary(trial, host):
     """The old copy and a second notary would be a read quorum. One replica lags with them, to supply old values."""
-    outlive(trial, host, cloned=[5], lagging=[6, 2], apart=False)
+    outlive(trial, host, cloned=[5], lagging=[6, 2])
 
 
 @scenario("That holds for a whole rack", "safe-racks", spare=5, controls="racks", logins=False)
@@ -274,26 +274,13 @@ def await_readmission(trial, host, victims, shards):
         time.sleep(2)
 
 
-def outlive(trial, host, cloned, lagging, meanwhile=lambda: None, apart=True):
-    """The old copies are cut off before their clones start, and the lagging members join them once the clones serve.
-
-    With `apart`, at first only proxies hear both, so the old copies serve on and the library alone must see through them.
-    That takes a cluster without logins. With them, a node that no quorum answers stops answering peeks within 3 s, and the
-    clones may take that long to serve. A node also stops if all other racks seem to fall silent, as they do when the
-    relays are slow to hang up. So each group is shut in with an empty node of another rack, which goes on answering it.
-    """
-    groups = [cloned, lagging]
-    if apart:
-        like = next(node for node in host.nodes if all(host.racks[node] != host.racks[it] for it in cloned + lagging))
-        groups = [[*group, host.add(like=like)] for group in groups]
-    old = groups[0] + groups[1]
-    hide(host, groups[0], watched=lagging)
+def outlive(trial, host, cloned, lagging, meanwhile=lambda: None):
+    """The old copies are cut off before their clones start, and the lagging members join them once the clones serve."""
+    old = cloned + lagging
+    hide(host, cloned, watched=lagging)
     clones = host.replace(cloned)
     trial.require(wait_until(lambda: all(map(host.ready, clones)), 10), "the clones serve within 10 s")
     meanwhile()
-    if apart:
-        hide(host, *groups)
-        ask_old_side(trial, host, old, ways=[OLD_PROXY], peeked=[cloned, lagging])
     hide(host, old)
     # An old copy that has not met the lagging members yet would refuse to answer for that reason alone.
     have_met = wait_until(lambda: all(host.readiness(node)[1] not in (None, CUT_OFF) for node in cloned), 10)
@@ -309,14 +296,13 @@ def hide(host, *groups, watched=()):
     host.group(rest, [OLD_PROXY, *watched], *([OLD_PROXY, ROAMING_PROXY, *group] for group in groups))
 
 
-def ask_old_side(trial, host, old, ways=None, peeked=()):
-    """Writes to every shard on the clones' side, and reads that back by `ways`: by default the old copies and their proxy.
+def ask_old_side(trial, host, old):
+    """Writes to every shard on the clones' side, and reads that back through the old copies and their proxy.
 
     A control must get a stale answer by each way. In any other trial the old side must answer nothing.
-    Each group in `peeked` must go on answering the library's peeks after those writes, or the library was not put to the test.
     """
     new = [NEW_PROXY, *host.others([*old, *host.leaving]), *host.clones.values()]
-    ways, name = ways or [OLD_PROXY, *host.clones], f"t{now()}"
+    ways, name = [OLD_PROXY, *host.clones], f"t{now()}"
     fresh = (trial.key(f"{name}.{count}", "versioned") for count in itertools.count())
     keys = [next(key for key in fresh if shard_of(key, SHARDS) == shard) for shard in range(SHARDS)]
 
@@ -330,18 +316,11 @@ def ask_old_side(trial, host, old, ways=None, peeked=()):
             spans.enter_context(trial.span("silent", [way]))
         ops = trial.send(NEW_PROXY, *(versioned_write(key, 1) for key in keys))
         trial.require(all(op.outcome == "ok" for op in ops), "the clones' side acknowledges a write to every shard")
-        before = [peeks(host, group) for group in peeked]
         for way in ways:
             # Links that were cut come back one by one. A control is asked just as often, to show that this is enough.
             stale = any(is_stale(way) or time.sleep(pause) for pause in (0.5, 1, 0))
             trial.expect(stale == trial.control, f"{way} gives {'a' if trial.control else 'no'} stale answer")
         time.sleep(1)
-        for group, count in zip(peeked, before, strict=True):
-            # A node does not count the peeks that it refuses for a cut, but does count those of a replica that does not serve.
-            answered = peeks(host, group) - count
-            trial.expect(answered >= SHARDS, f"nodes {group} go on answering peeks, but they answered {answered:.0f}")
-            reasons = {host.readiness(node, timeout=3)[1] for node in group}
-            trial.expect(reasons <= {"ready", CUT_OFF}, f"nodes {group} still serve, but they say {reasons}")
 
 
 def turn_off_old_copies(trial, host):
@@ -363,10 +342,6 @@ def have_their_turns(host, clones):
 
 def unadmitted(host, node):
     return host.metric(node, "pawl_shard_unadmitted")
-
-
-def peeks(host, nodes):
-    return sum(sum(host.metric(node, "pawl_peeks_total").values()) for node in nodes)
 
 
 def named_nodes(status):

@@ -9,6 +9,7 @@ from rig import CONTROL, ip, main, say, sh, until
 
 CUT_OFF, OTHERS = 4, [0, 1, 2, 3, 5]
 KEY = struct.pack("<H", 3) + b"key"
+READ, FAILED, FOUND = 3, 3, 4
 VALUE = b"as it was at the cut"
 CLOCK = """
 #include <sys/syscall.h>
@@ -25,12 +26,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 
 def is_shown(client):
-    """Peeks as the library does, and passes over any advice."""
-    call = struct.pack("<QHQB", 1, 0, 0, 0) + KEY + b"\1"
+    """Reads as the library does, and passes over any advice."""
+    call = struct.pack("<QHQB", 1, 0, 0, READ) + KEY
     client.sock.sendall(struct.pack("<I", len(call)) + call)
     while True:
         reply = client.file.read(struct.unpack("<I", client.file.read(4))[0])
-        if reply[8] == 0:
+        if reply[8] in (FAILED, FOUND):
             return VALUE in reply
 
 
@@ -46,7 +47,7 @@ def scenario(rig):
     assert rig.await_ready(CUT_OFF)
     rig.put(CUT_OFF, "key", 1, VALUE)
     thief = rig.client(CUT_OFF, "reader", timeout=30)
-    thief.send("PAWL.DIRECT", 6)
+    thief.send("PAWL.DIRECT", 7)
     thief.file.read(int(thief.file.readline()[1:]) + 2)
     assert until(lambda: is_shown(thief), 20)
     if not CONTROL:

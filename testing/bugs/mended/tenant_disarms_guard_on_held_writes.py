@@ -14,7 +14,7 @@ import time
 from rig import CONTROL, Error, main, say, short, until
 
 OLD = "old".ljust(4000, ".")
-RAN = 2
+WRITE, PUT_IF_ABSENT, OUTCOMES = 7, 5, range(3, 14)
 
 
 class Gates:
@@ -57,20 +57,20 @@ class Gates:
 def set_if_absent(client, number, accepts=b"", attempts=()):
     """As the library sends SET NX, in the first epoch of shard 0. Returns the outcome."""
     key = b"tenant:key"
-    call = struct.pack("<QHQBBH", number, 0, 0, 1, 1, len(key)) + key + struct.pack("<Q", 0)
-    call += struct.pack("<BBBI", 1, 1, 1, 1) + b"v\0" + bytes(16) + struct.pack("<BQQ", 1, 1, 1)
-    call += b"\1" + bytes([bool(accepts)]) + accepts + struct.pack("<I", len(attempts)) + b"".join(attempts)
+    call = struct.pack("<QHQBH", number, 0, 0, WRITE, len(key)) + key + struct.pack("<QBQQ", 0, 1, 1, 1)
+    call += bytes([bool(accepts)]) + accepts + struct.pack("<I", len(attempts)) + b"".join(attempts)
+    call += struct.pack("<BBH", PUT_IF_ABSENT, 1, 1) + b"v\0"
     client.sock.sendall(struct.pack("<I", len(call)) + call)
     while True:
         reply = client.file.read(struct.unpack("<I", client.file.read(4))[0])
-        if reply[:9] == struct.pack("<QB", number, RAN):
-            return reply[9:]
+        if reply[:8] == struct.pack("<Q", number) and reply[8] in OUTCOMES:
+            return reply[8:]
 
 
 def forge(rig):
     rig.must("user", "add", "tenant", "--role", "writer", "--prefix", "tenant:")
     client, numbers = rig.client(0, "tenant", timeout=30), iter(range(1, 1 << 30))
-    client.send("PAWL.DIRECT", 6)
+    client.send("PAWL.DIRECT", 7)
     client.file.read(int(client.file.readline()[1:]) + 2)
     forged = struct.pack("<Q", int(time.time() * 1e6) if CONTROL else 1 << 63) + os.urandom(16)
 

@@ -55,3 +55,16 @@ pub fn take_apart(record: &Record) {
         pawl_core::Contents::of(Some(record)).to_record(&key, record.tag(), record.authorship());
     }
 }
+
+/// One frame of the library's protocol.
+pub fn frame(body: &impl pawl_resp::Frame) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    pawl_resp::encode_frame(&mut bytes, body);
+    bytes
+}
+
+pub fn take_frame<T: pawl_resp::Frame>(input: &mut &[u8]) -> Option<T> {
+    let (body, length) = pawl_resp::decode_frame(input, usize::MAX).ok()??;
+    *input = &input[length..];
+    Some(body)
+}

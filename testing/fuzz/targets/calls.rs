@@ -2,10 +2,9 @@
 
 #![no_main]
 
-use borsh::BorshDeserialize;
 use pawl_core::{Ask, Call, Key, OfferId, Operation, Proposal, Relayed, Write};
 use pawl_fuzz::session::{self, Kind};
-use pawl_fuzz::{bytes, seed};
+use pawl_fuzz::{frame, seed, take_frame};
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let key = Key::new(b"a");
@@ -24,14 +23,15 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         Ask::Run(Operation::Follow(Box::new(pawl_fuzz::samples::follow()))),
     ];
     let shard = pawl_resp::shard_of(pawl_resp::slot(b"a"), 3);
-    asks.into_iter().map(move |ask| bytes(&(0u8, Call { id: 1, shard, edition: 0, ask })))
+    asks.into_iter().map(move |ask| [vec![0], frame(&Call { id: 1, shard, edition: 0, ask })].concat())
 }
 
 libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     let [setting, input @ ..] = input else { return };
-    // A bad frame ends the connection, so whatever reads as a call is given its right length.
+    // A bad frame ends the connection, so whatever reads as a call is passed on ahead of the rest.
     let (mut rest, mut frames) = (input, Vec::new());
-    while let Ok(call) = Call::deserialize(&mut rest) {
+    while let Some(call) = take_frame::<Call>(&mut rest) {
+        assert_eq!(take_frame(&mut &frame(&call)[..]).as_ref(), Some(&call));
         pawl_resp::encode_frame(&mut frames, &Call { shard: call.shard % 4, ..call });
     }
     frames.extend_from_slice(input);

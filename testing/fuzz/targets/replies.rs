@@ -6,18 +6,21 @@
 use borsh::BorshDeserialize;
 use pawl_core::{CallId, CallReply, Key, Operation, Outcome, Record};
 use pawl_client_core::DirectClient;
-use pawl_fuzz::{bytes, samples, seed};
+use pawl_fuzz::{frame, samples, seed, take_frame};
 use pawl_resp::decode_frame;
 
 /// Each kind of operation, and then each kind of reply to its last two calls.
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    let seed =
-        |kind: u8, reply| bytes(&([0, kind, 1, 0, 5, 0], &reply, [5u8, 1], &reply, [4u8, 99]));
+    let seed = |kind: u8, reply: CallReply| {
+        let reply = frame(&(0, reply));
+        [&[0, kind, 1, 0, 5, 0][..], &reply, &[5, 1], &reply, &[4, 99]].concat()
+    };
     (0..4).flat_map(move |kind| samples::replies().map(|reply| seed(kind, reply)))
 }
 
 libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     decode_frame::<(CallId, CallReply)>(input, usize::MAX).ok();
+    pawl_resp::Welcome::decode(input).ok();
 
     let mut client = DirectClient::new(vec![samples::at_rest()], 1);
     (0..6).for_each(|node| client.on_connected(node));
@@ -46,7 +49,7 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
             }
             _ => {
                 let call = calls.iter().rev().nth(number.into());
-                if let (Some((node, call)), Ok(reply)) = (call, CallReply::deserialize(&mut input))
+                if let (Some((node, call)), Some((_, reply))) = (call, take_frame::<(CallId, CallReply)>(&mut input))
                 {
                     client.on_reply(*node, call.id, reply, now, &mut calls);
                 }

@@ -10,13 +10,13 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use pawl_client::{Client, Config};
 use pawl_core::{CallId, CallReply};
-use pawl_fuzz::{bytes, samples, seed};
+use pawl_fuzz::{bytes, frame, samples, seed, take_frame};
 use pawl_resp::{Welcome, encode_frame};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
-/// What one connection is sent, and whether it is then closed.
-type Speech = (Welcome, Vec<(CallId, CallReply)>, bool);
+/// What one connection is sent, and whether it is then closed: a welcome, and frames.
+type Speech = (Vec<u8>, Vec<u8>, bool);
 
 static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -27,13 +27,13 @@ static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| {
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let welcome = |node| Welcome {
         node,
-        round_trip_ms: 0,
-        memberships: vec![samples::at_rest()].into(),
+        routes: vec![samples::at_rest()].into(),
         addresses: vec![(String::new(), 0); 9],
+        ..Welcome::default()
     };
     let first_call: CallId = 1 << 16;
     let answers = samples::replies().map(|reply| {
-        let speech = |node| bytes(&(welcome(node), vec![(first_call, &reply)], false));
+        let speech = |node| bytes(&(welcome(node).encode(), frame(&(first_call, reply.clone())), false));
         [vec![0], (0..5).flat_map(speech).collect()].concat()
     });
     answers.into_iter().chain([[b"\x01+OK\r\n", &bulk(&welcome(0))[..]].concat()])
@@ -70,19 +70,20 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
 });
 
 fn speeches(mut input: &[u8], address: SocketAddr) -> Vec<(Vec<u8>, Vec<u8>, bool)> {
-    let encode = |(mut welcome, replies, closes): Speech| {
+    let encode = |(welcome, replies, closes): Speech| {
+        let (mut welcome, mut replies) = (Welcome::decode(&welcome).ok()?, &replies[..]);
         let here = (address.ip().to_string(), address.port());
         welcome.addresses.fill(here.clone());
         let mut frames = Vec::new();
-        for mut reply in replies {
+        while let Some(mut reply) = take_frame::<(CallId, CallReply)>(&mut replies) {
             if let CallReply::Addresses(addresses) = &mut reply.1 {
                 addresses.fill(here.clone());
             }
             encode_frame(&mut frames, &reply);
         }
-        (bulk(&welcome), frames, closes)
+        Some((bulk(&welcome), frames, closes))
     };
-    std::iter::from_fn(|| Speech::deserialize(&mut input).ok()).take(12).map(encode).collect()
+    std::iter::from_fn(|| Speech::deserialize(&mut input).ok()).take(12).map_while(encode).collect()
 }
 
 async fn speak(speeches: Vec<(Vec<u8>, Vec<u8>, bool)>, spoke_at: Arc<Mutex<Instant>>) {
@@ -103,6 +104,6 @@ async fn speak(speeches: Vec<(Vec<u8>, Vec<u8>, bool)>, spoke_at: Arc<Mutex<Inst
 }
 
 fn bulk(welcome: &Welcome) -> Vec<u8> {
-    let body = bytes(welcome);
+    let body = welcome.encode();
     [format!("${}\r\n", body.len()).as_bytes(), &body, b"\r\n"].concat()
 }

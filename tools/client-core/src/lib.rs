@@ -235,12 +235,14 @@ impl DirectClient {
         }
         let outcome = match reply {
             CallReply::Ran(outcome) => outcome,
+            CallReply::Unsupported => Outcome::Failed(Failure::Withdrawn),
             CallReply::Pong => return self.nodes.on_reply(from, id, now),
             CallReply::Moved(shard, route) => return self.adopt(shard, &route, now),
             CallReply::Advice(advice) => return self.nodes.on_advice(from, advice),
             CallReply::Addresses(_)
             | CallReply::Epochs(_)
             | CallReply::Revoked
+            | CallReply::Unknown
             | CallReply::Hint(..) => return,
         };
         self.nodes.on_ran(from, id);

@@ -15,6 +15,7 @@ pub(super) struct Reading {
     key: Key,
     /// The nodes that have a copy and have not replied.
     awaited: Voters,
+    first: Option<NodeId>,
     refusals: u32,
     /// When the last copy left.
     asked_at: Micros,
@@ -26,8 +27,15 @@ pub(super) struct Reading {
 impl Reading {
     pub fn begin(key: Key, first: Option<NodeId>, context: &mut Context) -> Reading {
         let awaited = Voters::default();
-        let mut reading =
-            Reading { key, awaited, refusals: 0, asked_at: 0, outcome: None, due_at: 0 };
+        let mut reading = Reading {
+            key,
+            awaited,
+            first: None,
+            refusals: 0,
+            asked_at: 0,
+            outcome: None,
+            due_at: 0,
+        };
         reading.ask(first, context);
         reading
     }
@@ -55,6 +63,12 @@ impl Reading {
             _ => false,
         };
         if is_final {
+            // The node was no slower than the others, so the delay was the network's. A quiet client's savings are
+            // large beside its traffic, and a crowd that spent them all would turn that delay into a collapse.
+            if self.first == Some(from) && !self.awaited.is_empty() && context.nodes.peers.is_quiet
+            {
+                context.budgets[Hedged::Read as usize].halve();
+            }
             let is_replica = context.route.is_replica(from);
             *if is_replica { &mut context.counts.direct } else { &mut context.counts.relayed } += 1;
             self.outcome = outcome;
@@ -70,22 +84,33 @@ impl Reading {
 
     pub fn on_timeout(&mut self, age: Micros, context: &mut Context) {
         let other = context.nodes.choose_reader(context.route, &self.awaited, context.now);
-        let cost = context.count_alive(&self.awaited).min(1);
+        let cost = context.count_alive(&self.awaited);
         let is_left_behind = context.nodes.peers.is_left_behind(context.now - age);
         if self.awaited.is_empty()
             || (other.is_some()
                 && !self.may_be_the_network(context)
                 && (is_left_behind || context.may_hedge(Hedged::Read, cost)))
         {
+            if !self.awaited.is_empty() {
+                context.nodes.hedged_at = Some(context.now);
+            }
             self.ask(other, context);
         } else {
             // A hedge is free if those that are late are dead, which shows once another has answered. A crowd
             // that asked at once would add to its own stall.
-            let is_time = !context.nodes.is_of_a_crowd() || age >= DEADLINE / 2;
-            if is_time && context.nodes.is_out_of_touch(context.now) {
+            let is_time = !context.nodes.peers.is_quiet || age >= DEADLINE / 2;
+            if is_time
+                && self.awaited.iter().count() == 1
+                && context.nodes.is_out_of_touch(context.now)
+            {
                 other.into_iter().for_each(|node| context.sound(node));
             }
-            self.due_at = context.now.saturating_add(age.clamp(1, INTERVAL));
+            let patience = self
+                .awaited
+                .iter()
+                .map(|it| context.nodes.peers.patience(it))
+                .fold(INTERVAL / 2, Micros::min);
+            self.due_at = context.now.saturating_add(2 * patience);
         }
         if age >= DEADLINE / 2 {
             // There is no time left to try the others at leisure.
@@ -93,14 +118,15 @@ impl Reading {
         }
     }
 
-    /// Two nodes are late, and none has done better. They may both be dead, so this holds a
-    /// hedge back only for a time. That grows with the crowd, since the quieter its clients are, the more of
+    /// No node has done better, not even the one that was given the last hedge. They may all be dead, so this holds
+    /// another back only for a time. That grows with the crowd, since the quieter its clients are, the more of
     /// them meet a flood with no advice and a full budget of hedges.
     fn may_be_the_network(&self, context: &Context) -> bool {
         let longest = (context.nodes.dial_window / 32).clamp(BRIEF_WAIT / 2, DEADLINE / 2);
-        self.awaited.iter().count() > 1
-            && !context.nodes.peers.is_overtaken(self.asked_at)
-            && context.now.abs_diff(self.asked_at) < longest
+        let (peers, now) = (&context.nodes.peers, context.now);
+        // Hedges that leave together share a packet.
+        let is_unanswered = |at| at < now && now - at < longest && !peers.is_overtaken(at);
+        !peers.is_overtaken(self.asked_at) && context.nodes.hedged_at.is_some_and(is_unanswered)
     }
 
     fn ask(&mut self, node: Option<NodeId>, context: &mut Context) {
@@ -108,12 +134,13 @@ impl Reading {
             self.due_at = context.now.saturating_add(TARGET);
             return;
         };
+        context.call(node, Ask::Run(Operation::Read { key: self.key.clone() }));
+        context.nodes.on_read(node, context.id, context.now, context.out);
+        self.first.get_or_insert(node);
         // A register that is being written holds up its reads at every node.
         let patience = context.nodes.patience_for_a_read(node, context.route)
             << self.awaited.iter().count().min(8);
         self.awaited.insert(node);
         (self.asked_at, self.due_at) = (context.now, context.now.saturating_add(patience));
-        context.call(node, Ask::Run(Operation::Read { key: self.key.clone() }));
-        context.nodes.on_read(node, context.id, context.now, context.out);
     }
 }

@@ -36,15 +36,15 @@ fn requests_on_five_replicas() {
     let mut cluster = Cluster::filled(Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap());
     assert_eq!(
         cluster.measure(read),
-        Cost { messages: 4, bytes: 536, allocations: 2, lookups: 2, digests: 0 }
+        Cost { messages: 4, bytes: 418, allocations: 2, lookups: 1, digests: 0 }
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 29, bytes: 3_277, allocations: 30, lookups: 19, digests: 10 }
+        Cost { messages: 28, bytes: 2_932, allocations: 28, lookups: 19, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 30, bytes: 3_236, allocations: 42, lookups: 19, digests: 10 }
+        Cost { messages: 30, bytes: 3_222, allocations: 42, lookups: 19, digests: 10 }
     );
 }
 
@@ -54,15 +54,15 @@ fn requests_on_three_racks_with_notaries() {
     let mut cluster = Cluster::filled(racks.unwrap());
     assert_eq!(
         cluster.measure(read),
-        Cost { messages: 4, bytes: 536, allocations: 2, lookups: 2, digests: 0 }
+        Cost { messages: 4, bytes: 418, allocations: 2, lookups: 1, digests: 0 }
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 42, bytes: 4_744, allocations: 40, lookups: 27, digests: 16 }
+        Cost { messages: 41, bytes: 4_399, allocations: 38, lookups: 27, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 43, bytes: 4_631, allocations: 52, lookups: 27, digests: 16 }
+        Cost { messages: 43, bytes: 4_617, allocations: 52, lookups: 27, digests: 16 }
     );
 }
 
@@ -153,17 +153,18 @@ impl Cluster {
     }
 
     fn call(&mut self, node: NodeId, call: &Call) {
-        let Call { id, ask, .. } = self.wire.carry(call);
+        let Call { id, ask, .. } = self.wire.carry_frame(call);
         let (coordinator, _, out) = &mut self.nodes[usize::from(node)];
         match ask {
-            Ask::Ping => self.reply(node, id, &CallReply::Pong),
+            Ask::Ping => self.reply(node, id, CallReply::Pong),
             Ask::Run(operation) => coordinator.submit(id, 0, operation, self.now, out),
             other => panic!("{other:?} is no part of a request"),
         }
     }
 
-    fn reply(&mut self, node: NodeId, id: Ticket, reply: &CallReply) {
-        self.client.on_reply(node, id, self.wire.carry(reply), self.now, &mut self.calls);
+    fn reply(&mut self, node: NodeId, id: Ticket, reply: CallReply) {
+        let (id, reply) = self.wire.carry_frame(&(id, reply));
+        self.client.on_reply(node, id, reply, self.now, &mut self.calls);
     }
 
     fn send_from(&mut self, from: NodeId) {
@@ -181,7 +182,7 @@ impl Cluster {
         }
         let mut outcomes = Vec::new();
         self.nodes[usize::from(from)].0.take_outcomes(&mut outcomes);
-        outcomes.into_iter().for_each(|(id, it)| self.reply(from, id, &CallReply::Ran(it)));
+        outcomes.into_iter().for_each(|(id, it)| self.reply(from, id, CallReply::Ran(it)));
     }
 }
 
@@ -211,6 +212,14 @@ fn serving(settings: &Arc<Settings>, node: NodeId) -> Replica {
 }
 
 impl Wire {
+    fn carry_frame<T: pawl_resp::Frame>(&mut self, frame: &T) -> T {
+        self.buffer.clear();
+        pawl_resp::encode_frame(&mut self.buffer, frame);
+        self.messages += 1;
+        self.bytes += self.buffer.len() as u64;
+        pawl_resp::decode_frame(&self.buffer, usize::MAX).unwrap().unwrap().0
+    }
+
     fn carry<T: BorshDeserialize>(&mut self, message: &impl BorshSerialize) -> T {
         self.buffer.clear();
         message.serialize(&mut self.buffer).unwrap();

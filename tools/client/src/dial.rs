@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
 
-use pawl_core::Advice;
 use pawl_resp::client::{Reply, encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, Welcome};
 use pawl_trust::{Address, PasswordHash};
@@ -41,7 +40,6 @@ pub(crate) type Dialled = Result<Opened, ConnectError>;
 pub(crate) struct Opened {
     pub stream: Stream,
     pub welcome: Welcome,
-    pub advice: Advice,
     /// The one that it logged in with, if any.
     pub password: Option<PasswordHash>,
 }
@@ -137,10 +135,10 @@ async fn open(
         }
     };
     let reply = greet(&mut stream, &greeting).await?;
-    if digest.is_none() && reply.as_ref().is_ok_and(|(welcome, _)| welcome.routes.is_empty()) {
+    if digest.is_none() && reply.as_ref().is_ok_and(|welcome| welcome.routes.is_empty()) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
     }
-    Ok(reply.map(|(welcome, advice)| Opened { stream, welcome, advice, password: proof }))
+    Ok(reply.map(|welcome| Opened { stream, welcome, password: proof }))
 }
 
 /// The command that asks to be welcomed.
@@ -152,17 +150,14 @@ fn entry(digest: Option<&str>) -> Vec<u8> {
 }
 
 /// Sends what is left of the greeting, and waits for the welcome.
-async fn greet(
-    stream: &mut Stream,
-    greeting: &[u8],
-) -> io::Result<Result<(Welcome, Advice), String>> {
+async fn greet(stream: &mut Stream, greeting: &[u8]) -> io::Result<Result<Welcome, String>> {
     stream.write_all(greeting).await?;
     stream.flush().await?;
 
     let mut input = Vec::new();
     loop {
         match parse_reply(&input).map_err(io::Error::other)? {
-            Some((Reply::Bulk(welcome), _)) => return borsh::from_slice(welcome).map(Ok),
+            Some((Reply::Bulk(welcome), _)) => return Welcome::decode(welcome).map(Ok),
             Some((Reply::Error(text), _)) => return Ok(Err(String::from_utf8_lossy(text).into())),
             Some((_, length)) => drop(input.drain(..length)),
             None => {

@@ -103,13 +103,13 @@ impl Driver {
         epochs_wanted: mpsc::Receiver<()>,
         stats: Arc<Mutex<Stats>>,
     ) -> Result<Driver, ConnectError> {
-        let Opened { stream, welcome, advice, password } = dial::any(&config).await?;
+        let Opened { stream, welcome, password } = dial::any(&config).await?;
         let mut driver = Driver {
             core: DirectClient::new(welcome.routes.clone(), rand::random()),
             links: Links::default(),
             config,
             advertised: Vec::new(),
-            digest: welcome.digest(),
+            digest: welcome.digest.clone(),
             refresh: Refresh::new(),
             dials_before_refresh: rand::random_range(DIALS_BEFORE_REFRESH),
             dials: JoinSet::new(),
@@ -137,7 +137,7 @@ impl Driver {
         if driver.config.is_pinned {
             driver.core.pin(welcome.node);
         }
-        driver.on_connected(welcome.node, stream, advice, password);
+        driver.on_connected(welcome.node, stream, welcome.advice.clone(), password);
         let mut others = driver.change_links(driver.now());
         let first_attempts = async {
             while !others.is_empty()
@@ -434,7 +434,7 @@ impl Driver {
         if welcome.routes.is_empty() || !self.is_of_one_plan(welcome) {
             return;
         }
-        self.digest = welcome.digest();
+        self.digest = welcome.digest.clone();
         learn_addresses(&mut self.advertised, &welcome.addresses);
         self.core.adopt_all(&welcome.routes, self.now());
         self.count_connections();
@@ -450,8 +450,8 @@ impl Driver {
                 )
             }
             // An address may lead to the wrong node, which must not then be taken for this one.
-            Ok(Opened { stream, welcome, advice, password }) if welcome.node == node => {
-                self.on_connected(node, stream, advice, password);
+            Ok(Opened { stream, welcome, password }) if welcome.node == node => {
+                self.on_connected(node, stream, welcome.advice.clone(), password);
                 return self.on_welcome(&welcome);
             }
             Ok(Opened { welcome, .. }) => {

@@ -200,7 +200,7 @@ impl Link {
             return Ok(None);
         };
         self.decoded_bytes += length;
-        if matches!(reply, CallReply::Ran(_)) {
+        if matches!(reply, CallReply::Ran(_) | CallReply::Unsupported) {
             self.writes.remove(&id);
         }
         Ok(Some((id, reply)))

@@ -37,11 +37,11 @@ impl Node {
 }
 
 fn welcome(node: NodeId, memberships: Vec<Membership>) -> Vec<u8> {
-    encoded(Welcome { node, round_trip_ms: 0, routes: memberships.into(), addresses: vec![] })
+    encoded(Welcome { node, routes: memberships.into(), addresses: vec![], ..Welcome::default() })
 }
 
 fn encoded(welcome: Welcome) -> Vec<u8> {
-    let welcome = borsh::to_vec(&(welcome, Advice::default())).unwrap();
+    let welcome = welcome.encode();
     [format!("${}\r\n", welcome.len()).as_bytes(), &welcome, b"\r\n"].concat()
 }
 
@@ -153,7 +153,7 @@ async fn a_node_of_an_older_format_is_refused_with_its_own_reason() {
 async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u16)>) {
     use pawl_core::{Call, CallReply, Outcome};
     let bulk =
-        encoded(Welcome { node: id, round_trip_ms: 0, routes: one_shard().into(), addresses });
+        encoded(Welcome { node: id, routes: one_shard().into(), addresses, ..Welcome::default() });
     let mut connections = tokio::task::JoinSet::new();
     loop {
         let (mut stream, bulk) = (node.0.accept().await.unwrap().0, bulk.clone());
@@ -208,27 +208,27 @@ async fn a_node_with_an_old_map_does_not_keep_clients_from_their_configured_addr
     while timeout(Duration::from_millis(100), fresh.0.accept()).await.is_ok() {}
     leaver.abort();
     for client in clients {
-        tokio::spawn(async move { while client.get("key").await.is_err() {} });
+        tokio::spawn(async move {
+            loop {
+                _ = client.get("key").await;
+            }
+        });
     }
     let asked = timeout(Duration::from_secs(60), fresh.0.accept()).await;
     assert!(asked.is_ok(), "none of 20 clients asked the node that has the new map");
 }
 
-fn bulk(welcome: &Welcome, crowd: u64) -> Vec<u8> {
-    let mut body = borsh::to_vec(welcome).unwrap();
-    let advice = Advice::default().for_a_crowd_of(crowd);
-    body.extend(borsh::to_vec(&advice).unwrap());
-    [format!("${}\r\n", body.len()).as_bytes(), &body, b"\r\n"].concat()
-}
-
 /// Plays a real node's welcome: no map if the digest matches.
 async fn greet(mut stream: TcpStream, mut welcome: Welcome, crowd: u64) -> TcpStream {
     let mut greeting = [0; 1_024];
+    welcome.digest =
+        format!("{:x?}", Vec::from_iter(welcome.routes[0].replicas())).replace(" ", "");
+    welcome.advice = Advice::default().for_a_crowd_of(crowd);
     let length = stream.read(&mut greeting).await.unwrap_or(0);
-    if String::from_utf8_lossy(&greeting[..length]).contains(&welcome.digest()) {
+    if String::from_utf8_lossy(&greeting[..length]).contains(&welcome.digest) {
         welcome.routes = Default::default();
     }
-    _ = stream.write_all(&bulk(&welcome, crowd)).await;
+    _ = stream.write_all(&encoded(welcome)).await;
     stream
 }
 
@@ -237,7 +237,7 @@ async fn a_refresh_does_not_make_another_plan_pass() {
     let (node, client) = cut_off().await;
     let memberships = vec![Membership::counted(&[0, 1, 3], 2).unwrap()];
     let (other, mut open) = (
-        Welcome { node: 0, round_trip_ms: 0, routes: memberships.into(), addresses: vec![] },
+        Welcome { node: 0, routes: memberships.into(), addresses: vec![], ..Welcome::default() },
         vec![],
     );
     let serve = async {
@@ -260,9 +260,10 @@ async fn a_client_of_a_crowd_whose_connections_are_all_dead_dials_within_ten_sec
             let hi = async |node: NodeId| {
                 let welcome = Welcome {
                     node,
-                    round_trip_ms: 0,
+
                     routes: one_shard().into(),
                     addresses: vec![],
+                    ..Welcome::default()
                 };
                 greet(nodes[usize::from(node)].accept().await, welcome, crowd).await
             };
@@ -299,7 +300,8 @@ async fn a_listing_of_keys_goes_on_for_as_long_as_some_buckets_are_answered() {
         while let Ok(length) = stream.read_u32_le().await {
             let mut body = vec![0; length as usize];
             stream.read_exact(&mut body).await.unwrap();
-            let call: Call = borsh::from_slice(&body).unwrap();
+            let frame = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+            let (call, _) = pawl_resp::decode_frame::<Call>(&frame, usize::MAX).unwrap().unwrap();
             let Ask::Run(Operation::List { bucket }) = call.ask else { continue };
             asked[usize::from(bucket)] += 1;
             let is_late = ((40..64).contains(&bucket) && asked[usize::from(bucket)] == 1)

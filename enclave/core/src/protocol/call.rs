@@ -1,6 +1,4 @@
-//! What a direct client and a node say to each other.
-
-use borsh::{BorshDeserialize, BorshSerialize};
+//! What a direct client and a node say to each other. Its bytes are given by `pawl-resp`.
 
 use crate::{Advice, Key, Micros, NodeId, Operation, Outcome, Period, Route, ShardId};
 
@@ -26,7 +24,7 @@ impl Calls for Vec<(NodeId, Call)> {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Call {
     pub id: CallId,
     pub shard: ShardId,
@@ -35,7 +33,7 @@ pub struct Call {
     pub ask: Ask,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Ask {
     /// The node is to answer at once, which shows that it is alive and brings its advice.
     Ping,
@@ -43,9 +41,11 @@ pub enum Ask {
     Run(Operation),
     /// What the node has seen of every shard's epoch.
     Epochs,
+    /// A call of a later release.
+    Unknown,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum CallReply {
     Pong,
     Ran(Outcome),
@@ -64,4 +64,8 @@ pub enum CallReply {
     Revoked,
     /// These registers have just settled. It comes unasked, for a few seconds after a follow of the shard.
     Hint(ShardId, Vec<Key>),
+    /// The node does not know the call, and has done nothing.
+    Unsupported,
+    /// A message of a later release, which is skipped.
+    Unknown,
 }

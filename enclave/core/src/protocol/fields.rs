@@ -18,6 +18,12 @@ pub const FIELD_OVERHEAD_BYTES: usize = 2 * size_of::<u16>();
 pub struct Fields(Box<[u8]>);
 
 impl Fields {
+    /// `None` unless [`Fields::as_bytes`] could give these.
+    pub fn from_bytes(bytes: Box<[u8]>) -> Option<Fields> {
+        let given = Fields(bytes);
+        Fields::new(given.iter()).filter(|checked| *checked == given)
+    }
+
     /// A name that is given twice has its first place and its last value. `None` if the hash would be
     /// over [`MAX_HASH_BYTES`].
     pub fn new<'a>(pairs: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Option<Fields> {
@@ -89,8 +95,7 @@ impl fmt::Debug for Fields {
 
 impl BorshDeserialize for Fields {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Fields> {
-        let given = Fields(Box::deserialize_reader(reader)?);
-        let checked = Fields::new(given.iter()).filter(|checked| *checked == given);
-        checked.ok_or(io::ErrorKind::InvalidData.into())
+        Fields::from_bytes(Box::deserialize_reader(reader)?)
+            .ok_or(io::ErrorKind::InvalidData.into())
     }
 }

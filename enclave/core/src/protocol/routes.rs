@@ -2,16 +2,13 @@
 //!
 //! Neighbouring shards mostly have the same route, so their size follows the number of nodes and not that of the shards.
 
-use std::io::{self, Read, Write};
 use std::ops::Index;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{Membership, NodeId, RackId, ShardId};
+use crate::{CellId, Membership, NodeId, RackId, ShardId};
 
 /// What a client is told of a shard's membership.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Route {
     /// It rises whenever the nodes change.
     pub edition: u64,
@@ -21,15 +18,15 @@ pub struct Route {
     pub others: Vec<Seat>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Seat {
     pub node: NodeId,
     pub rack: RackId,
-    pub cell: u16,
+    pub cell: CellId,
 }
 
 impl Route {
-    pub fn of(membership: &Membership, cell_of: impl Fn(NodeId) -> u16) -> Route {
+    pub fn of(membership: &Membership, cell_of: impl Fn(NodeId) -> CellId) -> Route {
         let sides = || [membership.side()].into_iter().chain(membership.moving().map(|it| it.1));
         let seat = |&node: &NodeId| {
             let rack = sides().find_map(|side| side.rack(node)).unwrap_or_default();
@@ -75,6 +72,15 @@ pub struct Routes {
 }
 
 impl Routes {
+    /// `None` unless the runs are in order.
+    pub fn of_runs(runs: Vec<(ShardId, Route)>) -> Option<Routes> {
+        runs.is_sorted_by(|one, next| one.0 < next.0).then(|| Routes { runs: runs.into() })
+    }
+
+    pub fn by_last_shard(&self) -> &[(ShardId, Route)] {
+        &self.runs
+    }
+
     /// The number of shards.
     pub fn len(&self) -> usize {
         self.runs.last().map_or(0, |&(last, _)| usize::from(last) + 1)
@@ -125,21 +131,5 @@ impl<'a> FromIterator<&'a Route> for Routes {
 impl From<Vec<Membership>> for Routes {
     fn from(memberships: Vec<Membership>) -> Routes {
         Vec::from_iter(memberships.iter().map(Route::from)).iter().collect()
-    }
-}
-
-impl BorshSerialize for Routes {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.runs[..].serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Routes {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Routes> {
-        let runs = Vec::<(ShardId, Route)>::deserialize_reader(reader)?;
-        if !runs.is_sorted_by(|one, next| one.0 < next.0) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "the shards are out of order"));
-        }
-        Ok(Routes { runs: runs.into() })
     }
 }

@@ -74,8 +74,13 @@ impl Interest {
         self.hashes().is_none_or(|hashes| has(hashes, hash(key)))
     }
 
-    fn hashes(&self) -> Option<&[u16]> {
+    pub fn hashes(&self) -> Option<&[u16]> {
         self.0.as_ref().map(|it| &*it.0)
+    }
+
+    /// Too many hashes stand for every key.
+    pub fn of_given(hashes: Option<Vec<u16>>) -> Interest {
+        Interest(hashes.filter(|it| it.len() <= MAX_HASHES).map(|it| Hashes(it.into())))
     }
 
     fn of_hashes(hashes: impl Iterator<Item = u16>) -> Interest {

@@ -400,6 +400,17 @@ impl pawl_resp::Topology for Serving<'_> {
             || self.requests.node.view.read().is_rebuilding(node)
     }
 
+    fn cell_of(&self, node: NodeId) -> pawl_core::CellId {
+        self.exchange
+            .host
+            .layout
+            .manifest()
+            .cells
+            .as_ref()
+            .and_then(|it| it.cell_of(node))
+            .unwrap_or(0)
+    }
+
     fn keys_in(&self, shard: ShardId) -> u64 {
         self.requests.node.shards.with(shard, |replica| replica.size().live).unwrap_or(0)
     }

@@ -49,7 +49,10 @@ fn read(key: &str) -> Call {
 }
 
 fn write(key: &str, version: u64, bytes: usize) -> Call {
-    call(key, |key| Ask::Run(Operation::write(&key, version, Some(&vec![0; bytes]))))
+    call(key, |key| {
+        let write = pawl_core::Write::new(&key, version, Some(&vec![0; bytes]));
+        Ask::Run(pawl_core::Write { last_epoch: Some(pawl_core::Period::FIRST), ..write }.into())
+    })
 }
 
 fn list(shard: u16, bucket: u16) -> Call {
@@ -84,7 +87,7 @@ fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
 
     client.apply(0);
     let Ok(Some((Reply::Bulk(welcome), length))) = parse_reply(&client.out) else { panic!() };
-    let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
+    let welcome = Welcome::decode(welcome).unwrap();
     assert_eq!((welcome.node, &welcome.routes), (6, &client.node.memberships.clone().into()));
     client.out.drain(..length);
     assert_eq!(replies(&mut client), [CallReply::Pong]);
@@ -112,7 +115,7 @@ fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
 fn rejoin(client: &mut Client, digest: &str) -> Welcome {
     client.send(encode(&format!("PAWL.DIRECT 7 {digest}")));
     let Ok(Some((Reply::Bulk(welcome), _))) = parse_reply(&client.out) else { panic!() };
-    let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
+    let welcome = Welcome::decode(welcome).unwrap();
     client.out.clear();
     welcome
 }
@@ -121,11 +124,8 @@ fn rejoin(client: &mut Client, digest: &str) -> Welcome {
 fn a_client_that_has_a_map_is_welcomed_at_once_and_is_sent_only_another_map() {
     let whole = rejoin(&mut Client::new(), "another");
     assert_eq!(whole.routes.len(), 4);
-    let brief = rejoin(&mut Client::new(), &whole.digest());
-    assert_eq!(
-        brief,
-        Welcome { node: 6, round_trip_ms: 0, routes: Default::default(), addresses: vec![] }
-    );
+    let brief = rejoin(&mut Client::new(), &whole.digest);
+    assert_eq!(brief, Welcome { node: 6, digest: whole.digest, ..Welcome::default() });
 }
 
 #[test]
@@ -381,4 +381,19 @@ fn a_client_is_let_in_although_a_write_of_the_empty_key_has_been_caught() {
         _ => client.apply(0),
     }
     assert!(client.settle().starts_with('$'));
+}
+
+#[test]
+fn a_call_of_a_later_release_is_refused_and_the_next_is_served() {
+    let mut client = entered(Client::new());
+    let mut unknown_command = frames(&[write("k", 1, 0)]);
+    *unknown_command.iter_mut().rev().nth(2).unwrap() = 99;
+    client.send(
+        [frames(&[call("k", |_| Ask::Unknown)]), unknown_command, frames(&[ping()])].concat(),
+    );
+    assert_eq!(
+        replies(&mut client),
+        [CallReply::Unsupported, CallReply::Unsupported, CallReply::Pong]
+    );
+    assert!(client.session.is_idle() && !client.session.should_close());
 }

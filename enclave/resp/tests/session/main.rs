@@ -8,6 +8,7 @@ mod hostile;
 mod logins;
 mod node;
 mod ordering;
+mod recording;
 mod scans;
 mod topology;
 mod turns;

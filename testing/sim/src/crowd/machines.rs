@@ -239,7 +239,7 @@ impl Crowd {
                 let ticket = machine.calls.insert((back, call.id)) as u64;
                 machine.node.submit((ticket, call.shard, operation), now, out);
             }
-            Ask::Epochs => unreachable!("only a proxy asks that"),
+            Ask::Epochs | Ask::Unknown => unreachable!("only a proxy asks that"),
         }
     }
 

@@ -76,7 +76,7 @@ impl Callers {
                 self.waiting.insert(FIRST_TICKET + self.count, (from, call.id));
                 node.submit((FIRST_TICKET + self.count, 0, operation), now, out);
             }
-            Ask::Epochs => {}
+            Ask::Epochs | Ask::Unknown => {}
         }
     }
 

@@ -162,7 +162,7 @@ impl World {
             self.reply_to(caller, id, CallReply::Advice(advice));
         }
         match ask {
-            Ask::Epochs => unreachable!("only a proxy asks that"),
+            Ask::Epochs | Ask::Unknown => unreachable!("only a proxy asks that"),
             Ask::Ping => self.reply_to(caller, id, CallReply::Pong),
             Ask::Run(operation) => {
                 let (ticket, clock) =

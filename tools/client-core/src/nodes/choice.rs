@@ -1,6 +1,6 @@
 //! Which node is given a request.
 
-use pawl_core::{Draw, MAX_CALLS, Micros, NodeId, Route, ShardId, Voters, Welcome};
+use pawl_core::{Draw, INTERVAL, MAX_CALLS, Micros, NodeId, Route, ShardId, Voters, Welcome};
 use smallvec::SmallVec;
 
 use super::{Fault, Nodes};
@@ -52,9 +52,18 @@ impl Nodes {
     }
 
     /// How long a read may take at this node. It has no longer for being a slow one, if a replica is much quicker.
+    ///
+    /// Busy nodes save packets by answering later. A crowd that had not heard of that would hedge nearly every read.
     pub fn patience_for_a_read(&self, node: NodeId, route: &Route) -> Micros {
         let others = route.replicas().filter(|&it| self.is_connected(it));
-        others.map(|it| 2 * self.peers.patience(it)).fold(self.peers.patience(node), Micros::min)
+        let patience = others
+            .map(|it| 2 * self.peers.patience(it))
+            .fold(self.peers.patience(node), Micros::min);
+        if self.is_of_a_crowd() && self.advised_at.is_none() {
+            patience.max(INTERVAL)
+        } else {
+            patience
+        }
     }
 
     /// A replica makes the best coordinator of a write, and the same one for all clients keeps the writes of a
@@ -112,14 +121,16 @@ impl Nodes {
     fn choose(&self, route: &Route, taken: &Voters, draw: Draw, now: Micros) -> Option<NodeId> {
         let is_free = |node: &NodeId| self.takes_a_call(*node) && !taken.contains(*node);
         let rate = |node| {
+            let welcome = self.peers.advice.of(node).welcome(draw);
             let suspicion = (
                 self.peers.is_away(node, now),
                 !self.is_in_use(node),
+                welcome == Welcome::Not,
                 self.fault(node, now) == Some(Fault::Refused),
                 self.peers.is_late(node, now),
                 self.shares_a_rack(node, taken),
             );
-            (suspicion, self.peers.advice.of(node).welcome(draw), self.cost(node, route, now), node)
+            (suspicion, welcome, self.cost(node, route, now), node)
         };
         let replicas = SmallVec::<[_; 8]>::from_iter(route.replicas().filter(is_free).map(rate));
         let best = if replicas.iter().filter(|it| it.0 == Default::default()).count() > 1 {
@@ -137,7 +148,8 @@ impl Nodes {
         // every node is busy, their queues still tell them apart.
         let time = match self.peers.advice.of(node) {
             condition if condition.pressure > 0 => condition.queue().max(self.peers.newest_took()),
-            _ => self.peers.expected(node, now),
+            // One that has been slow would otherwise never again be the best of five.
+            _ => self.peers.expected(node, now).max(self.peers.newest_took() * 3 / 2),
         };
         // Its times are known only a queue late, and until then a busy client would give it everything.
         // A quiet one has too little under way to know of any queue.

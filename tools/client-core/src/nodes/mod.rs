@@ -27,6 +27,8 @@ pub(super) struct Nodes {
     pub batching: Batching,
     /// The node that has been given a read that has yet to leave. Those that leave with it go there too.
     courier: Option<NodeId>,
+    /// When a read was last hedged.
+    pub hedged_at: Option<Micros>,
     /// Indexed by node.
     all: Vec<Node>,
     /// Indexed by node: its place, if it is a member of any shard. One that is not may have been retired.
@@ -80,6 +82,7 @@ impl Nodes {
             is_quiet: true,
             batching: Batching::default(),
             courier: None,
+            hedged_at: None,
             all: Vec::new(),
             seats: Vec::new(),
             advised_at: None,
@@ -189,7 +192,9 @@ impl Nodes {
 
     pub fn set_quiet(&mut self, is_quiet: bool) {
         self.is_quiet = is_quiet;
-        self.peers.is_quiet = self.is_of_a_crowd();
+        // Its first few round trips say little, and every new client of a crowd would spend its hedges at once.
+        self.peers.is_quiet =
+            self.is_of_a_crowd() || (is_quiet && self.reads < READS_BEFORE_RETRIAL);
     }
 
     /// Only a ping is answered at once, so only a ping shows whether a node with a slow request is alive. A node that
@@ -231,7 +236,7 @@ impl Nodes {
 
     pub fn on_advice(&mut self, node: NodeId, advice: Advice) {
         let before = std::mem::take(&mut self.all[usize::from(node)].advice);
-        for (id, it) in (0..).zip(&mut self.all) {
+        for (id, it) in (0..=NodeId::MAX).zip(&mut self.all) {
             it.has_answered_accusers &= before.of(id).is_away || !advice.of(id).is_away;
         }
         self.all[usize::from(node)].advice = advice;

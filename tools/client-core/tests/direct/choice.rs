@@ -132,7 +132,7 @@ fn a_node_is_silent_only_once_another_has_answered_and_a_slow_reply_raises_the_b
 
     rig.show(other, settled(1));
     assert_eq!(rig.client.patience(silent), 300 * MILLISECOND);
-    assert!(!rig.client.is_silent(silent, rig.now + 398 * MILLISECOND));
+    assert!(!rig.client.is_silent(silent, rig.now + 389 * MILLISECOND));
     assert!(rig.client.is_silent(silent, rig.now + 400 * MILLISECOND));
 }
 

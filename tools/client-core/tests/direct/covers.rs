@@ -161,11 +161,8 @@ fn a_client_that_loses_its_whole_cover_finds_the_nodes_that_are_left() {
 fn a_map_does_not_grow_with_shards_that_have_the_same_members() {
     let few = advised(&[], Advice::default(), 30).client.routes().clone();
     let many = Routes::from_iter((0..15_000).map(|shard| &few[shard / 500]));
-    let bytes = borsh::to_vec(&many).unwrap();
-    assert_eq!(bytes.len(), borsh::to_vec(&few).unwrap().len());
-    let many: Routes = borsh::from_slice(&bytes).unwrap();
+    assert_eq!(many.runs().count(), few.runs().count());
     assert_eq!((many.len(), many.get(15_000)), (15_000, None));
     assert!(many.iter().all(|(shard, membership)| *membership == few[shard / 500]));
-    let unordered = borsh::to_vec(&vec![(1u16, &few[0]), (1, &few[1])]).unwrap();
-    assert!(borsh::from_slice::<Routes>(&unordered).is_err());
+    assert_eq!(Routes::of_runs(vec![(1, few[0].clone()), (1, few[1].clone())]), None);
 }

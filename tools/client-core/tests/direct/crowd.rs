@@ -13,8 +13,8 @@ const NODES: NodeId = 20;
 const RACKS: NodeId = 3;
 /// Each client makes three requests a second, of which half fetch three registers.
 const MEAN_GAP: Micros = SECOND / 3 / CLIENTS as u64;
-/// Requests that each cost a packet out and one back keep the queue busy for 70% of the time.
-const TIME_PER_PACKET: Micros = MEAN_GAP * 70 / 100 / 2;
+/// Requests that each cost two packets out and two back, as one with a hedge does, keep the queue busy for 70% of the time.
+const TIME_PER_PACKET: Micros = MEAN_GAP * 70 / 100 / 4;
 
 enum Event {
     Request,

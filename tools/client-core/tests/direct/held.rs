@@ -14,6 +14,7 @@ fn paused_with_a_held_round() -> Rig {
 fn a_connection_may_close_during_a_pause_while_a_round_is_held() {
     let mut rig = paused_with_a_held_round();
     rig.disconnect(0);
+    rig.wake();
     assert_eq!(rig.outcomes().len(), 5);
 }
 

@@ -59,7 +59,7 @@ fn a_hot_key_has_few_rounds_under_way_and_its_other_reads_share_the_next() {
 fn a_round_is_held_back_no_longer_than_a_reply_may_take() {
     let mut rig = Rig::connected_to(&[0]);
     (0..5).for_each(|_| rig.submit(read()));
-    rig.pass(MILLISECOND - 1);
+    rig.pass(10 * MILLISECOND - 1);
     assert_eq!(rig.asked.len(), 4);
     rig.pass(1);
     assert_eq!(rig.asked.len(), 5);

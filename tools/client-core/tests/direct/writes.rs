@@ -175,7 +175,6 @@ fn a_client_whose_only_replica_refuses_turns_to_a_node_that_has_none() {
         let mut rig = Rig::connected_to(&[0, 5]);
         rig.client.on_welcome(5, Advice::default(), rig.now);
         rig.submit(operation);
-        rig.show_all(&settled(0));
         rig.end(0, NO_QUORUM);
         rig.wake();
         rig.end(5, outcome.clone());
@@ -208,19 +207,11 @@ fn a_coordinator_that_dies_with_it_costs_no_plain_write() {
 }
 
 #[test]
-fn a_write_is_not_sent_to_a_dead_coordinator_or_to_its_rack() {
+fn a_write_goes_from_a_dead_coordinator_to_another_rack() {
     let mut rig = Rig::new();
     rig.submit(write(0));
-    while rig.coordinators().is_empty() {
-        rig.asked.retain(|(node, _)| rack(*node) != 0);
-        if rig.asked.is_empty() {
-            rig.wake()
-        } else {
-            rig.show_all(&settled(0))
-        }
-        rig.now += 1;
-    }
-    assert_eq!(rig.coordinators(), [2]);
+    fall_silent(&mut rig, 0);
+    assert_eq!(rig.coordinators(), [0, 2]);
 }
 
 #[test]
@@ -518,11 +509,11 @@ fn a_write_does_not_leave_until_a_node_has_found_its_epoch() {
 fn a_late_refusal_to_find_the_epoch_is_not_taken_for_a_refusal_of_the_write() {
     let (mut rig, first) = begun(Rig::connected_to(&[0, 2]), 5);
     rig.wake();
-    let [_, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    let [_, second] = rig.readers()[..] else { panic!("{:?}", rig.asked) };
     rig.end(second, Outcome::Epoch(1.into()));
     rig.end(second, NO_QUORUM);
     rig.pass(MILLISECOND);
-    assert_eq!(rig.coordinators(), [first, second]);
+    assert_eq!((rig.readers(), rig.coordinators()), (vec![first], vec![second]));
     rig.end(first, Outcome::Failed(Failure::Overloaded));
     rig.end(second, WRITTEN);
     assert_eq!(rig.outcomes(), [WRITTEN]);
@@ -537,7 +528,7 @@ fn a_write_that_meets_closing_connections_can_still_be_sent_twice() {
     rig.pass(50 * MILLISECOND);
     REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
     rig.wake();
-    let [first] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    let [first] = rig.readers()[..] else { panic!("{:?}", rig.asked) };
     rig.end(first, Outcome::Epoch(1.into()));
     rig.disconnect(first);
     rig.wake();
@@ -733,9 +724,9 @@ fn a_node_that_holds_nothing_is_not_believed_that_a_shard_is_halted() {
     rig.disconnect(0);
     rig.client.on_connected(5);
     rig.pass(SECOND / 4);
-    while !rig.coordinators().contains(&9) {
+    while !rig.readers().contains(&9) {
         rig.wake();
-        rig.coordinators().into_iter().filter(|&it| it != 9).for_each(|it| rig.end(it, NO_QUORUM));
+        rig.readers().into_iter().filter(|&it| it != 9).for_each(|it| rig.end(it, NO_QUORUM));
     }
     rig.end(9, Outcome::Failed(Failure::Halted));
     assert_eq!(rig.outcomes(), []);

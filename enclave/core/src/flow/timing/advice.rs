@@ -19,7 +19,7 @@ const SHORTEST_WINDOW: Micros = 3 * MEMORY;
 /// own if the reply takes 40 ms.
 const LONGEST_PACE: Micros = 3 * TARGET;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Advice {
     /// Indexed by node. It ends after the last of which there is anything to say, so it is usually empty.
     conditions: Vec<Condition>,
@@ -66,6 +66,22 @@ impl Advice {
             && hot_shards.iter().eq(&other.hot_shards)
     }
 
+    /// The nodes of which there is anything to say.
+    pub fn troubled(&self) -> impl Iterator<Item = (NodeId, Condition)> {
+        (0..=NodeId::MAX)
+            .zip(self.conditions.iter().copied())
+            .filter(|it| it.1 != Condition::default())
+    }
+
+    pub fn hot_shards(&self) -> &[ShardId] {
+        &self.hot_shards
+    }
+
+    /// Rounded down.
+    pub fn clients(&self) -> u64 {
+        u64::from(self.crowd) * CROWD_STEP
+    }
+
     pub fn is_all_well(&self) -> bool {
         self.conditions.is_empty()
     }
@@ -77,7 +93,7 @@ impl Advice {
     /// The part that is still of use when the rest has lapsed, since a long queue takes long to drain.
     pub fn of_swamped_nodes(&self) -> Advice {
         let conditions = self.conditions.iter().map(|&it| Condition { is_away: false, ..it });
-        (0..).zip(conditions).filter(|it| it.1.is_swamped()).collect()
+        (0..=NodeId::MAX).zip(conditions).filter(|it| it.1.is_swamped()).collect()
     }
 
     pub fn with_hot_shards(self, hot_shards: Vec<ShardId>) -> Advice {
@@ -102,7 +118,7 @@ impl Advice {
 
     /// The time over which the crowd is to spread its dials to any one node.
     pub fn dial_window(&self) -> Micros {
-        let window = Micros::from(self.crowd) * CROWD_STEP * LOGIN_PACE;
+        let window = self.clients() * LOGIN_PACE;
         if window > 0 { window.max(SHORTEST_WINDOW) } else { 0 }
     }
 

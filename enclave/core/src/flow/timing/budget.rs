@@ -31,6 +31,10 @@ impl Budget {
         self.credits += 1;
     }
 
+    pub fn halve(&mut self) {
+        self.credits /= 2;
+    }
+
     /// False if there is no room for this many more calls.
     pub fn spend(&mut self, calls: usize) -> bool {
         let left = self.credits.checked_sub(calls as u64 * REQUESTS_PER_HEDGE);

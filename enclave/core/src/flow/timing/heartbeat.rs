@@ -705,7 +705,6 @@ mod tests {
         assert!((0..20).filter(|&node| nodes[node].absent().count() > 0).eq([3, 4]));
     }
 
-    /// It must go on answering peeks, since a client that reaches another survivor may have no other way to read.
     #[test]
     fn a_node_whose_peers_fail_in_turn_or_with_resets_is_not_silenced() {
         let nodes = &mut cluster(20);

@@ -1,7 +1,5 @@
 //! How many connections a node asks each quiet client to keep, by how many it has room for.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 /// Up to this many clients of a node cost it little memory, so each may as well have every node to hedge to.
 const SMALL_CROWD: usize = 2_048;
 
@@ -15,19 +13,7 @@ pub enum Breadth {
 }
 
 /// How far a node is from its limit on clients. The fullest comes first.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Room {
     Full,
     Tight,

@@ -15,6 +15,8 @@ use pawl_trust::Manifest;
 
 use crate::support::*;
 
+mod cells;
+
 const KEYS: usize = 40;
 
 /// Rewrites every register with a higher version, over and over.

@@ -5,8 +5,11 @@ use pawl_trust::{Manifest, NodeAddresses};
 
 use crate::planner::with_voters;
 
-/// With fewer, three restarts at once would leave no majority.
-pub const FEWEST_NODES_FOR_MAJORITIES: usize = 7;
+/// Five nodes hold every shard, and still read with three of them off, which a majority would not. Among more, a
+/// clone-safe cell with one dead node could admit no other. See journal/planning-cells.md.
+pub const FEWEST_NODES_FOR_MAJORITIES: usize = 6;
+/// A cluster this small on loopback is for trying things out.
+const MOST_NODES_OF_A_TRIAL: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CloneGuard {
@@ -22,10 +25,11 @@ pub enum CloneGuard {
 impl CloneGuard {
     pub fn default_for(manifest: &Manifest, addresses: &[NodeAddresses]) -> CloneGuard {
         let is_on_loopback = |node| addresses[usize::from(node)].peer.is_loopback();
-        if manifest.active_node_ids().count() >= FEWEST_NODES_FOR_MAJORITIES {
-            CloneGuard::Majority
-        } else if manifest.active_node_ids().all(is_on_loopback) {
+        let nodes = manifest.active_node_ids().count();
+        if nodes <= MOST_NODES_OF_A_TRIAL && manifest.active_node_ids().all(is_on_loopback) {
             CloneGuard::Undecided
+        } else if nodes >= FEWEST_NODES_FOR_MAJORITIES {
+            CloneGuard::Majority
         } else {
             CloneGuard::CloneSafe
         }

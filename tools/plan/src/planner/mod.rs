@@ -86,19 +86,19 @@ pub struct PlanArgs {
     /// Let clients in with no TLS or password. Peers and disks stay protected
     #[arg(long)]
     pub insecure_clients: bool,
-    /// Guard against second copies of a node without leases, so that no answer waits for the voters. A
-    /// shard then heals by itself only while a write quorum of it stays up, and otherwise needs
-    /// `pawl readmit` [default: on for fewer than 7 nodes on separate hosts; larger clusters have leases]
-    // Over leases, it saves each answer a round trip. It is off where leases are possible, because a shard then
-    // needs a person after restarts that it would have healed from. Turn it on if latency matters more. See
-    // journal/leases-without-clocks.md.
+    /// Let two voters do for each check, in place of a majority, so that reads go on with more nodes off. A
+    /// cell then heals by itself from the restart of only one voter or one rack, and otherwise needs
+    /// `pawl readmit` [default: on for five nodes on separate hosts; larger clusters go by majorities]
+    // It gains fewer packets and a shorter wait for each round. It is off from six nodes up, because a cell then
+    // needs a person after restarts that it would have healed from. Turn it on if reads matter more. See
+    // journal/planning-cells.md.
     #[arg(long)]
     pub clone_safe: bool,
-    /// Give your word that no node ever runs twice. The cluster then has no leases and never needs
+    /// Give your word that no node ever runs twice. The cluster then asks no voter, and never needs
     /// `pawl readmit`. If a running node is replaced, it may serve stale values
-    // It gains 2.25 s on each restart, and healing without the operator when half of the nodes restart. It is
+    // It gains the packets of every check, and healing without the operator when half of a cell restarts. It is
     // off because an orchestrator breaks that word unasked. Turn it on only if nothing can start a node while
-    // its last process may be running. See journal/leases.md.
+    // its last process may be running. See journal/planning-cells.md.
     #[arg(long, conflicts_with = "clone_safe")]
     pub trust_single_copies: bool,
     /// Encrypt the operator's keys with a passphrase from the start, as `pawl encrypt-keys` does

@@ -93,7 +93,7 @@ pub fn second_copies(manifest: &Manifest, guard: CloneGuard) -> String {
             let alternative = match manifest.active_node_ids().count() < FEWEST_NODES_FOR_MAJORITIES
             {
                 true => format!(
-                    " With {FEWEST_NODES_FOR_MAJORITIES} nodes it could go by majorities instead, and heal from three restarts at once."
+                    " With {FEWEST_NODES_FOR_MAJORITIES} nodes it could go by majorities instead, and heal from any two restarts at once."
                 ),
                 false => String::new(),
             };

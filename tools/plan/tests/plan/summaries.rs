@@ -116,9 +116,11 @@ fn five_replicas_heal_alone_among_eleven_nodes_or_beside_three_that_are_only_not
 }
 
 #[test]
-fn fewer_than_seven_nodes_are_clone_safe_unless_they_are_on_loopback() {
-    let apart = summary(|args| use_hosts(args, "h0\nh1\nh2\nh3\nh4\nh5\n"));
-    assert_says(&apart, &["No second copy", "With 7 nodes it could go by majorities"]);
+fn five_nodes_are_clone_safe_and_six_go_by_majorities_unless_they_are_on_loopback() {
+    let five = summary(|args| use_hosts(args, "h0\nh1\nh2\nh3\nh4\n"));
+    assert_says(&five, &["No second copy", "With 6 nodes it could go by majorities"]);
+    let six = summary(|args| use_hosts(args, "h0\nh1\nh2\nh3\nh4\nh5\n"));
+    assert_says(&six, &["6 voters, of which any 2 may restart"]);
     assert_says(&summary(|args| args.nodes = Some(6)), &["on loopback trusts"]);
     assert_says(&summary(|args| args.nodes = Some(7)), &["7 voters, of which any 3 may restart"]);
 }

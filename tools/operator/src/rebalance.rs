@@ -8,7 +8,7 @@ use crate::output::println;
 
 /// Move shards until the nodes have even shares, while the cluster serves
 ///
-/// It also spreads each shard over the racks as `pawl plan` would. It shows what it will move, and
+/// It also makes cells and spreads each shard over the racks as `pawl plan` would. It shows what it will move, and
 /// changes nothing until you agree. If it is interrupted every shard goes on serving, and running
 /// it again carries on.
 #[derive(clap::Args)]

@@ -51,7 +51,7 @@ impl CloneGuard {
     /// The same, with a cell of each group of nodes.
     pub(crate) fn apply_with(self, groups: &[Vec<NodeId>], manifest: &mut Manifest) {
         let shards = manifest.memberships().iter().map(Membership::destination);
-        let cells = with_voters(groups, &manifest.rack_ids(), shards, |_| true);
+        let cells = with_voters(groups, manifest, shards, |_| true);
         manifest.trusts_single_copies = self == CloneGuard::SingleCopies;
         manifest.set_cells(Cells::new(self.defence(), cells));
     }

@@ -10,6 +10,8 @@ use super::planner::Plan;
 use crate::survey::Survey;
 use crate::words;
 
+pub const UNFINISHED: &str = "A change of the cells is half done, and is to be finished.";
+
 /// The nodes of each cell.
 pub fn present(manifest: &Manifest) -> Groups {
     manifest.cells.iter().flat_map(|it| it.cells()).map(|cell| cell.nodes.clone()).collect()
@@ -31,7 +33,7 @@ pub fn due(
     let ends = manifest.memberships().iter().zip(&plan.routes);
     let ends = ends.map(|(now, route)| route.last().unwrap_or(now.destination()));
     let members = BTreeSet::from_iter(ends.clone().flat_map(Side::members));
-    pawl_plan::with_voters(&groups, &manifest.rack_ids(), ends, |node| {
+    pawl_plan::with_voters(&groups, manifest, ends, |node| {
         !leaving.contains(&node) && (members.contains(&node) || survey.status(node).is_ok())
     })
 }
@@ -40,7 +42,7 @@ pub fn due(
 pub fn describe_change(manifest: &Manifest, plan: &Plan, due: &[Cell]) -> Option<String> {
     let cells = manifest.cells.as_ref()?;
     if cells.cells() == due {
-        return cells.is_changing().then(|| "A change of the voters is to be finished.".into());
+        return cells.is_changing().then(|| UNFINISHED.into());
     }
     let is_new = |it: &&Cell| !cells.cells().iter().any(|old| old.nodes == it.nodes);
     let mut lines = Vec::new();

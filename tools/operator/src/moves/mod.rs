@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use pawl_core::{Membership, NodeId, Side};
+use pawl_core::{Cells, Membership, NodeId, Side};
 use pawl_operator_core::Ledger;
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
@@ -180,12 +180,20 @@ impl Operation<'_> {
             memberships().filter_map(|(shard, it)| Some((shard, it.abandoned()?))).collect();
         let is_late = |it: &Membership| it.moving().is_some() && it.abandoned().is_none();
         let late: Vec<_> = memberships().filter(|it| is_late(it.1)).map(|it| it.0).collect();
-        if early.is_empty() && late.is_empty() && self.intent == Intent::default() {
+        let changing = self.manifest.cells.clone().filter(Cells::is_changing);
+        if early.is_empty()
+            && late.is_empty()
+            && changing.is_none()
+            && self.intent == Intent::default()
+        {
             println!("No move is under way.");
             return Ok(());
         }
         preview::show_abandonment(early.iter().map(|it| it.0).collect(), late);
         preview::show_old_racks(&self.manifest);
+        if changing.is_some() {
+            println!("{}", cells::UNFINISHED);
+        }
         if !self.args.consent.ask("call it off")? {
             return Ok(());
         }
@@ -196,6 +204,9 @@ impl Operation<'_> {
         self.save_intent()?;
         mover::issue(&mut self.fleet, early)?;
         self.make_moves(vec![Vec::new(); self.manifest.memberships().len()])?;
+        if let Some(cells) = changing {
+            leases::change_cells(&mut self.fleet, cells.cells().to_vec())?;
+        }
         println!("Called off: no move is under way.");
         Ok(())
     }

@@ -23,6 +23,8 @@ pub struct Health {
     pub(super) nodes: Vec<Node>,
     pub(super) alarms: Vec<Raised>,
     pub(super) cells: Vec<Cell>,
+    /// A change of the cells has taken only its first step.
+    pub(super) cells_are_changing: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     votes: Option<Votes>,
     /// What another copy of the operator's folder has done, and this one lacks.
@@ -164,6 +166,7 @@ impl Health {
         let guard = fleet.credential().folder.as_ref().map(|it| it.clone_guard()).transpose()?;
         Ok(Health {
             folder_is_behind: behind::describe(fleet)?,
+            cells_are_changing: planned.is_some_and(|it| it.is_changing()),
             votes: planned.and_then(|it| Votes::of(it, &cells)),
             awaits_guard: guard == Some(CloneGuard::Undecided)
                 && guard != Some(CloneGuard::default_for(&folder.manifest, &folder.addresses)),

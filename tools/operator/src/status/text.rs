@@ -138,7 +138,13 @@ impl Health {
         for (remark, shards) in &remarks {
             write!(f, "\nMoving, {}{remark}.", list("shard", shards.iter().copied()))?;
         }
-        if !remarks.is_empty() {
+        if self.cells_are_changing {
+            write!(
+                f,
+                "\nThe cells are changing, and need both their old voters and their new ones."
+            )?;
+        }
+        if !remarks.is_empty() || self.cells_are_changing {
             write!(
                 f,
                 "\n  If no `pawl rebalance` or `pawl retire` is running, run it again to finish."

@@ -92,6 +92,8 @@ fn fewer_shards_than_cells_go_to_different_cells() {
     let manifest = planned(3, |args| args.nodes = Some(66)).manifest;
     assert_eq!((sizes(&manifest), spanning(&manifest)), (vec![11; 6], 0));
     assert_eq!(shares(&manifest, Membership::members), (0, 1));
+    let cells = manifest.cells.unwrap();
+    assert!(cells.ids().all(|cell| cells.margin(cell, |_| true) == Some(5)));
 }
 
 #[test]

@@ -3,30 +3,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_core::{Cell, NodeId, RackId, Side, Voter};
+use pawl_trust::Manifest;
 
 use super::CELL_SIZES;
 
-/// Gives each group its voters, from those that `may_vote`. `racks` is indexed by node, and `shards` says
-/// where the shards are to be.
+/// Gives each group its voters, from those that `may_vote`. `shards` says where the shards are to be.
 ///
-/// A node that is only a notary has two votes, so that three such nodes outvote five replicas that restart together.
+/// A node that is only a notary has two votes, so that three such nodes outvote five replicas that restart
+/// together. Eleven voters do that anyway, so among them a node that merely happens to hold no replica has one.
 pub fn with_voters<'a>(
     groups: &[Vec<NodeId>],
-    racks: &[RackId],
+    manifest: &Manifest,
     shards: impl Iterator<Item = &'a Side> + Clone,
     may_vote: impl Fn(NodeId) -> bool,
 ) -> Vec<Cell> {
     let all = |part: fn(&Side) -> &[NodeId]| BTreeSet::from_iter(shards.clone().flat_map(part));
-    let only_notaries = &all(Side::notaries) - &all(Side::replicas);
-    let voter = |node: NodeId| Voter {
-        node,
-        votes: 1 + u8::from(only_notaries.contains(&node)),
-        rack: racks[usize::from(node)],
-    };
+    let (only_notaries, racks) = (&all(Side::notaries) - &all(Side::replicas), manifest.rack_ids());
     let cell = |group: &Vec<NodeId>| {
         let mut nodes = group.clone();
         nodes.sort_unstable();
-        let mut voters = spread(nodes.iter().copied().filter(|&node| may_vote(node)).map(voter));
+        let voter = |&node: &NodeId| Voter { node, votes: 1, rack: racks[usize::from(node)] };
+        let mut voters = spread(nodes.iter().filter(|&&node| may_vote(node)).map(voter));
+        let are_few = voters.len() < *CELL_SIZES.start();
+        for Voter { node, votes, .. } in
+            voters.iter_mut().filter(|it| only_notaries.contains(&it.node))
+        {
+            *votes += u8::from(are_few || manifest.nodes[usize::from(*node)].notary_only);
+        }
         outvote_largest_rack(&mut voters);
         Cell { nodes, voters }
     };

@@ -20,7 +20,7 @@ A member that has recovered refuses every record below the shard's limit. It is 
 The first fix had a stopping node serve on for 24 round trips to its farthest peer. It went by the quickest round trip of the last 10 to 20 s, so it left too soon if the delay was newer.
 A busy machine slows a write as distance does. With no delay, seven writes of 138,000 once failed, and 29 in one run of CI.
 
-**The fix.** A stopping node sends its clients away, and then [tells every peer that it is leaving](../enclave/node/src/peers/departures.rs). Each of the peer's loops answers once the writes that it then had under way have ended.
+**The fix.** A stopping node sends its clients away, and then [tells every peer that it is leaving](../enclave/core/src/engine/departures.rs). Each of the peer's loops answers once the writes that it then had under way have ended.
 So a write meets at most one departure, and nothing is estimated. We did not choose a fixed wait of one deadline, which would make every restart 1.8 s longer.
 
 **The cost.** A stop takes as long as the slowest write under way, up to a request's deadline. With one peer at 90 ms, 300 restarts took 266 s, and with none they took 25 s. The peer format has one more frame.

@@ -1,4 +1,4 @@
-//! Frames: a four-byte length, then the Borsh encoding.
+//! Frames: a four-byte length, then the Borsh encoding. A [batch](crate::Encoder) is the one exception.
 
 use std::io;
 

@@ -1,5 +1,6 @@
 //! What two ends tell each other as a connection opens, and a connection whose calls block.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
@@ -9,7 +10,8 @@ use pawl_core::{Incarnation, NodeId};
 use pawl_trust::{Identity, PublicKey, Roster, SignedAccess};
 use rustls::Connection;
 
-use crate::frame::{body_length, encode, longest_frame_from};
+use crate::batch::{Decoder, frame_length, is_batch};
+use crate::frame::{encode, longest_frame_from};
 use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 use crate::{FORMAT_VERSION, Opening};
 
@@ -97,6 +99,8 @@ pub struct Channel {
     pub shown: Option<PublicKey>,
     /// The peer format that both ends speak.
     pub format: u32,
+    /// The bodies of the frames that the rest of a batch stands for.
+    pub(crate) unread: VecDeque<Vec<u8>>,
 }
 
 impl Channel {
@@ -134,11 +138,22 @@ impl Channel {
     }
 
     pub fn receive<T: BorshDeserialize>(&mut self) -> io::Result<T> {
+        if let Some(body) = self.unread.pop_front() {
+            return borsh::from_slice(&body);
+        }
         let mut prefix = [0; 4];
         self.read_exact(&mut prefix)?;
-        let mut body = vec![0; body_length(prefix, longest_frame_from(self.peer))?];
+        let mut body = vec![0; frame_length(prefix, longest_frame_from(self.peer))?];
         self.read_exact(&mut body)?;
-        borsh::from_slice(&body)
+        if !is_batch(prefix) {
+            return borsh::from_slice(&body);
+        }
+        let (batch, mut decoder) = ([&prefix[..], &body].concat(), Decoder::default());
+        let rest = &mut &batch[..];
+        while let Some(frame) = decoder.decode(rest)? {
+            self.unread.push_back(borsh::to_vec(&frame)?);
+        }
+        self.receive()
     }
 
     fn open(

@@ -3,6 +3,7 @@
 //! A connection is mutual TLS, then [`Formats`] and a [`Hello`] each way, then [`Frame`]s.
 //! The one exception is an [`introduction`].
 
+mod batch;
 mod formats;
 mod frame;
 mod handshake;
@@ -10,6 +11,7 @@ pub mod introduction;
 mod opening;
 mod time_limited;
 
+pub use batch::{Decoder, Encoder};
 pub use formats::{FORMAT_VERSION, Formats, OLDEST_FORMAT};
 pub use frame::{
     Dismissal, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES, decode,

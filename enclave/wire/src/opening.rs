@@ -91,7 +91,7 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
     pub fn finish(self, socket: TcpStream) -> (Channel, Hello) {
         let Stage::Nothing(peer, format, hello) = self.stage else { panic!("it is not open") };
         let shown = self.roster.peer_tls.shown;
-        (Channel { socket, tls: self.tls, peer, shown, format }, *hello)
+        (Channel { socket, tls: self.tls, peer, shown, format, unread: Default::default() }, *hello)
     }
 
     fn new(roster: &'a Roster, mut tls: Connection, hello: H) -> Self {

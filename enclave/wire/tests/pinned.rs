@@ -41,6 +41,11 @@ fn hellos_and_frames_have_the_pinned_bytes() {
         assert_eq!(encoded(&decode::<Frame>(&mut &bytes[..]).unwrap().unwrap()), bytes);
         note(name(&frame), bytes);
     }
+    for message in messages().filter(pawl_core::FlatBatch::takes).map(Frame::Message) {
+        let (mut encoder, mut twice) = (pawl_wire::Encoder::default(), Vec::new());
+        (0..2).for_each(|_| encoder.encode(&message, &mut twice));
+        note("batch", twice);
+    }
     if env::var_os("UPDATE_PINNED").is_some() {
         fs::write(PINNED, &found).unwrap();
     }

@@ -1,14 +1,16 @@
-//! A peer's bytes, once TLS has been taken off. What decodes must encode to the same bytes.
+//! A peer's bytes, once TLS has been taken off. What decodes must encode to the same bytes, or in a batch to the same messages.
 
 #![no_main]
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use libfuzzer_sys::fuzz_target;
 use pawl_fuzz::{bytes, samples, seed};
-use pawl_wire::{Frame, Hello, decode, encode};
+use pawl_wire::{Decoder, Encoder, Frame, Hello, decode, encode};
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    samples::frames().into_iter().map(|frame| bytes(&frame)).chain([bytes(&samples::hello())])
+    let frames = samples::frames();
+    let others = [bytes(&samples::hello()), in_batches(&frames)];
+    frames.into_iter().map(|frame| bytes(&frame)).chain(others)
 }
 
 fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
@@ -17,7 +19,22 @@ fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     let framed = [&(input.len() as u32).to_le_bytes(), input].concat();
     round_trip::<Frame>(&framed);
     round_trip::<Hello>(&framed);
+    let batch = [&(1 << 31 | input.len() as u32).to_le_bytes(), input].concat();
+    for frames in [input, &batch].map(out_of_batches) {
+        assert_eq!(bytes(&out_of_batches(&in_batches(&frames))), bytes(&frames));
+    }
 });
+
+fn in_batches(frames: &[Frame]) -> Vec<u8> {
+    let (mut encoder, mut output) = (Encoder::default(), Vec::new());
+    frames.iter().for_each(|frame| encoder.encode(frame, &mut output));
+    output
+}
+
+fn out_of_batches(mut input: &[u8]) -> Vec<Frame> {
+    let mut decoder = Decoder::default();
+    std::iter::from_fn(|| decoder.decode(&mut input).ok()?).collect()
+}
 
 fn round_trip<T: BorshDeserialize + BorshSerialize>(input: &[u8]) {
     let (mut rest, mut again) = (input, Vec::new());

@@ -7,6 +7,7 @@ pub(crate) mod epochs;
 pub(crate) mod era;
 pub(crate) mod exposure;
 pub(crate) mod fields;
+pub(crate) mod flat;
 pub(crate) mod horizon;
 pub(crate) mod inquiry;
 pub(crate) mod kept;

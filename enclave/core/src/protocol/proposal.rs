@@ -33,7 +33,7 @@ pub struct Proposal {
 /// refusing whatever is below. Versioned records have a limit of their own, so that they hold up no plain write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Limits {
-    counters: [u64; 2],
+    pub(crate) counters: [u64; 2],
     /// In a page: no versioned record that its sender helped to complete under an earlier membership reaches this.
     pub(crate) of_earlier_memberships: u64,
 }

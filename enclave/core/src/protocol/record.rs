@@ -288,6 +288,15 @@ impl Record {
         self.0.len()
     }
 
+    /// As it travels.
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Record> {
+        Some(Record(bytes.into())).filter(Record::is_well_formed)
+    }
+
     /// Loads its header and the start of its key.
     pub(crate) fn touch(&self) {
         crate::table::fetch_start(&*self.0, crate::table::RECORD_BYTES);

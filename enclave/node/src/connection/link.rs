@@ -6,7 +6,9 @@ use std::sync::Arc;
 use mio::net::TcpStream;
 use pawl_core::{Lineage, Micros, ProcessId};
 use pawl_trust::{Identity, PublicKey};
-use pawl_wire::{Channel, Formats, Frame, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES};
+use pawl_wire::{
+    Channel, Decoder, Encoder, Formats, Frame, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES,
+};
 
 use super::Stream;
 use crate::layout::Layout;
@@ -53,6 +55,8 @@ pub(crate) struct Link {
     told_history: u64,
     /// Its manifest is to go ahead of the next frame.
     unannounced: Option<Arc<Layout>>,
+    encoder: Encoder,
+    decoder: Decoder,
     input: Vec<u8>,
     /// How much of the input has been given out.
     decoded_bytes: usize,
@@ -88,6 +92,8 @@ impl Link {
             known_serial: lineage.serial,
             lineage,
             unannounced: None,
+            encoder: Encoder::default(),
+            decoder: Decoder::default(),
             input: Vec::new(),
             decoded_bytes: 0,
             decoded_frames: 0,
@@ -136,6 +142,7 @@ impl Link {
     }
 
     /// Queues the manifest if the peer may lack it. It is never dropped, since nothing resends it.
+    #[inline]
     pub fn announce(&mut self) {
         let Some(layout) = self.unannounced.take() else { return };
         let (is_node, history) =
@@ -163,7 +170,7 @@ impl Link {
         if self.output.len() < MAX_UNSENT_BYTES
             || matches!(frame, Frame::Access(_) | Frame::Mark | Frame::Leaving | Frame::Marked)
         {
-            pawl_wire::encode(frame, &mut self.output);
+            self.encoder.encode(frame, &mut self.output);
         }
     }
 
@@ -180,7 +187,7 @@ impl Link {
     #[inline]
     pub fn next_frame(&mut self) -> io::Result<Option<Frame>> {
         let mut rest = &self.input[self.decoded_bytes..];
-        let Some(frame) = pawl_wire::decode(&mut rest)? else {
+        let Some(frame) = self.decoder.decode(&mut rest)? else {
             self.input.drain(..self.decoded_bytes);
             (self.decoded_bytes, self.decoded_frames) = (0, 0);
             shrink_if_empty(&mut self.input);
@@ -202,6 +209,7 @@ impl Link {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
+        self.encoder.end_batch();
         self.stream.write(&mut self.output)?;
         shrink_if_empty(&mut self.output);
         Ok(())
@@ -212,6 +220,7 @@ impl Link {
         self.output.shrink_to_fit();
     }
 
+    #[inline]
     fn limit_observer(&self, amount: usize, most: usize) -> io::Result<()> {
         if self.peer == Identity::Observer && amount > most {
             return Err(io::Error::other("the observer asks for too much at once"));

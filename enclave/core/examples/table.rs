@@ -68,7 +68,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             let started = Instant::now();
             for batch in keys.chunks(at_once) {
                 if at_once > 1 {
-                    Replica::prefetch(batch.iter().map(|(replica, key)| (*replica, &key[..])));
+                    let keys = batch.iter().map(|(replica, key)| (*replica, &key[..], None));
+                    Replica::prefetch(&smallvec::SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys));
                 }
                 for (replica, key) in batch {
                     let record = replica.reading(key).and_then(|it| it.settled);

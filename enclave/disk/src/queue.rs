@@ -12,6 +12,7 @@ use crate::section::{Item, size_bytes};
 
 /// The writer joins as many of these as its disk has room for.
 const SMALLEST_BATCH_BYTES: u64 = 1 << 20;
+const MOST_ITEMS_AHEAD: usize = 4_096;
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -40,6 +41,8 @@ struct Waiting {
     appended: Position,
     /// What is on the disk. `durable` lags behind this while writes are throttled.
     written: Position,
+    /// How many the last batch had. The next begins with room for as many, and so is seldom moved.
+    last_items: usize,
     is_closed: bool,
 }
 
@@ -79,7 +82,8 @@ impl Queue {
         waiting.appended += 1;
         let position = waiting.appended;
         if waiting.batches.back().is_none_or(|batch| batch.bytes >= SMALLEST_BATCH_BYTES) {
-            waiting.batches.push_back(Batch::default());
+            let items = Vec::with_capacity(waiting.last_items);
+            waiting.batches.push_back(Batch { items, ..Batch::default() });
         }
         let batch = waiting.batches.back_mut().expect("there is a batch with room");
         add(batch);
@@ -118,7 +122,10 @@ impl Queue {
 
     pub fn mark_written(&self, batch: &Batch) {
         self.backlog_bytes.fetch_sub(batch.bytes, Relaxed);
-        self.waiting.lock().written = batch.last;
+        let mut waiting = self.waiting.lock();
+        (waiting.written, waiting.last_items) =
+            (batch.last, batch.items.len().min(MOST_ITEMS_AHEAD));
+        drop(waiting);
         self.flushed.notify_all();
     }
 

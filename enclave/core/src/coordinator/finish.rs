@@ -23,7 +23,13 @@ use crate::{
     Parent, Record, Request, RoundId, Tag,
 };
 
-type Stores = SmallVec<[(NodeId, Incarnation); 8]>;
+/// Members that have stored, each with the incarnation that did.
+#[derive(Clone, Default, PartialEq, Hash)]
+struct Stores {
+    nodes: Voters,
+    /// In order of node.
+    incarnations: SmallVec<[Incarnation; 8]>,
+}
 
 #[derive(Clone, Hash)]
 pub(super) struct Finish {
@@ -42,7 +48,7 @@ pub(super) struct Finish {
     began_at: Micros,
     /// One of those has promised another change, and has not merely restarted.
     pub has_a_rival: bool,
-    /// The store replies in hand, in order of node, one for each.
+    /// The store replies in hand.
     stored: Stores,
     /// The members that owe a reply to the store.
     awaited: Voters,
@@ -94,7 +100,7 @@ impl Finish {
             outbid_after: 0,
             began_at: context.now,
             has_a_rival: false,
-            stored: Stores::new(),
+            stored: Stores::default(),
             awaited: Voters::default(),
             spare: choose_spare(context),
             confirm: None,
@@ -113,9 +119,9 @@ impl Finish {
 
     /// Loads what the next reply will need.
     pub fn touch(&self) {
-        let confirm = self.confirm.as_ref().map(|it| (it.round, it.members.len()));
-        black_box((self.store_round, self.stored.len(), self.awaited.is_empty(), confirm));
-        black_box((self.stored.last().copied(), self.decider));
+        let confirm = self.confirm.as_ref().map(|it| (it.round, it.confirmed.is_empty()));
+        black_box((self.store_round, self.has_stored(0), self.awaited.is_empty(), confirm));
+        black_box((self.stored.incarnations.len(), self.decider));
     }
 
     pub fn outbid_by(&self) -> u64 {
@@ -146,11 +152,7 @@ impl Finish {
             self.awaited.remove(from);
         }
         match answer {
-            Some((_, Answer::Stored { incarnation, .. })) => {
-                self.stored.retain(|&mut (node, _)| node != from);
-                self.stored.push((from, incarnation));
-                self.stored.sort_unstable();
-            }
+            Some((_, Answer::Stored { incarnation, .. })) => self.stored.insert(from, incarnation),
             Some((_, Answer::Confirmed)) => {
                 let confirm = self.confirm.as_mut()?;
                 confirm.confirmed.insert(from);
@@ -181,13 +183,13 @@ impl Finish {
                 self.hurry_spare(context);
                 // It has restarted since it stored, so its store reply is worth nothing.
                 if round != self.store_round {
-                    self.stored.retain(|&mut (node, _)| node != from);
+                    self.stored.remove(from);
                     self.confirm = None;
                 }
             }
         }
         if self.confirm.is_none() && membership.is_write_quorum(|node| self.has_stored(node)) {
-            let patience = self.stored.iter().map(|&(node, _)| context.patience(node)).max();
+            let patience = self.stored.nodes.iter().map(|node| context.patience(node)).max();
             context.retry_in(patience.map_or(SLOW_ROUND, |patience| 2 * patience));
             self.begin_confirm(context);
         }
@@ -229,10 +231,9 @@ impl Finish {
     /// are on their way, so a round that may be about to succeed is left alone.
     fn is_new_round_promising(&self, context: &Context) -> bool {
         let Some(confirm) = &self.confirm else { return false };
-        let is_likely = |store: &&(NodeId, Incarnation)| {
-            confirm.counts_on(store.0) || !confirm.members.contains(store)
-        };
-        let has = |node| self.stored.iter().filter(is_likely).any(|store| store.0 == node);
+        let is_likely =
+            |node| confirm.counts_on(node) || confirm.members.get(node) != self.stored.get(node);
+        let has = |node| self.has_stored(node) && is_likely(node);
         confirm.members != self.stored
             && context.membership.is_write_quorum(has)
             && !confirm.may_soon_succeed(context)
@@ -253,7 +254,7 @@ impl Finish {
     }
 
     fn has_stored(&self, node: NodeId) -> bool {
-        self.stored.iter().any(|store| store.0 == node)
+        self.stored.nodes.contains(node)
     }
 
     fn begin_confirm(&mut self, context: &mut Context) {
@@ -292,7 +293,7 @@ impl Finish {
 
     fn ask_members(&self, is_repeat: bool, context: &mut Context) {
         let Some(confirm) = &self.confirm else { return };
-        for &(node, _) in &confirm.members {
+        for node in confirm.members.nodes.iter() {
             if !(confirm.counts_on(node) || (is_repeat && context.is_queued_at(node))) {
                 self.ask(confirm, node, Key::new(self.record.key()), context);
             }
@@ -310,11 +311,10 @@ impl Finish {
     }
 
     fn ask(&self, confirm: &Confirm, node: NodeId, key: Key, context: &mut Context) {
-        let store = confirm.members.iter().find(|&&(member, _)| member == node);
         let request = Request::Confirm {
             epoch: self.epoch,
             key,
-            incarnation: store.map(|&(_, incarnation)| incarnation),
+            incarnation: confirm.members.get(node),
             confirmation: Confirmation {
                 tag: self.record.tag(),
                 attempt: self.attempt,
@@ -368,6 +368,25 @@ fn choose_spare(context: &Context) -> Option<NodeId> {
     choice.rank(shard, membership, me, now).into_iter().rfind(is_spare)
 }
 
+impl Stores {
+    fn get(&self, node: NodeId) -> Option<Incarnation> {
+        self.nodes.contains(node).then(|| self.incarnations[self.nodes.rank(node)])
+    }
+
+    fn insert(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.remove(node);
+        self.nodes.insert(node);
+        self.incarnations.insert(self.nodes.rank(node), incarnation);
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        if self.nodes.contains(node) {
+            self.incarnations.remove(self.nodes.rank(node));
+            self.nodes.remove(node);
+        }
+    }
+}
+
 impl Confirm {
     fn has_succeeded(&self, membership: &Membership) -> bool {
         membership.is_write_quorum(|node| self.has(node) && self.confirmed.contains(node))
@@ -386,7 +405,7 @@ impl Confirm {
     }
 
     fn has(&self, node: NodeId) -> bool {
-        self.members.iter().any(|member| member.0 == node)
+        self.members.nodes.contains(node)
     }
 
     /// Whether `node` has confirmed, or is this node's own and will when it is asked.

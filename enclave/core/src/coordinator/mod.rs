@@ -20,6 +20,7 @@ mod write;
 
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
+use std::mem::offset_of;
 use std::sync::Arc;
 
 use slab::Slab;
@@ -104,7 +105,9 @@ pub struct ReadCounts {
     pub shared: u64,
 }
 
+/// `work` comes last, so that a reply to a write need load only the start of it.
 #[derive(Clone, Hash)]
+#[repr(C)]
 struct Task {
     /// `None` if nobody waits for it, as for a write that is abandoned or on offer.
     ticket: Option<Ticket>,
@@ -211,10 +214,16 @@ impl Coordinator {
     pub fn prefetch<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
         let mut tasks = SmallVec::<[_; PREFETCH_KEYS]>::new();
         for message in messages {
-            if let &Message::Reply { round, .. } = message
+            if let &Message::Reply { round, ref reply } = message
                 && let Some(task) = self.tasks.get(self.shared.unique.label(round) as usize)
             {
-                crate::table::fetch(task);
+                match reply {
+                    Ok((_, Answer::Read(_) | Answer::AtRest(..))) => crate::table::fetch(task),
+                    _ => crate::table::fetch_start(
+                        task,
+                        offset_of!(Task, work) + 2 * size_of::<u128>(),
+                    ),
+                }
                 tasks.push(task);
             }
         }

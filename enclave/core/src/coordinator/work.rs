@@ -10,6 +10,7 @@ use crate::{Failure, Key, Membership, Operation, Outcome, RoundId, Write};
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are reads, which then allocate nothing")]
+#[repr(u8)]
 pub(super) enum Work {
     Read(Read),
     Write(Box<Writing>),

@@ -303,7 +303,7 @@ impl Message {
     }
 
     /// The key that a replica will look up for it.
-    /// A member that [has the digest](crate::Replica::has_digest) will not look the key up.
+    /// A member that has the digest will not look the key up.
     pub fn key_to_prefetch(&self) -> Option<(ShardId, &[u8], Option<Digest>)> {
         let key: &[u8] = match self {
             Message::Settle { key, .. } => key,

@@ -50,7 +50,7 @@ use self::successors::Successors;
 use crate::protocol::log::NoDisk;
 
 use crate::protocol::unique::Unique;
-use crate::table::Table;
+use crate::table::{Table, fetch, fetch_start};
 use crate::{
     Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Keep, Kept, Key, Limits, Log,
     Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Position, Pull, Record,
@@ -494,14 +494,20 @@ impl Replica {
     }
 
     /// Makes the lookups of these keys that follow quicker, and has no other effect. It pays from two keys to
-    /// [`PREFETCH_KEYS`](crate::PREFETCH_KEYS).
-    pub fn prefetch<'a>(keys: impl Iterator<Item = (&'a Replica, &'a [u8])>) {
-        crate::table::prefetch(keys.map(|(replica, key)| (replica.tables().0, key)));
-    }
-
-    /// Whether it would answer a [`Request::Compare`](crate::Request::Compare) from this digest alone.
-    pub fn has_digest(&self, digest: crate::Digest) -> bool {
-        self.tables().0.secret_digest() == digest
+    /// [`PREFETCH_KEYS`](crate::PREFETCH_KEYS). A member whose secret digest is the one given will not look its key up.
+    pub fn prefetch(keys: &[(&Replica, &[u8], Option<crate::Digest>)]) {
+        for &(replica, ..) in keys {
+            fetch_start(&replica.state, 1);
+            fetch(&replica.me);
+            fetch(&replica.membership);
+        }
+        for &(replica, ..) in keys {
+            fetch(replica.tables().0);
+            fetch(&*replica.membership);
+        }
+        let tables = keys.iter().map(|&(replica, key, digest)| (replica.tables().0, key, digest));
+        let needed = tables.filter(|&(table, _, digest)| digest != Some(table.secret_digest()));
+        crate::table::prefetch(needed.map(|(table, key, _)| (table, key)));
     }
 
     pub fn is_loading(&self) -> bool {

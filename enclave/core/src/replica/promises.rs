@@ -6,7 +6,7 @@
 use std::hash::{Hash, Hasher};
 
 use hashbrown::DefaultHashBuilder;
-use indexmap::IndexMap;
+use indexmap::{Equivalent, IndexMap};
 use smallvec::SmallVec;
 
 use crate::flow::timing::MEMORY;
@@ -32,6 +32,8 @@ pub(super) struct Promises {
     minimums: [Proposal; 2],
     /// The highest reservation that it has forgotten.
     reserved: Proposal,
+    /// How many its entries have. While there are none, a settle looks no entry up.
+    reservations: usize,
     /// Below this counter, versioned records may be complete that no entry here or at another replica shows.
     forgotten: u64,
     /// Above the counter of every versioned record that it has taken.
@@ -47,6 +49,10 @@ pub(super) struct Promises {
 
 /// In the order in which they came, so that a new one is written next to the last, where the cache is warm.
 type Entries = IndexMap<(Key, u64), Entry, DefaultHashBuilder>;
+
+/// Finds an entry without a copy of its key.
+#[derive(Hash)]
+struct Name<'a>(&'a [u8], u64);
 
 /// Of one version of one register.
 #[derive(Clone, Hash)]
@@ -161,6 +167,8 @@ impl Promises {
             if entry.reserved.len() > MAX_RESERVED {
                 let earliest = entry.reserved.remove(0);
                 self.reserved = self.reserved.max(earliest);
+            } else {
+                self.reservations += usize::from(reserves);
             }
             Promise::Given(descent)
         }
@@ -169,9 +177,13 @@ impl Promises {
     /// Drops reservations that no write need outrank. One that was merely forgotten would count for every
     /// register, and writes that change nothing would store records to outrank it.
     pub fn release(&mut self, key: &[u8], is_over: impl Fn(Proposal) -> bool) {
-        let name = (Key::new(key), 0);
-        if let Some(entry) = self.recent.get_mut(&name).or_else(|| self.older.get_mut(&name)) {
+        let name = Name(key, 0);
+        if self.reservations > 0
+            && let Some(entry) = self.recent.get_mut(&name).or_else(|| self.older.get_mut(&name))
+        {
+            self.reservations -= entry.reserved.len();
             entry.reserved.retain(|it| !is_over(*it));
+            self.reservations += entry.reserved.len();
         }
     }
 
@@ -226,6 +238,7 @@ impl Promises {
         let mut forgotten = std::mem::take(&mut self.older);
         for ((_, version), entry) in forgotten.drain(..) {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
+            self.reservations -= entry.reserved.len();
             self.reserved = entry.reserved.into_iter().fold(self.reserved, Proposal::max);
             let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
             self.forgotten = self.forgotten.max(above);
@@ -250,7 +263,7 @@ impl Promises {
     }
 
     fn get(&self, key: &[u8], version: u64) -> Option<&Entry> {
-        let name = (Key::new(key), version);
+        let name = Name(key, version);
         self.recent.get(&name).or_else(|| self.older.get(&name))
     }
 
@@ -271,6 +284,12 @@ impl Promises {
         entry.or_insert_with_key(|name| {
             self.older.swap_remove(name).map_or_else(new, Entry::renewed)
         })
+    }
+}
+
+impl Equivalent<(Key, u64)> for Name<'_> {
+    fn equivalent(&self, (key, version): &(Key, u64)) -> bool {
+        (self.0, self.1) == (key, *version)
     }
 }
 

@@ -16,12 +16,7 @@ const LINE_BYTES: usize = 64;
 pub(crate) const RECORD_BYTES: usize = 3 * LINE_BYTES;
 
 pub(crate) fn prefetch<'a>(keys: impl Iterator<Item = (&'a Table, &'a [u8])>) {
-    let mut tables = [None; PREFETCH_KEYS];
-    tables.iter_mut().zip(keys).for_each(|(place, it)| *place = Some(it));
-    tables.iter().flatten().for_each(|it| fetch(it.0));
-    prefetch_positions(
-        tables.into_iter().flatten().map(|(table, key)| (table, table.position(key))),
-    );
+    prefetch_positions(keys.map(|(table, key)| (table, table.position(key))));
 }
 
 pub(super) fn prefetch_positions<'a>(positions: impl IntoIterator<Item = (&'a Table, u64)>) {
@@ -30,10 +25,13 @@ pub(super) fn prefetch_positions<'a>(positions: impl IntoIterator<Item = (&'a Ta
         *place = table.segments.candidate(position).map(|segment| (&**segment, position, 0));
         place.inspect(|it| it.0.fetch_header());
     }
+    for &(segment, position, _) in found.iter().flatten() {
+        segment.index.fetch(segment.prefix(position));
+        segment.fetch_unsettled();
+    }
     let mut pending = [None; PREFETCH_KEYS];
     for (place, pending) in found.iter_mut().zip(&mut pending) {
         let Some((segment, position, _)) = *place else { continue };
-        segment.index.fetch(segment.prefix(position));
         *pending = segment.unsettled_with(position).next().map(|it| it.1).inspect(|it| fetch(*it));
         // While a write is under way, the register's records are outside the pages.
         place.take_if(|_| pending.is_some());

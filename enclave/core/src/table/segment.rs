@@ -66,6 +66,14 @@ impl Segment {
         super::fetch_start(self, std::mem::offset_of!(Segment, totals));
     }
 
+    /// Loads the start of what [`Segment::unsettled_with`] searches.
+    #[inline]
+    pub fn fetch_unsettled(&self) {
+        if self.unsettled.spilled() {
+            super::fetch_start(&self.unsettled[..], super::RECORD_BYTES);
+        }
+    }
+
     /// Keys are in the order of their positions, and then of their bytes.
     pub fn find(&self, position: u64, key: &[u8], secrets: &Secrets) -> Slot {
         if position > self.last {

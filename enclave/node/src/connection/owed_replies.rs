@@ -3,9 +3,8 @@
 //! A coordinator cannot tell a slow request from a lost one, so it sends it again. But an open link loses nothing. On a
 //! narrow one each copy would make the next request late, and the queue would outlast the load that began it.
 
-use std::collections::BTreeSet;
-
-use pawl_core::{DEADLINE, Message, Micros, Request, RoundId};
+use hashbrown::HashSet;
+use pawl_core::{Answer, DEADLINE, Message, Micros, Request, RoundId};
 
 /// A peer that has too many replies waiting drops some, so nothing is remembered for long.
 const GENERATION: Micros = DEADLINE;
@@ -13,7 +12,7 @@ const GENERATION: Micros = DEADLINE;
 #[derive(Clone, Default)]
 pub(crate) struct OwedReplies {
     /// Those of this generation, and of the last.
-    rounds: [BTreeSet<RoundId>; 2],
+    rounds: [HashSet<RoundId>; 2],
     ages_at: Micros,
 }
 
@@ -28,14 +27,17 @@ impl OwedReplies {
         }
         if now >= self.ages_at {
             self.ages_at = now + GENERATION;
-            self.rounds = [BTreeSet::new(), std::mem::take(&mut self.rounds[0])];
+            self.rounds = [HashSet::new(), std::mem::take(&mut self.rounds[0])];
         }
         !self.rounds[1].contains(round) && self.rounds[0].insert(*round)
     }
 
     pub fn on_received(&mut self, message: &Message) {
-        if let Message::Reply { round, .. } = message {
-            self.rounds.iter_mut().for_each(|it| _ = it.remove(round));
+        if let Message::Reply { round, reply } = message
+            && !matches!(reply, Ok((_, Answer::Confirmed)))
+            && !self.rounds[0].remove(round)
+        {
+            self.rounds[1].remove(round);
         }
     }
 }

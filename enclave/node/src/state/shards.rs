@@ -13,6 +13,7 @@ use pawl_core::{
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
 use pawl_wire::Alarm;
+use smallvec::SmallVec;
 
 use super::give_way;
 use super::memory::Memory;
@@ -323,21 +324,18 @@ impl Shards {
     }
 
     /// See [`Replica::prefetch`]. It holds several shards' locks for a moment, so it waits for none.
-    pub fn prefetch<'a>(
-        &self,
-        keys: impl Iterator<Item = (ShardId, &'a [u8], Option<Digest>)> + Clone,
-    ) {
-        if keys.clone().nth(1).is_none() {
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (ShardId, &'a [u8], Option<Digest>)>) {
+        let keys = SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys);
+        if keys.len() < 2 {
             return;
         }
-        let lock = |(shard, _, _)| Some((shard, self.serving(shard)?.replica.try_lock()?));
-        let mut locked = Vec::with_capacity(PREFETCH_KEYS);
-        locked.extend(keys.clone().filter_map(lock));
-        let replica = |shard| locked.iter().find(|it| it.0 == shard)?.1.as_deref();
-        Replica::prefetch(keys.filter_map(|(shard, key, digest)| {
-            let needs_key = |replica: &&Replica| digest.is_none_or(|it| !replica.has_digest(it));
-            Some((replica(shard).filter(needs_key)?, key))
-        }));
+        let lock = |&(shard, _, _)| Some((shard, self.serving(shard)?.replica.try_lock()?));
+        let locked = SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys.iter().filter_map(lock));
+        let with_replica = |&(shard, key, digest)| {
+            Some((locked.iter().find(|it| it.0 == shard)?.1.as_deref()?, key, digest))
+        };
+        let keys = SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys.iter().filter_map(with_replica));
+        Replica::prefetch(&keys);
     }
 
     fn within_quota<T>(

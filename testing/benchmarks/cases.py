@@ -43,7 +43,7 @@ def saturated(pipeline):
 
 def pipelined_writes(run):
     flags = ["--closed-loop", "--pipeline", 64]
-    return run.bench(*flags, workload="small-writes", connections=72, threads=run.most_threads, pings=0)
+    return run.bench(*flags, workload="small-writes", connections=240, threads=run.most_threads, pings=0)
 
 
 def light(run):

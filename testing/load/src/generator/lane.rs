@@ -187,7 +187,12 @@ impl<'a> Lane<'a> {
         if self.next_chores_ns <= now_ns() {
             self.do_chores(control);
         }
-        self.pool.flush(&mut self.recorder);
+        // No events have come if the rest are with a node that has frozen.
+        if events.iter().all(|it| it.token() == ALARM)
+            || !self.pool.can_fill_pipelines(self.issued - self.recorder.ended)
+        {
+            self.pool.flush(&mut self.recorder);
+        }
         let wake_ns = wake_ns.min(self.next_chores_ns);
         let sleep = !self.options.spin && wake_ns > now_ns();
         if sleep {

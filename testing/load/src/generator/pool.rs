@@ -19,6 +19,9 @@ pub struct Pool<'a> {
     nodes: Vec<Node>,
     dialer: &'a Dialer,
     pipeline: usize,
+    /// In a closed loop a connection sends a whole pipeline, and waits for all its replies. If it were topped up, the
+    /// requests would all queue for the slowest node, and the others would be sent theirs one by one.
+    sends_whole_pipelines: bool,
     /// See [`Options::after_write`]. It is encoded, or empty.
     after_write: Vec<u8>,
     timeout_ns: u64,
@@ -85,6 +88,7 @@ impl<'a> Pool<'a> {
             nodes,
             dialer,
             pipeline: options.pipeline,
+            sends_whole_pipelines: options.closed_loop,
             timeout_ns: options.timeout.as_nanos() as u64,
             unflushed: Vec::new(),
             patrol: 0,
@@ -167,13 +171,20 @@ impl<'a> Pool<'a> {
             if connection.unanswered.len() == self.pipeline {
                 connection.listed_free = false;
                 free.pop_front();
+                self.unflushed.retain(|&it| it != index);
                 self.flush_one(index, recorder);
-            } else if self.unflushed.last() != Some(&index) {
+            } else if !self.unflushed.contains(&index) {
                 self.unflushed.push(index);
             }
             return true;
         }
         false
+    }
+
+    /// Whether the pipelines that are not full may wait, since most of the `outstanding` requests are elsewhere.
+    pub fn can_fill_pipelines(&self, outstanding: usize) -> bool {
+        let held = self.unflushed.iter().map(|&it| self.connections[it].unanswered.len());
+        self.sends_whole_pipelines && 2 * held.sum::<usize>() < outstanding
     }
 
     /// Sends off the pipelines that are not full.
@@ -277,7 +288,8 @@ impl<'a> Pool<'a> {
             // Tens of thousands of idle buffers would only be cache misses.
             connection.inbox = Vec::new();
         }
-        if used > 0 && !std::mem::replace(&mut connection.listed_free, true) {
+        let is_free = connection.unanswered.is_empty() || !self.sends_whole_pipelines;
+        if used > 0 && is_free && !std::mem::replace(&mut connection.listed_free, true) {
             node.free.push_back(index);
         }
         received.ok()

@@ -42,4 +42,4 @@ These are the events that each setting survives, from the quorums, for five node
 | Two | Reads go on. Writes wait for `readmit` | Reads go on, and it heals alone |
 | Three | Reads go on. Writes wait for `readmit` | Nothing serves until `readmit` |
 
-A payment service needs its reads most, and the rack event takes three nodes. So five and six nodes stay clone-safe by default, as they were.
+A payment service needs its reads most, and the rack event takes three nodes. So five nodes stay clone-safe by default. Six go by majorities, since a clone-safe cell with one dead node can admit no other.

@@ -14,7 +14,7 @@ use crate::headroom::Headroom;
 use crate::ledgers::{Ledgers, old_folder_advice};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{history, leases, words};
+use crate::{cells, history, words};
 
 const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_micros(pawl_core::MINUTE);
 
@@ -47,13 +47,13 @@ pub(crate) fn drive_procedures(
     let shown = fleet.survey.clone();
     let shards = Vec::from_iter(running.keys().copied());
     if goal == Goal::Salvage {
-        leases::readmit(fleet, ledgers, &shown, &shown.cells_of(&shards), &[])?;
+        cells::readmit(fleet, ledgers, &shown, &shown.cells_of(&shards), &[])?;
         fleet.survey = shown.clone();
     } else if goal == Goal::Resume {
-        leases::establish_any(fleet, ledgers, &shards)?;
+        cells::establish_any(fleet, ledgers, &shards)?;
         running.retain(|&shard, _| fleet.survey.is_quorate_for(shard));
     } else {
-        leases::establish(fleet, ledgers, &shards)?;
+        cells::establish(fleet, ledgers, &shards)?;
     }
     let left_out = Vec::from_iter(shards.into_iter().filter(|it| !running.contains_key(it)));
     // The shards get the same ballots, and so share an entry in the log of epochs.
@@ -74,9 +74,9 @@ pub(crate) fn drive_procedures(
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
-        let without_lease = fleet.survey.with_lease(|state| state != ProcessState::Admitted);
+        let unadmitted = fleet.survey.with_state(|state| state != ProcessState::Admitted);
         running.retain(|&shard, procedure| {
-            procedure.note_unsteady(without_lease.iter().copied());
+            procedure.note_unsteady(unadmitted.iter().copied());
             procedure.set_time(now);
             // Busy nodes answer heartbeats late, and a salvage has no second attempt. So it goes on while it gains.
             let is_gaining = goal == Goal::Salvage
@@ -113,7 +113,7 @@ pub(crate) fn drive_procedures(
         ledgers.save(next)?;
 
         if running.is_empty() {
-            leases::refuse_if_left_out(&fleet.survey, left_out)?;
+            cells::refuse_if_left_out(&fleet.survey, left_out)?;
             refuse_if_blocked(&fleet.survey, goal, blocked)?;
             mention_failing_disks(&failing);
             if matches!(goal, Goal::Resume | Goal::Reset | Goal::Salvage) {
@@ -163,7 +163,7 @@ pub(crate) fn await_start(
     procedures: &Procedures,
 ) -> anyhow::Result<()> {
     let shards = Vec::from_iter(procedures.keys().copied());
-    leases::establish(fleet, ledgers, &shards)?;
+    cells::establish(fleet, ledgers, &shards)?;
     fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(&shards).is_empty());
     fleet.wait_until(MOST_TIME_WITHOUT_PROGRESS, |survey| {
         let steps = first_steps(survey, ledgers, procedures);
@@ -263,11 +263,11 @@ fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {
             words::list("node", loading)
         )
     });
-    let without_lease = survey.with_lease(|state| state != ProcessState::Admitted);
-    let leases = (!without_lease.is_empty()).then(|| {
+    let unadmitted = survey.with_state(|state| state != ProcessState::Admitted);
+    let leases = (!unadmitted.is_empty()).then(|| {
         format!(
             "It was waiting for {} to be admitted and checked. Mend the links to the voters, or stop any second copy, and run this again.",
-            words::list("node", without_lease)
+            words::list("node", unadmitted)
         )
     });
     links_advice(survey, shards)

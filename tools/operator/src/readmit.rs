@@ -12,7 +12,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{Consent, Unread, leases, words};
+use crate::{Consent, Unread, cells, words};
 
 /// Short, since a shard is to write within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
@@ -77,22 +77,22 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyh
     if shown.is_quorate() {
         println!("No node waits to be readmitted.");
     } else if helped.is_empty() {
-        return leases::refuse(&shown);
+        return cells::refuse(&shown);
     } else {
         let nodes = words::list("node", shown.waiting_in(&helped));
         println!(
             "Waiting to be admitted: {nodes}.\nReadmission ASSUMES {}.\n\
              That cannot be checked. If it is false, retired values may be served again.",
-            leases::ASSUMPTION
+            cells::ASSUMPTION
         );
         if !args.consent.ask("readmit on that assumption")? {
             return Ok(());
         }
         fleet.poll_afresh();
-        leases::readmit(fleet, ledgers, &shown, &helped, &args.nodes)?;
+        cells::readmit(fleet, ledgers, &shown, &helped, &args.nodes)?;
         println!("Readmitted: {nodes}.");
         if !fleet.survey.is_quorate() {
-            return leases::refuse(&fleet.survey);
+            return cells::refuse(&fleet.survey);
         }
         // A command that was cut short has frozen these, and no resume could end that without the admissions.
         let survey = &fleet.survey;

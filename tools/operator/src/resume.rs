@@ -13,7 +13,7 @@ use crate::drive::{advice, await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, doubt_about_disks};
 use crate::output::{eprintln, println};
-use crate::{Start, Unread, distrust, history, leases, lost, moves, words};
+use crate::{Start, Unread, cells, distrust, history, lost, moves, words};
 
 const GRACE: Duration = Duration::from_micros(2 * pawl_core::CONNECT_WAIT);
 
@@ -30,7 +30,7 @@ pub struct Args {
     /// From now on, let no second copy of a node cause a wrong answer, as `pawl plan --clone-safe` does
     #[arg(long, conflicts_with = "no_clone_safe")]
     pub clone_safe: bool,
-    /// From now on, let majorities admit and check, if there are 7 nodes or more. With fewer, this is --trust-single-copies
+    /// From now on, let majorities admit and check, if there are 6 nodes or more. With fewer, this is --trust-single-copies
     #[arg(long)]
     pub no_clone_safe: bool,
     /// From now on, take your word that no node ever runs twice, as `pawl plan --trust-single-copies` does
@@ -145,7 +145,7 @@ fn await_some_shards(
         let ready = rehearse(survey, ledgers, Goal::Resume).into_iter().filter(can_begin);
         let ready = Vec::from_iter(ready.map(|it| it.0));
         if !ready.is_empty()
-            && leases::can_establish(survey, ledgers)
+            && cells::can_establish(survey, ledgers)
             && !ledgers.saved().is_behind(survey)
         {
             return Some(ready);
@@ -180,7 +180,7 @@ fn open(
 ) -> anyhow::Result<()> {
     if !begin_history(fleet, ledgers, args)? {
         // More nodes may arrive meanwhile, and no shard may open outside a new history.
-        leases::establish_any(fleet, ledgers, &shards)?;
+        cells::establish_any(fleet, ledgers, &shards)?;
         begin_history(fleet, ledgers, args)?;
     }
     drive(fleet, ledgers, Goal::Resume, shards)
@@ -307,7 +307,7 @@ fn choose_guard(
 }
 
 fn change_guard(fleet: &mut Fleet, ledgers: &Ledgers, guard: CloneGuard) -> anyhow::Result<()> {
-    leases::change_defence(fleet, guard)?;
+    cells::change_defence(fleet, guard)?;
     await_disks(fleet, ledgers, Goal::Resume);
     Ok(())
 }

@@ -448,6 +448,74 @@ fn former_voters_pass_no_check_for_a_process_with_an_old_manifest() {
     assert!(cluster.all_act(&[D, E, F, g2]));
 }
 
+/// C and D would pass each other's checks with the old lists, and never hear of those that the new voters admit.
+#[test]
+fn a_clone_safe_cell_is_handed_over_by_an_admissions_quorum_and_not_by_a_checks() {
+    let mut cluster = Cluster::of(Defence::CloneSafe, vec![cell(SEVEN, [A, B, C, D])]);
+    let told = [A, B, E, F, G];
+    cluster.issue(cluster.cells.changing_to(vec![cell(SEVEN, [E, F, G])]), &told);
+    if let Some(changed) = cluster.cells.changed(&cluster.reports(&SEVEN)) {
+        cluster.issue(changed, &told);
+    }
+    let c2 = cluster.replace(C);
+    cluster.run(TAKEOVER, &[&[C, D], &[A, B, c2, E, F, G]]);
+    assert!(cluster.all_act(&[C, D]));
+}
+
+#[test]
+fn a_cell_splits_while_another_is_off() {
+    let mut cluster = Cluster::of(Defence::Majority, vec![cell(0..6, 0..3), cell([G], [G])]);
+    let up = [A, B, C, D, E, F];
+    let halves = vec![cell(0..3, 0..3), cell([G], [G]), cell(3..6, 3..6)];
+    cluster.issue(cluster.cells.changing_to(halves), &up);
+    assert!(!cluster.acts(D, &[D, E, F]));
+    cluster.issue(cluster.cells.changed(&cluster.reports(&up)).unwrap(), &up);
+    assert!(cluster.all_act(&[A, B]) && cluster.all_act(&[D, E]));
+}
+
+#[test]
+fn a_new_generation_ends_a_change_that_the_old_voters_cannot_finish() {
+    let mut cluster = Cluster::new(7, 3);
+    begin_change(&mut cluster, &SEVEN);
+    let next = [D, E, F, G].map(|node| cluster.start(node));
+    cluster.issue(cluster.cells.with_new_generation(&cluster.reports(&next), 0), &next);
+    assert!(!cluster.cells.is_changing() && cluster.all_act(&next));
+}
+
+/// Two new processes could pass checks, but could not admit those that the generation makes start afresh.
+#[test]
+fn a_generation_leaves_no_clone_safe_cell_unable_to_admit_the_nodes_that_answer() {
+    let mut cluster = Cluster::of(Defence::CloneSafe, vec![cell(FIVE, FIVE)]);
+    let [a2, b2] = [A, B].map(|node| cluster.start(node));
+    let all = [a2, b2, C, D, E];
+    cluster.issue(cluster.cells.with_new_generation(&cluster.reports(&all), 0), &all);
+    let all = [a2, b2, cluster.start(C), cluster.start(D), cluster.start(E)];
+    cluster.issue(cluster.cells.with_new_generation(&cluster.reports(&all), 0), &all);
+    assert!(all.iter().all(|&it| cluster.cells.admits(cluster.processes[it].0)));
+    assert!(cluster.all_act(&all));
+}
+
+/// The second copy of G would otherwise replace one that serves, on a word that its cell did not need.
+#[test]
+fn a_readmission_admits_nobody_to_a_cell_that_has_a_quorum() {
+    let mut cluster = Cluster::of(Defence::Majority, vec![cell(0..3, 0..3), cell(3..7, 3..6)]);
+    let [a2, b2, g2] = [A, B, G].map(|node| cluster.start(node));
+    let all = [a2, b2, C, D, E, F, g2];
+    cluster.issue(cluster.cells.readmitting(&cluster.reports(&all)).unwrap(), &all);
+    assert!(cluster.all_act(&[a2, b2, C]) && cluster.all_act(&[D, E, F]));
+    assert_eq!(cluster.state(g2), ProcessState::Unadmitted);
+}
+
+#[test]
+fn a_clone_safe_cell_needs_the_operator_only_while_a_process_waits() {
+    let mut cluster = Cluster::of(Defence::CloneSafe, vec![cell(FIVE, FIVE)]);
+    assert!(cluster.cells.is_quorate(0, &cluster.reports(&[B, C])));
+    let left = [cluster.replace(A), B, C];
+    assert!(!cluster.cells.is_quorate(0, &cluster.reports(&left)));
+    cluster.issue(cluster.cells.readmitting(&cluster.reports(&left)).unwrap(), &left);
+    assert!(cluster.all_act(&left));
+}
+
 #[test]
 fn a_new_generation_acts_at_once_and_ends_every_earlier_process() {
     let mut cluster = Cluster::new(5, 5);

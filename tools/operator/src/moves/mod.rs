@@ -29,7 +29,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revocation::confirm_manifest;
-use crate::{Consent, leases, words};
+use crate::{Consent, words};
 
 const INTENT: &str = "moves.json";
 /// An emptied node goes on coordinating for this long, while clients reload their slot maps.
@@ -164,7 +164,7 @@ impl Operation<'_> {
         self.make_moves(plan.routes.clone())?;
         // Other nodes may answer by now.
         let due = cells::due(&self.manifest, &self.fleet.survey, &plan, &self.intent.leaving);
-        leases::change_cells(&mut self.fleet, due)?;
+        crate::cells::change_cells(&mut self.fleet, due)?;
         if !self.intent.leaving.is_empty() {
             self.shut_out_leavers()?;
         }
@@ -205,7 +205,7 @@ impl Operation<'_> {
         mover::issue(&mut self.fleet, early)?;
         self.make_moves(vec![Vec::new(); self.manifest.memberships().len()])?;
         if let Some(cells) = changing {
-            leases::change_cells(&mut self.fleet, cells.cells().to_vec())?;
+            crate::cells::change_cells(&mut self.fleet, cells.cells().to_vec())?;
         }
         println!("Called off: no move is under way.");
         Ok(())

@@ -12,7 +12,7 @@ use super::missing::{self, Gap};
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{leases, words};
+use crate::{cells, words};
 
 pub fn show_other_history(
     survey: &Survey,
@@ -186,10 +186,10 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
         );
     }
     if !survey.is_quorate() {
-        println!("Too few voters stayed up, so it also ASSUMES {}.", leases::ASSUMPTION);
+        println!("Too few voters stayed up, so it also ASSUMES {}.", cells::ASSUMPTION);
     } else if survey.cells().is_some() {
         // A resume may have begun a generation among second copies.
-        println!("It also ASSUMES {}.", leases::ASSUMPTION);
+        println!("It also ASSUMES {}.", cells::ASSUMPTION);
     }
     let has_notary_that_remembers = |&shard: &ShardId| {
         let mut notaries = survey.membership(shard).notaries().iter();

@@ -33,7 +33,7 @@ pub(super) fn of(survey: &Survey) -> Vec<Cell> {
         let is_untold = health.margin < 0 && own.all(|it| survey.state(it) == ShardState::Serving);
         Cell { remedy: is_untold.then(|| remedy(survey, &health)), health }
     };
-    let is_admitted = |node| Some(survey.lease(node)?.was_admitted());
+    let is_admitted = |node| Some(survey.process_state(node)?.was_admitted());
     manifest.cells.iter().flat_map(|it| it.health(is_admitted)).map(cell).collect()
 }
 

@@ -141,7 +141,7 @@ impl Health {
         let node = |node: NodeId| Node {
             votes: planned.map_or(0, |it| cells::votes_of(it, node)),
             cell: planned.and_then(|it| it.cell_of(node)),
-            process: survey.lease(node),
+            process: survey.process_state(node),
             node,
             address: folder.addresses[usize::from(node)].peer.to_string(),
             reachable: survey.status(node).is_ok(),

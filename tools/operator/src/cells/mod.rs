@@ -1,0 +1,231 @@
+//! The operator's part in the cells: it admits processes when no voters can, and changes the cells.
+
+mod change;
+mod quorums;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use pawl_core::{CellId, Cells, Epoch, NodeId, ProcessId, ProcessReport, ProcessState, ShardId};
+use pawl_operator_core::{Ledger, Obstacle};
+use pawl_plan::CloneGuard;
+
+pub(crate) use self::change::change_cells;
+use crate::drive::advice;
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::survey::Survey;
+use crate::words;
+
+/// For a process to be admitted, or to start afresh.
+const PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
+/// Each is spoilt only if processes restart while it is made.
+const MOST_ATTEMPTS: usize = 3;
+
+pub(crate) const ASSUMPTION: &str =
+    "that no node is running twice, and that no running process has ever been replaced";
+
+/// A process obeys no order until it is admitted, so this comes before any to these shards. It assumes nothing.
+pub(crate) fn establish(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    establish_any(fleet, ledgers, shards)?;
+    let survey = &fleet.survey;
+    if survey.is_quorate_in(&survey.cells_of(shards)) { Ok(()) } else { refuse(survey) }
+}
+
+/// The same, for a command that goes on with whichever of the shards it can.
+pub(crate) fn establish_any(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    if may_begin_generation(&fleet.survey, ledgers) {
+        begin_generation(fleet, ledgers)?;
+    }
+    let survey = &fleet.survey;
+    if shards.is_empty() || shards.iter().any(|&shard| survey.is_quorate_for(shard)) {
+        Ok(())
+    } else if survey.has_forgotten_every_shard()
+        && ledgers.shards().iter().all(|it| it.stopped().is_none() && it.is_initialised())
+    {
+        bail!(
+            "too few nodes stayed up to remember any shard.\n  {}",
+            advice(survey, Obstacle::NotRemembered, "this again")
+        )
+    } else {
+        refuse(survey)
+    }
+}
+
+pub(crate) fn refuse_if_left_out(survey: &Survey, shards: Vec<ShardId>) -> anyhow::Result<()> {
+    if shards.is_empty() {
+        return Ok(());
+    }
+    let (reason, remedy) = survey.lack_of_majority();
+    bail!(
+        "cannot resume {}: {reason}.\n  {remedy} Then run this again.",
+        words::list("shard", shards)
+    )
+}
+
+/// A cell that misses the start of a generation needs the operator's word, so this waits for them all.
+pub(crate) fn can_establish(survey: &Survey, ledgers: &Ledgers) -> bool {
+    survey.is_quorate() || (survey.has_majority_in_sight() && may_begin_generation(survey, ledgers))
+}
+
+fn may_begin_generation(survey: &Survey, ledgers: &Ledgers) -> bool {
+    // A power cut in a stop or a resume leaves only some shards stopped.
+    let is_cut_short =
+        ledgers.shards().iter().any(|it| it.stopped().is_some()) && survey.has_all_restarted();
+    is_cut_short || ledgers.shards().iter().all(Ledger::is_at_rest)
+}
+
+fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    upgrade(fleet, ledgers)?;
+    let (fresh, all) = (fresh_generation(fleet), fleet.survey.all_cells());
+    admit(fleet, ledgers, &all, |cells, reports| Some(cells.with_new_generation(&reports, fresh)))
+}
+
+fn fresh_generation(fleet: &Fleet) -> Epoch {
+    Duration::from_micros(fleet.date()).as_secs() as Epoch
+}
+
+/// Gives a manifest from before cells one cell, with the defence that the cluster had. One that had none by default
+/// gets today's default.
+fn upgrade(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    if !fleet.survey.is_before_cells() {
+        return Ok(());
+    }
+    ledgers.saved().refuse_if_old(&fleet.survey)?;
+    let folder = fleet.folder();
+    let guard = match folder.clone_guard()? {
+        CloneGuard::Undecided => CloneGuard::default_for(&folder.manifest, &folder.addresses),
+        chosen => chosen,
+    };
+    change_defence(fleet, guard)
+}
+
+/// Unless the defence stays as it is, no shard may have an open epoch.
+pub(crate) fn change_defence(fleet: &mut Fleet, guard: CloneGuard) -> anyhow::Result<()> {
+    let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
+    let (fresh, reports) = (fresh_generation(fleet), fleet.survey.process_reports());
+    fleet.change_manifest(|manifest| {
+        match &manifest.cells {
+            None => guard.apply_to(manifest),
+            Some(cells) if cells.defence == guard.defence() => {}
+            Some(cells) => manifest.set_cells(cells.with_defence(guard.defence(), &reports, fresh)),
+        }
+        manifest.trusts_single_copies = guard == CloneGuard::SingleCopies;
+        Ok(())
+    })?;
+    fleet.poll();
+    // The processes that had been admitted start afresh.
+    fleet.wait_until(PATIENCE, |survey| {
+        let manifest = &survey.roster.manifest;
+        let is_current = |it: &ProcessReport| Some(it.life.generation()) >= manifest.generation();
+        present.iter().all(|&node| {
+            survey
+                .status(node)
+                .is_ok_and(|it| it.manifest_serial >= manifest.serial && is_current(&it.process))
+        })
+    });
+    Ok(())
+}
+
+/// On the operator's word that no node runs twice, admits those processes of these cells that `shown` had. Their
+/// nodes must be among the `named`, if there are any.
+///
+/// If every process has restarted, this may be a restore. A node that returned from a later generation
+/// would then end every process, so a new one begins.
+pub(crate) fn readmit(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shown: &Survey,
+    among: &[CellId],
+    named: &[NodeId],
+) -> anyhow::Result<()> {
+    let is_restore = shown.has_all_restarted();
+    if is_restore {
+        fleet.outrank_this_machine();
+    }
+    upgrade(fleet, ledgers)?;
+    let among = &if shown.is_before_cells() { fleet.survey.all_cells() } else { among.to_vec() };
+    if is_restore {
+        begin_generation(fleet, ledgers)?;
+    } else {
+        let mut twice = fleet.survey.waiting_in(&fleet.survey.without_quorum(among));
+        twice.retain(|&node| fleet.survey.process_state(node) == Some(ProcessState::Duplicate));
+        ensure!(
+            twice.is_empty(),
+            "voters hear a second copy of {}. Stop it, and run this again",
+            words::list("node", twice)
+        );
+        let mut seen =
+            BTreeMap::from_iter(shown.present().map(|(node, it)| (node, it.incarnation)));
+        seen.retain(|node, _| {
+            named.is_empty()
+                || named.contains(node)
+                || shown.process_state(*node).is_some_and(ProcessState::was_admitted)
+        });
+        admit(fleet, ledgers, among, |cells, mut reports| {
+            reports.retain(|(node, it)| {
+                seen.get(node).is_some_and(|&seen| seen as ProcessId == it.process())
+            });
+            cells.readmitting(&reports)
+        })?;
+    }
+    if fleet.survey.is_quorate_in(among) { Ok(()) } else { refuse(&fleet.survey) }
+}
+
+/// Issues `next` while it could help any of these cells.
+fn admit(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    among: &[CellId],
+    next: impl Fn(&Cells, Vec<(NodeId, ProcessReport)>) -> Option<Cells>,
+) -> anyhow::Result<()> {
+    for _ in 0..MOST_ATTEMPTS {
+        let survey = &fleet.survey;
+        let can_be_helped = survey.readmissible().iter().any(|cell| among.contains(cell));
+        let Some(cells) = survey.cells().filter(|_| can_be_helped) else { break };
+        ledgers.saved().refuse_if_old(survey)?;
+        let reports = survey.reports_in(among);
+        let present = Vec::from_iter(reports.iter().map(|it| it.0));
+        let Some(next) = next(cells, reports) else { break };
+        issue(fleet, next.clone())?;
+        fleet.poll();
+        // A new generation makes the processes of the last one start afresh, and may need them for a quorum.
+        let is_done = |survey: &Survey, node| match survey.process_state(node) {
+            _ if !present.iter().any(|&it| next.admits(it)) => {
+                survey.process_state(node) == Some(ProcessState::Unadmitted)
+            }
+            Some(ProcessState::Admitted) => true,
+            Some(_) if next.admits(node) => {
+                next.cell_of(node).is_some_and(|it| !survey.has_check_in_sight(it))
+            }
+            Some(_) => !survey.is_quorate_in(&survey.cell_of(node)),
+            None => false,
+        };
+        fleet.wait_until(PATIENCE, |survey| present.iter().all(|&node| is_done(survey, node)));
+    }
+    Ok(())
+}
+
+pub(crate) fn refuse(survey: &Survey) -> anyhow::Result<()> {
+    let (reason, remedy) = survey.lack_of_majority();
+    bail!("{reason}.\n  {remedy}")
+}
+
+fn issue(fleet: &mut Fleet, next: Cells) -> anyhow::Result<()> {
+    let before = fleet.survey.roster.manifest.cells.clone();
+    fleet.change_manifest(|manifest| {
+        if manifest.cells.replace(next) == before {
+            return Ok(());
+        }
+        Err(pawl_trust::Error::Request("another command has just run: run this again".into()))
+    })
+}

@@ -151,12 +151,12 @@ impl Choice {
         ranked.sort_by_key(|&node| !self.links[usize::from(node)].is_usual_voter);
         let is_rival = |&&node: &&NodeId| node != me && !self.is_absent(shard, node, now);
         let fastest =
-            ranked.iter().filter(is_rival).map(|&node| self.peers.expected(node, now)).min();
+            ranked.iter().filter(is_rival).map(|&node| self.peers.feared(node, now)).min();
         let good = 2 * fastest.unwrap_or(0) + GRANULE / 4;
         ranked.extend_from_slice(membership.notaries());
         let mut scored = SmallVec::<[_; 8]>::new();
         for (seat, &node) in ranked.iter().enumerate() {
-            let time = if node == me { 0 } else { good.max(self.peers.expected(node, now)) };
+            let time = if node == me { 0 } else { good.max(self.peers.feared(node, now)) };
             let is_notary = seat >= membership.replicas().len();
             scored.push(((self.is_absent(shard, node, now), is_notary, time), node));
         }
@@ -179,7 +179,7 @@ impl Choice {
     ) -> (SmallVec<[NodeId; 16]>, usize) {
         let score = |node| {
             let time =
-                self.peers.expected(node, now).max(self.peers.silence(node, now).min(DEADLINE));
+                self.peers.feared(node, now).max(self.peers.silence(node, now).min(DEADLINE));
             let is_out = tally.has_abstained(node) || self.is_gone(node, now);
             (is_out, time, !addressed.contains(node), node ^ me)
         };

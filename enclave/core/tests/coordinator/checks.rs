@@ -250,6 +250,18 @@ fn a_member_that_a_voter_knows_to_be_replaced_is_not_counted() {
 }
 
 #[test]
+fn the_own_replica_needs_a_check_of_the_own_cell() {
+    let mut rig = Loop::new();
+    let memberships = vec![Membership::counted(&[ME, 7, 8, 9, 10], 4).unwrap(); 2];
+    rig.coordinator.adopt(&Arc::new(Settings::new(memberships, [0; 32])), rig.now, &mut rig.sent);
+    rig.submit(1, 0, read());
+    rig.answer_all(&[7, 8, 9, 10]);
+    assert_eq!(rig.answered(), []);
+    rig.answer_all(&VOTERS);
+    assert_eq!(rig.answered(), [1]);
+}
+
+#[test]
 fn the_own_replica_counts_for_nothing_once_a_voter_knows_its_successor() {
     let mut rig = Loop::with_replies();
     rig.vote(&VOTERS, &ordinary().knowing_a_successor_of(ME));
@@ -393,27 +405,36 @@ fn a_silent_voter_is_given_up_after_about_a_millisecond_and_is_not_counted_on_ag
     assert_eq!(rig.voters(), [1, 2, 4]);
 }
 
-/// Node 1 stands still for 0.3 s in each 0.5, and a read comes every 200 µs.
-#[test]
-fn a_node_that_keeps_pausing_slows_few_reads_and_none_by_much() {
+/// Node 1 stands still for 0.3 s in each 0.5, and the others take 100 µs. Gives the times of the reads, in order.
+fn reads_beside_a_pausing_node(steps_apart: u64) -> Vec<Micros> {
     let (mut rig, mut began, mut took) = (Loop::new(), Vec::new(), Vec::new());
-    for step in 0..30_000 {
+    let voter = ordinary();
+    for step in 0..steps_apart * 1_000 + 20_000 {
         rig.now += 100;
         let is_paused = step % 5_000 >= 2_000;
         let running = Vec::from_iter((0..7).filter(|&node| node != 1 || !is_paused));
         rig.reply(&running, 1, &settled());
-        rig.vote(&running, &ordinary());
+        rig.vote(&running, &voter);
         rig.coordinator.tick(rig.now, &mut rig.sent);
-        if step % 2 == 0 {
+        if step % steps_apart == 0 {
             rig.submit(began.len() as Ticket, 0, read_of(step));
             began.push(rig.now);
         }
         rig.end_turn();
         took.extend(rig.answered().into_iter().map(|it| rig.now - began[it as usize]));
     }
+    assert!(took.len() + 1 >= began.len());
     took.sort_unstable();
-    let (p99, longest) = (took[began.len() * 99 / 100], took[took.len() - 1]);
-    assert!(p99 <= 400 && longest <= 3 * MILLISECOND, "{p99} and {longest} µs");
+    took
+}
+
+#[test]
+fn a_node_that_keeps_pausing_slows_few_reads_and_none_by_much() {
+    for steps_apart in [2, 100] {
+        let took = reads_beside_a_pausing_node(steps_apart);
+        let (p99, longest) = (took[took.len() * 99 / 100], took[took.len() - 1]);
+        assert!(p99 <= 300 && longest <= 3 * MILLISECOND, "{p99} and {longest} µs");
+    }
 }
 
 #[test]

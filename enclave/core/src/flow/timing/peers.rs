@@ -4,7 +4,9 @@
 //! a node is judged beside the others: it is late or silent only if they have done much better.
 
 use super::round_trip::RoundTrip;
-use super::{Advice, BRIEF_WAIT, Condition, DEADLINE, GRANULE, INTERVAL, Micros, TARGET};
+use super::{
+    Advice, BRIEF_WAIT, Condition, DEADLINE, GRANULE, INTERVAL, MEMORY, Micros, SLOW_ROUND, TARGET,
+};
 use crate::NodeId;
 
 /// Names a request, so that its reply can be timed.
@@ -42,6 +44,8 @@ struct Peer {
     backlog: [u32; 2],
     asked_at: Micros,
     heard_at: Micros,
+    /// When the last reply came that took far longer than usual, and how long that took.
+    stall: (Micros, Micros),
 }
 
 impl Peers {
@@ -67,6 +71,9 @@ impl Peers {
         if let Some((_, sent_at)) = timed.filter(|&(timed, _)| timed == id) {
             // Any that left earlier have been lost.
             peer.backlog[0] = peer.backlog[0].min(peer.backlog[1]);
+            if now.abs_diff(sent_at) >= peer.round_trip.usual() + SLOW_ROUND {
+                peer.stall = (now, now.abs_diff(sent_at).min(DEADLINE));
+            }
             peer.round_trip.record(now.abs_diff(sent_at));
             self.newest = self.newest.max(Some((sent_at, now.abs_diff(sent_at))));
         }
@@ -135,6 +142,13 @@ impl Peers {
     /// How long its next reply is likely to take.
     pub fn expected(&self, node: NodeId, now: Micros) -> Micros {
         self.overdue(node, now).unwrap_or(self.of(node).round_trip.usual()).min(DEADLINE)
+    }
+
+    /// The same, for an asker that times every node several times a second. One that has just stood still may well
+    /// do so again, however quick it is in between.
+    pub fn feared(&self, node: NodeId, now: Micros) -> Micros {
+        let (at, took) = self.of(node).stall;
+        self.expected(node, now).max(if now.abs_diff(at) < MEMORY { took } else { 0 })
     }
 
     pub fn is_late(&self, node: NodeId, now: Micros) -> bool {

@@ -108,7 +108,13 @@ marks! {
     DuplicateWaited,
     /// It learnt that it had been replaced.
     LifeEnded,
+    /// A coordinator had a reply from a process whose successor it had not heard of.
+    ReplacedProcessAnswered,
     VotersChanged,
+    CellsSplit,
+    CellsMerged,
+    CloneSafeCellsChanged,
+    DefenceChanged,
     VotersReadmitted,
     MovedAmongClones,
     HealedAlone,

@@ -25,6 +25,7 @@ impl World {
             let machine = self.machine(id);
             (machine.paused_until, machine.stalled_until, machine.full_until) = (0, 0, 0);
             machine.deaf_until.fill(0);
+            machine.node.leasing.unheard_by.clear();
             (machine.lags_until, machine.unflushed_until) = (0, 0);
             self.start(id);
             self.skew_lease_clock(id);

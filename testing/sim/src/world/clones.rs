@@ -1,7 +1,7 @@
 //! A host that starts a node again and leaves its earlier life running, as a *ghost*.
 //!
 //! A ghost takes its machine's place for the length of one event, so the rest of the world need not know
-//! of it. Only a world that has leases has any.
+//! of it. Only a world with a defence against clones has any.
 
 use pawl_core::{Key, Membership, Message, NodeId, Report, ShardId};
 
@@ -119,11 +119,21 @@ impl World {
         result
     }
 
-    pub fn pass_off_ghosts(&mut self, shard: ShardId, reports: &mut [(NodeId, Report)]) {
-        for (id, report) in reports {
-            let ghost = self.any_ghost(*id).map(|index| &self.ghosts[usize::from(*id)][index]);
-            *report = ghost.and_then(|it| it.machine.node.report(shard)).unwrap_or(*report);
-        }
+    /// A report to the operator waits for a check, which only an admitted process with no successor passes.
+    pub fn pass_off_ghosts(
+        &mut self,
+        shard: ShardId,
+        is_checked: bool,
+        reports: &mut Vec<(NodeId, Report)>,
+    ) {
+        reports.retain_mut(|(id, report)| {
+            let (index, ghost) = (usize::from(*id), self.any_ghost(*id));
+            let ghost = ghost.map(|it| &self.ghosts[index][it].machine.node);
+            let node = ghost.filter(|it| it.report(shard).is_some());
+            let node = node.unwrap_or(&self.machines[index].node);
+            *report = node.report(shard).expect("it is a member");
+            !is_checked || self.leases.would_pass(*id, &node.leasing)
+        });
     }
 
     /// Of every process that serves under this membership or an earlier one, and may still pass a check.
@@ -139,11 +149,7 @@ impl World {
             for Machine { node, .. } in
                 ghosts.chain([&mut self.machines[usize::from(id)]]).filter(|it| it.is_on)
             {
-                node.leasing.set_time(self.agenda.now());
-                // A replaced life passes no further check.
-                let is_replaced =
-                    node.leasing.report().is_some_and(|it| self.leases.has_replaced(id, it.life));
-                if node.leasing.is_admitted() && !is_replaced {
+                if self.leases.would_pass(id, &node.leasing) {
                     views.extend(node.view(shard, key).map(|view| (id, view)));
                 }
             }

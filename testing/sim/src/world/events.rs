@@ -9,6 +9,12 @@ use crate::leasing::Signal;
 
 pub enum Event {
     At(NodeId, Stimulus),
+    /// For this process of the node, if it still runs.
+    AtProcess(NodeId, ProcessId, Stimulus),
+    Replace {
+        node: NodeId,
+        unknown_to: NodeId,
+    },
     AtClient(ClientEvent),
     Watch(super::watches::WatchEvent),
     Start(NodeId),

@@ -47,7 +47,10 @@ pub enum Fault {
     CloneRack,
     /// The same, while some other member hears nothing. Those two would serve what they last knew.
     CloneBehindACut,
-    ChangeVoters,
+    /// Cells split, merge, swap nodes, or get other voters, weights and racks.
+    ChangeCells,
+    /// A planned stop, and if that has ended, a change to the other defence.
+    ChangeDefence,
 }
 
 impl Fault {
@@ -81,8 +84,7 @@ impl World {
         self.stir_ghosts();
 
         let (fault, id) = (self.dice.pick(&self.plan.faults), self.any_node());
-        let until =
-            self.agenda.now() + self.dice.span(if self.plan.has_leases { 9 } else { 3 } * SECOND);
+        let until = self.agenda.now() + self.dice.span(3 * SECOND);
         let count = 1 + self.dice.below(self.plan.nodes);
         let some = self.dice.nodes(count, self.plan.nodes);
         let shard = self.dice.below(self.plan.shards) as ShardId;
@@ -143,7 +145,8 @@ impl World {
                 let chosen = membership.members().iter().filter(|&&id| id == one || is_in_rack(id));
                 chosen.for_each(|&id| self.clone_node(id));
             }
-            Fault::ChangeVoters => self.change_voters(),
+            Fault::ChangeCells => self.change_cells(),
+            Fault::ChangeDefence => self.change_defence(),
             Fault::Move => self.command_move(shard),
             Fault::Reset => self.command_reset(),
             Fault::OldLedger => self.mislay_ledger(shard),

@@ -5,19 +5,21 @@ use std::sync::Arc;
 
 use pawl_core::{
     Cell, Cells, Defence, Life, Micros, NodeId, OwnProcess, ProcessId, ProcessReport, ProcessState,
-    Roll, Voter,
+    RackId, Roll, Voter,
 };
+use pawl_operator_core::Goal;
 
 use super::calm::PROMISE;
 use super::events::{Event, Stimulus};
+use super::plan::Plan;
 use super::{SECOND, World};
 use crate::Mark;
 use crate::dice::Dice;
-use crate::leasing::Signal;
+use crate::leasing::{Leasing, Signal};
 
 #[derive(Default)]
 pub struct Leases {
-    /// One for each manifest, in a cluster that has leases.
+    /// One for each manifest, in a cluster that has cells.
     pub electorates: Vec<Cells>,
     /// For each node, the highest life that has been admitted, and all those that have.
     highest: Vec<Option<Life>>,
@@ -30,14 +32,23 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn new(nodes: usize, dice: &mut Dice) -> Leases {
-        let electorates = vec![Cells::new(Defence::Majority, any_voters(nodes, dice))];
+    pub fn new(plan: &Plan, dice: &mut Dice) -> Leases {
+        let first = plan.defence.map(|defence| Cells::new(defence, any_cells(plan, dice)));
+        let (electorates, nodes) = (Vec::from_iter(first), plan.nodes);
         Leases {
             electorates,
             highest: vec![None; nodes],
             acted: vec![Vec::new(); nodes],
             ..Leases::default()
         }
+    }
+
+    /// Whether a check that began now could pass.
+    pub fn would_pass(&self, id: NodeId, process: &Leasing) -> bool {
+        process.known().is_none_or(|it| {
+            let is_trusted = it.cells.defence == Defence::TrustSingleCopies;
+            it.is_admitted && (is_trusted || !self.has_replaced(id, it.own))
+        })
     }
 
     /// An earlier generation is not held to this, since it has no epoch left to serve.
@@ -48,11 +59,26 @@ impl Leases {
     }
 }
 
-fn any_voters(nodes: usize, dice: &mut Dice) -> Vec<Cell> {
-    let count = dice.pick(&[3, nodes.min(5), nodes, nodes]);
-    let chosen = dice.nodes(count, nodes).into_iter();
-    let voters = chosen.map(|node| Voter { node, votes: dice.pick(&[1, 1, 1, 2]), rack: node });
-    vec![Cell { nodes: (0..nodes as NodeId).collect(), voters: voters.collect() }]
+/// Shards are placed without regard to them, so most span several.
+fn any_cells(plan: &Plan, dice: &mut Dice) -> Vec<Cell> {
+    let count = plan.most_cells - dice.below(plan.most_cells).min(dice.below(plan.most_cells));
+    let mut free = dice.nodes(plan.nodes, plan.nodes);
+    let mut cells = Vec::new();
+    for left in (1..=count).rev() {
+        let nodes = free.split_off(free.len() - free.len() / left);
+        cells.push(any_voters(nodes, dice));
+    }
+    cells
+}
+
+fn any_voters(nodes: Vec<NodeId>, dice: &mut Dice) -> Cell {
+    let (count, racks) = (dice.pick(&[3, 5, usize::MAX, usize::MAX]), dice.pick(&[2, 3, 4, 100]));
+    let voter = |(seat, &node): (RackId, _)| Voter {
+        node,
+        votes: dice.pick(&[1, 1, 1, 2]),
+        rack: seat % racks,
+    };
+    Cell { voters: (0..).zip(&nodes).take(count).map(voter).collect(), nodes }
 }
 
 impl World {
@@ -133,11 +159,38 @@ impl World {
         }
     }
 
-    pub fn change_voters(&mut self) {
-        let next = any_voters(self.plan.nodes, &mut self.dice);
-        if let Some(cells) = self.leases.electorates.last().filter(|it| !it.is_changing()) {
-            self.issue_electorate(cells.changing_to(next));
+    pub fn change_cells(&mut self) {
+        let Some(cells) = self.leases.electorates.last().filter(|it| !it.is_changing()) else {
+            return;
+        };
+        let mut next = any_cells(&self.plan, &mut self.dice);
+        if self.dice.chance(0.3) {
+            // Only one cell changes, and only in its voters.
+            next = cells.cells().to_vec();
+            let mut nodes = next.swap_remove(self.dice.below(next.len())).nodes;
+            let turn = self.dice.below(nodes.len());
+            nodes.rotate_left(turn);
+            next.push(any_voters(nodes, &mut self.dice));
         }
+        self.coverage.add(Mark::CellsSplit, (next.len() > cells.cells().len()).into());
+        self.coverage.add(Mark::CellsMerged, (next.len() < cells.cells().len()).into());
+        self.issue_electorate(cells.changing_to(next));
+    }
+
+    pub fn change_defence(&mut self) {
+        let cells = self.leases.electorates.last().expect("it has a defence").clone();
+        if !self.shards().all(|shard| self.desk(shard).ledger.is_at_rest()) {
+            return self.shards().for_each(|shard| self.command(shard, Goal::Stop));
+        }
+        let other = match cells.defence {
+            Defence::Majority => Defence::CloneSafe,
+            _ => Defence::Majority,
+        };
+        self.coverage.hit(Mark::DefenceChanged);
+        self.operator.walk_away();
+        self.leases.generation_began = self.manifests.len();
+        let next = cells.with_defence(other, &self.lease_reports(), 0);
+        self.issue_electorate(next);
     }
 
     /// Once the faults have stopped, the operator admits nobody unless [`World::demand_leases`] finds it due.
@@ -145,7 +198,7 @@ impl World {
         let Some(cells) = self.leases.electorates.last().cloned() else { return };
         self.send_manifest();
         let reports = self.lease_reports();
-        if !cells.is_quorate(0, &reports) {
+        if !cells.without_quorum(&reports).is_empty() {
             if self.misfortune(0.7) {
                 self.admit(&cells);
             }
@@ -153,6 +206,8 @@ impl World {
             && let Some(changed) = cells.changed(&reports)
         {
             self.coverage.hit(Mark::VotersChanged);
+            let is_clone_safe = cells.defence == Defence::CloneSafe;
+            self.coverage.add(Mark::CloneSafeCellsChanged, is_clone_safe.into());
             self.issue_electorate(changed);
         }
     }
@@ -163,7 +218,7 @@ impl World {
         self.wait_for("a majority to be admitted", now + PROMISE, |world| {
             let Some(cells) = world.leases.electorates.last().cloned() else { return true };
             let reports = world.lease_reports();
-            if !cells.is_quorate(0, &reports) {
+            if !cells.without_quorum(&reports).is_empty() {
                 since = now;
                 world.admit(&cells);
             }

@@ -180,6 +180,7 @@ impl World {
             Stimulus::Message((from, process), manifest, message) => {
                 self.adopt(id, manifest, &mut out);
                 self.introduce(process, id);
+                self.note_reply(id, (from, process), &message);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });
                 self.machine(id).node.receive((from, process), message, clock, &mut out);
@@ -317,7 +318,9 @@ impl World {
                     let is_replica = settings.membership(shard).is_replica(id);
                     self.coverage.add(Mark::RecoveredFromNotaries, is_replica.into());
                 }
-                self.old_reports[usize::from(shard)].push((id, before));
+                if self.leases.would_pass(id, &self.machines[usize::from(id)].node.leasing) {
+                    self.old_reports[usize::from(shard)].push((id, before));
+                }
                 self.assert_no_quorum_is_stale(shard);
                 self.trace(format_args!("node {id} is now {after:x?}"));
             }

@@ -16,6 +16,7 @@ mod moves;
 mod network;
 mod operator;
 mod oracle;
+mod overtaken;
 mod plan;
 mod polled;
 mod tombstones;
@@ -37,6 +38,7 @@ use self::leases::Leases;
 use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
+use self::overtaken::OvertakenRounds;
 use self::plan::Plan;
 use self::watches::Watching;
 use crate::agenda::Agenda;
@@ -71,6 +73,7 @@ struct World {
     /// All that the operator has signed, oldest first.
     manifests: Vec<Arc<Settings>>,
     leases: Leases,
+    overtaken: OvertakenRounds,
     dice: Dice,
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
@@ -118,11 +121,8 @@ impl World {
                 .map(|id| Machine::new(&settings, id, &plan))
                 .collect(),
             ghosts: (0..plan.nodes).map(|_| Vec::new()).collect(),
-            leases: if plan.has_leases {
-                Leases::new(plan.nodes, &mut dice)
-            } else {
-                Leases::default()
-            },
+            leases: Leases::new(&plan, &mut dice),
+            overtaken: OvertakenRounds::new(),
             starts: 0,
             clients: (0..plan.direct_clients)
                 .map(|_| Client::new(&settings, plan.nodes, dice.entropy() as u64))
@@ -165,11 +165,14 @@ impl World {
         while let Some(event) = self.agenda.next_until(limit) {
             match event {
                 Event::At(id, stimulus) => self.route(id, stimulus),
+                Event::AtProcess(id, process, it) => self.route_to_process(id, process, it),
                 Event::AtClient(event) => self.on_client_event(event),
                 Event::Watch(event) => self.on_watch_event(event),
                 Event::Start(id) => self.start(id),
                 Event::OperatorStep => self.step_operator(),
-                Event::Request | Event::ExtraRequest | Event::Fault if self.is_calm => {}
+                Event::Request | Event::ExtraRequest | Event::Fault | Event::Replace { .. }
+                    if self.is_calm => {}
+                Event::Replace { node, unknown_to } => self.replace_quietly(node, unknown_to),
                 Event::Request => self.make_requests(),
                 Event::ExtraRequest => self.make_request(),
                 Event::Fault => self.inject_fault(),

@@ -65,7 +65,7 @@ impl World {
                 let has_moved = next.moving().is_none();
                 self.coverage.add(Mark::Moved, has_moved.into());
                 self.coverage
-                    .add(Mark::MovedAmongClones, (has_moved && self.plan.has_leases).into());
+                    .add(Mark::MovedAmongClones, (has_moved && self.plan.has_clones).into());
                 self.issue(shard, next);
                 self.send_orders(shard, Vec::new(), Command::Move(mover));
             }
@@ -121,7 +121,7 @@ impl World {
 
     /// Finds a stale read without waiting for a client to be so unlucky.
     pub fn assert_no_quorum_is_stale(&mut self, shard: ShardId) {
-        if self.membership(shard).number() == 0 && !self.plan.has_leases {
+        if self.membership(shard).number() == 0 && !self.plan.has_clones {
             return;
         }
         let last_complete = self.desk(shard).complete;

@@ -19,6 +19,7 @@ impl World {
     pub fn send_all(&mut self, from: NodeId, out: Sent) {
         let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
         let sender = (from, self.machine(from).node.leasing.process);
+        self.overtake_a_round(from, &out);
         let has_a_write = out.iter().any(|(_, message)| is_of_a_write(message));
         let hold = if has_a_write { self.hold_write_at(from) } else { 0 };
         let share = if hold > 0 { self.dice.pick(&[0.8, 1.0, 1.0]) } else { 0.0 };
@@ -45,8 +46,10 @@ impl World {
             } else {
                 0
             };
-            if let Some(delay) = self.delay() {
-                let stimulus = Stimulus::Message(sender, manifest, message);
+            if let Some(stimulus) =
+                self.hold_if_overtaken(to, Stimulus::Message(sender, manifest, message))
+                && let Some(delay) = self.delay()
+            {
                 self.agenda.add(held_for + delay, Event::At(to, stimulus));
             }
         }
@@ -81,7 +84,7 @@ impl World {
                 && now >= self.machine(id).paused_until
                 && !self.misfortune(self.plan.loss / 4.0)
         });
-        self.pass_off_ghosts(shard, &mut reports);
+        self.pass_off_ghosts(shard, viewer.is_none(), &mut reports);
         let staleness = self.plan.stale_reports / if viewer.is_some() { 1.0 } else { 4.0 };
         while self.misfortune(staleness) && !self.old_reports[usize::from(shard)].is_empty() {
             let (id, report) = self.dice.pick(&self.old_reports[usize::from(shard)]);

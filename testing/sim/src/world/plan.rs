@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Membership, Micros, NOTARIES, NodeId, QuorumRule, RackId, Settings, Side};
+use pawl_core::{
+    Defence, Membership, Micros, NOTARIES, NodeId, QuorumRule, RackId, Settings, Side,
+};
 
 use super::faults::Fault;
 use super::{MILLISECOND, SECOND};
@@ -72,7 +74,12 @@ pub struct Plan {
     pub old_manifest: f64,
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
-    pub has_leases: bool,
+    /// At first. Under `None` the nodes have no cells, and so make no checks.
+    pub defence: Option<Defence>,
+    pub has_clones: bool,
+    pub most_cells: usize,
+    /// The chance that a round's requests are held up until a receiver has been replaced.
+    pub overtaking: f64,
     /// The chance that something for a node goes to one of its ghosts, if it has any.
     pub haunting: f64,
     /// The chance that a ghost goes on talking to its peers.
@@ -118,10 +125,12 @@ impl Layout {
 impl Plan {
     pub fn draw(has_changes: bool, dice: &mut Dice) -> Plan {
         let layout = Layout::draw(dice);
-        let has_leases = dice.chance(0.58);
-        // With leases every restart takes seconds.
-        let calm_at =
-            dice.pick(if has_leases { &[4, 12, 24, 24] } else { &[1, 2, 4, 12] }) * SECOND;
+        let [majority, clone_safe, trusting] =
+            [Defence::Majority, Defence::CloneSafe, Defence::TrustSingleCopies].map(Some);
+        let defence = dice.pick(&[majority, majority, majority, clone_safe, trusting, None]);
+        let has_clones = defence == majority || defence == clone_safe;
+        // Every restart then waits for an admission.
+        let calm_at = dice.pick(if has_clones { &[2, 4, 12, 12] } else { &[1, 2, 4, 12] }) * SECOND;
         let mut faults = vec![Fault::Restart];
         let has_moves = dice.chance(0.4);
         // A move takes many steps, and makes none of them while its shard is halted.
@@ -130,14 +139,17 @@ impl Plan {
         faults.extend(vec![Fault::Move; if has_moves { 1 + faults.len() / 2 } else { 0 }]);
         let has_resets = dice.chance(0.3);
         faults.extend(vec![Fault::Reset; if has_resets { 1 + faults.len() / 4 } else { 0 }]);
-        faults.extend((has_leases && dice.chance(0.5)).then_some(Fault::ChangeVoters));
+        let changes = if defence.is_some() { dice.pick(&[0, 0, 1, 3]) } else { 0 };
+        faults.extend(vec![Fault::ChangeCells; changes]);
+        faults.extend((has_clones && dice.chance(0.2)).then_some(Fault::ChangeDefence));
+        let most_cells = dice.pick(&[1, 2, 2, 3]);
         let clones = [Fault::Clone, Fault::CloneRack, Fault::CloneBehindACut];
-        let weight = if has_leases { dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4) } else { 0 };
+        let weight = if has_clones { dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4) } else { 0 };
         faults.extend((0..weight).map(|_| dice.pick(&clones)));
         let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
             layout,
-            nodes: layout.racks.len() + layout.notaries + spare_nodes,
+            nodes: layout.racks.len() + layout.notaries + spare_nodes.max(2 * most_cells - 2),
             gossips: dice.chance(0.7),
             lag: dice.pick(&[0.0, 0.15, 0.4]),
             sabotage: dice.pick(&[0.0, 0.9]),
@@ -168,7 +180,10 @@ impl Plan {
             operator_crash: dice.pick(&[0.0, 0.0, 0.1]),
             bursts: dice.pick(&[0.0, 0.0, 0.1]),
             advice: dice.pick(&[0.0, 0.0, 0.2]),
-            has_leases,
+            defence,
+            has_clones,
+            most_cells,
+            overtaking: if has_clones { dice.pick(&[0.0, 0.0, 0.05, 0.3]) } else { 0.0 },
             haunting: dice.pick(&[0.02, 0.2, 0.5]),
             waking_ghosts: dice.pick(&[0.0, 0.1, 0.5]),
         }

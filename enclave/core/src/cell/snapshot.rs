@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Cells, Life, NodeId, ProcessId, Roll};
+use crate::{Cells, Defence, Life, NodeId, ProcessId, Roll};
 
 /// A process makes a new one whenever any of this changes, so that its loops can read it without a lock.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -58,6 +58,14 @@ impl Snapshot {
     /// Whether the vector has no other process of that node.
     pub fn is_latest(&self, node: NodeId, process: ProcessId) -> bool {
         self.vector.of(node).is_none_or(|latest| latest.process() == process)
+    }
+
+    /// Whether a member's reply counts, once its cell has passed a check. A new generation begins with empty
+    /// vectors, so a process that they do not name may have been replaced in the last.
+    pub fn may_answer(&self, node: NodeId, process: ProcessId) -> bool {
+        let is_named = |latest: Life| latest.process() == process && latest.epoch == self.own.epoch;
+        self.cells.defence == Defence::TrustSingleCopies
+            || self.vector.of(node).is_some_and(is_named)
     }
 
     /// Whether a vote counts. Every vote of a quorum must count under one snapshot, which has all their vectors.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{CellId, Credentials, NodeId, OwnProcess, ProcessId, Roll, RoundId, Snapshot};
+use crate::{CellId, Credentials, NodeId, OwnProcess, Roll, RoundId, Snapshot};
 
 /// A coordinator's rounds and checks are numbered together, in the order in which they began.
 pub(crate) type Ordinal = u64;
@@ -147,10 +147,6 @@ impl Tally {
     /// Whether a check has passed that began after this round did.
     pub fn covers(&self, cell: CellId, round: Ordinal) -> bool {
         self.passed[usize::from(cell)] > round
-    }
-
-    pub fn is_latest(&self, node: NodeId, process: ProcessId) -> bool {
-        self.snapshot.is_latest(node, process)
     }
 
     /// Whether its last answer was no vote.

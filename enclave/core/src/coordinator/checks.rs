@@ -220,7 +220,8 @@ impl Coordinator {
     /// A replaced process may lack what its successor has confirmed. So its task is told to turn elsewhere.
     fn use_checked(&mut self, held: Held, now: Micros, out: &mut dyn Outbox) {
         let Held { from, process, round, answer } = held;
-        let counts = |it: &Tally| it.cell_of(from).is_some() && it.is_latest(from, process);
+        let counts =
+            |it: &Tally| it.cell_of(from).is_some() && it.snapshot().may_answer(from, process);
         let counts = self.shared.checks.tally.as_ref().is_none_or(counts);
         let reply = if counts { Ok(answer) } else { Err(Refusal::Recovering) };
         self.use_reply(from, round, reply, now, out);

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Cell, Cells, Defence, INTERVAL, Micros, NodeId, OwnProcess, ProcessId, Report};
+use pawl_core::{
+    Cell, Cells, Defence, INTERVAL, Micros, NodeId, OwnProcess, ProcessId, ProcessReport, Report,
+};
 
 use super::Script;
 use crate::leasing::begin_first_generation;
@@ -27,12 +29,29 @@ impl Script {
 
     /// On the operator's word that no node runs twice.
     pub fn readmit(&mut self, nodes: &[NodeId]) {
-        let report = |&id: &NodeId| Some((id, self.nodes[usize::from(id)].leasing.report()?));
-        let reports = Vec::from_iter(nodes.iter().filter_map(report));
-        let next = self.cells.as_ref().and_then(|it| it.readmitting(&reports)).expect("some wait");
-        nodes.iter().for_each(|&id| self.node(id).leasing.adopt(id, &next, 0));
+        let next = self.cells().readmitting(&self.process_reports(nodes)).expect("some wait");
+        self.issue_cells(next, nodes);
+    }
+
+    /// The operator's latest.
+    pub fn cells(&self) -> &Cells {
+        self.cells.as_ref().expect("it has cells")
+    }
+
+    /// The operator signs these, and tells only `nodes`. A node that restarts has them too.
+    pub fn issue_cells(&mut self, next: Cells, nodes: &[NodeId]) {
         self.cells = Some(next);
-        self.renew_leases(nodes, 5_000_000);
+        self.announce_cells(nodes);
+    }
+
+    pub fn announce_cells(&mut self, nodes: &[NodeId]) {
+        let cells = self.cells().clone();
+        nodes.iter().for_each(|&id| self.node(id).leasing.adopt(id, &cells, 0));
+    }
+
+    pub fn process_reports(&self, nodes: &[NodeId]) -> Vec<(NodeId, ProcessReport)> {
+        let report = |&id: &NodeId| Some((id, self.nodes[usize::from(id)].leasing.report()?));
+        nodes.iter().filter_map(report).collect()
     }
 
     /// Lets this much time pass, in which `nodes` poll one another and ask for votes.

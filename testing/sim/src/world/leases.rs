@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Cell, Cells, Defence, Life, Micros, NodeId, OwnProcess, ProcessId, ProcessReport, ProcessState,
-    RackId, Roll, Voter,
+    Cell, Cells, Defence, Life, Message, Micros, NodeId, OwnProcess, ProcessId, ProcessReport,
+    ProcessState, RackId, Roll, RoundId, Voter,
 };
 use pawl_operator_core::Goal;
 
@@ -25,6 +25,8 @@ pub struct Leases {
     highest: Vec<Option<Life>>,
     acted: Vec<Vec<Life>>,
     introductions: BTreeMap<ProcessId, Roll>,
+    /// For each pull, whether the process had been replaced when it first came.
+    pulls: BTreeMap<(ProcessId, RoundId), bool>,
     /// The operator gives its last admission until then to work.
     patient_until: Micros,
     /// The first manifest of the latest generation.
@@ -126,6 +128,22 @@ impl World {
     pub fn introduce(&mut self, sender: ProcessId, id: NodeId) {
         if let Some(introduction) = self.leases.introductions.get(&sender) {
             self.machines[usize::from(id)].node.leasing.merge(introduction);
+        }
+    }
+
+    /// For each message that a process gets or sends. No page may leave that was made after a successor's admission.
+    pub fn check_pages(&mut self, id: NodeId, message: &Message, is_sent: bool) {
+        let process = &self.machines[usize::from(id)].node.leasing;
+        match *message {
+            Message::Pull { round, .. } if !is_sent => {
+                let is_late = process.is_admitted() && !self.leases.would_pass(id, process);
+                self.leases.pulls.entry((process.process, round)).or_insert(is_late);
+            }
+            Message::Page { round, page: Some(_), .. } if is_sent => {
+                let is_late = self.leases.pulls[&(process.process, round)];
+                assert!(!is_late, "node {id} gave a page after it had been replaced");
+            }
+            _ => {}
         }
     }
 

@@ -180,6 +180,7 @@ impl World {
             Stimulus::Message((from, process), manifest, message) => {
                 self.adopt(id, manifest, &mut out);
                 self.introduce(process, id);
+                self.check_pages(id, &message, false);
                 self.note_reply(id, (from, process), &message);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });

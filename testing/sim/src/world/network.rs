@@ -25,6 +25,7 @@ impl World {
         let share = if hold > 0 { self.dice.pick(&[0.8, 1.0, 1.0]) } else { 0.0 };
         for (to, message) in out {
             self.observe(from, to, &message);
+            self.check_pages(from, &message, true);
             if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)]
                 || self.is_sabotaged(to, &message)
             {

@@ -93,7 +93,7 @@ impl World {
         let known = self.machines[usize::from(id)].node.leasing.known();
         if let Message::Reply { reply: Ok(_), .. } = it
             && let Some(latest) = known.and_then(|known| known.vector().of(from))
-            && known.is_some_and(|known| known.is_latest(from, process))
+            && known.is_some_and(|known| known.may_answer(from, process))
             && self.leases.has_replaced(from, latest)
         {
             self.coverage.hit(Mark::ReplacedProcessAnswered);

@@ -77,7 +77,9 @@ fn no_change_of_the_cells_hides_a_successor() {
             let (rest, mut earlier) = (but(&[B, READER]), None);
             for step in 0..3 {
                 match step {
-                    1 => shard.issue_cells(shard.cells().changing_to(layouts()[new].clone()), &rest),
+                    1 => {
+                        shard.issue_cells(shard.cells().changing_to(layouts()[new].clone()), &rest)
+                    }
                     2 => finish_change(&mut shard, &rest),
                     _ => {}
                 }
@@ -88,7 +90,9 @@ fn no_change_of_the_cells_hides_a_successor() {
                     earlier = Some(write_behind_the_back_of_a(&mut shard, &rest));
                 }
             }
-            let what = format!("{defence:?} from {old} to {new}, replaced at {replaced_at}, reader at {known}");
+            let what = format!(
+                "{defence:?} from {old} to {new}, replaced at {replaced_at}, reader at {known}"
+            );
             assert_never_stale(&shard, earlier.unwrap(), &what);
         }
     }
@@ -116,7 +120,12 @@ fn a_readmission_of_one_cell_hides_no_successor_in_another() {
         // D must learn of the successor again from its cell, and so must not be admitted with the others.
         [D, 5, 6].into_iter().for_each(|node| shard.restart(node, shard.disk(node)));
         shard.readmit(&NODES);
-        assert_eq!([D, 5, 6].map(|node| shard.cells().admits(node)), [false, true, true]);
+        let reports = shard.process_reports(&[D, 5, 6]).into_iter();
+        assert_eq!(
+            Vec::from_iter(reports.map(|it| it.1.state.was_admitted())),
+            [false, true, true]
+        );
+        crate::clones::admit(&mut shard, &[A, C, D, E]);
         shard.recover(D, &[C, E]);
         assert_never_stale(&shard, earlier, "after a readmission");
     }
@@ -144,9 +153,15 @@ fn a_defence_counts_no_process_from_before_it() {
         let mut earlier = write_behind_the_back_of_a(&mut shard, &NODES);
         assert_eq!(shard.operate(Goal::Stop, &[A, C, D, E]), Step::Done);
         let rest = but(&[A, B]);
-        shard.issue_cells(shard.cells().with_defence(defence, &shard.process_reports(&rest), 0), &[]);
+        shard.issue_cells(
+            shard.cells().with_defence(defence, &shard.process_reports(&rest), 0),
+            &[],
+        );
         shard.roll_back(&rest, &shard.disks());
-        shard.issue_cells(shard.cells().with_new_generation(&shard.process_reports(&rest), 0), &rest);
+        shard.issue_cells(
+            shard.cells().with_new_generation(&shard.process_reports(&rest), 0),
+            &rest,
+        );
         shard.swap(&mut earlier);
         assert_eq!(shard.read(&[A, B]), None);
     }

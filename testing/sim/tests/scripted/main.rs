@@ -4,6 +4,7 @@
 //! `testing/mutations/run` takes rules out of the protocol and sees these tests fail.
 
 mod admissions;
+mod cells;
 mod changes;
 mod checkpoints;
 mod clones;

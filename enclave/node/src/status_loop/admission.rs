@@ -60,8 +60,12 @@ impl Admission {
             hung_up.into_iter().for_each(|(peer, gone)| process.on_hang_up(peer, gone));
             (!process.has_ended()).then(|| process.poll(now))
         });
-        let requests = requests.ok_or(Replaced).inspect_err(|it| tracing::warn!("{it}"))?;
-        for (voter, request) in requests {
+        // A node that has been retired is about to exit for good. Started afresh, it might never be told so again.
+        if requests.is_none() && !node.adopted_layout().manifest().is_retired(node.id) {
+            tracing::warn!("{Replaced}");
+            return Err(Replaced);
+        }
+        for (voter, request) in requests.into_iter().flatten() {
             // The process takes up a manifest a moment before the links do.
             if links.knows(voter) {
                 links.send_frame(voter, Frame::Admission(Box::new(request)));

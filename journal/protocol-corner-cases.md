@@ -377,7 +377,7 @@ A ledger that takes up a later epoch forgets its stop and any reset that was cut
 ## Leases
 
 So far a restart has ended the life before it. A host breaks that if it replaces a node that is only cut off. So by default each process needs a *lease* from a majority of the cluster's *voters*, and the shards run unchanged above that.
-The manifest lists up to 21 voters, taken from each rack in turn. A node that is only a notary has two votes, and of three or more racks none has half. The code is in [`lease/`](../enclave/core/src/cell/lease).
+The manifest lists up to 21 voters, taken from each rack in turn. A node that is only a notary has two votes, and of three or more racks none has half. The code is in [`lease/`](../enclave/core/src/cell/process).
 
 Each process is a numbered *life* of its node, and keeps a *roll* in memory of the highest life of every node that it has heard of.
 A life's number begins with that of the *electorate* under which it was announced, which rises with each step of rules 7 and 8.
@@ -405,7 +405,7 @@ Each life of a member has a number, above any that a read quorum has told it of,
 The operator's vouch gives an epoch its first roll. An epoch that was opened without one has none, and pays nothing.
 
 1. **Every reply carries its sender's roll. Replies are a quorum only if none of them knows a later life of another.** That holds for reads, peeks, writes, admitters and witnesses, and is
-   [one function](../enclave/core/src/cell/roll.rs). The operator compares digests of rolls instead, which members bring to agree in the background.
+   [one function](../enclave/core/src/cell/crash_vector.rs). The operator compares digests of rolls instead, which members bring to agree in the background.
 2. **A new life is admitted first.** A write quorum of serving members, not counting its own node, must have put it on their rolls.
 3. **Then it recovers,** from witnesses that have it on their rolls. It takes over what theirs say, and only then serves or admits another.
 4. **A life that hears of a later one stops serving.** That one may have died unadmitted, so it begins again under a higher number. It first pauses for one to four seconds, so that two live copies do not just duel.

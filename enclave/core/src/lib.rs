@@ -30,6 +30,7 @@ mod watch;
 
 pub use cell::cells::{Cell, CellId, Cells, Defence, UnsoundCells, Voter};
 pub use cell::clearing::{Clearable, Clearing, LoopClearing, Marks};
+pub use cell::crash_vector::{CrashVector, ProcessNumber};
 pub use cell::late_checks::{Checked, LateChecks};
 pub use cell::lost_cells::LostCells;
 pub use cell::margin::CellHealth;
@@ -37,7 +38,6 @@ pub use cell::process::{
     AdmissionMessage, AdmissionRequest, AdmissionVote, Process, ProcessId, ProcessReport,
     ProcessState,
 };
-pub use cell::roll::{Life, Roll};
 pub use cell::snapshot::{Credentials, OwnProcess, Snapshot};
 pub use cell::tally::{CheckRequest, Vote};
 pub use coordinator::forwarder::{Forward, Forwarder, Relay};

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    AdmissionMessage, Changes, Epoch, Finding, Incarnation, Inquiry, Key, Message, Order, Probe,
-    Report, Roll, ShardId, Status, StatusPoll,
+    AdmissionMessage, Changes, CrashVector, Epoch, Finding, Incarnation, Inquiry, Key, Message,
+    Order, Probe, Report, ShardId, Status, StatusPoll,
 };
 use pawl_trust::manifest::MAX_MANIFEST_BYTES;
 use pawl_trust::{
@@ -50,7 +50,7 @@ pub enum Frame {
     Echo(Probe),
     /// The operator asks for `Cleared`, and perhaps first for a new clearing of these processes to begin.
     Clear {
-        begins: Option<Roll>,
+        begins: Option<CrashVector>,
     },
     /// The numbers of the last clearings that this process has begun and ended.
     Cleared {
@@ -83,7 +83,7 @@ pub enum Frame {
     /// Between a new process and a voter of its cell.
     Admission(Box<AdmissionMessage>),
     /// For the receiver to merge into its crash vector. There is no reply.
-    Vector(Roll),
+    Vector(CrashVector),
     /// One node asks another for `Changes` to its status.
     StatusPoll(Box<StatusPoll>),
     Changes(Box<Changes>),

@@ -154,7 +154,7 @@ fn frames() -> Vec<Frame> {
         Inquiry::List { buckets: vec![6], after: Some(key()), only_revoked: true, kept: Some(7) };
     let request = process(1).poll(3).remove(0).1;
     let vote = process(2).receive(1, request.clone(), 4).unwrap();
-    let vector = pawl_core::Roll::from_iter([(1, process(1).report(0).life)]);
+    let vector = pawl_core::CrashVector::from_iter([(1, process(1).report(0).life)]);
     vec![
         Frame::Admission(Box::new(request)),
         Frame::Admission(Box::new(vote)),
@@ -246,7 +246,7 @@ fn messages() -> impl Iterator<Item = Message> {
     let (round, shard) = (21, 22);
     let process = borsh::from_slice(&borsh::to_vec(&[3u64, 4, 5]).unwrap()).unwrap();
     let voter = pawl_core::Credentials { process, is_admitted: true, cells: 7 };
-    let vector = pawl_core::Roll::from_iter([(2, process)]);
+    let vector = pawl_core::CrashVector::from_iter([(2, process)]);
     let request = move |request| Message::Request { round, shard, membership: 23, request };
     let refusals = [Refusal::Recovering, Refusal::Stranded, Refusal::Outdated, Refusal::Backlogged];
     let replies = answers().map(|answer| Ok((24, answer))).into_iter().chain(refusals.map(Err));

@@ -40,7 +40,7 @@ pub struct Args {
     /// Plan clone-safe clusters. Only the scenarios that leave a write quorum running can then pass
     #[arg(long)]
     pub(crate) clone_safe: bool,
-    /// Plan clusters without leases, which heal alone even if half of the nodes restart together
+    /// Plan clusters with no defence against clones, which heal alone even if half of the nodes restart together
     #[arg(long, conflicts_with = "clone_safe")]
     pub(crate) trust_single_copies: bool,
     /// Fixes the faults and the load, though not how the processes interleave

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    AdmissionMessage, Cells, Micros, NodeId, OwnProcess, Process, ProcessId, ProcessReport, Roll,
-    Snapshot, TICK,
+    AdmissionMessage, Cells, CrashVector, Micros, NodeId, OwnProcess, Process, ProcessId,
+    ProcessReport, Snapshot, TICK,
 };
 
 #[derive(Clone, Hash)]
@@ -27,7 +27,7 @@ pub enum Signal {
     Admission(AdmissionMessage),
     /// Of the receiver's status.
     Poll(ProcessId),
-    Vector(Roll),
+    Vector(CrashVector),
 }
 
 /// Of all the nodes, in order.
@@ -48,7 +48,7 @@ impl OwnProcess for Leasing {
         self.known()
     }
 
-    fn merge(&mut self, vector: &Roll) {
+    fn merge(&mut self, vector: &CrashVector) {
         self.own.iter_mut().for_each(|(_, own)| own.merge(vector));
     }
 }
@@ -88,7 +88,7 @@ impl Leasing {
         self.own.as_ref().is_some_and(|(_, own)| own.has_ended())
     }
 
-    pub fn introduction(&self) -> Option<Roll> {
+    pub fn introduction(&self) -> Option<CrashVector> {
         self.own.as_ref()?.1.introduction()
     }
 

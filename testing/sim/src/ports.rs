@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Host, KeyHomes, Links, Log, Marks, Message, NodeId, Origin, Outbox, OwnProcess, Position,
-    Prospect, Relay, Replica, Response, Roll, Settings, ShardId, Snapshot, Source,
+    CrashVector, Host, KeyHomes, Links, Log, Marks, Message, NodeId, Origin, Outbox, OwnProcess,
+    Position, Prospect, Relay, Replica, Response, Settings, ShardId, Snapshot, Source,
 };
 
 use crate::disk::Disk;
@@ -26,7 +26,7 @@ impl OwnProcess for Parts<'_> {
         self.leasing.snapshot()
     }
 
-    fn merge(&mut self, vector: &Roll) {
+    fn merge(&mut self, vector: &CrashVector) {
         self.leasing.merge(vector)
     }
 }

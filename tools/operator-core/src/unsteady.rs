@@ -10,7 +10,7 @@ use super::{Goal, Ledger, Procedure, Reports};
 
 impl Procedure {
     /// Later attempts include these nodes only if they cannot do without them. So a wrong list is safe.
-    /// A salvage goes only by what its attempts meet, since after a power cut no node has a lease.
+    /// A salvage goes only by what its attempts meet, since after a power cut no node is admitted.
     pub fn note_unsteady(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         if self.goal != Goal::Salvage {
             self.add_unsteady(nodes);

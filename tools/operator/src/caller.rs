@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pawl_core::{Claim, Dates, Finding, Incarnation, Inquiry, Key, Lineage, NodeId, Roll, ShardId};
+use pawl_core::{
+    Claim, CrashVector, Dates, Finding, Incarnation, Inquiry, Key, Lineage, NodeId, ShardId,
+};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{KeyReport, Manifest, Roster, Signed, SignedAccess};
 use pawl_wire::{
@@ -166,7 +168,7 @@ impl Caller {
     }
 
     /// Gives the numbers of the last clearings that the node has begun and ended.
-    pub fn clear(&mut self, begins: Option<&Roll>) -> Result<(u64, u64), Error> {
+    pub fn clear(&mut self, begins: Option<&CrashVector>) -> Result<(u64, u64), Error> {
         let mut channel = self.take_channel()?;
         channel.send(&Frame::Clear { begins: begins.cloned() })?;
         let Frame::Cleared { begun, ended } = self.receive(&mut channel)? else {

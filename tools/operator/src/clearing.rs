@@ -7,7 +7,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pawl_core::{Epoch, Incarnation, NodeId, Report, Roll, ShardId};
+use pawl_core::{CrashVector, Epoch, Incarnation, NodeId, Report, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 
@@ -78,7 +78,7 @@ fn clear_twice(fleet: &Fleet) -> Result<(), Holdup> {
         _ => None,
     };
     let before = with_each(&mut callers, Cause::NotServing, look)?;
-    let drained: Roll = before.iter().flat_map(|(_, vector)| vector.entries()).collect();
+    let drained: CrashVector = before.iter().flat_map(|(_, vector)| vector.entries()).collect();
     for _ in 0..2 {
         with_each(&mut callers, Cause::Uncleared, |caller| clear(caller, &drained))?;
     }
@@ -89,7 +89,7 @@ fn clear_twice(fleet: &Fleet) -> Result<(), Holdup> {
     none_of(Cause::NotServing, changed.map(|((node, _), _)| *node))
 }
 
-fn clear(caller: &mut Caller, drained: &Roll) -> Option<()> {
+fn clear(caller: &mut Caller, drained: &CrashVector) -> Option<()> {
     let deadline = Instant::now() + CLEARING_PATIENCE;
     let (begun, _) = caller.clear(Some(drained)).ok()?;
     while Instant::now() < deadline {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Micros, NodeId, RackId, Roll};
+use crate::{CrashVector, Epoch, Micros, NodeId, RackId};
 
 /// The low bits of a process's number, below [`Cells::number`]. A clock fills half of them at most, so no run of
 /// restarts can reach the numbers of the next cells.
@@ -40,10 +40,10 @@ pub struct Cells {
     /// In the first step of a change, those that it replaces. Otherwise it is empty.
     pub(super) former: Vec<Cell>,
     /// What earlier voters knew, and the processes that the operator saw when it admitted any.
-    pub(super) vector: Roll,
+    pub(super) vector: CrashVector,
     /// The processes that the operator has admitted, since no voters could. Each enters a crash vector only if
     /// it takes this up.
-    pub(super) admitted: Roll,
+    pub(super) admitted: CrashVector,
 }
 
 /// What keeps a second copy of a node from causing a wrong answer.

@@ -5,12 +5,12 @@
 //! ended. The node then waits until the records that it holds unsettled have been settled, which the
 //! sweep for abandoned writes sees to. No request waits for any of this. `docs/protocol.md` has the argument.
 
-use crate::{Coordinator, Record, Replica, Roll, ShardId};
+use crate::{Coordinator, CrashVector, Record, Replica, ShardId};
 
 /// What a clearing needs of a node.
 pub trait Clearable {
     /// Takes a crash vector into the process's own.
-    fn merge(&self, vector: &Roll);
+    fn merge(&self, vector: &CrashVector);
     fn begin_clearing(&self);
     /// How many have been begun.
     fn clearings(&self) -> u64;
@@ -59,7 +59,7 @@ impl Clearing {
     ///
     /// One `begins` with the processes that the operator is draining. A node that had not heard of one of those would
     /// still take the stores of the copy that it replaced, which nobody drains.
-    pub fn answer(&mut self, node: &impl Clearable, begins: Option<&Roll>) -> (u64, u64) {
+    pub fn answer(&mut self, node: &impl Clearable, begins: Option<&CrashVector>) -> (u64, u64) {
         if let Some(drained) = begins {
             node.merge(drained);
             node.begin_clearing();

@@ -4,10 +4,10 @@ pub(crate) mod cells;
 pub(crate) mod clearing;
 pub(crate) mod late_checks;
 
+pub(crate) mod crash_vector;
 pub(crate) mod lost_cells;
 pub(crate) mod margin;
 pub(crate) mod process;
-pub(crate) mod roll;
 pub(crate) mod snapshot;
 mod steps;
 pub(crate) mod tally;

@@ -5,23 +5,23 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Cells, Defence, Life, NodeId, ProcessId, Roll};
+use crate::{Cells, CrashVector, Defence, NodeId, ProcessId, ProcessNumber};
 
 /// A process makes a new one whenever any of this changes, so that its loops can read it without a lock.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Snapshot {
-    pub own: Life,
+    pub own: ProcessNumber,
     /// And has not been replaced since, so far as it knows.
     pub is_admitted: bool,
     pub cells: Arc<Cells>,
-    vector: Roll,
+    vector: CrashVector,
     digest: u128,
 }
 
 /// What a voter says of itself with each vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Credentials {
-    pub process: Life,
+    pub process: ProcessNumber,
     pub is_admitted: bool,
     /// The number of its lists of voters.
     pub cells: u64,
@@ -33,16 +33,21 @@ pub trait OwnProcess {
     fn snapshot(&mut self) -> Option<&Arc<Snapshot>>;
 
     /// Takes in another process's crash vector. The next snapshot has it.
-    fn merge(&mut self, vector: &Roll);
+    fn merge(&mut self, vector: &CrashVector);
 }
 
 impl Snapshot {
-    pub fn new(own: Life, is_admitted: bool, cells: Arc<Cells>, vector: Roll) -> Snapshot {
+    pub fn new(
+        own: ProcessNumber,
+        is_admitted: bool,
+        cells: Arc<Cells>,
+        vector: CrashVector,
+    ) -> Snapshot {
         let digest = xxh3_128(&borsh::to_vec(&vector).expect("it is plain data"));
         Snapshot { own, is_admitted, cells, vector, digest }
     }
 
-    pub fn vector(&self) -> &Roll {
+    pub fn vector(&self) -> &CrashVector {
         &self.vector
     }
 
@@ -63,7 +68,8 @@ impl Snapshot {
     /// Whether a member's reply counts, once its cell has passed a check. A new generation begins with empty
     /// vectors, so a process that they do not name may have been replaced in the last.
     pub fn may_answer(&self, node: NodeId, process: ProcessId) -> bool {
-        let is_named = |latest: Life| latest.process() == process && latest.epoch == self.own.epoch;
+        let is_named =
+            |latest: ProcessNumber| latest.process() == process && latest.epoch == self.own.epoch;
         self.cells.defence == Defence::TrustSingleCopies
             || self.vector.of(node).is_some_and(is_named)
     }

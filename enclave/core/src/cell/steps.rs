@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::cells::in_order;
-use crate::{Cell, CellId, Cells, Defence, Epoch, Life, NodeId, ProcessReport, Roll};
+use crate::{
+    Cell, CellId, Cells, CrashVector, Defence, Epoch, NodeId, ProcessNumber, ProcessReport,
+};
 
 /// One for each node that answers.
 type Reports<'a> = &'a [(NodeId, ProcessReport)];
@@ -39,7 +41,7 @@ impl Cells {
         let can_follow = |node| next.cell_of(node).is_none_or(|it| next.is_admission(it, is_first));
         let will_do = reports.iter().all(|it| is_first(it.0) || can_follow(it.0))
             && next.ids().any(|cell| next.is_check(cell, is_first));
-        let admitted = Roll::vouched(next.generation, if will_do { &first } else { &[] });
+        let admitted = CrashVector::vouched(next.generation, if will_do { &first } else { &[] });
         Cells { vector: admitted.clone(), admitted, ..next }
     }
 
@@ -70,7 +72,8 @@ impl Cells {
         let nodes = BTreeSet::from_iter(helped.flat_map(|cell| self.concerned(cell)));
         let seen = current.clone().filter(|it| nodes.contains(&it.0)).map(|it| (it.0, it.1.life));
         let next = self.successor();
-        let raise = |life: Life| life.max(life.above(None, life.epoch, next.lowest_number()));
+        let raise =
+            |life: ProcessNumber| life.max(life.above(None, life.epoch, next.lowest_number()));
         let others = self.admitted.entries().filter(|it| !nodes.contains(&it.0));
         let admitted = seen.clone().map(|(node, life)| (node, raise(life))).chain(others).collect();
         let vector = seen.chain(self.vector.entries()).collect();
@@ -100,7 +103,7 @@ impl Cells {
         let informed = reports.iter().filter(|it| is_informed(&it.1));
         let informed = informed.map(|(node, it)| (*node, it.life, &it.vector));
         let vectors = informed.clone().map(|it| it.2).chain([&self.vector]);
-        let vector: Roll = vectors.flat_map(Roll::entries).collect();
+        let vector: CrashVector = vectors.flat_map(CrashVector::entries).collect();
         let votes = |node| informed.clone().any(|it| it.0 == node && Some(it.1) == vector.of(node));
         let has_handed_over = self.former.iter().all(|old| old.is_admission(self.defence, votes));
         has_handed_over.then(|| Cells { former: Vec::new(), vector, ..self.successor() })

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{CellId, Credentials, NodeId, OwnProcess, Roll, RoundId, Snapshot};
+use crate::{CellId, CrashVector, Credentials, NodeId, OwnProcess, RoundId, Snapshot};
 
 /// A coordinator's rounds and checks are numbered together, in the order in which they began.
 pub(crate) type Ordinal = u64;
@@ -19,7 +19,7 @@ pub struct CheckRequest {
     /// Of the asker's crash vector.
     pub digest: u128,
     /// That vector, if this voter's last vote showed that theirs differed.
-    pub vector: Option<Roll>,
+    pub vector: Option<CrashVector>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -27,7 +27,7 @@ pub struct Vote {
     pub id: RoundId,
     pub voter: Credentials,
     /// The voter's crash vector, unless the asker had the same.
-    pub vector: Option<Roll>,
+    pub vector: Option<CrashVector>,
 }
 
 impl CheckRequest {

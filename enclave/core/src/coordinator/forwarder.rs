@@ -21,7 +21,7 @@ use crate::{
 
 /// This many of the largest writes fit in what a link may have unsent.
 const MAX_FORWARDED: usize = 2_048;
-/// From an acceptance to its answer. With leases, the store and the confirm each take two.
+/// From an acceptance to its answer. The store and the confirm may each take two.
 const ROUND_TRIPS_TO_FINISH: Micros = 5;
 
 /// The sending side. Each [`Forward`] that it gives must reach its peer at most once.

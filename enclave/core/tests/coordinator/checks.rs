@@ -1,8 +1,8 @@
 //! Early and late checks, with the test playing the voters as well.
 
 use pawl_core::{
-    Cell, Cells, CheckRequest, Credentials, DEADLINE, Defence, Failure, LateChecks, Life,
-    OwnProcess, Roll, Snapshot, Ticket,
+    Cell, Cells, CheckRequest, CrashVector, Credentials, DEADLINE, Defence, Failure, LateChecks,
+    OwnProcess, ProcessNumber, Snapshot, Ticket,
 };
 
 use super::*;
@@ -19,7 +19,7 @@ impl OwnProcess for Process {
         Some(&self.0)
     }
 
-    fn merge(&mut self, vector: &Roll) {
+    fn merge(&mut self, vector: &CrashVector) {
         let Snapshot { own, is_admitted, cells, .. } = &*self.0;
         let merged = self.0.vector().entries().chain(vector.entries()).collect();
         self.0 = Arc::new(Snapshot::new(*own, *is_admitted, Arc::clone(cells), merged));
@@ -27,7 +27,7 @@ impl OwnProcess for Process {
 }
 
 /// The process of a node with this number, which is also its id.
-fn process(number: u64) -> Life {
+fn process(number: u64) -> ProcessNumber {
     borsh::from_slice(&borsh::to_vec(&[1, number, number]).unwrap()).unwrap()
 }
 
@@ -43,7 +43,7 @@ impl Process {
     }
 
     fn knowing_a_successor_of(mut self, node: NodeId) -> Process {
-        self.merge(&Roll::from_iter([(node, process(2))]));
+        self.merge(&CrashVector::from_iter([(node, process(2))]));
         self
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Engine, Host, KeyHomes, Links, Marks, Membership, Message, Micros, NodeId, Origin,
-    Outbox, Outcome, OwnProcess, Position, Prospect, Relay, Replica, Response, Roll, Settings,
+    Answer, CrashVector, Engine, Host, KeyHomes, Links, Marks, Membership, Message, Micros, NodeId,
+    Origin, Outbox, Outcome, OwnProcess, Position, Prospect, Relay, Replica, Response, Settings,
     ShardId, Snapshot, Step, Ticket,
 };
 
@@ -98,7 +98,7 @@ impl OwnProcess for Process {
         None
     }
 
-    fn merge(&mut self, _: &Roll) {}
+    fn merge(&mut self, _: &CrashVector) {}
 }
 
 impl Host for Process {

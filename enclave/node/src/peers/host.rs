@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pawl_core::{
-    Clearable, KeyHomes, Log, Message, NodeId, Outcome, OwnProcess, Position, Prospect, Replica,
-    Response, Roll, Settings, ShardId, Snapshot, Ticket, Write,
+    Clearable, CrashVector, KeyHomes, Log, Message, NodeId, Outcome, OwnProcess, Position,
+    Prospect, Replica, Response, Settings, ShardId, Snapshot, Ticket, Write,
 };
 use pawl_wire::Lane;
 
@@ -51,7 +51,7 @@ impl OwnProcess for Host {
         self.process.snapshot()
     }
 
-    fn merge(&mut self, vector: &Roll) {
+    fn merge(&mut self, vector: &CrashVector) {
         self.process.merge(vector)
     }
 }

@@ -23,8 +23,8 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use pawl_core::{
-    Clearable, Incarnation, Membership, Micros, NodeId, Process, Prospect, Replica, Report, Roll,
-    RoundId, ShardId, Standing, View,
+    Clearable, CrashVector, Incarnation, Membership, Micros, NodeId, Process, Prospect, Replica,
+    Report, RoundId, ShardId, Standing, View,
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
@@ -439,7 +439,7 @@ impl Node {
 pub(crate) struct LostList;
 
 impl Clearable for Node {
-    fn merge(&self, vector: &Roll) {
+    fn merge(&self, vector: &CrashVector) {
         self.process.with(|process| process.merge(vector));
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pawl_core::{Micros, OwnProcess, Process, ProcessReport, Roll, Snapshot};
+use pawl_core::{CrashVector, Micros, OwnProcess, Process, ProcessReport, Snapshot};
 
 use super::Node;
 
@@ -13,7 +13,7 @@ pub(crate) struct SharedProcess {
     /// Counts its snapshots.
     edition: AtomicU64,
     is_admitted: AtomicBool,
-    introduction: OnceLock<Roll>,
+    introduction: OnceLock<CrashVector>,
     /// The status loop's findings. Too few voters of its own cell are in reach.
     pub is_cut_off: AtomicBool,
     /// It has waited for another copy of its node for longer than its clients should.
@@ -69,7 +69,7 @@ impl SharedProcess {
     }
 
     /// See [`Process::introduction`].
-    pub fn introduction(&self) -> Option<&Roll> {
+    pub fn introduction(&self) -> Option<&CrashVector> {
         self.introduction.get()
     }
 
@@ -106,7 +106,7 @@ impl OwnProcess for ProcessHandle {
         Some(self.latest())
     }
 
-    fn merge(&mut self, vector: &Roll) {
+    fn merge(&mut self, vector: &CrashVector) {
         self.node.process.with(|process| process.merge(vector));
     }
 }

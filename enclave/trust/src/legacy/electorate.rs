@@ -12,8 +12,8 @@ pub(crate) struct Electorate {
     generation: Epoch,
     voters: Vec<Voter>,
     next_voters: Vec<Voter>,
-    roll: Vec<(NodeId, Life)>,
-    admitted: Vec<(NodeId, Life)>,
+    roll: Vec<(NodeId, ProcessNumber)>,
+    admitted: Vec<(NodeId, ProcessNumber)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ struct Voter {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-struct Life {
+struct ProcessNumber {
     epoch: Epoch,
     number: u64,
     tiebreak: u64,

@@ -169,7 +169,7 @@ impl Signed<Manifest> {
 }
 
 impl Manifest {
-    /// What a round of requests may take. With leases, each answer also waits for a round trip to the voters.
+    /// What a round of requests may take. With checks, a reply may wait for a second one, and a page always does.
     pub fn round_ms(&self) -> u16 {
         self.round_trip_ms.saturating_mul(if self.has_checks() { 2 } else { 1 })
     }

@@ -88,7 +88,7 @@ impl fmt::Display for Setting {
         if self.clone_safe {
             write!(f, ", clone-safe")?;
         } else if self.trust_single_copies {
-            write!(f, ", without leases")?;
+            write!(f, ", trusting single copies")?;
         }
         match &self.way {
             Way::Library { instances } => write!(f, ", {instances} instances of the library"),

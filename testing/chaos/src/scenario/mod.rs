@@ -208,7 +208,7 @@ impl Scenario {
 }
 
 /// Five nodes are half of the small cluster, and each has one vote.
-fn ends_every_lease(stage: &Stage, args: &Args, restarts: usize) -> bool {
+fn needs_readmission(stage: &Stage, args: &Args, restarts: usize) -> bool {
     !(args.trust_single_copies || args.clone_safe) && 2 * restarts >= stage.layout.nodes
 }
 

@@ -63,7 +63,7 @@ pub fn total_rollback(stage: &mut Stage, args: &Args) -> anyhow::Result<()> {
     stage.restart(&nodes, &all(Disk::Empty, &nodes))?;
     stage.expect_halt(&nodes, "on empty disks")?;
     let service = Wanted::Service { except_at: nodes.clone() };
-    if !super::ends_every_lease(stage, args, nodes.len()) {
+    if !super::needs_readmission(stage, args, nodes.len()) {
         stage.demand(service, &stage.layout.spared_by(&nodes), off, "beside the halted shards");
     }
 

@@ -40,7 +40,7 @@ pub fn declared(stage: &mut Stage) -> anyhow::Result<()> {
 pub fn write_in_outage(stage: &mut Stage, args: &Args) -> anyhow::Result<()> {
     let (rack, pair) = (&stage.layout.rack, &stage.layout.target()[3..]);
     stage.notes.hit = stage.layout.losing(3, rack);
-    let needs_readmit = super::ends_every_lease(stage, args, rack.len() + pair.len());
+    let needs_readmit = super::needs_readmission(stage, args, rack.len() + pair.len());
     let readmit = |stage: &mut Stage| stage.command(&["readmit", "--yes"]);
     for rack_returns_late in [true, false] {
         stage.power_off(rack);

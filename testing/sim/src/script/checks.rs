@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Cells, Defence, INTERVAL, LateChecks, Life, Message, NodeId, OwnProcess, Roll, Snapshot,
+    Cells, CrashVector, Defence, INTERVAL, LateChecks, Message, NodeId, OwnProcess, ProcessNumber,
+    Snapshot,
 };
 
 use super::{Envelope, Round, Script};
@@ -15,10 +16,10 @@ pub(super) struct Outsider(Option<Arc<Snapshot>>);
 
 impl Outsider {
     /// One whose home has been replaced hears no more from that process, so it cannot vote for it.
-    pub fn follow(&mut self, any: Life, cells: &Arc<Cells>, has_a_home: bool) {
+    pub fn follow(&mut self, any: ProcessNumber, cells: &Arc<Cells>, has_a_home: bool) {
         let is_admitted = !has_a_home || cells.defence == Defence::TrustSingleCopies;
         if self.0.as_ref().is_none_or(|it| it.cells != *cells) {
-            let new = Snapshot::new(any, is_admitted, Arc::clone(cells), Roll::default());
+            let new = Snapshot::new(any, is_admitted, Arc::clone(cells), CrashVector::default());
             self.0 = Some(Arc::new(new));
         }
     }
@@ -29,7 +30,7 @@ impl OwnProcess for Outsider {
         self.0.as_ref()
     }
 
-    fn merge(&mut self, vector: &Roll) {
+    fn merge(&mut self, vector: &CrashVector) {
         let Some(old) = &mut self.0 else { return };
         let merged = old.vector().entries().chain(vector.entries()).collect();
         *old = Arc::new(Snapshot::new(old.own, old.is_admitted, Arc::clone(&old.cells), merged));

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Cell, Cells, Defence, Life, Message, Micros, NodeId, OwnProcess, ProcessId, ProcessReport,
-    ProcessState, RackId, Roll, RoundId, Voter,
+    Cell, Cells, CrashVector, Defence, Message, Micros, NodeId, OwnProcess, ProcessId,
+    ProcessNumber, ProcessReport, ProcessState, RackId, RoundId, Voter,
 };
 use pawl_operator_core::Goal;
 
@@ -22,9 +22,9 @@ pub struct Leases {
     /// One for each manifest, in a cluster that has cells.
     pub electorates: Vec<Cells>,
     /// For each node, the highest life that has been admitted, and all those that have.
-    highest: Vec<Option<Life>>,
-    acted: Vec<Vec<Life>>,
-    introductions: BTreeMap<ProcessId, Roll>,
+    highest: Vec<Option<ProcessNumber>>,
+    acted: Vec<Vec<ProcessNumber>>,
+    introductions: BTreeMap<ProcessId, CrashVector>,
     /// For each pull, whether the process had been replaced when it first came.
     pulls: BTreeMap<(ProcessId, RoundId), bool>,
     /// The operator gives its last admission until then to work.
@@ -54,7 +54,7 @@ impl Leases {
     }
 
     /// An earlier generation is not held to this, since it has no epoch left to serve.
-    pub fn has_replaced(&self, id: NodeId, life: Life) -> bool {
+    pub fn has_replaced(&self, id: NodeId, life: ProcessNumber) -> bool {
         self.acted[usize::from(id)]
             .iter()
             .any(|&it| it > life && it.generation() == life.generation())

@@ -4,9 +4,9 @@
 use std::cell::RefCell;
 
 use pawl_core::{
-    AdmissionMessage, Cell, Cells, Clearable, Clearing, Defence, Key, LostCells, Message, Micros,
-    NodeId, Process, ProcessId, ProcessReport, ProcessState, Replica, Request, Roll, ShardId, TICK,
-    Tag,
+    AdmissionMessage, Cell, Cells, Clearable, Clearing, CrashVector, Defence, Key, LostCells,
+    Message, Micros, NodeId, Process, ProcessId, ProcessReport, ProcessState, Replica, Request,
+    ShardId, TICK, Tag,
 };
 
 const STEP: Micros = 50_000;
@@ -614,7 +614,7 @@ fn a_readmission_that_comes_late_ends_none_of_the_processes_that_it_names() {
 struct Idle(RefCell<Process>);
 
 impl Clearable for Idle {
-    fn merge(&self, vector: &Roll) {
+    fn merge(&self, vector: &CrashVector) {
         self.0.borrow_mut().merge(vector);
     }
 

@@ -1,5 +1,6 @@
 //! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
 
+mod admissions;
 mod advice;
 mod audit_log;
 mod backups;
@@ -26,7 +27,6 @@ mod key_chains;
 mod key_procedures;
 mod late_orders;
 mod late_writes;
-mod leases;
 mod library;
 mod logins;
 mod lost;

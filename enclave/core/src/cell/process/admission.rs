@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Credentials, INTERVAL, Life, Micros, NodeId, Roll, TICK};
+use crate::{CrashVector, Credentials, INTERVAL, Micros, NodeId, ProcessNumber, TICK};
 
 /// For how long a voter's word on other copies stands, from when it was asked for.
 const WORD_LASTS: Micros = 4 * TICK;
@@ -20,7 +20,7 @@ pub enum AdmissionMessage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct AdmissionRequest {
-    pub(super) process: Life,
+    pub(super) process: ProcessNumber,
     /// The number of the asker's lists of voters.
     pub(super) cells: u64,
     pub(super) is_announced: bool,
@@ -34,7 +34,7 @@ pub struct AdmissionVote {
     /// Another process of the asker's node has lately answered at its address, or else called this voter.
     pub(super) hears_another: bool,
     /// Empty unless the voter has been admitted.
-    pub(super) vector: Roll,
+    pub(super) vector: CrashVector,
 }
 
 /// The latest answer of each voter, for one number and one stage of the asker.

@@ -14,7 +14,10 @@ use self::admission::Votes;
 pub use self::admission::{AdmissionMessage, AdmissionRequest, AdmissionVote};
 pub use self::report::{ProcessReport, ProcessState};
 use self::sightings::Sightings;
-use crate::{Cells, Defence, Incarnation, Life, Message, Micros, NodeId, Refusal, Roll, Snapshot};
+use crate::{
+    Cells, CrashVector, Defence, Incarnation, Message, Micros, NodeId, ProcessNumber, Refusal,
+    Snapshot,
+};
 
 /// The low half of a process's incarnation, which also breaks ties between equal numbers.
 pub type ProcessId = u64;
@@ -42,12 +45,12 @@ enum Stage {
 impl Process {
     /// It has no cell until it [adopts](Self::adopt) some.
     pub fn new(me: NodeId, incarnation: Incarnation, unix_time: Micros) -> Process {
-        let own = Life::after(None, 0, 0, incarnation);
+        let own = ProcessNumber::after(None, 0, 0, incarnation);
         Process {
             me,
             started_at: unix_time,
             stage: Stage::Asking,
-            snapshot: Arc::new(Snapshot::new(own, false, Arc::default(), Roll::default())),
+            snapshot: Arc::new(Snapshot::new(own, false, Arc::default(), CrashVector::default())),
             votes: Votes::default(),
             sightings: Sightings::default(),
         }
@@ -72,8 +75,9 @@ impl Process {
 
     /// Once it has been admitted, what each link must carry ahead of its next message. A peer that knew only the
     /// process before it would otherwise take this one for a replaced copy.
-    pub fn introduction(&self) -> Option<Roll> {
-        (self.stage == Stage::Admitted).then(|| Roll::from_iter([(self.me, self.snapshot.own)]))
+    pub fn introduction(&self) -> Option<CrashVector> {
+        (self.stage == Stage::Admitted)
+            .then(|| CrashVector::from_iter([(self.me, self.snapshot.own)]))
     }
 
     pub fn report(&self, now: Micros) -> ProcessReport {
@@ -102,7 +106,7 @@ impl Process {
         if is_fresh_start && self.has_begun() {
             self.stage = Stage::Ended;
         }
-        let vector = if is_fresh_start { Roll::default() } else { before.vector().clone() };
+        let vector = if is_fresh_start { CrashVector::default() } else { before.vector().clone() };
         self.snapshot = Arc::new(Snapshot::new(before.own, false, Arc::new(cells), vector.clone()));
         self.publish(before.own, vector);
         // It must outrank the processes that are known only to voters whom these cells have done without.
@@ -123,12 +127,12 @@ impl Process {
     }
 
     /// Takes in what another process knows. If that is a successor of this one, it ends.
-    pub fn merge(&mut self, theirs: &Roll) {
+    pub fn merge(&mut self, theirs: &CrashVector) {
         // A later generation comes with its manifest. Until then it may be one that a restore has undone.
         let generation = self.snapshot.cells.generation;
         let mut vector = self.snapshot.vector().clone();
         for (node, life) in theirs.entries().filter(|it| it.1.epoch <= generation) {
-            vector.enrol(node, life);
+            vector.record(node, life);
         }
         if !self.keeps_a_vector() || vector == *self.snapshot.vector() {
             return;
@@ -180,10 +184,15 @@ impl Process {
     }
 
     /// A process has called. If its node has a later one, this gives what tells it so.
-    pub fn on_heard(&mut self, node: NodeId, process: ProcessId, now: Micros) -> Option<Roll> {
+    pub fn on_heard(
+        &mut self,
+        node: NodeId,
+        process: ProcessId,
+        now: Micros,
+    ) -> Option<CrashVector> {
         let latest = self.snapshot.vector().of(node)?;
         if latest.process() != process {
-            return Some(Roll::from_iter([(node, latest)]));
+            return Some(CrashVector::from_iter([(node, latest)]));
         }
         self.sightings.on_heard(node, process, now);
         None
@@ -202,7 +211,7 @@ impl Process {
     fn vote(&mut self, from: NodeId, request: AdmissionRequest, now: Micros) -> AdmissionVote {
         let asker = request.process;
         if request.is_announced {
-            self.merge(&Roll::from_iter([(from, asker)]));
+            self.merge(&CrashVector::from_iter([(from, asker)]));
             self.on_heard(from, asker.process(), now);
         }
         let vector = self.snapshot.is_admitted.then(|| self.snapshot.vector().clone());
@@ -260,14 +269,14 @@ impl Process {
         self.publish(own, vector.clone());
     }
 
-    fn enter(&mut self, stage: Stage, own: Life) {
+    fn enter(&mut self, stage: Stage, own: ProcessNumber) {
         (self.stage, self.votes) = (stage, Votes::default());
         let mut vector = self.snapshot.vector().clone();
-        vector.enrol(self.me, own);
+        vector.record(self.me, own);
         self.publish(own, vector);
     }
 
-    fn publish(&mut self, own: Life, vector: Roll) {
+    fn publish(&mut self, own: ProcessNumber, vector: CrashVector) {
         let is_admitted = match self.stage {
             Stage::Asking | Stage::Announced => !self.keeps_a_vector(),
             Stage::Admitted => true,

@@ -3,16 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ProcessId;
-use crate::{Life, Roll};
+use crate::{CrashVector, ProcessNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProcessReport {
     pub state: ProcessState,
-    pub life: Life,
+    pub life: ProcessNumber,
     /// The number of its lists of voters.
     pub(crate) cells: u64,
     /// Empty, except to the operator.
-    pub vector: Roll,
+    pub vector: CrashVector,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -57,6 +57,6 @@ impl ProcessReport {
     }
 
     pub fn without_vector(self) -> ProcessReport {
-        ProcessReport { vector: Roll::default(), ..self }
+        ProcessReport { vector: CrashVector::default(), ..self }
     }
 }

@@ -1,4 +1,4 @@
-//! What a cluster with leases asks of its operator. `testing/bugs/mended` runs the clones themselves.
+//! What a cell with majorities asks of its operator. `testing/bugs/mended` runs the clones themselves.
 
 use std::fs;
 use std::thread::sleep;
@@ -10,7 +10,7 @@ use pawl_core::DEADLINE;
 use crate::support::*;
 
 /// Eight nodes with eleven votes, of which each notary has two.
-fn leased() -> Plan {
+fn by_majority() -> Plan {
     Plan { trust_single_copies: false, ..plan_with_notaries(&[]) }
 }
 
@@ -43,7 +43,7 @@ fn votes(cluster: &Cluster) -> Vec<u64> {
 
 #[test]
 fn when_half_of_the_votes_restart_nothing_serves_until_a_readmission_and_nothing_is_lost() {
-    let cluster = Cluster::launch(&leased()).unwrap();
+    let cluster = Cluster::launch(&by_majority()).unwrap();
     assert_says(&succeeds(&cluster, "readmit"), "No node waits");
     heals(&mut connect(&cluster, 4), "SET key new", "OK");
     restart(&cluster, &HALF);
@@ -71,8 +71,8 @@ fn when_half_of_the_votes_restart_nothing_serves_until_a_readmission_and_nothing
 }
 
 #[test]
-fn a_node_that_is_cut_off_loses_its_lease_and_keeps_its_memory() {
-    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(3)], ..leased() }).unwrap();
+fn a_node_that_is_cut_off_says_so_and_keeps_its_memory() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(3)], ..by_majority() }).unwrap();
     cluster.network().isolate(End::Node(3));
     await_state(&cluster, 3, "cut_off");
     cluster.network().heal();
@@ -88,7 +88,7 @@ fn a_process_of_an_ended_generation_starts_afresh_though_an_upgrade_has_removed_
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let binary = folder.path().join("pawl");
     fs::hard_link(PAWL, &binary).unwrap();
-    let cluster = Cluster::launch(&Plan { binary, ..leased() }).unwrap();
+    let cluster = Cluster::launch(&Plan { binary, ..by_majority() }).unwrap();
     cluster.set_binary(PAWL.as_ref());
     drop(folder);
 
@@ -113,7 +113,7 @@ fn a_node_cannot_be_spared_if_the_voters_need_it() {
     cluster.kill(&[5, 6, 7]);
     succeeds(&cluster, "status --can-stop 0");
     cluster.kill(&[8]);
-    assert_says(&fails(&cluster, "status --can-stop 0"), "the voters have no majority");
+    assert_says(&fails(&cluster, "status --can-stop 0"), "too few voters would be left");
 }
 
 #[test]
@@ -145,8 +145,8 @@ fn an_added_node_becomes_a_voter_and_a_retired_one_ceases_to_be() {
 }
 
 #[test]
-fn leases_end_and_begin_across_a_planned_stop_and_an_old_manifest_does_not_undo_them() {
-    let cluster = Cluster::launch(&leased()).unwrap();
+fn the_defence_ends_and_begins_across_a_planned_stop_and_an_old_manifest_does_not_undo_it() {
+    let cluster = Cluster::launch(&by_majority()).unwrap();
     assert_says(&fails(&cluster, "resume --trust-single-copies"), "only across a planned stop");
     stop_and_start(&cluster);
     assert_says(&succeeds(&cluster, "resume --trust-single-copies"), "trusts you");
@@ -156,12 +156,12 @@ fn leases_end_and_begin_across_a_planned_stop_and_an_old_manifest_does_not_undo_
     restart(&cluster, &HALF);
     cluster.wait_until_whole().unwrap();
 
-    let without_leases = cluster.operators_manifest().unwrap();
+    let without_defence = cluster.operators_manifest().unwrap();
     stop_and_start(&cluster);
-    assert_says(&succeeds(&cluster, "resume --no-clone-safe"), "8 nodes have 11 votes");
+    assert_says(&succeeds(&cluster, "resume --no-clone-safe"), "one cell, with 8 voters");
     cluster.wait_until_whole().unwrap();
     cluster.kill(&HALF);
-    HALF.iter().for_each(|&node| cluster.give_manifest(node, &without_leases).unwrap());
+    HALF.iter().for_each(|&node| cluster.give_manifest(node, &without_defence).unwrap());
     restart(&cluster, &HALF);
     await_status(&cluster, "too few voters stayed up to admit nodes 0-1, 5-6");
 }

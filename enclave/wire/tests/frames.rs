@@ -64,10 +64,11 @@ fn page() -> impl Strategy<Value = Vec<u8>> {
 }
 
 #[test]
-fn two_vouches_for_each_of_the_most_shards_of_twelve_members_go_in_parts_that_fit() {
+fn orders_that_are_too_many_for_one_frame_go_in_parts_that_fit() {
     let action = Action::Vouch { digest: 1, era: 1, keeping: Default::default() };
     let order = |shard| Order { shard, incarnation: 1, ballot: 1, action: action.clone() };
-    let orders = Orders { replicas: (0..16_384).chain(0..16_384).map(order).collect() };
+    let count = 3 * MAX_FRAME_BYTES / 2 / borsh::object_length(&order(0)).unwrap();
+    let orders = Orders { replicas: (0..16_384).cycle().take(count).map(order).collect() };
     let fits = |it: &Orders| borsh::object_length(it).unwrap() < MAX_FRAME_BYTES - 512;
     assert!(!fits(&orders));
 

@@ -52,7 +52,7 @@ pub fn orders() -> Orders {
         Action::Resolve { from: 0, outcomes: vec![record()] },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
-        Action::Vouch { digest: 1, lives: Some(vec![(0, 1)]), era: 1, keeping: Default::default() },
+        Action::Vouch { digest: 1,  era: 1, keeping: Default::default() },
     ];
     let order = |action| Order { shard: 0, incarnation: 1, ballot: 2, action };
     Orders { replicas: actions.map(order).into() }
@@ -116,7 +116,6 @@ pub fn frames() -> Vec<Frame> {
         is_disk_behind: false,
         era: 0,
         fingerprint: 0,
-        roll: 1,
     };
     let status = Status {
         incarnation: 1,
@@ -140,6 +139,7 @@ process: pawl_core::Process::new(0, 1, 0).report(0),
         Frame::Orders(Box::new(PLAN.sign(orders()))),
         Frame::Access(Box::new(PLAN.access.signed().clone())),
         Frame::LostKeys(Some(vec![key()])),
+        Frame::Vector([(0, pawl_core::Process::new(0, 1, 0).snapshot().own)].into_iter().collect()),
         Frame::Manifest(Box::new(PLAN.sign(next_manifest()))),
         Frame::Amendment(Box::new(amendment())),
     ];

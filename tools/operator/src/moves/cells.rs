@@ -18,7 +18,7 @@ pub fn present(manifest: &Manifest) -> Groups {
 }
 
 /// Gives the plan's cells their voters. A node that is to hold nothing may never have been started, so it must
-/// answer to be one. A leaver has no vote, and stays with most of its cell until it is shut out.
+/// answer to become one. A leaver has no vote, and stays with most of its cell until it is shut out.
 pub fn due(
     manifest: &Manifest,
     survey: &Survey,
@@ -32,9 +32,11 @@ pub fn due(
     }
     let ends = manifest.memberships().iter().zip(&plan.routes);
     let ends = ends.map(|(now, route)| route.last().unwrap_or(now.destination()));
-    let members = BTreeSet::from_iter(ends.clone().flat_map(Side::members));
+    let voters = manifest.cells.iter().flat_map(|it| it.cells()).flat_map(|cell| &cell.voters);
+    let in_use =
+        BTreeSet::from_iter(ends.clone().flat_map(Side::members).chain(voters.map(|it| &it.node)));
     pawl_plan::with_voters(&groups, manifest, ends, |node| {
-        !leaving.contains(&node) && (members.contains(&node) || survey.status(node).is_ok())
+        !leaving.contains(&node) && (in_use.contains(&node) || survey.status(node).is_ok())
     })
 }
 

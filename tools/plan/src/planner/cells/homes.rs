@@ -1,6 +1,7 @@
 //! Which cell each shard belongs in.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use pawl_core::NodeId;
 use pawl_trust::manifest::Position;
@@ -71,15 +72,22 @@ pub fn even_homes(
     ways.sort_unstable();
     for alike in ways.chunk_by(|a, b| (a.0, a.1, a.2) == (b.0, b.1, b.2)) {
         let (_, from, to, _) = alike[0];
+        let mut by_members = BTreeMap::<_, Vec<usize>>::new();
+        for &(.., shard) in alike.iter().filter(|way| homes[way.3] == from) {
+            by_members.entry(Vec::from_iter(at_home(shard, from))).or_default().push(shard);
+        }
         while excess[from] > 0 && excess[to] < 0 {
             // From the busiest nodes, or those that stay would have to be evened out by further moves.
-            let relief = |&shard: &usize| -> isize {
-                at_home(shard, from).map(|(node, role)| load[node][role]).sum()
+            let relief = |seats: &[(usize, usize)]| -> isize {
+                seats.iter().map(|&(node, role)| load[node][role]).sum()
             };
-            let unmoved = alike.iter().map(|way| way.3).filter(|&shard| homes[shard] == from);
-            let Some(shard) = unmoved.max_by_key(relief) else { break };
-            at_home(shard, from).for_each(|(node, role)| load[node][role] -= 1);
-            (homes[shard], excess[from], excess[to]) = (to, excess[from] - 1, excess[to] + 1);
+            let unmoved = by_members.iter_mut().filter(|(_, shards)| !shards.is_empty());
+            let Some((seats, shards)) = unmoved.max_by_key(|(seats, _)| relief(seats)) else {
+                break;
+            };
+            seats.iter().for_each(|&(node, role)| load[node][role] -= 1);
+            homes[shards.pop().expect("it is not empty")] = to;
+            (excess[from], excess[to]) = (excess[from] - 1, excess[to] + 1);
         }
     }
     homes

@@ -36,6 +36,16 @@ A node has a worker for each core. One takes all the clients until it cannot kee
 
 The old rule called in a worker when turns took a millisecond. A read takes up to three turns, so that came only after reads had become slow. One measure now decides both ways: the time spent on requests, without that on peers' sockets. A worker that is over 72% for 40 ms calls in more, and one is stood down if the rest would be under 56%.
 
+Two simpler rules were timed against it, on a quiet virtual machine. Nine default nodes had two cores each, TLS, 180,000 registers and 40,000 connections. Each cell has three runs, and no request failed. The last row is of a slightly different commit.
+
+| Workers that take clients | The customer's load: read p50, µs | p99 | CPU a request, µs | Twice that: read p50 | CPU a request |
+|---|---|---|---|---|---|
+| **As the load needs** | 1,002-1,038 | 2,183, 2,329, 5,291 | 93-102 | 2,567-12,511 | 59-63 |
+| One | 832-1,283 | 1,759, 2,477, 22,463 | 73-74 | 10,727-27,743 | 37-38 |
+| [Always both](patches/every-worker-takes-clients.patch) | 877-977 | 2,635, 3,153, 4,895 | 123 | 1,697-1,910 | 65 |
+
+One worker is full at the customer's load. Using both always takes a quarter more CPU there, for no better p99, and a node of 32 cores would make 32 sets of checks. So the count stays. But both had the better median at twice the load, where every row's p99 was over 30 ms, and we have not found out why.
+
 ## Counts
 
 Nine default nodes in three racks shared six cores, with TLS, the customer's mix, 20,000 merchants and 1,000 connections. The hypervisor took 35 to 57% of the time, so no time or rate from these runs is worth giving. Each row is one run of 3 s, and each figure is for one request. Segments include the clients' own.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use pawl_core::{NodeId, ShardState, is_remembered};
+use pawl_core::{Defence, NodeId, ShardState, is_remembered};
 use pawl_operator_core::{Goal, Obstacle};
 
 use crate::drive::{advice, drive};
@@ -54,7 +54,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         );
     }
     ensure!(
-        fleet.survey.cells().is_some(),
+        fleet.folder().manifest.defence() != Some(Defence::TrustSingleCopies),
         "this cluster trusts that no node runs twice, so no node needs admitting. `{}` says what it needs",
         words::command("status", &args.dir)
     );

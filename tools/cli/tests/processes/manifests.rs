@@ -47,6 +47,17 @@ impl Operator {
         self.tell(1);
     }
 
+    /// These clusters trust single copies, so their voters hand nothing over.
+    fn retire(&mut self, node: usize) {
+        self.change(|manifest| {
+            let cells = manifest.cells.as_ref().unwrap();
+            let mut next = cells.cells().to_vec();
+            next[0].voters.retain(|voter| usize::from(voter.node) != node);
+            manifest.set_cells(cells.changing_to(next).changed(&[]).unwrap());
+            manifest.nodes[node].retired = true;
+        });
+    }
+
     fn tell(&self, node: NodeId) {
         let mut channel = link_to(&self.folder, node).unwrap();
         channel.send(&Frame::Manifest(Box::new(self.folder.manifest.signed().clone()))).unwrap();
@@ -348,7 +359,7 @@ fn a_retired_node_exits_and_its_key_opens_nothing() {
     let (planned, key) =
         (fs::read(&path).unwrap(), NodeFolder::open(&cluster.node_dir(0)).unwrap());
     operator.move_to(&WITH_SPARE);
-    operator.change(|manifest| manifest.nodes[0].retired = true);
+    operator.retire(0);
     cluster.wait_for_exit(0).unwrap();
     assert_says(&cluster.log(0), "this node has been retired, and exits");
     (1..6).for_each(|node| operator.await_adoption(node));
@@ -371,7 +382,7 @@ fn retirement_closes_the_links_that_are_open() {
     cluster.kill(&[SPARE]);
     let mut channel = link_to(&NodeFolder::open(&cluster.node_dir(SPARE)).unwrap(), 2).unwrap();
     survey(&mut channel);
-    operator.change(|manifest| manifest.nodes[SPARE].retired = true);
+    operator.retire(SPARE);
     await_closing(&mut channel);
 }
 

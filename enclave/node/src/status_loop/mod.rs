@@ -372,7 +372,10 @@ impl StatusLoop {
             beat.newly_gone.iter().for_each(|&peer| mailbox.post(Mail::Gone(peer)));
         }
         *node.reach.hot_shards.lock() = self.heartbeat.hot_shards();
-        if self.admission.judge_cells(node, &self.heartbeat, links.now) {
+        // Meanwhile the shards of a lost cell may halt.
+        if self.admission.judge_cells(node, &self.heartbeat, links.now)
+            || self.admission.lost_cells.count() > 0
+        {
             self.published = None;
         }
     }
@@ -393,10 +396,15 @@ impl StatusLoop {
         let (before, view) = (node.reach.isolation(), node.view.read());
         let hears = |peer, other| view.says_it_hears(peer, other);
         let mut shards = heartbeat.judge_shards(&layout.settings.memberships, hears);
-        drop(view);
-        for (is_cut_off, membership) in shards.iter_mut().zip(&layout.settings.memberships) {
-            *is_cut_off |= self.admission.lost_cells.stop_reads_of(membership);
+        for ((shard, is_cut_off), membership) in
+            (0..).zip(&mut shards).zip(&layout.settings.memberships)
+        {
+            // The members of a halted shard say so at once, and its clients must not be told to try again.
+            let state = || ShardState::of(membership, &view.reports(shard, &layout.settings));
+            *is_cut_off |= self.admission.lost_cells.stop_reads_of(membership)
+                && state() != ShardState::Halted;
         }
+        drop(view);
         node.reach.publish(heartbeat, &shards, layout);
         self.published = Some(found);
         if shards.contains(&true) {

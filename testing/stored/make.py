@@ -195,7 +195,7 @@ class Cluster(PawlNodes):
         shutil.rmtree(self.dir)
         backup.rename(self.dir)
         self.registers, self.hashes = expected
-        self.come_back("resume")
+        self.come_back("resume", "--accept-old-folder")
 
     def cut_a_reset_short(self) -> None:
         """Kills the command once its decision is in the ledger."""

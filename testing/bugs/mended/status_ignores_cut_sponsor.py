@@ -1,12 +1,12 @@
-"""`pawl status` must say to mend the link, when a clone-safe shard will serve nothing until that is done.
+"""`pawl status` gave advice that did not help, when a clone-safe shard served nothing behind one cut link.
 
-Node 0 is paused during a move. Nodes 1-3 restart, and the one link between node 0 and its only sponsor, node 5, is cut.
-The control moves before the pause. The shard then reads, and status advises `pawl readmit`.
+Node 0 is paused during a move. Nodes 1-3 restart, and the link between nodes 0 and 5, which stayed up, is cut.
+Status must name that link, and its advice must bring the value back. The control moves before the pause.
 """
 
 import time
 
-from rig import CONTROL, Error, ip, main, say, sh, until
+from rig import CONTROL, ip, main, say, sh, until
 
 
 def scenario(rig):
@@ -26,10 +26,12 @@ def scenario(rig):
     rig.start(1, 2, 3), rig.await_listening(1, 2, 3)
     rig.mend(), rig.cut([0], [5]), rig.wake(0)
     time.sleep(5)
-    is_told = until(lambda: "Mend the links that are cut, and restart nothing" in rig.pawl("status")[1], 30, 0.5)
+    advice = ["pawl readmit", "node 0 cannot reach node 5"]
+    is_told = until(lambda: all(words in rig.pawl("status")[1] for words in advice), 30, 0.5)
     print(rig.pawl("status")[1])
-    say("read:", reply := rig.ask(1, "GET", "key"))
-    return isinstance(reply, Error) and not is_told
+    rig.tell("readmit", "--yes")
+    say("read:", reply := rig.ask(1, "GET", "key", seconds=10))
+    return reply != "v" or not is_told
 
 
 main(scenario)

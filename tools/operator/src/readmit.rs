@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use pawl_core::{Defence, NodeId, ShardState, is_remembered};
+use pawl_core::{Defence, NodeId, Report, ShardState, Standing, is_remembered};
 use pawl_operator_core::{Goal, Obstacle};
 
 use crate::drive::{advice, drive};
@@ -106,7 +106,16 @@ fn readmit_voters(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyh
         }
     }
     fleet.wait_until(RECOVERY, |survey| {
-        !ailing(survey).iter().any(|&it| survey.has_witnesses(it) && survey.has_write_quorum(it))
+        let is_on_its_way = |&shard: &_| {
+            let recovers = |(node, report): &(NodeId, Report)| {
+                matches!(report.standing, Standing::Recovering { .. })
+                    && !survey.is_left_out(*node)
+                    && !survey.has_disk_alarm(*node)
+            };
+            survey.has_witnesses(shard)
+                && (survey.has_write_quorum(shard) || survey.reports(shard).iter().any(recovers))
+        };
+        !ailing(survey).iter().any(is_on_its_way)
     });
     let survey = &fleet.survey;
     let (others, short): (Vec<_>, Vec<_>) =

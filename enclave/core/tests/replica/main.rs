@@ -26,6 +26,7 @@ const KEY: &[u8] = b"key";
 const EPOCH: Epoch = 2;
 
 struct Rig {
+    node: NodeId,
     replica: Replica,
     disk: Disk,
     now: Micros,
@@ -89,7 +90,7 @@ fn settings() -> Arc<Settings> {
 impl Rig {
     fn loading(node: NodeId) -> Rig {
         let replica = Replica::new(&settings(), node, 0, u128::from(node) << 100);
-        Rig { replica, disk: Disk::default(), now: 0, asked: Vec::new() }
+        Rig { node, replica, disk: Disk::default(), now: 0, asked: Vec::new() }
     }
 
     fn recovering(node: NodeId, disk: &[Record]) -> Rig {
@@ -157,8 +158,9 @@ impl Rig {
     /// Has the peers answer all that has been asked, and then polls.
     fn exchange(&mut self, peers: &mut [(NodeId, Rig)]) {
         for (to, pull) in std::mem::take(&mut self.asked) {
-            let (_, peer) = peers.iter_mut().find(|it| it.0 == to).expect("it is a peer");
-            let page = peer.receive(ME, pull).expect("a pull is answered");
+            let peer = peers.iter_mut().find(|it| it.0 == to).map(|it| &mut it.1);
+            assert!(peer.is_some() || to == self.node, "it is a peer");
+            let page = peer.unwrap_or(self).receive(ME, pull).expect("a pull is answered");
             self.receive(to, page);
         }
         self.poll(peers);

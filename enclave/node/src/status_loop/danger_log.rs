@@ -20,6 +20,8 @@ pub(super) struct DangerLog {
     histories: BTreeMap<ShardId, History>,
     /// The shards whose reports may have changed, or whose condition has yet to be told.
     pub due: BTreeSet<ShardId>,
+    /// Since when nodes of this cell have waited for the operator, and whether the log has been told.
+    unadmitted: Option<(Micros, bool)>,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ enum Cause {
 impl DangerLog {
     /// One line for each kind of change, since a rack's worth of shards change together.
     pub fn log_changes(&mut self, node: &Node, now: Micros) {
+        self.log_unadmitted(node, now);
         let mut changes = BTreeMap::<Condition, Vec<ShardId>>::new();
         let settings = &node.layout().settings;
         for shard in std::mem::take(&mut self.due) {
@@ -93,6 +96,29 @@ impl DangerLog {
                      `pawl resume` after a planned stop, or else `pawl salvage`",
                 ),
             }
+        }
+    }
+
+    /// Only a process that stayed up says so. In a cluster that is new or stopped, they all wait.
+    fn log_unadmitted(&mut self, node: &Node, now: Micros) {
+        let (own, view) = (node.process.snapshot(), node.view.read());
+        let is_admitted = |it| Some(view.status(it)?.process.state.was_admitted());
+        let is_short =
+            |&cell: &_| !own.cells.is_admission(cell, |it| is_admitted(it) == Some(true));
+        let cell = own.cells.cell_of(node.id).filter(|cell| own.is_admitted && is_short(cell));
+        let nodes = cell.into_iter().flat_map(|cell| own.cells.concerned(cell));
+        let nodes = BTreeSet::from_iter(nodes.filter(|&it| is_admitted(it) == Some(false)));
+        if nodes.is_empty() {
+            self.unadmitted = None;
+            return;
+        }
+        let (since, is_told) = self.unadmitted.get_or_insert((now, false));
+        if now >= *since + HALT_GRACE && !replace(is_told, true) {
+            tracing::error!(
+                ?nodes,
+                "too few of the voters that this node can reach have stayed up to admit those that \
+                 restarted; mend any cut link, or else run `pawl readmit`"
+            );
         }
     }
 }

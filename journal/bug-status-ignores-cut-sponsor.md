@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **The test.** The script [`status_ignores_cut_sponsor`](../testing/bugs/mended/status_ignores_cut_sponsor.py).
+
+Sponsors went with each shard's crash vector. The script now demands that status names the cut link, and that the `pawl readmit` it advises brings the value back.

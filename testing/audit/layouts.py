@@ -54,7 +54,8 @@ class Shard:
     """A shard as `pawl status` showed it. Each rule says what the nodes in `up` are enough for."""
 
     def __init__(self, status, nodes, racks, layout):
-        self.votes = {node["node"]: node["votes"] for node in nodes if layout.leases}
+        self.votes = {node["node"]: node["votes"] for node in nodes if layout.leases or layout.clone_safe}
+        self.voters = {node for node, votes in self.votes.items() if votes}
         self.admitted = nodes_of(node for node in nodes if node.get("process") in ("admitted", "cut_off"))
         self.number, self.state, self.lost = status["shard"], status["state"], status["lost"]
         self.racks, self.write_quorum, self.clone_safe = racks, layout.write_quorum, layout.clone_safe
@@ -82,9 +83,14 @@ class Shard:
     def heals(self, up):
         """In a move, only members of both sides are counted, since either side may be the one that is read."""
         witnesses = up & self.serving - self.moving
-        return self.keeps_leases(up & self.admitted) and (self.writes if self.clone_safe else self.reads)(witnesses)
+        return self.admits(up & self.admitted) and self.reads(witnesses)
+
+    def admits(self, up):
+        return len(self._racks(self.voters - up)) <= 1 if self.clone_safe else self.keeps_leases(up)
 
     def keeps_leases(self, up):
+        if self.clone_safe:
+            return len(self._racks(self.voters & up)) >= 2
         return not self.votes or 2 * sum(self.votes.get(node, 0) for node in up) > sum(self.votes.values())
 
     def _racks(self, nodes):

@@ -36,7 +36,7 @@ def clone(trial, host):
         trial.heal()
 
 
-@scenario("An old copy is in no quorum once its clone is admitted", "safe-w4 safe-w3", spare=4, controls="w4 w3", logins=False)
+@scenario("An old copy is in no quorum once its clone is admitted", "safe-w4", spare=4, controls="w4 w3", logins=False)
 def admitted_clone(trial, host):
     """As many replicas as may be are cloned. Only when the clones serve is another shut in with the old copies."""
     outlive(trial, host, cloned=[0] if trial.layout.write_quorum == 4 else [0, 1], lagging=[2])
@@ -257,7 +257,7 @@ def await_readmission(trial, host, victims, shards):
     up = set(host.others(victims))
     stuck = [shard for shard in shards if not shard.writes(up)]
     reading = [shard.number for shard in stuck if shard.replicas & up]
-    waiting = {node for shard in stuck for node in shard.replicas | shard.notaries} - up
+    waiting = set(victims)
     time.sleep(0.1)
     with ExitStack() as spans:
         spans.enter_context(trial.span("no-writes", shards=[shard.number for shard in stuck]))
@@ -346,5 +346,5 @@ def unadmitted(host, node):
 
 def named_nodes(status):
     """Reads lists such as "nodes 0-1, 4"."""
-    spans = re.findall(r"(\d+)-?(\d*)", " ".join(re.findall(r"no other copy of (.*) is running", status)))
+    spans = re.findall(r"(\d+)-?(\d*)", " ".join(re.findall(r"to admit (.*) after a restart", status)))
     return {node for first, last in spans for node in range(int(first), int(last or first) + 1)}

@@ -104,7 +104,7 @@ def restart_loop(trial, host):
 
 @scenario("Within the bound, a shard heals from any faults", f"{DEFAULT_LAYOUTS} safe-w4 safe-w3 safe-racks safe-zones", leased=True)
 def random_faults(trial, host):
-    """Anything goes, so long as a read quorum keeps its memory, or in a clone-safe cluster a write quorum."""
+    """Anything goes, so long as a read quorum keeps its memory, and the voters can admit the rest."""
     for _ in range(2):
         bad = trial.may_spoil()
         for _ in repeat_for(trial.options.seconds / 2):

@@ -43,7 +43,7 @@ fn past_the_bound_the_cluster_reads_says_why_it_does_not_write_and_is_readmitted
     let gauge = r#"pawl_shard_unadmitted{shard="0",node="2"} 1"#;
     eventually(gauge, || http_get(&cluster, 4, "/metrics").contains(gauge));
     eventually("the log to say so", || cluster.log(4).contains("`pawl readmit`"));
-    let client = &mut connect(&cluster, 0);
+    let client = &mut connect(&cluster, 4);
     heals(client, "GET key", "new");
     assert_ne!(ask(client, "SET other value"), "OK");
     assert_says(&fails(&cluster, "stop"), "readmit");
@@ -53,6 +53,7 @@ fn past_the_bound_the_cluster_reads_says_why_it_does_not_write_and_is_readmitted
     assert_says(&fails(&cluster, "readmit --node 0 --yes"), "to admit nodes 1-2");
     await_diagnosis(&cluster, "to admit nodes 1-2");
     assert_says(&succeeds(&cluster, "readmit --yes"), "Readmitted: nodes 1-2");
+    let client = &mut connect(&cluster, 0);
     heals(client, "SET other value", "OK");
     cluster.wait_until_whole().unwrap();
     cluster.kill(&[2, 3, 4]);

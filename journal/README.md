@@ -44,6 +44,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Huge pages](huge-pages.md): why reads stalled for milliseconds whenever a node grew.
 - [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
 - [Reading in one round trip](direct-reads.md): the client library's choices, and two ways in which a hedged write went wrong.
+- [Reading through one node](one-node-reads.md): why peeks went, and where they were better.
 - [Many quiet clients](quiet-clients.md): how the library fed the congestion that it met, and how it now tells that from a dead node.
 - [A hot merchant, and too much load](hot-keys.md): sharing rounds, busy nodes that looked dead, and replies that came too late.
 - [Too many writes](too-many-writes.md): how an overload wasted nearly every write, and what a coordinator now holds back.

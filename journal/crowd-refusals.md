@@ -1,7 +1,7 @@
 # The requests that a crowd is still refused
 
 **Found by** runs of the narrowed crowd and its simulator. These are open. No answer was wrong.
-Each row has a test in `refusals` of [crowd.rs](../testing/sim/tests/crowd.rs) that is expected to fail. Each figure is one simulated run, at 15,000 requests a second unless it says otherwise.
+Each row has a test in `refusals` of [crowd.rs](../testing/sim/tests/crowd.rs) that is expected to fail. The stall and the 1.4 times the load no longer fail, since [reads go through one node](one-node-reads.md). Each figure is one simulated run, at 15,000 requests a second unless it says otherwise.
 
 | Case | Failed | Cause |
 |---|---|---|

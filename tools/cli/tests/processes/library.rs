@@ -89,7 +89,7 @@ fn nor_does_a_zone_that_is_frozen_and_then_killed() {
 
 /// A busy machine can only make a write slower, so one that is quick enough shows the count.
 #[test]
-fn a_versioned_write_takes_four_round_trips_and_a_plain_one_five() {
+fn a_versioned_write_takes_six_round_trips_and_a_plain_one_five() {
     const ROUND_TRIP: Duration = Duration::from_millis(40);
     let proxied = ALL.map(End::Node).into_iter().chain([End::Clients]).collect();
     let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
@@ -106,9 +106,9 @@ fn a_versioned_write_takes_four_round_trips_and_a_plain_one_five() {
             write(version) && began.elapsed() < (trips + 1) * ROUND_TRIP
         })
     };
-    is_quick("rotate", 4, &mut |version| library.wait(library.rotate("key", version, "v")).is_ok());
+    is_quick("rotate", 6, &mut |version| library.wait(library.rotate("key", version, "v")).is_ok());
     is_quick("set", 5, &mut |_| library.wait(library.set("plain", Some(b"v"))).is_ok());
-    is_quick("PAWL.SET", 4, &mut |version| {
+    is_quick("PAWL.SET", 6, &mut |version| {
         ask(local, &format!("PAWL.SET key {version} v")) == "OK"
     });
 }
@@ -176,18 +176,17 @@ fn more_clients_than_a_node_takes_all_get_in_and_lose_no_read_with_a_zone() {
     for (client, key) in clients.iter().zip(&keys) {
         assert_eq!(client.wait(client.rotate(key, 7, "value")), Ok(()));
     }
-    let reads_directly = |client: &&Blocking| {
-        let before = client.stats().counts.relayed;
+    let fetch = |client: &Blocking| {
         assert!(client.wait(client.fetch(&keys)).unwrap().iter().all(|it| it.version() == 7));
-        client.stats().counts.relayed == before
     };
-    eventually("most clients to read in one round trip", || {
-        // Any sooner, and they would count as busy.
-        thread::sleep(Duration::from_millis(200));
-        clients.iter().filter(reads_directly).count() > 28
+    eventually("every client to have the nodes that it wants", || {
+        clients.iter().map(|it| it.stats()).all(|it| it.connected == it.nodes)
     });
+    clients.iter().for_each(fetch);
+    // Any sooner, and they would count as busy.
+    thread::sleep(Duration::from_millis(200));
     (0..15).step_by(3).for_each(|node| cluster.pause(node));
-    clients.iter().for_each(|client| _ = reads_directly(&client));
+    clients.iter().for_each(fetch);
 }
 
 /// One request has not the time to be refused by so many nodes in turn.

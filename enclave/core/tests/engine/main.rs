@@ -3,7 +3,7 @@
 mod rig;
 
 use pawl_core::{
-    DEADLINE, Failure, Forward, Key, Message, Operation, Outcome, Relay, Relayed, Request,
+    DEADLINE, Failure, Forward, Key, Message, OfferId, Operation, Outcome, Relay, Relayed, Request,
     SLOW_ROUND, Tag, Write,
 };
 
@@ -32,6 +32,19 @@ fn a_peers_writes_of_a_key_meet_at_one_loop_whichever_link_they_come_by() {
         rig.receive(link, Message::Relay(Relay::Write(forward)));
     }
     assert_eq!(operations(&mut rig), [0, 4]);
+}
+
+/// No loop has the key, as when the offer's sender is far away.
+#[test]
+fn an_acceptance_goes_to_the_loop_that_its_offer_names() {
+    let mut rig = Rig::new();
+    let offer = OfferId { proposal: Default::default(), slot: 1 << 16, place: 0 };
+    assert_eq!(offer.coordinator(), 1);
+    let relayed = Some(Relayed { accepts: Some(Box::new(offer)), attempts: Vec::new() });
+    let write = Write { relayed, ..Write::new(b"key", 0, None) };
+    let forward = Box::new(Forward { number: 1, shard: 0, access_version: 0, write });
+    rig.receive(0, Message::Relay(Relay::Write(forward)));
+    assert_eq!(operations(&mut rig), [0, 1]);
 }
 
 #[test]

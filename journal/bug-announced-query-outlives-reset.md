@@ -10,4 +10,4 @@
 
 **The cost.** None that we know of. The client sends it again.
 
-**The test.** `a_query_from_before_a_reset_does_not_answer_a_write_from_after_it`, in [announced.rs](../enclave/core/tests/coordinator/announced.rs).
+**The test.** `a_query_from_before_a_reset_does_not_answer_a_write_from_after_it`, which went when [announced writes did](one-node-reads.md).

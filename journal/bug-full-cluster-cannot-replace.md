@@ -12,4 +12,4 @@ The command is still refused if the plan then overfills a node. So it is if a ne
 
 **The cost.** The shares may stay less even, and the command names the nodes that it passed over. Each node that is found to be full may cost one more planning.
 
-**The test.** [`full_cluster_cannot_replace`](../testing/bugs/mended/full_cluster_cannot_replace.py), and `full_nodes_are_given_no_seat_while_a_new_node_can_take_it` in [the planner's tests](../tools/operator/src/moves/planner/tests.rs).
+**The test.** [`full_cluster_cannot_replace`](../testing/bugs/mended/full_cluster_cannot_replace.py), and `full_nodes_are_given_no_seat_while_a_new_node_can_take_it` in [the planner's tests](../tools/operator/src/moves/planner/tests/mod.rs).

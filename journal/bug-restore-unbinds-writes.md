@@ -12,7 +12,7 @@ A node does so when a member reports a lower epoch than that same member did bef
 **The cost.** After such a restore, older connections are closed at their next write, as after any salvage. A proxy refuses one write for each shard before it knows. A node keeps one epoch for each member of each shard.
 A node that had heard of the lost epoch only from members which never serve again refuses its older connections' writes to that shard until it is restarted, and proxies that ask it may refuse some too.
 
-**The test.** The script [`held_write_after_restore`](../testing/bugs/mended/held_write_after_restore.py), and three tests with mutations: `a_write_that_was_not_announced_is_refused_in_an_earlier_epoch_too` in [announced.rs](../enclave/core/tests/coordinator/announced.rs),
+**The test.** The script [`held_write_after_restore`](../testing/bugs/mended/held_write_after_restore.py), and three tests with mutations: `a_write_is_refused_in_an_earlier_epoch_too` in [epochs.rs](../enclave/core/tests/coordinator/epochs.rs),
 `nor_is_it_ranked_in_an_earlier_one` in [writes.rs](../tools/client-core/tests/direct/writes.rs), and `a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it` in [ordering.rs](../enclave/resp/tests/session/ordering.rs).
 The first replaces a test that demanded the opposite.
 

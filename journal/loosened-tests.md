@@ -126,3 +126,33 @@ Independent testing read each replacement, and found it as strict as the test be
 - **The suite** flushes to memory and makes no release build, so a slow flush is met only where a test injects one.
 
 Tests that restore a backup gained `--accept-old-folder`. The chains that replaced the simulator's `salvages.rs` and `folders.rs` have had no second reader.
+
+## Changed with cells
+
+An independent review read the changes to the tests since `ec01d930`, and ran none of them. It compared the rewritten scripts of clones and admissions, and the client's tests of reads and covers, by name only.
+
+**Limits that the product now misses, or that were raised**
+
+- Nine tests of the simulated crowd are [expected to miss a limit](one-node-reads.md#in-the-simulated-crowd). The limits are as they were, but such a test passes if any one is missed, by any amount. So nothing bounds read p99 for a hot merchant, in a zone's return, or in floods of four, six and ten times the load. Nor does anything bound those floods' uncertain writes, the refusals on a slow network, or the reads that a saturated crowd is served. Two tests that were expected to fail now pass.
+- A versioned write through the library or a proxy may take six round trips, where it had four. The crowd's bars for writes went from 4, 5 and 7 round trips to 5, 6 and 9. The first of them now needs a third of the writes, and not 2/9.
+- A write whose coordinator has died unnoticed may take 250 ms to reach another, where it took 10. A versioned write that is behind is now sent.
+- The client's own test of a crowd keeps its network, which single calls fill by 35% and not 70%. At 70% [it fails](one-node-reads.md#what-failed).
+
+**Availability that clone-safe clusters have lost**
+
+- A rack that is cut off reads nothing. The test that it still reads now runs with `--trust-single-copies`.
+- Past the bound, a node that waits for admission passes on no reads, so the test reads through one that stayed up.
+- The audit demands healing only while all the voters but one, or but one rack, stay up. It was a write quorum of each shard. `admitted-clone` no longer runs on `safe-w3`, whose two clones are never admitted.
+- `status_ignores_cut_sponsor` now gets its value back by `pawl readmit`, where the advice was to mend the link.
+
+**Checks that are narrower, or gone**
+
+- In seeded runs with majorities a fault lasts up to 3 s, and faults go on for up to 12 s. With leases those were 9 and 24 s. A sixth of the runs are clone-safe, where 30% were.
+- The seeded runs no longer assert that a replaced process passes no new check. Their search for stale quorums assumes it, and so does their choice of old reports for the operator. They still check every history and every page, and the scripted runs make the assertion.
+- The oracle's excuse for a settle that is passed on now also holds while a vote is handled.
+- The three seeds that `seeds.rs` pins play other runs, so they no longer show what they were kept for.
+- No test runs `pawl readmit` beside a recovery that a full disk keeps from ending. The one that did now heals without it.
+- The plan's tests of covers no longer ask which shards a client's nodes hold, and `more_clients_than_a_node_takes` no longer asks that replicas answer.
+- The simulated crowd does not count a node's polls of its voters.
+
+The other tests that were deleted had lost their subject: leases, peeks, follow-ups, announced writes, sponsors, each shard's crash vectors, and write loops.

@@ -53,6 +53,7 @@ releases! {
     by_0_4_1: "0.4.1",
     by_0_4_1_after_3fe51b93: "0.4.1-after-3fe51b93",
     by_0_5_0: "0.5.0",
+    by_0_5_0_with_cells: "0.5.0-cells",
     by_d3928c8a: "d3928c8a",
     by_d3928c8a_clone_safe: "d3928c8a-clone-safe",
     by_d3928c8a_after_mistakes: "d3928c8a-mistakes",
@@ -295,7 +296,7 @@ fn opens_whole(archive: &str, bring_back: fn(&Cluster)) {
     let (cluster, mut expected) = install(archive);
     start(&cluster, &NODES);
     bring_back(&cluster);
-    // The others had leases, or were planned before there were any.
+    // The others had leases or majorities, or were planned before either.
     let defence =
         if archive.contains("clone-safe") { Defence::CloneSafe } else { Defence::Majority };
     let cells = OperatorFolder::open(&cluster.dir()).unwrap().manifest.cells.clone().unwrap();

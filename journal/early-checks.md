@@ -40,8 +40,35 @@ A cell gives the packets between nodes for a read, and then p99 in µs. The mode
 - **A fixed gap** makes a lone client wait for nobody: one connection could make only 5,000 reads a second.
 - **The chosen rule** sends at once if no check is under way. A request that finds one waits until 200 µs after that left, or a sixteenth of the distance. It also waits for that check to pass, unless distance explains the delay. The heartbeat knows the distance.
 
-The 200 µs is between the prototype's 100, which saved a third of the CPU at the same p99, and its 300, which halved p99 on shared cores. We have not compared gaps on real nodes.
-Where a crowd keeps a node busy, checks are at least two of its links' paces apart.
+The 200 µs is between the prototype's 100, which saved a third of the CPU at the same p99, and its 300, which halved p99 on shared cores.
+
+### On real nodes
+
+These are nine default nodes with two cores each and TLS, at the customer's load, on a quiet machine where a packet costs about 10 µs at each end. Each has three runs. The first two rows have the full data, and the others 180,000 registers.
+
+| Build | Read p50, µs | Read p99 | CPU for a request |
+|---|---|---|---|
+| Leases | 1,882 to 2,233 | 4,527 to 9,047 | 103 to 108 |
+| Early checks, one in flight or 250 µs apart, and no write loops | 839 to 937 | 3,153 to 6,951 | 94 to 97 |
+| The chosen rule, with no gap | 966 to 1,107 | 2,251 to 4,279 | 94 to 103 |
+| With a gap of 200 µs | 1,002 to 1,038 | 2,183 to 5,291 | 93 to 102 |
+| 500 µs | 1,033 to 1,084 | 2,267 to 4,551 | 90 to 93 |
+| 1 ms | 1,222 to 1,328 | 3,049 to 3,467 | 83 to 88 |
+| Valkey | 87 to 103 | 429 to 736 | |
+
+At a tenth of that load, early checks took p50 from about 1,190 to 340 µs, and p99 from 2,260 to 1,080.
+
+**The gap gains nothing on that machine,** where a check takes longer than the gap anyway. **Read p99 is about five times Valkey's, where the target was three.** A `PING` there has a p99 of 1.1 to 2.4 ms, so the loops are busy with packets.
+A read waits for a turn at its own node, for the slowest of four peers' turns, and for another turn at its own. What is left to try is fewer packets for a write, and answering checks between a turn's clients.
+
+### In a crowd
+
+Where a crowd keeps a node busy, checks are at least two of its links' paces apart. Under the first rule, and while clients still peeked, the simulated crowd with a hot merchant and 20 voters had 10,343 requests refused. Now it has none, but read p99 is 161 ms in its worst second, against a limit of 100.
+
+That simulator still gives writes a link of their own, so a query does not share its check's packet. With [one link](patches/crowd-one-link.patch), as real nodes have, the figure is 43 ms. The patch is not applied, because it changes every trial of the crowd, and we have run only a few with it.
+With it, gaps of three, four and six paces gave 52, 74 and 86 ms at worst, and the last halved the packets.
+
+### Timers
 
 A read's timer first ran while its request waited for a check. Under a long gap every read would have hedged before anybody had been asked. It now starts when the request leaves.
 
@@ -60,6 +87,11 @@ A node that pauses for 0.3 s in each 0.5 was harder, but only for a quiet coordi
 We first tried the hedge at 14,000 reads a second, where it gains nothing: a busy coordinator forgets a stall within fifty replies.
 A hedge still takes about 2 ms, since ticks are a millisecond apart. Ticking sooner left 2 of 1,745 racing writes through proxies in doubt, in a test whose p99 is near the deadline anyway, so we took that out again.
 Calling a node overdue after those four round trips left 18 writes in doubt in the test of overload. A node with a queue is slow and yet keeps answering, so only one that has also fallen silent is now passed over.
+
+## A cell without a majority
+
+We killed six of one cell's eleven voters among 22 real nodes, at 300 requests a second. The other cell failed none of its 1,014 requests. The first's were refused with `TRYAGAIN`.
+In an earlier run with only 44 connections, the slowest tenth of the requests to the surviving nodes took 1.8 s or more, and some found no connection free. The machine was overloaded, and we have not found whether refusals were slow.
 
 ## Where a read's time goes
 

@@ -91,7 +91,9 @@ Calling a node overdue after those four round trips left 18 writes in doubt in t
 ## A cell without a majority
 
 We killed six of one cell's eleven voters among 22 real nodes, at 300 requests a second. The other cell failed none of its 1,014 requests. The first's were refused with `TRYAGAIN`.
-In an earlier run with only 44 connections, the slowest tenth of the requests to the surviving nodes took 1.8 s or more, and some found no connection free. The machine was overloaded, and we have not found whether refusals were slow.
+A second run also failed none of the other cell's. It timed the refusals, on an overloaded machine: those of the first two seconds took up to 1.9 s, and later ones about 20 ms, much like the reads that were served.
+Until the heartbeat has given up the voters, a request waits for its check. With only 44 connections, those waits left some requests with no connection free.
+The coordinator could refuse sooner, since it knows which voters' links have failed. That is not built.
 
 ## Where a read's time goes
 

@@ -24,6 +24,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [What the fixes since 0.4.1 cost](cost-of-the-fixes.md).
 - [Where the time goes](where-the-time-goes.md) in the main job at full size.
 - [Leases without clocks](leases-without-clocks.md): why every answer waits for the voters, and what that costs.
+- [Cells](cells.md): what replaced leases, and what became of their other jobs.
 - [One winner for each version](changes.md): promises, their limit, and what an outbid change does.
 - [Sending a plain write again](plain-write-copies.md): why its copies were one record, before offers.
 - [Offers](offers.md): one rule against late writes, with no clock in it.

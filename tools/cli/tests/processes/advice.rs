@@ -15,13 +15,13 @@ fn members_that_cannot_hear_their_witnesses_are_not_said_to_need_nothing() {
     cluster.wait_until_whole().unwrap();
     cluster.kill(&[0, 1, 2]);
     start(&cluster, &[0, 1, 2]);
-    await_advice(&cluster, "no other copy of nodes 0-2");
+    await_advice(&cluster, "too few voters stayed up to admit nodes 0-2");
 
     let ends = |from, to| from == End::Node(4) && matches!(to, End::Node(0..3));
     cluster.network().set(|from, to| ends(from, to) || ends(to, from), Link::Cut);
     await_advice(&cluster, "Mend the links between nodes 0-2 and nodes 3-4");
     cluster.network().heal();
-    await_advice(&cluster, "no other copy of nodes 0-2");
+    await_advice(&cluster, "too few voters stayed up to admit nodes 0-2");
 }
 
 #[test]

@@ -22,6 +22,7 @@ Admission runs on the status loop, which never waits for the disk. It sends whol
 
 - **A hidden copy could outlast a revocation.** If a process may coordinate before it is admitted, the host can let one with a higher number query, hold its stores, and release them after the drain. It has no successor, so nobody refuses it. An unadmitted process now passes no check.
 - **A replaced process made a write spin.** It no longer lapses, so it acknowledged each store, and each of its confirmations was dropped. The write began again with it every time. Two scripted runs never ended. Its stores' replies are now dropped too.
+- **A rolling restart refused requests.** Peers at first refused every request of a process that they did not know as the latest. A node that had just started held that against them, and failed its first clients even after it was admitted. Only stores are refused now.
 - **With no defence, numbers cannot be compared.** No voter tells a process which numbers are taken. A node whose clock had gone back would take its dead predecessor for a successor, and restart for ever. So that setting keeps no vector.
 - **A generation now comes only with its manifest.** The lease's links carried no manifests, so a vector could bring a generation that a restore had undone. That needed a field in the hello, a refusal in the handshake, and a remembered generation. All three are gone.
 - **A process does not always end when a defence is turned on.** A node that cannot save the manifest would start with the old one, admit itself, and end again. It ends only if a member serves or is fenced.

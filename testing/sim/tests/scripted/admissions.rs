@@ -5,8 +5,8 @@ use std::cell::RefCell;
 
 use pawl_core::{
     AdmissionMessage, Cell, Cells, Clearable, Clearing, CrashVector, Defence, Key, LostCells,
-    Message, Micros, NodeId, Process, ProcessId, ProcessReport, ProcessState, Replica, Request,
-    ShardId, TICK, Tag,
+    Message, Micros, NodeId, Parent, Process, ProcessId, ProcessReport, ProcessState, Record,
+    Replica, Request, ShardId, TICK, Tag,
 };
 
 const STEP: Micros = 50_000;
@@ -642,12 +642,23 @@ fn a_drained_node_refuses_a_replaced_process_though_it_has_never_heard_from_its_
     let mut cluster = Cluster::new(5, 3);
     let d2 = cluster.replace(D);
     cluster.admit(d2, &[A, B]);
-    let request = Request::Read { key: Key::new(b"key"), have: Tag::NONE };
-    let message = Message::Request { round: Default::default(), shard: 0, membership: 0, request };
+    let (record, limits) = (Record::new(b"key", Tag::NONE, None), Default::default());
+    let message = asking(Request::Store { epoch: 1, record, parent: Parent::None, limits });
     let node = Idle(cluster.processes[E].1.clone().into());
     let refuses = |it| node.0.borrow().snapshot().refusal((3, id_of(it)), &message).is_some();
     assert!(!refuses(D));
     let drained = &cluster.reports(&[d2])[0].1.vector;
     assert_eq!(Clearing::default().answer(&node, Some(drained)), (1, 1));
     assert_eq!([D, d2].map(refuses), [true, false]);
+}
+
+fn asking(request: Request) -> Message {
+    Message::Request { round: Default::default(), shard: 0, membership: 0, request }
+}
+
+#[test]
+fn the_reads_of_a_process_that_is_about_to_be_admitted_are_not_refused() {
+    let mut cluster = Cluster::new(5, 5);
+    let (a2, read) = (cluster.replace(A), Request::Read { key: Key::new(b"key"), have: Tag::NONE });
+    assert_eq!(cluster.processes[B].1.snapshot().refusal((0, id_of(a2)), &asking(read)), None);
 }

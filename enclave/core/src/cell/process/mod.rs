@@ -16,7 +16,7 @@ pub use self::report::{ProcessReport, ProcessState};
 use self::sightings::Sightings;
 use crate::{
     Cells, CrashVector, Defence, Incarnation, Message, Micros, NodeId, ProcessNumber, Refusal,
-    Snapshot,
+    Request, Snapshot,
 };
 
 /// The low half of a process's incarnation, which also breaks ties between equal numbers.
@@ -288,17 +288,21 @@ impl Process {
 }
 
 impl Snapshot {
-    /// What to send back in place of handling a request, if its sender has a successor. A revocation drains only
+    /// What to send back in place of handling a store, if its sender has a successor. A revocation drains only
     /// the latest processes, so the store of an earlier one must not land.
+    ///
+    /// Other requests are answered. A process that is about to be admitted looks like a replaced one, and its first
+    /// clients would be refused. It can use no reply until then, and so sends no store.
     #[inline]
     pub fn refusal(
         &self,
         (from, process): (NodeId, ProcessId),
         message: &Message,
     ) -> Option<Message> {
-        let &Message::Request { round, .. } = message else { return None };
-        // Until then its members refuse for themselves, and can say whether their shards have halted.
-        (self.is_admitted && !self.is_latest(from, process))
+        let &Message::Request { round, request: Request::Store { .. }, .. } = message else {
+            return None;
+        };
+        (!self.is_latest(from, process))
             .then_some(Message::Reply { round, reply: Err(Refusal::Recovering) })
     }
 }

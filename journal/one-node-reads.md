@@ -60,3 +60,6 @@ A client now holds its next hedge back while its last is unanswered, halves its 
 **Hedging at a busy node.** Its links are paced, so its reads are slow by design. Waiting 200 ms there took the usual load's p99 from 26 ms to 14, and that of three hot merchants from 88 to 48. But a merchant that keeps changing then missed its limit, and a dead node's reads would wait as long. We left it out.
 
 **Three other changes gained nothing in a flood:** no hedge at a node that sheds, no batches of slow reads, and never leaving a key's replicas for a node with room.
+
+**A flood of eight times the load from 40,000 clients no longer ends in the simulator.** We stopped it after four minutes of CPU and 3.7 GB, with a fifth of its time going in a scan of tasks. With peeks the crowd's whole file of tests took 93 s.
+We guess that reads pile up in the coordinators, since a simulated node has no shedder and a peek left no task behind. Holding the first hedge for 0.9 s did not bring it under three minutes. Its test is ignored, so nothing shows that such a flood ends.

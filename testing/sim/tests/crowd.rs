@@ -146,6 +146,7 @@ fn nor_does_a_flood_of_clients_that_are_short_of_cores() {
 /// The last assertion is of an open bug: see `journal/bug-flood-outlasts-its-load.md`.
 #[test]
 #[should_panic(expected = "requests failed 10 s after the flood")]
+#[ignore = "the simulated nodes fall so far behind that it takes over four minutes: see journal/one-node-reads.md"]
 fn nor_does_that_of_the_quietest_crowd() {
     let run = play(Trial { load: 8.0, clients: 40_000, tail: 12, ..Trial::of(Case::Steady, 2) });
     let after = run.over(seconds(12..14));

@@ -1,7 +1,7 @@
 //! A crowd of quiet clients fits the nodes' limits, on the placements that `pawl plan` makes.
 
 use pawl_client_core::{DirectClient, LinkChange};
-use pawl_core::{Advice, Breadth, CallReply, Micros, NodeId, Room, Routes};
+use pawl_core::{Advice, Breadth, CallReply, Micros, NodeId, Room, Route, Routes};
 use rayon::prelude::*;
 
 use super::*;
@@ -17,10 +17,12 @@ fn three_zones(nodes: usize, shards: usize) -> Routes {
         use_racks(args, &String::from_iter("abc".chars().cycle().take(nodes)));
         args.shards = Some(shards);
     });
-    cluster.node(0).manifest.memberships().to_vec().into()
+    let manifest = &cluster.node(0).manifest;
+    let cell_of = |node| manifest.cells.as_ref().unwrap().cell_of(node).unwrap();
+    Vec::from_iter(manifest.memberships().iter().map(|it| Route::of(it, cell_of))).iter().collect()
 }
 
-/// The fewest and the most connections that any node gets.
+/// The fewest and the most connections that any node gets. Each cell has every client, and shares them evenly.
 fn connections(map: &Routes, clients: u64, room: Room) -> (usize, usize) {
     let cover = |entropy| {
         let mut client = DirectClient::new(map.clone(), entropy);
@@ -31,6 +33,12 @@ fn connections(map: &Routes, clients: u64, room: Room) -> (usize, usize) {
     let covers: Vec<_> = (0..clients).into_par_iter().map(cover).collect();
     let mut counts = vec![0; DirectClient::new(map.clone(), 0).holders().len()];
     covers.iter().flatten().for_each(|&node| counts[usize::from(node)] += 1);
+    let seats = Vec::from_iter(map.runs().flat_map(|route| &route.replicas));
+    for cell in std::collections::BTreeSet::from_iter(seats.iter().map(|it| it.cell)) {
+        let own = seats.iter().filter(|it| it.cell == cell).map(|it| counts[usize::from(it.node)]);
+        let (fewest, most) = (own.clone().min().unwrap(), own.max().unwrap());
+        assert!(most < fewest * 11 / 10, "cell {cell}: {fewest} to {most}");
+    }
     (*counts.iter().min().unwrap(), *counts.iter().max().unwrap())
 }
 
@@ -40,7 +48,6 @@ fn forty_thousand_clients_fit_twenty_nodes() {
         let (fewest, most) = connections(&three_zones(20, shards), 40_000, Room::Tight);
         println!("{shards} shards: {fewest} to {most}");
         assert!(Room::of(most, ROOM_AMONG_20) >= Room::Tight, "{most}");
-        assert!(most < fewest * 11 / 10, "{fewest} to {most}");
     }
 }
 
@@ -49,7 +56,6 @@ fn a_hundred_thousand_clients_fit_a_hundred_nodes() {
     let (fewest, most) = connections(&three_zones(100, 2_048), 100_000, Room::Tight);
     println!("{fewest} to {most}");
     assert!(Room::of(most, ROOM_AMONG_100) >= Room::Tight, "{most}");
-    assert!(most < fewest * 11 / 10, "{fewest} to {most}");
 }
 
 /// Idle clients, and nodes that only count them. A dial takes no time.

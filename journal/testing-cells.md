@@ -60,7 +60,7 @@ a process that had a successor when it was asked.
 
 In seeds 1,000 to 1,499 there were 6,006 clones, 508 finished changes of cells, 111 changes of defence and 980 readmissions.
 Only 70 replies reached a coordinator from a process whose successor it had not heard of, so the scripts are the stronger test of that case.
-About 4,000 seeds passed on this world. That is few beside the million of earlier releases.
+About 3,000 seeds passed on this world. That is few beside the million of earlier releases.
 
 ## What it does not cover
 

@@ -98,6 +98,19 @@ fn no_change_of_the_cells_hides_a_successor() {
     }
 }
 
+/// The second step would carry no word of that process to the new voters.
+#[test]
+fn after_their_reports_the_old_voters_admit_nobody_alone() {
+    for defence in DEFENCES {
+        let mut shard = serving(defence, layouts()[0].clone());
+        shard.issue_cells(shard.cells().changing_to(layouts()[1].clone()), &NODES);
+        replace(&mut shard, A, &[A, C, D, E]);
+        assert!(!shard.is_serving(A));
+        heal(&mut shard, &NODES);
+        assert!(shard.is_serving(A));
+    }
+}
+
 /// 5 and 6 would go on passing checks under the old lists, and never hear of a process that C, D and E admit.
 #[test]
 fn a_clone_safe_change_does_not_end_on_the_word_of_a_check_or_a_majority() {

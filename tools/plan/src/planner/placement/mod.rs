@@ -70,8 +70,8 @@ fn place(
     wanted: &Wanted,
     entry: impl Fn(Vec<NodeId>, Vec<NodeId>) -> ShardEntry,
 ) -> Vec<ShardEntry> {
-    // A shard that is on every node gains nothing from another order.
-    let ring = Ring::new(nodes, wanted.has_named_racks || nodes.len() == wanted.replicas);
+    // A shard that is on every node, or all but one, gains nothing from another order.
+    let ring = Ring::new(nodes, wanted.has_named_racks || nodes.len() <= wanted.replicas + 1);
     let place_within = |limits: Limits, shards| {
         let choose =
             |shard| replicas::choose(&ring, ring.holders(shard, shards), wanted.replicas, limits);

@@ -76,6 +76,17 @@ def test_a_shard_that_serves_with_less_margin_does_not_look_healthy(cluster, pag
     expect(page.get_by_role("status")).to_contain_text("5 more restarts would halt a shard")
 
 
+@pytest.mark.parametrize("cluster", [{"nodes": 9, "plan": ["--racks", "a,b,c,a,b,c,a,b,c"]}], indirect=True)
+def test_a_cell_shows_its_margin_until_it_has_too_few_voters(cluster, page):
+    cell = page.locator("#cells .rack")
+    expect(cell).to_contain_text("9 of 9 voters in; 4 more may restart or be lost")
+    cluster.kill(0, 3, 6)
+    expect(cell).to_contain_text("6 of 9 voters in; 1 more may restart or be lost")
+    expect(cell).to_have_attribute("data-state", "weakened")
+    cluster.kill(1, 2)
+    expect(page.get_by_role("status")).to_contain_text("Cell 0 is short of voters")
+
+
 def test_a_page_that_has_lost_its_node_does_not_look_healthy(cluster, page):
     cluster.kill(VIEWER)
     expect(page.get_by_role("status")).to_contain_text("This node does not answer")

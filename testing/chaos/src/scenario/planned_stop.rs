@@ -69,6 +69,8 @@ pub fn with_a_dropped_reply(stage: &mut Stage) -> anyhow::Result<()> {
 
     // The first command may have been killed before it vouched for some shards. The second has then
     // rightly resumed those, and what they have been sent since is not on the true disks.
+    let status = cluster.status()?;
+    let reopened = status.shards_in(ShardState::Serving);
     let restored = stage.restart(&nodes, &true_disks)?;
     stage.notes.undone.push(Undone {
         first_spell_began_ns,
@@ -76,7 +78,17 @@ pub fn with_a_dropped_reply(stage: &mut Stage) -> anyhow::Result<()> {
         period_ns: rolled_back..restored,
     });
     stage.await_settled()?;
-    let given = stage.command(&["salvage", "--yes"])?;
+    let mut salvage = vec!["salvage", "--yes"];
+    if !reopened.is_empty() {
+        // For those alone the true disks are a rollback, which a salvage can prove.
+        let intact = (0..status.shards.len()).filter(|shard| !reopened.contains(shard));
+        let flags = Vec::from_iter(intact.map(|shard| format!("--shard={shard}")));
+        stage.command(&Vec::from_iter(
+            salvage.iter().copied().chain(flags.iter().map(|it| &**it)),
+        ))?;
+        salvage.push("--accept-loss");
+    }
+    let given = stage.command(&salvage)?;
     stage.expect_healing(given)
 }
 

@@ -11,7 +11,7 @@ use crate::Revocations;
 
 /// The name that Redis clients send when they were given only a password.
 pub const NAMELESS_USER: &str = "default";
-/// The whole list travels in one frame, at the start of every link.
+/// Of the users and the serial. The whole list travels in one frame, at the start of every link.
 pub const MAX_ACCESS_BYTES: usize = (4 << 20) - (1 << 10);
 
 /// What is in force: the latest list of users, less every revoked password.

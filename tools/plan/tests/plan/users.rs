@@ -244,7 +244,7 @@ fn a_list_that_nodes_could_not_take_is_never_signed() {
         operator.rotate_user(name).unwrap();
     }
     let list = operator.access.signed().list.clone().verify(&operator.authority).unwrap();
-    assert_eq!(borsh::object_length(&*list).unwrap(), MAX_ACCESS_BYTES);
+    assert_eq!(borsh::object_length(&(list.serial, &list.users)).unwrap(), MAX_ACCESS_BYTES);
 }
 
 #[test]

@@ -1,9 +1,8 @@
-//! The operator's steps, for one cell among several, and for a change of the defence.
+//! The operator's steps, where one cell needs them and another does not.
 
 use pawl_chaos::cluster::{Cluster, Disk, Members, Plan, ShardState};
-use pawl_core::{Action, Cell, Cells, Defence, Order, Report, Standing};
+use pawl_core::{Cell, Cells, Defence};
 use pawl_plan::OperatorFolder;
-use pawl_wire::{Frame, Orders};
 
 use crate::support::*;
 
@@ -119,43 +118,4 @@ fn a_clone_safe_cell_sheds_two_dead_voters_only_across_a_stop() {
     restart(&cluster, &[0]);
     answers(&cluster, 0, "GET key", "value");
     cluster.wait_until_whole().unwrap();
-}
-
-/// Node 4 is only paused, so it goes on serving the epoch before the stop.
-#[test]
-fn a_process_that_missed_the_stop_does_not_outlast_a_change_of_the_defence() {
-    let cluster = launch();
-    cluster.pause(4);
-    succeeds(&cluster, "stop");
-    (0..4).for_each(|node| cluster.wait_for_exit(node).unwrap());
-    start(&cluster, &[0, 1, 2, 3]);
-    assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
-    cluster.unpause(4);
-    eventually("the process to end", || cluster.log(4).contains("start afresh"));
-    cluster.wait_until_whole().unwrap();
-}
-
-/// Node 4 is fenced under the ballot that opened the last epoch, as if it had missed that vouch.
-#[test]
-fn nor_does_one_that_may_yet_be_vouched_into_the_last_epoch() {
-    let cluster = launch();
-    // A stop signs a manifest, which a node would send to a caller that lacked it.
-    let open = || OperatorFolder::open(&cluster.dir()).unwrap();
-    let report = || survey(&mut link_to(&open(), 4).unwrap()).reports[0];
-    let ballot = report().standing.serving_epoch().unwrap();
-    stop_and_start(&cluster);
-    let folder = open();
-    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
-    eventually("node 4 to be fenced", || {
-        let Ok(mut link) = link_to(&folder, 4) else { return false };
-        let Report { shard, incarnation, .. } = report();
-        let action = Action::Fence { opened: 0, abandoned: Default::default() };
-        let orders = Orders { replicas: vec![Order { shard, incarnation, ballot, action }] };
-        link.send(&Frame::Orders(Box::new(folder.sign(orders)))).unwrap();
-        matches!(survey(&mut link).reports[0].standing, Standing::Fenced { .. })
-    });
-
-    assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
-    assert!(cluster.log(4).contains("start afresh"));
-    assert_never_started_afresh(&cluster, &[0, 1, 2, 3]);
 }

@@ -129,11 +129,12 @@ Tests that restore a backup gained `--accept-old-folder`. The chains that replac
 
 ## Changed with cells
 
-An independent review read the changes to the tests since `ec01d930`, and ran none of them. It compared the rewritten scripts of clones and admissions, and the client's tests of reads and covers, by name only.
+An independent review read the changes to the tests since `ec01d930`, and ran none of them. It compared the mutations and the deleted tests mostly by name.
 
 **Limits that the product now misses, or that were raised**
 
 - Nine tests of the simulated crowd are [expected to miss a limit](one-node-reads.md#in-the-simulated-crowd). The limits are as they were, but such a test passes if any one is missed, by any amount. So nothing bounds read p99 for a hot merchant, in a zone's return, or in floods of four, six and ten times the load. Nor does anything bound those floods' uncertain writes, the refusals on a slow network, or the reads that a saturated crowd is served. Two tests that were expected to fail now pass.
+- The flood of the quietest crowd is no longer run, since its simulation does not finish in four minutes. It had bounded the refusals 10 s later at 2%.
 - A versioned write through the library or a proxy may take six round trips, where it had four. The crowd's bars for writes went from 4, 5 and 7 round trips to 5, 6 and 9. The first of them now needs a third of the writes, and not 2/9.
 - A write whose coordinator has died unnoticed may take 250 ms to reach another, where it took 10. A versioned write that is behind is now sent.
 - The client's own test of a crowd keeps its network, which single calls fill by 35% and not 70%. At 70% [it fails](one-node-reads.md#what-failed).
@@ -152,7 +153,10 @@ An independent review read the changes to the tests since `ec01d930`, and ran no
 - The oracle's excuse for a settle that is passed on now also holds while a vote is handled.
 - The three seeds that `seeds.rs` pins play other runs, so they no longer show what they were kept for.
 - No test runs `pawl readmit` beside a recovery that a full disk keeps from ending. The one that did now heals without it.
-- The plan's tests of covers no longer ask which shards a client's nodes hold, and `more_clients_than_a_node_takes` no longer asks that replicas answer.
+- `pawl chaos dropped-reply` adds `--accept-loss` if its second resume had opened some shards, since the trial itself then rolls those back. The intact shards are still salvaged first, without it.
+- The rule that a copy which was never admitted passes no check has no mutation of its own, since another rule masks it.
+- The test of the longest list of users leaves the list's history out of its length.
+- The plan's tests of covers ask for even connections only within each cell. They no longer ask which shards a client's nodes hold, and `more_clients_than_a_node_takes` no longer asks that replicas answer.
 - The simulated crowd does not count a node's polls of its voters.
 
 The other tests that were deleted had lost their subject: leases, peeks, follow-ups, announced writes, sponsors, each shard's crash vectors, and write loops.

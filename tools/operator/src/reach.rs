@@ -69,8 +69,14 @@ impl Survey {
     /// The members that say that they lack witnesses, though enough are in the operator's sight.
     pub fn missing_their_witnesses(&self, shard: ShardId) -> Vec<NodeId> {
         let mut reports = self.reports(shard);
-        reports.retain(|(_, report)| {
-            matches!(report.standing, Standing::Recovering { lacks_witnesses: true, .. })
+        let (membership, serving) = (self.membership(shard), self.serving(shard));
+        // One that has fetched ahead must ask its witnesses again once it is admitted.
+        let will_miss_them = |node| {
+            self.process_state(node) == Some(pawl_core::ProcessState::Unadmitted)
+                && !membership.is_read_quorum(|it| serving.contains(&it) && self.reaches(node, it))
+        };
+        reports.retain(|&(node, report)| {
+            matches!(report.standing, Standing::Recovering { lacks_witnesses, .. } if lacks_witnesses || will_miss_them(node))
                 && self.has_witnesses(shard)
         });
         reports.into_iter().map(|(node, _)| node).collect()

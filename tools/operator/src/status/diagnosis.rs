@@ -99,7 +99,15 @@ pub(super) fn of(
         };
     let (reason, remedy) = match state {
         ShardState::Serving => return None,
-        _ if lacks_majority => survey.lack_of_majority(),
+        _ if lacks_majority => {
+            let (reason, remedy) = survey.lack_of_majority();
+            // A readmission alone would not help members that cannot reach their witnesses.
+            let is_cut = !survey.broken_links_of(shard).is_empty();
+            match free_the_stuck(survey, shard).filter(|it| is_cut && !it.is_empty()) {
+                Some(first) => (reason, format!("{first} {remedy}")),
+                None => (reason, remedy),
+            }
+        }
         _ if survey.is_split(shard, &survey.reports(shard)) => (
             "its members are cut off from one another".to_owned(),
             "Mend the network, and restart nothing: they still remember the shard.".to_owned(),

@@ -2,6 +2,7 @@
 
 They are a read quorum of the first shard, and the others are a write quorum of the second. They are frozen meanwhile,
 so that they have had no time to notice the cut. In the control they are given that time.
+The plan is clone-safe, since two nodes are no majority of the voters.
 """
 
 import json
@@ -33,7 +34,7 @@ def is_called_wrong(rig, user):
 def scenario(rig):
     placement = rig.root / "two-shards"
     placement.write_text(json.dumps([{"replicas": [*range(first, first + 5)], "notaries": []} for first in (0, 1)]))
-    rig.form("abcdef", shards=2, flags=["--placement", placement])
+    rig.form("abcdef", shards=2, flags=["--placement", placement, "--clone-safe"])
     return any(is_called_wrong(rig, f"newcomer{trial}") for trial in range(1 if CONTROL else 5))
 
 

@@ -84,7 +84,8 @@ impl World {
         self.stir_ghosts();
 
         let (fault, id) = (self.dice.pick(&self.plan.faults), self.any_node());
-        let until = self.agenda.now() + self.dice.span(3 * SECOND);
+        let longest = if self.plan.defence == Some(pawl_core::Defence::Majority) { 9 } else { 3 };
+        let until = self.agenda.now() + self.dice.span(longest * SECOND);
         let count = 1 + self.dice.below(self.plan.nodes);
         let some = self.dice.nodes(count, self.plan.nodes);
         let shard = self.dice.below(self.plan.shards) as ShardId;

@@ -130,7 +130,11 @@ impl Plan {
         let defence = dice.pick(&[majority, majority, majority, clone_safe, trusting, None]);
         let has_clones = defence == majority || defence == clone_safe;
         // Every restart then waits for an admission.
-        let calm_at = dice.pick(if has_clones { &[2, 4, 12, 12] } else { &[1, 2, 4, 12] }) * SECOND;
+        let calm_at = dice.pick(match defence {
+            Some(Defence::Majority) => &[4, 12, 24, 24],
+            _ if has_clones => &[2, 4, 12, 12],
+            _ => &[1, 2, 4, 12],
+        }) * SECOND;
         let mut faults = vec![Fault::Restart];
         let has_moves = dice.chance(0.4);
         // A move takes many steps, and makes none of them while its shard is halted.

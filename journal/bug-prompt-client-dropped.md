@@ -23,6 +23,8 @@ Letting a full socket go last of all had younger clients dropped in its place, i
 
 **A later find.** A client whose replies were being withheld counted as slow even when it had none, and was dropped if it was the oldest. [A change to pipelines](shared-connections.md) made the script show that in five runs of eight. Empty output now counts as sent.
 
+**Another, with cells.** The script showed in 2 runs of 12. A client with a withheld reply had waited 2.3 s for its next turn, and its excuse had ended after half a second. It now lasts until the client has been read, as it does for one with no reply.
+
 ## What is still open
 
 If the replies behind full sockets pass the budget by themselves, somebody must go at once, and nothing yet tells a client that is about to read from one that never will. A proxy does not look again at all.

@@ -246,14 +246,13 @@ impl Client {
             return false;
         }
         let is_recent = now < lag.settles_at();
+        let is_unread = self.activity.read_at() <= Some(lag.since);
         if self.has_unsent() {
-            return is_withheld && is_recent;
+            return is_withheld && (is_recent || (is_unread && self.is_ready));
         }
         let will_be_read =
             self.session.wants_input() && !self.is_finished && self.moving_to.is_none();
-        will_be_read
-            && (is_recent || self.activity.read_at() <= Some(lag.since))
-            && stream.unread().in_socket > 0
+        will_be_read && (is_recent || is_unread) && stream.unread().in_socket > 0
     }
 
     /// See [`Gathering::until`].

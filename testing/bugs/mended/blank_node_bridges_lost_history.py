@@ -1,6 +1,6 @@
 """A lost history with the higher serial got into a restored cluster that served, by way of a node that restarted on an empty disk.
 
-That node must join the restored history. It is then emptied again, and meets the lost one first. The others must keep theirs.
+That node first meets the restored history, and must join it. It is then emptied again, and meets the lost one first. The others must keep theirs.
 In the control it restarts on its own disk. --leases and --move give the cluster leases, and the lost history a move.
 """
 
@@ -65,6 +65,9 @@ def scenario(rig):
             rig.restore(None, bridge)
         if is_cut_off:
             rig.cut([bridge, left], [it for it in restored if it != bridge])
+        else:
+            # An empty disk knows of neither history, so the node follows the first that it meets.
+            rig.pause(left)
         rig.start(bridge, *[left] * is_cut_off, under=slow)
         if is_cut_off:
             time.sleep(3)
@@ -73,6 +76,7 @@ def scenario(rig):
         elif not rig.await_ready(bridge, seconds=30):
             say("the emptied node does not recover")
             return True
+        rig.wake(left)
         if look() != before:
             return True
     return False

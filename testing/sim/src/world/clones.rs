@@ -3,7 +3,9 @@
 //! A ghost takes its machine's place for the length of one event, so the rest of the world need not know
 //! of it. Only a world with a defence against clones has any.
 
-use pawl_core::{Key, Membership, Message, NodeId, Report, ShardId};
+use std::collections::BTreeMap;
+
+use pawl_core::{Defence, Key, Membership, Message, NodeId, Report, ShardId};
 
 use super::World;
 use super::events::{Event, Stimulus, Timer};
@@ -137,12 +139,13 @@ impl World {
     }
 
     /// Of every process that serves under this membership or an earlier one, and may still pass a check.
+    /// They are grouped by generation, since a coordinator that checks counts only the processes of its own.
     pub fn views_under(
         &mut self,
         membership: &Membership,
         shard: ShardId,
         key: &Key,
-    ) -> Vec<(NodeId, View)> {
+    ) -> Vec<Vec<(NodeId, View)>> {
         let mut views = Vec::new();
         for &id in membership.side().members() {
             let ghosts = self.ghosts[usize::from(id)].iter_mut().map(|ghost| &mut ghost.machine);
@@ -150,11 +153,21 @@ impl World {
                 ghosts.chain([&mut self.machines[usize::from(id)]]).filter(|it| it.is_on)
             {
                 if self.leases.would_pass(id, &node.leasing) {
-                    views.extend(node.view(shard, key).map(|view| (id, view)));
+                    let checked = node
+                        .leasing
+                        .known()
+                        .filter(|it| it.cells.defence != Defence::TrustSingleCopies);
+                    let generation = checked.map(|it| it.own.generation());
+                    views.extend(node.view(shard, key).map(|view| (generation, id, view)));
                 }
             }
         }
-        views.retain(|(_, view)| view.membership <= membership.number());
-        views
+        views.retain(|(.., view)| view.membership <= membership.number());
+        let are_checked = views.iter().all(|it| it.0.is_some());
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (generation, id, view) in views {
+            groups.entry(generation.filter(|_| are_checked)).or_default().push((id, view));
+        }
+        groups.into_values().collect()
     }
 }

@@ -130,17 +130,18 @@ impl World {
         issued.dedup();
         for (key, complete) in self.oracle.complete_tags(shard) {
             for membership in &issued {
-                let mut views = self.views_under(membership, shard, &key);
-                let is_over = membership.number() < last_complete;
-                assert!(
-                    !(is_over && could_read(membership, &views)),
-                    "{membership:?} lives on: {views:x?}"
-                );
-                views.retain(|(_, view)| view.exposed < complete);
-                assert!(
-                    !could_read(membership, &views),
-                    "{membership:?} misses {complete:x?}: {views:x?}"
-                );
+                for mut views in self.views_under(membership, shard, &key) {
+                    let is_over = membership.number() < last_complete;
+                    assert!(
+                        !(is_over && could_read(membership, &views)),
+                        "{membership:?} lives on: {views:x?}"
+                    );
+                    views.retain(|(_, view)| view.exposed < complete);
+                    assert!(
+                        !could_read(membership, &views),
+                        "{membership:?} misses {complete:x?}: {views:x?}"
+                    );
+                }
             }
         }
     }

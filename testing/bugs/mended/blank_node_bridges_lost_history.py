@@ -1,6 +1,7 @@
 """A lost history with the higher serial got into a restored cluster that served, by way of a node that restarted on an empty disk.
 
-That node first meets the restored history, and must join it. It is then emptied again, and meets the lost one first. The others must keep theirs.
+That node first meets the restored history, and must join it. It is then emptied again, and meets the lost one first.
+The others must keep theirs.
 In the control it restarts on its own disk. --leases and --move give the cluster leases, and the lost history a move.
 """
 

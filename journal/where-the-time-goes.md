@@ -55,3 +55,36 @@ Nothing was made faster here. In order: the wait for the voters, the one worker 
 The control's disturbed run had reads of 1,185 and 26,655 µs at the customer's load, its last shard was whole after 13.8 s, and it served 304,000 a second at most.
 
 A first set of three runs each ended early, because the script copied a disk during a checkpoint. Until then the default's reads took 1,774-1,981 µs with a p99 of 3,993-4,795, and the control's 412-427 with a p99 of 1,616-3,299.
+
+## With cells
+
+The table above has not been taken again. These figures are of `c65860e1`, on a quiet machine with 32 AMD EPYC cores, three runs each in turns with the other column. Every history was checked, and no answer was wrong.
+
+| Read p99 in ms, at 4,000 requests a second on one machine | Cells | Leases (`ec01d930`) |
+|---|---|---|
+| 11 nodes, stock clients | 1.6, 2.2, 2.2 | 2.8, 2.7, 2.9 |
+| 100 nodes, stock clients | 2.1, 2.1, 4.9 | 12.1, 11.8, 11.9 |
+| 11 nodes, the library | 1.4, 2.1, 2.1 | 2.9, 2.8, 3.1 |
+| 100 nodes, the library | 1.9, 1.8, 1.8 | 12.1, 11.9, 12.1 |
+
+The host held the machine's cores back during the third run of cells.
+
+| Nine default nodes at the customer's load, in µs | Cells | `0eed4666` |
+|---|---|---|
+| Read p50 | 869, 1,048, 975 | 397, 412, 364 |
+| Read p99 | 2,855, 3,175, 3,927 | 5,863, 3,339, 1,215 |
+| Write p99 | 388,607, 8,447, 10,263 | 11,887, 9,943, 6,659 |
+
+The first run's slow writes are not traced.
+
+| `compare.py`, with 200,000 registers | Cells | Valkey with TLS | Ratio, and its target |
+|---|---|---|---|
+| `saturated`, CPU for a request in µs | 55-66 | 30-31 | 0.5 of its requests a CPU second, against 0.75 |
+| `pipelined`, thousands a second | 893-960 | 1,571-1,898 | 0.5, against 1 |
+| `pipelined-writes`, CPU for a write | 110-137 | 2.0-2.4 | 56 times, against 15 |
+
+With 100,000 registers, the highest rate with read p99 under 2 ms was 106,000 and 53,000 a second, where replicated Valkey's was 37,000 and 45,000. The third run ran out of time.
+
+**A wrong figure.** Valkey's pipelined write first seemed to cost 21 to 27 µs, which met the target. The load replaced each reply at once, so its requests queued for one node and went to the others singly. It now sends whole pipelines.
+
+**What stands in the way now.** A read's median is four times a `PING`'s. It waits for a turn at its node, for the slowest of four peers, and for another turn, and the loops spend most of their time on packets. A write still costs each member a message for each step.

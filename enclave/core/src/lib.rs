@@ -45,6 +45,7 @@ pub use coordinator::{Coordinator, HandedOver, ReadCounts, Ticket};
 pub use engine::{Engine, Host, Links, Origin, Step};
 pub use flow::contests::{Contest, Contests};
 pub use flow::key_homes::KeyHomes;
+pub use flow::recent::{Recent, RoundTrips, Timings, recent_rate};
 pub use flow::rounds::{Place, Rounds};
 pub use flow::timing::{
     Admission, Advice, BEAT, BRIEF_WAIT, Batching, Beat, Breadth, Budget, CONNECT_WAIT, Condition,
@@ -95,7 +96,7 @@ pub use protocol::rotation::{ListedKeys, TrustedKeys};
 pub use protocol::routes::{Route, Routes, Seat};
 pub use protocol::settings::{BUCKETS, Settings};
 pub use protocol::shard_runs::ShardRuns;
-pub use protocol::status::{Alarm, Status};
+pub use protocol::status::{Alarm, PeerLatency, Status, Traffic};
 pub use protocol::stored::{RecordReader, RecordWriter, Run, StoredRecord};
 pub use protocol::turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use protocol::unique::{Incarnation, RoundId};

@@ -162,6 +162,7 @@ fn frames() -> Vec<Frame> {
         Frame::StatusPoll(Box::new(StatusPoll {
             known: Revision { process: 1, number: 2 },
             announced: Revision { process: 3, number: 4 },
+            sent_at: 5,
         })),
         Frame::Changes(Box::new(changes())),
         relay(Relay::Outcome(1, Box::new(Outcome::Offer(Box::new(offer))))),
@@ -373,7 +374,7 @@ fn changes() -> Changes {
     let settings =
         Settings::new(vec![Membership::counted(&[0, 1, 2], 2).unwrap(); shards], [0; 32]);
     let outline = Some(Outline::of(0, &status().reports, &settings));
-    Changes { since: 1, until: 2, status: status(), outline }
+    Changes { since: 1, until: 2, status: status(), outline, polled_at: 3 }
 }
 
 fn status() -> Status {
@@ -427,6 +428,10 @@ fn status() -> Status {
         is_stopping: true,
         has_foreign_files: true,
         absent_peers: vec![3],
+        traffic: pawl_core::Traffic {
+            peers: vec![pawl_core::PeerLatency { peer: 4, mean: 5, longest: 6, is_slow: true }],
+            reads_per_second: vec![(1, 7)],
+        },
         process: process(1).report(0),
     }
 }

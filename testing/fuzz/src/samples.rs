@@ -132,6 +132,10 @@ revoked_passwords: 2,
         is_stopping: false,
         has_foreign_files: true,
         absent_peers: vec![3],
+        traffic: pawl_core::Traffic {
+            peers: vec![pawl_core::PeerLatency { peer: 4, mean: 5, longest: 6, is_slow: true }],
+            reads_per_second: vec![(1, 7)],
+        },
 process: pawl_core::Process::new(0, 1, 0).report(0),
     };
     let others = [

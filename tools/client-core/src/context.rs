@@ -6,7 +6,7 @@ use pawl_core::{
 };
 
 use super::nodes::{Fault, Nodes};
-use super::{DirectCounts, Hedged};
+use super::{Asked, DirectCounts, Hedged};
 
 pub(super) struct Context<'a> {
     pub id: CallId,
@@ -22,6 +22,7 @@ pub(super) struct Context<'a> {
     /// It is a plain write of a register that is among those.
     pub is_contested: bool,
     pub counts: &'a mut DirectCounts,
+    pub asked: Asked,
     pub now: Micros,
     pub out: &'a mut dyn Calls,
 }
@@ -39,6 +40,7 @@ impl Context<'_> {
 
     pub fn call(&mut self, node: NodeId, ask: Ask) {
         self.nodes.on_call(node, self.now);
+        self.asked.on_call(node);
         self.out
             .send(node, Call { id: self.id, shard: self.shard, edition: self.route.edition, ask });
     }

@@ -3,6 +3,7 @@
 //! A node coordinates every request, so the client counts no quorums and caches nothing. A read goes to another node
 //! as well once it is late, so no node can hold it up.
 
+mod asked;
 mod context;
 mod cover;
 mod dials;
@@ -23,6 +24,7 @@ use pawl_core::{
 use slab::Slab;
 use smallvec::SmallVec;
 
+pub use self::asked::Asked;
 use self::context::Context;
 use self::dials::Dials;
 use self::nodes::Nodes;
@@ -67,7 +69,7 @@ pub struct DirectClient {
     timers: BinaryHeap<Reverse<(Micros, CallId)>>,
     rounds: Rounds,
     contests: Contests,
-    outcomes: Vec<(Ticket, Outcome)>,
+    outcomes: Vec<(Ticket, Outcome, Asked)>,
 }
 
 /// Each kind earns its own hedges. A write costs the nodes many times what a read does, and there
@@ -193,7 +195,11 @@ impl DirectClient {
         }
         // A shard may hold no more than is left free, so those that are down leave room for the rest.
         if self.tasks_per_shard.get(&shard).copied().unwrap_or(0) >= MAX_TASKS - self.tasks.len() {
-            return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
+            return self.outcomes.push((
+                ticket,
+                Outcome::Failed(Failure::Overloaded),
+                Asked::default(),
+            ));
         }
         *self.tasks_per_shard.entry(shard).or_default() += 1;
         self.begun += 1;
@@ -365,7 +371,18 @@ impl DirectClient {
 
     /// Moves the outcomes so far to the end of `into`.
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
-        into.append(&mut self.outcomes);
+        into.extend(self.drain_outcomes().map(|(ticket, outcome, _)| (ticket, outcome)));
+    }
+
+    /// The same, with the nodes that were asked for each.
+    pub fn drain_outcomes(&mut self) -> impl Iterator<Item = (Ticket, Outcome, Asked)> {
+        self.outcomes.drain(..)
+    }
+
+    /// When a call left, if it is among the reads and pings that are timed. Ask before its reply is handed over.
+    /// The answer stands though another node has answered the same read meanwhile.
+    pub fn timed_since(&self, node: NodeId, id: CallId) -> Option<Micros> {
+        self.nodes.peers.timed_since(node, id.into())
     }
 
     /// The shards whose epoch has gone back since the last call. Take these before the new ones.
@@ -516,10 +533,13 @@ impl DirectClient {
             contests: &mut self.contests,
             is_contested,
             counts,
+            asked: task.asked,
             now,
             out,
         };
-        let Some(outcome) = event(task, context).or_else(|| task.advance(context)) else {
+        let outcome = event(task, context).or_else(|| task.advance(context));
+        task.asked = context.asked;
+        let Some(outcome) = outcome else {
             if std::mem::replace(timer, task.due_at(now)) != *timer {
                 self.timers.push(Reverse((*timer, id)));
             }
@@ -533,7 +553,7 @@ impl DirectClient {
         }
         task.sent_at.into_iter().for_each(|sent_at| nodes.batching.on_ended(sent_at, now));
         let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
-        self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
+        self.outcomes.extend(task.tickets.into_iter().map(|it| (it, outcome.clone(), task.asked)));
         if let Some(slot) = held.and_then(|id| self.slot_of(id))
             && matches!(self.tasks[slot].0.stage, Stage::Held(_))
         {

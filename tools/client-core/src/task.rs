@@ -8,9 +8,9 @@ use pawl_core::{
 };
 use smallvec::SmallVec;
 
-use super::Context;
 use super::reading::Reading;
 use super::relay::Relay;
+use super::{Asked, Context};
 
 /// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
@@ -44,6 +44,7 @@ pub(super) struct Task {
     operation: Operation,
     /// The caller's limit: a write may be stored only in this epoch, or in another of its era.
     pub last_epoch: Option<Period>,
+    pub asked: Asked,
     reading: Option<Reading>,
     relay: Option<Box<Relay>>,
 }
@@ -78,6 +79,7 @@ impl Task {
             watch_at: now.saturating_add(DEADLINE / 2),
             operation,
             last_epoch,
+            asked: Asked::default(),
             reading: None,
             relay: None,
         }
@@ -126,6 +128,7 @@ impl Task {
 
     /// `outcome` is `None` if the node's connection has failed.
     pub fn on_reply(&mut self, from: NodeId, outcome: Option<Outcome>, context: &mut Context) {
+        context.asked.last_reply = outcome.as_ref().map(|_| from).or(context.asked.last_reply);
         // A write that took a promise, and waited this long for it, has probably waited for rivals.
         if let (Some(Outcome::Offer(offer)), Some(key)) = (&outcome, self.plain_key())
             && offer.id.proposal.is_of_a_change()

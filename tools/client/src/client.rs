@@ -7,10 +7,10 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pawl_client_core::DirectCounts;
+use pawl_client_core::{Asked, DirectCounts};
 use pawl_core::{
-    BUCKETS, Command, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
-    Outcome, Period, Record, ShardId, Tag, Value, Write,
+    BUCKETS, Command, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Micros,
+    NodeId, Operation, Outcome, Period, Record, RoundTrips, ShardId, Tag, Timings, Value, Write,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -35,6 +35,8 @@ pub struct Client {
     shards: usize,
     deadline: Duration,
     stats: Arc<Mutex<Stats>>,
+    /// With the start of the clock that they go by.
+    round_trips: (Arc<Mutex<RoundTrips>>, tokio::time::Instant),
     epochs: watch::Receiver<Epochs>,
     asks_for_epochs: mpsc::Sender<()>,
     pub(crate) watch_orders: mpsc::UnboundedSender<(u64, Order)>,
@@ -55,7 +57,8 @@ pub struct Stats {
 
 /// An operation that has begun. Dropping this does not call it off.
 pub struct Pending {
-    outcome: Option<oneshot::Receiver<Outcome>>,
+    outcome: Option<oneshot::Receiver<(Outcome, Asked)>>,
+    asked: Asked,
     /// Only a write has one.
     is_called_off: Option<Arc<AtomicBool>>,
 }
@@ -73,8 +76,18 @@ impl Client {
         let driver = Driver::connect(config, inbox, epochs_wanted, Arc::clone(&stats)).await?;
         let (shards, epochs) = (driver.shard_count(), driver.epochs.subscribe());
         let (watch_orders, deadline) = (driver.watching.sender.clone(), driver.deadline());
+        let round_trips = (Arc::clone(&driver.round_trips), driver.began);
         tokio::spawn(driver.run());
-        Ok(Client { requests, shards, deadline, stats, epochs, asks_for_epochs, watch_orders })
+        Ok(Client {
+            requests,
+            shards,
+            deadline,
+            stats,
+            round_trips,
+            epochs,
+            asks_for_epochs,
+            watch_orders,
+        })
     }
 
     /// Reads one register. For a hash it gives [`Error::WrongType`].
@@ -192,7 +205,8 @@ impl Client {
         let is_called_off = operation.is_write().then(Arc::default);
         let caller = Caller { reply, has_given_up: is_called_off.clone() };
         let request = Request { shard, operation, made_at: Instant::now(), caller };
-        Pending { outcome: self.requests.try_send(request).ok().map(|()| outcome), is_called_off }
+        let outcome = self.requests.try_send(request).ok().map(|()| outcome);
+        Pending { outcome, asked: Asked::default(), is_called_off }
     }
 
     /// The latest epoch that a shard has been seen in, or else the first. A write that is begun with it as its last
@@ -228,6 +242,13 @@ impl Client {
 
     pub fn stats(&self) -> Stats {
         *self.stats.lock()
+    }
+
+    /// A sample of the reads and pings that each node has answered in the last 5 to 10 s. A late reply counts
+    /// in full, even if another node has answered in its place.
+    pub fn round_trips(&self) -> Vec<(NodeId, Timings)> {
+        let (round_trips, began) = &self.round_trips;
+        round_trips.lock().recent(began.elapsed().as_micros() as Micros).collect()
     }
 
     pub(crate) fn read(&self, key: &[u8]) -> Result<Pending, Error> {
@@ -284,6 +305,11 @@ impl Register {
 }
 
 impl Pending {
+    /// The nodes that it was sent to, once it has ended.
+    pub fn asked(&self) -> Asked {
+        self.asked
+    }
+
     /// A write with no version will replace none that begins after this, though it may still take effect.
     /// Its outcome follows as usual.
     pub fn call_off(&self) {
@@ -301,12 +327,15 @@ impl Future for Pending {
     type Output = Outcome;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Outcome> {
+        let Some(outcome) = &mut self.outcome else {
+            return Poll::Ready(Outcome::Failed(Failure::Overloaded));
+        };
         // The sender is dropped only if the runtime shuts down under the client.
-        Poll::Ready(match &mut self.outcome {
-            None => Outcome::Failed(Failure::Overloaded),
-            Some(outcome) => ready!(Pin::new(outcome).poll(context))
-                .unwrap_or(Outcome::Failed(Failure::Uncertain)),
-        })
+        let Ok((outcome, asked)) = ready!(Pin::new(outcome).poll(context)) else {
+            return Poll::Ready(Outcome::Failed(Failure::Uncertain));
+        };
+        self.asked = asked;
+        Poll::Ready(outcome)
     }
 }
 

@@ -12,10 +12,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pawl_client_core::{DirectClient, LinkChange};
+use pawl_client_core::{Asked, DirectClient, LinkChange};
 use pawl_core::{
     Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, Failure, Micros, NodeId,
-    Operation, Outcome, Route, ShardId, Ticket,
+    Operation, Outcome, RoundTrips, Route, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
@@ -49,13 +49,13 @@ pub(crate) struct Request {
 }
 
 pub(crate) struct Caller {
-    pub reply: oneshot::Sender<Outcome>,
+    pub reply: oneshot::Sender<(Outcome, Asked)>,
     pub has_given_up: Option<Arc<AtomicBool>>,
 }
 
 impl Caller {
-    fn answer(self, outcome: Outcome) {
-        self.reply.send(outcome).ok();
+    fn answer(self, outcome: Outcome, asked: Asked) {
+        self.reply.send((outcome, asked)).ok();
     }
 }
 
@@ -87,13 +87,14 @@ pub(crate) struct Driver {
     /// By ticket.
     waiting: Slab<Caller>,
     timer: Pin<Box<Sleep>>,
-    began: Instant,
+    pub began: Instant,
+    pub round_trips: Arc<Mutex<RoundTrips>>,
     reviewed_at: Micros,
     stats: Arc<Mutex<Stats>>,
     pub epochs: watch::Sender<Epochs>,
     pub watching: Watching,
     requests: Vec<Request>,
-    outcomes: Vec<(Ticket, Outcome)>,
+    outcomes: Vec<(Ticket, Outcome, Asked)>,
 }
 
 impl Driver {
@@ -123,6 +124,7 @@ impl Driver {
             waiting: Slab::new(),
             timer: Box::pin(sleep(IDLE)),
             began: Instant::now(),
+            round_trips: Arc::default(),
             reviewed_at: 0,
             stats,
             epochs: watch::Sender::default(),
@@ -193,6 +195,11 @@ impl Driver {
                 CallReply::Epochs(given) => self.epochs.send_modify(|known| known.learn(given)),
                 _ => {}
             }
+            if let Some(sent_at) = self.core.timed_since(node, id)
+                && matches!(reply, CallReply::Ran(_) | CallReply::Pong)
+            {
+                self.round_trips.lock().record(node, now.saturating_sub(sent_at), now);
+            }
             self.core.on_reply(node, id, reply, now, &mut self.links);
         }
         while let Some(node) = self.links.next_drained() {
@@ -248,12 +255,12 @@ impl Driver {
             let is_refused = self.is_refused_everywhere();
             for Request { shard, operation, made_at, caller } in self.requests.drain(..) {
                 if is_refused {
-                    caller.reply.send(Outcome::Failed(Failure::Forbidden)).ok();
+                    caller.answer(Outcome::Failed(Failure::Forbidden), Asked::default());
                 } else if operation.is_write()
                     && made_at.elapsed().as_micros() > self.core.deadline.into()
                 {
                     // This process has been paused, and the write would be ranked as a new one.
-                    caller.reply.send(Outcome::Failed(Failure::NoQuorum)).ok();
+                    caller.answer(Outcome::Failed(Failure::NoQuorum), Asked::default());
                 } else {
                     let ticket = self.waiting.insert(caller) as Ticket;
                     self.core.submit(ticket, shard, operation, now, &mut self.links);
@@ -320,7 +327,7 @@ impl Driver {
         for (shard, epoch) in self.core.take_new_epochs() {
             self.epochs.send_if_modified(|known| known.advance(shard, epoch, Duration::ZERO));
         }
-        self.core.take_outcomes(&mut self.outcomes);
+        self.outcomes.extend(self.core.drain_outcomes());
         let is_recent = |at| now < at + self.core.deadline;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
         let is_refused = self.is_refused_everywhere();
@@ -329,13 +336,13 @@ impl Driver {
             Failure::NoQuorum if is_halted => Failure::Halted,
             failure => failure,
         };
-        for (ticket, mut outcome) in self.outcomes.drain(..) {
+        for (ticket, mut outcome, asked) in self.outcomes.drain(..) {
             if let Outcome::Failed(failure) = &mut outcome {
                 *failure = explain(*failure);
             }
             match ticket.checked_sub(FIRST_WATCH_TICKET) {
                 Some(ticket) => self.watching.watches.on_outcome(ticket, outcome, now),
-                None => self.waiting.remove(ticket as usize).answer(outcome),
+                None => self.waiting.remove(ticket as usize).answer(outcome, asked),
             }
         }
         self.watching.return_answers(explain);

@@ -2,6 +2,7 @@
 
 pub(crate) mod contests;
 pub(crate) mod key_homes;
+pub(crate) mod recent;
 pub(crate) mod rounds;
 pub(crate) mod timing;
 pub(crate) mod view;

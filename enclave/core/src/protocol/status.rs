@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Incarnation, NodeId, ProcessReport, ProcessState, Report, ShardId};
+use crate::{Incarnation, Micros, NodeId, ProcessReport, ProcessState, Report, ShardId};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Status {
@@ -34,6 +34,25 @@ pub struct Status {
     /// The peers that do not answer this node.
     pub absent_peers: Vec<NodeId>,
     pub process: ProcessReport,
+    /// Empty unless it answers a survey.
+    pub traffic: Traffic,
+}
+
+/// What a node has measured in the last few seconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Traffic {
+    pub peers: Vec<PeerLatency>,
+    /// Of each shard whose member here has answered any.
+    pub reads_per_second: Vec<(ShardId, u64)>,
+}
+
+/// The round trips to one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeerLatency {
+    pub peer: NodeId,
+    pub mean: Micros,
+    pub longest: Micros,
+    pub is_slow: bool,
 }
 
 /// Something that a node has noticed and the operator should hear of.
@@ -88,6 +107,7 @@ impl Status {
             release: self.release.clone(),
             absent_peers: self.absent_peers.clone(),
             process: self.process.clone(),
+            traffic: Traffic::default(),
             ..*self
         }
     }

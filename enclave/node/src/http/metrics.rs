@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Alarm, ProcessState, Report, ShardState, Usage, View};
+use pawl_core::{Alarm, ProcessState, Report, ShardState, Traffic, Usage, View};
 use pawl_disk::DiskLog;
 use pawl_metrics::{Count, Exposition, seconds};
 
@@ -20,6 +20,7 @@ pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
     cells(node, out)?;
     shards(node, &view, out)?;
     storage(node, own_reports(node, &view), out)?;
+    traffic(node, out)?;
     peers(node, &view, out)
 }
 
@@ -241,6 +242,19 @@ fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result
         "Time to seal, write and flush one batch of the log.",
         [&node.flushes].into_iter(),
     )
+}
+
+fn traffic(node: &Node, out: &mut Exposition) -> fmt::Result {
+    let Traffic { peers, reads_per_second } = node.traffic.lock().report(node.now());
+    out.gauge("pawl_peer_round_trip_seconds", "The mean to the peer, in the last 5 to 10 s.")?
+        .by("peer", peers.iter().map(|it| (it.peer, seconds(it.mean))))?;
+    out.gauge("pawl_peer_slow", "1 while the peer answers much later than it can and others do.")?
+        .by("peer", peers.iter().filter(|it| it.is_slow).map(|it| (it.peer, 1)))?;
+    out.gauge(
+        "pawl_shard_read_rate",
+        "Reads a second that this node's member has lately answered.",
+    )?
+    .by("shard", reads_per_second)
 }
 
 fn peers(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {

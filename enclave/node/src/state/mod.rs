@@ -11,6 +11,7 @@ mod process;
 mod reach;
 mod shard_set;
 mod shards;
+mod traffic;
 mod worker_count;
 mod yielding;
 
@@ -44,6 +45,7 @@ pub(crate) use self::process::ProcessHandle;
 use self::process::SharedProcess;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
+use self::traffic::TrafficMeter;
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
 pub(crate) use self::yielding::give_way;
 use crate::audit::AuditLog;
@@ -73,6 +75,7 @@ pub(crate) struct Node {
     pub page_windows: Mutex<HashMap<NodeId, PageWindow>>,
     pub copy_turns: Mutex<CopyTurns>,
     pub peer_restarts: Mutex<PeerRestarts>,
+    pub traffic: Mutex<TrafficMeter>,
     /// So that one kind of refusal in the log hides no other.
     pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
     /// One for each worker, which alone writes to it.
@@ -171,6 +174,7 @@ impl Node {
             page_windows: Mutex::default(),
             copy_turns: Mutex::default(),
             peer_restarts: Mutex::default(),
+            traffic: Mutex::default(),
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),
             client_limit: ClientLimit::default(),

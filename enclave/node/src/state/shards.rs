@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pawl_core::{
     Cache, Digest, DiskStamp, Entry, Epoch, Keeping, Kept, KeptDisk, Log, Membership, Message,
     NodeId, PREFETCH_KEYS, Parts, Position, Record, Refusal, Replica, Report, Request, Response,
-    ScanPosition, Settings, ShardId, Usage, hot_shard,
+    ScanPosition, Settings, ShardId, Usage,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -355,9 +355,9 @@ impl Shards {
         self.read.set(shard, true);
     }
 
-    /// By the reads since the last call.
-    pub fn take_hot_shard(&self) -> Option<ShardId> {
-        hot_shard(self.read.to_vec().into_iter().map(|shard| {
+    /// How many each shard has had since the last call.
+    pub fn take_reads(&self) -> Vec<(ShardId, u64)> {
+        Vec::from_iter(self.read.to_vec().into_iter().map(|shard| {
             self.read.set(shard, false);
             (shard, self.slots[usize::from(shard)].reads.swap(0, Relaxed))
         }))

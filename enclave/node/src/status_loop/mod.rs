@@ -15,7 +15,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use mio::Poll;
 use pawl_core::{
     BEAT, Changes, Claim, Clearing, Dates, Heartbeat, INTERVAL, Load, Log, Micros, NodeId, Polls,
-    ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Turns,
+    ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Traffic, Turns,
+    hot_shard,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -126,7 +127,9 @@ impl StatusLoop {
             let frames = self.exchange.receive_noting(|peer| {
                 self.heartbeat.on_link_failed(peer);
                 self.polls.on_ended(peer);
+                self.node.traffic.lock().on_link_failed(peer);
             });
+            self.node.traffic.lock().on_turn(self.exchange.links.now);
             if self.exchange.host.layout.serial() > self.peers_serial {
                 self.on_new_manifest();
             }
@@ -182,6 +185,7 @@ impl StatusLoop {
                 self.exchange.links.reply(route, Frame::Echo(echo));
             }
             (Identity::Node(from), Frame::Echo(echo)) => {
+                self.node.traffic.lock().on_reply(from, echo.sent_at, self.exchange.links.now);
                 self.heartbeat.on_echo(from, echo, self.exchange.links.now)
             }
             (from, Frame::Survey) => {
@@ -199,6 +203,7 @@ impl StatusLoop {
                 if from == Identity::Operator {
                     status.process = self.node.process.report(self.exchange.links.now);
                 }
+                status.traffic = self.node.traffic.lock().report(self.node.now());
                 self.exchange.answer(route, Frame::Status(Box::new(status)));
             }
             (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
@@ -240,8 +245,11 @@ impl StatusLoop {
 
     fn poll(&mut self, peers: impl IntoIterator<Item = NodeId>) {
         for peer in peers {
-            let poll = self.node.view.read().poll_for(peer);
+            let mut poll = self.node.view.read().poll_for(peer);
             self.heartbeat.on_poll(peer);
+            if self.exchange.links.is_connected(peer) {
+                poll.sent_at = self.node.now();
+            }
             self.exchange.links.send_frame(peer, Frame::StatusPoll(Box::new(poll)));
         }
     }
@@ -274,6 +282,7 @@ impl StatusLoop {
         }
         self.node.process.with(|it| it.on_reached(peer, route.process, self.exchange.links.now));
         self.heartbeat.on_status(peer);
+        self.node.traffic.lock().on_reply(peer, changes.polled_at, self.exchange.links.now);
         let news = self.node.view.write().record(peer, changes, self.exchange.links.now);
         self.node.shards.activate(news.shards);
         if self.polls.on_ended(peer) {
@@ -355,8 +364,10 @@ impl StatusLoop {
             || node.process.is_shut_out()
             || node.view.read().is_rebuilding(node.id);
         let clients = node.clients.load(Relaxed);
+        let reads = node.shards.take_reads();
+        node.traffic.lock().on_reads(&reads, links.now);
         let mut load = Load {
-            hot_shard: node.shards.take_hot_shard(),
+            hot_shard: hot_shard(reads.into_iter()),
             clients: clients as u64,
             room: Room::of(clients, node.client_limit.most()),
             is_unready,
@@ -629,6 +640,7 @@ impl StatusLoop {
             has_foreign_files: node.shards.log.0.get().is_some_and(|log| log.has_foreign()),
             absent_peers: self.heartbeat.unreached().collect(),
             process: node.process.report(self.exchange.links.now).without_vector(),
+            traffic: Traffic::default(),
         }
     }
 
@@ -672,6 +684,7 @@ impl StatusLoop {
 fn adopt_peers(node: &Node, layout: &Layout, polls: &mut Polls) -> Heartbeat {
     let peers = layout.manifest().active_node_ids().filter(|&peer| peer != node.id);
     polls.adopt(node.id, peers.collect(), &layout.settings.memberships);
+    node.traffic.lock().follow(polls.neighbours([]));
     let near = near_nodes(node, layout.manifest());
     Heartbeat::new(node.id, polls.peers(), |peer| !near.contains(&peer))
 }

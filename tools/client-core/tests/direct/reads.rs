@@ -160,3 +160,17 @@ fn a_reply_that_no_read_can_have_is_not_passed_on() {
         assert_eq!(rig.outcomes(), []);
     }
 }
+
+#[test]
+fn a_hedged_read_names_both_its_nodes_and_the_late_one_is_still_timed() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    rig.submit(read());
+    let (began, late, id) = (rig.now, rig.asked[0].0, rig.asked[0].1.id);
+    rig.wake();
+    let other = 2 - late;
+    rig.show(other, settled(1));
+
+    let (_, _, asked) = rig.client.drain_outcomes().next().unwrap();
+    assert_eq!((asked.nodes(), asked.last_reply), (&[late, other][..], Some(other)));
+    assert_eq!(rig.client.timed_since(late, id), Some(began));
+}

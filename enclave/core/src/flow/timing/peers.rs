@@ -79,6 +79,11 @@ impl Peers {
         }
     }
 
+    /// When this request left, if it is the one that is being timed.
+    pub fn timed_since(&self, node: NodeId, id: RequestId) -> Option<Micros> {
+        self.of(node).timed.filter(|&(timed, _)| timed == id).map(|(_, sent_at)| sent_at)
+    }
+
     /// A node that is well again is timed afresh. Otherwise a quiet client would shun it for minutes.
     pub fn heed(&mut self, advice: &Advice) {
         if self.advice.is_same_as(advice) {

@@ -7,7 +7,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Epoch, Era, Incarnation, NodeId, Report, Settings, ShardId, Standing, Status, Usage};
+use crate::{
+    Epoch, Era, Incarnation, Micros, NodeId, Report, Settings, ShardId, Standing, Status, Usage,
+};
 
 /// Counts the changes to the status of one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +25,8 @@ pub struct StatusPoll {
     pub known: Revision,
     /// Of the sender's last change that every node should hear of. A receiver that lacks it polls back.
     pub announced: Revision,
+    /// By the sender's clock, or 0 if it must wait for a dial. The answer gives it back.
+    pub sent_at: Micros,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -34,6 +38,7 @@ pub struct Changes {
     pub status: Status,
     /// `None` if it has not changed.
     pub outline: Option<Outline>,
+    pub polled_at: Micros,
 }
 
 /// How a node stands in each of its shards. It is a few bytes long while they all stand alike.

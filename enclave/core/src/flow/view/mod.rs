@@ -217,7 +217,7 @@ impl View {
     }
 
     pub fn poll_for(&self, peer: NodeId) -> StatusPoll {
-        StatusPoll { known: self.revision(peer), announced: self.announced() }
+        StatusPoll { known: self.revision(peer), announced: self.announced(), sent_at: 0 }
     }
 
     /// Whether the peer that sent this poll has news.
@@ -241,12 +241,13 @@ impl View {
             until: *revision,
             status: status.with_reports(reports),
             outline: (self.revisions.of_outline > since).then(|| outline.clone()),
+            polled_at: poll.sent_at,
         })
     }
 
     /// Takes a peer's answer, unless it follows one that this node lacks. The next poll asks for that.
     pub fn record(&mut self, node: NodeId, changes: Changes, now: Micros) -> News {
-        let (Changes { since, until, status, outline }, known) = (changes, self.revision(node));
+        let (Changes { since, until, status, outline, .. }, known) = (changes, self.revision(node));
         let follows =
             known.process == status.incarnation && (since..=until).contains(&known.number);
         if since > 0 && !follows {

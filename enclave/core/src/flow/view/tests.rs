@@ -75,6 +75,7 @@ fn status(incarnation: Incarnation, reports: Vec<Report>) -> Status {
         is_stopping: false,
         has_foreign_files: false,
         absent_peers: Vec::new(),
+        traffic: Default::default(),
         process: crate::Process::new(0, incarnation, 0).report(0),
     }
 }

@@ -20,6 +20,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Cells and the operator](cells-and-the-operator.md): the quorums of each setting, readmission by cell, and the upgrade.
 - [Early checks](early-checks.md): a check in the read's own packets, how checks are paced, and slow voters.
 - [Testing cells](testing-cells.md): requests that a replacement overtakes, and the three holes that were found.
+- [Late and rival steps](late-and-rival-steps.md): a readmission that the host holds back, and two operators who give different cells one number.
 - [Planning cells](planning-cells.md): dealing nodes, splits and merges, and the default for five or six nodes.
 - [What the fixes since 0.4.1 cost](cost-of-the-fixes.md).
 - [Where the time goes](where-the-time-goes.md) in the main job at full size.

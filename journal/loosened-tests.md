@@ -149,7 +149,6 @@ An independent review read the changes to the tests since `ec01d930`, and ran no
 **Checks that are narrower, or gone**
 
 - A sixth of the seeded runs are clone-safe, where 30% were.
-- The seeded runs no longer assert that a replaced process passes no new check. Their search for stale quorums assumes it, and so does their choice of old reports for the operator. They still check every history and every page, and the scripted runs make the assertion.
 - The oracle's excuse for a settle that is passed on now also holds while a vote is handled.
 - The three seeds that `seeds.rs` pins play other runs, so they no longer show what they were kept for.
 - No test runs `pawl readmit` beside a recovery that a full disk keeps from ending. The one that did now heals without it.

@@ -66,5 +66,4 @@ About 3,000 seeds passed on this world. That is few beside the million of earlie
 
 - The world does not run the operator's late checks. It withholds the report of a process that has been replaced.
 - It has no revocations, and no manifests from before cells. Scripts and real processes have those.
-- A readmission that is signed and never delivered still admits its processes whenever it arrives. By then the operator's word may be false.
-  That is from reading the code, and leases had the same rule.
+- It has one operator, so only scripts have [rival steps](late-and-rival-steps.md#two-operators-one-number).

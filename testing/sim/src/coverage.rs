@@ -104,6 +104,8 @@ marks! {
     Cloned,
     /// A process was admitted while another of its node was running.
     TookOverFromGhost,
+    /// Every set of voters was tried for a check of a process that ran on after its successor's admission.
+    ReplacedProcessTried,
     /// It did not ask to be admitted, since the voters heard another.
     DuplicateWaited,
     /// It learnt that it had been replaced.

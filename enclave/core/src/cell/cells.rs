@@ -33,6 +33,10 @@ pub type CellId = u16;
 pub struct Cells {
     /// It rises whenever the voters change, or the operator admits anybody.
     pub(super) number: u64,
+    /// Two copies of the operator's folder can give different cells one number, but not one id. A plan's is 0.
+    pub(super) id: u64,
+    /// The ids of the latest cells that these were made from.
+    pub(super) ancestors: Vec<u64>,
     /// Each `init` and each `resume` of a stopped cluster begins one, which ends every earlier process.
     pub generation: Epoch,
     pub defence: Defence,
@@ -41,8 +45,7 @@ pub struct Cells {
     pub(super) former: Vec<Cell>,
     /// What earlier voters knew, and the processes that the operator saw when it admitted any.
     pub(super) vector: CrashVector,
-    /// The processes that the operator has admitted, since no voters could. Each enters a crash vector only if
-    /// it takes this up.
+    /// The processes that the operator has admitted, since no voters could.
     pub(super) admitted: CrashVector,
 }
 
@@ -124,6 +127,15 @@ impl Cells {
         self.number
     }
 
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// Whether these are the cells with that id, or were made from them.
+    pub(super) fn descend_from(&self, id: u64) -> bool {
+        id == self.id || self.ancestors.contains(&id)
+    }
+
     /// During a change, the new ones.
     pub fn cells(&self) -> &[Cell] {
         &self.cells
@@ -168,6 +180,7 @@ impl Cells {
     }
 
     /// Every process that is announced under these cells is above this number, and every earlier one is below it.
+    /// A readmitted process gets just this.
     pub(super) fn lowest_number(&self) -> u64 {
         self.number.min(u64::MAX >> (CLOCK_BITS + 1)) << CLOCK_BITS
     }

@@ -23,7 +23,7 @@ pub struct Snapshot {
 pub struct Credentials {
     pub process: ProcessNumber,
     pub is_admitted: bool,
-    /// The number of its lists of voters.
+    /// The id of its lists of voters.
     pub cells: u64,
 }
 
@@ -57,7 +57,7 @@ impl Snapshot {
     }
 
     pub fn credentials(&self) -> Credentials {
-        Credentials { process: self.own, is_admitted: self.is_admitted, cells: self.cells.number() }
+        Credentials { process: self.own, is_admitted: self.is_admitted, cells: self.cells.id() }
     }
 
     /// Whether the vector has no other process of that node.
@@ -81,7 +81,7 @@ impl Snapshot {
             // A replaced one does not hear of the processes that its successor admits.
             && voter.process.epoch == self.own.epoch
             && Some(voter.process) >= self.vector.of(node)
-            // Under newer lists, processes may have been admitted without any of these voters.
-            && voter.cells <= self.cells.number()
+            // Under newer lists, or another operator's, processes may have been admitted without any of these voters.
+            && self.cells.descend_from(voter.cells)
     }
 }

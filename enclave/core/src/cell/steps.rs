@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::cells::in_order;
-use crate::{
-    Cell, CellId, Cells, CrashVector, Defence, Epoch, NodeId, ProcessNumber, ProcessReport,
-};
+use crate::{Cell, CellId, Cells, CrashVector, Defence, Epoch, NodeId, ProcessReport};
+
+/// A process that has missed more steps than this starts afresh.
+const MOST_ANCESTORS: usize = 256;
 
 /// One for each node that answers.
 type Reports<'a> = &'a [(NodeId, ProcessReport)];
@@ -42,7 +45,7 @@ impl Cells {
         let will_do = reports.iter().all(|it| is_first(it.0) || can_follow(it.0))
             && next.ids().any(|cell| next.is_check(cell, is_first));
         let admitted = CrashVector::vouched(next.generation, if will_do { &first } else { &[] });
-        Cells { vector: admitted.clone(), admitted, ..next }
+        self.followed_by(Cells { vector: admitted.clone(), admitted, ..next })
     }
 
     /// Begins a generation that admits nobody. One setting's checks need not meet another's admissions, so no
@@ -50,7 +53,7 @@ impl Cells {
     pub fn with_defence(&self, defence: Defence, reports: Reports, fresh: Epoch) -> Cells {
         let seen = reports.iter().map(|it| it.1.life.epoch).fold(self.generation, Epoch::max);
         let generation = fresh.max(seen + 1);
-        Cells { number: self.number + 1, generation, ..Cells::new(defence, self.cells.clone()) }
+        self.followed_by(Cells { generation, ..Cells::new(defence, self.cells.clone()) })
     }
 
     /// Whether the operator has admitted some process of this node.
@@ -58,28 +61,35 @@ impl Cells {
         self.admitted.of(node).is_some()
     }
 
-    /// Admits the processes of each cell that is not quorate, on the operator's word that no replaced process of
-    /// its nodes is running. A cell is left out unless they meet every admission, or the voters that are away
-    /// could go on admitting without word of this. `None` if nobody would be admitted.
+    /// The first of a readmission's two steps. It admits nobody, and so assumes nothing. Once a process has it, that
+    /// votes only for askers who have it too, and whose numbers are therefore above every earlier one.
+    pub fn renumbered(&self) -> Cells {
+        self.followed_by(self.clone())
+    }
+
+    /// The second. It admits the processes of each cell that is not quorate, on the operator's word that no other process
+    /// of their nodes is running now. A cell is left out unless those that have the first step meet every admission, or
+    /// the other voters could go on admitting without word of it. `None` if nobody would be admitted.
     ///
-    /// A voter that is away may know processes with higher numbers. These are therefore given numbers above every
-    /// process of earlier cells.
+    /// They get the one number that is above every process from before the first step, and below every process
+    /// that voters can admit from now on. So however late this arrives, it displaces none of those.
     pub fn readmitting(&self, reports: Reports) -> Option<Cells> {
         let current = reports.iter().filter(|(_, report)| report.life.epoch >= self.generation);
-        let answers = |node| current.clone().any(|it| it.0 == node);
+        let informed = current.filter(|(_, report)| report.has(self));
+        let answers = |node| informed.clone().any(|it| it.0 == node);
         let helped =
             self.without_quorum(reports).into_iter().filter(|&it| self.is_check(it, answers));
         let nodes = BTreeSet::from_iter(helped.flat_map(|cell| self.concerned(cell)));
-        let seen = current.clone().filter(|it| nodes.contains(&it.0)).map(|it| (it.0, it.1.life));
-        let next = self.successor();
-        let raise =
-            |life: ProcessNumber| life.max(life.above(None, life.epoch, next.lowest_number()));
+        let (running, waiting): (Vec<_>, Vec<_>) =
+            informed.filter(|it| nodes.contains(&it.0)).partition(|it| it.1.state.was_admitted());
+        let least = self.lowest_number();
+        let new =
+            waiting.iter().map(|(node, it)| (*node, it.life.above(None, self.generation, least)));
         let others = self.admitted.entries().filter(|it| !nodes.contains(&it.0));
-        let admitted = seen.clone().map(|(node, life)| (node, raise(life))).chain(others).collect();
-        let vector = seen.chain(self.vector.entries()).collect();
-        let waits =
-            |it: &(NodeId, ProcessReport)| nodes.contains(&it.0) && !it.1.state.was_admitted();
-        current.clone().any(waits).then_some(Cells { admitted, vector, ..next })
+        let admitted = new.clone().chain(others).collect();
+        let running = running.iter().map(|(node, it)| (*node, it.life));
+        let vector = running.chain(new).chain(self.vector.entries()).collect();
+        (!waiting.is_empty()).then(|| self.followed_by(Cells { admitted, vector, ..self.clone() }))
     }
 
     /// A cell's nodes, and during a change the other voters that it needs.
@@ -93,20 +103,21 @@ impl Cells {
         assert!(!self.is_changing(), "the old voters of the last change would be forgotten");
         let cells = in_order(next);
         let former = self.cells.iter().filter(|&old| !cells.contains(old)).cloned().collect();
-        Cells { cells, former, ..self.successor() }
+        self.followed_by(Cells { cells, former, ..self.clone() })
     }
 
     /// The second, which hands the new voters all that the old ones knew. `None` until an admission's quorum of each
     /// old cell has taken the first. No process is admitted and no check passes without the new voters after that.
     pub fn changed(&self, reports: Reports) -> Option<Cells> {
-        let is_informed = |it: &ProcessReport| it.cells == self.number && it.state.was_admitted();
+        let is_informed = |it: &ProcessReport| it.has(self) && it.state.was_admitted();
         let informed = reports.iter().filter(|it| is_informed(&it.1));
         let informed = informed.map(|(node, it)| (*node, it.life, &it.vector));
         let vectors = informed.clone().map(|it| it.2).chain([&self.vector]);
         let vector: CrashVector = vectors.flat_map(CrashVector::entries).collect();
         let votes = |node| informed.clone().any(|it| it.0 == node && Some(it.1) == vector.of(node));
         let has_handed_over = self.former.iter().all(|old| old.is_admission(self.defence, votes));
-        has_handed_over.then(|| Cells { former: Vec::new(), vector, ..self.successor() })
+        let next = Cells { former: Vec::new(), vector, ..self.clone() };
+        has_handed_over.then(|| self.followed_by(next))
     }
 
     /// Puts each new node in the cell of `choice`, and takes out those that have been retired. No vote changes, so
@@ -125,7 +136,11 @@ impl Cells {
         }
     }
 
-    fn successor(&self) -> Cells {
-        Cells { number: self.number + 1, ..self.clone() }
+    /// Gives the next step its number and its id.
+    fn followed_by(&self, next: Cells) -> Cells {
+        let kept = &self.ancestors[self.ancestors.len().saturating_sub(MOST_ANCESTORS - 1)..];
+        let ancestors = [kept, &[self.id]].concat();
+        let next = Cells { number: self.number + 1, ancestors, ..next };
+        Cells { id: xxh3_64(&borsh::to_vec(&next).expect("it is plain data")), ..next }
     }
 }

@@ -287,7 +287,7 @@ fn a_voter_abstains_if_it_is_unadmitted_or_has_newer_lists_or_another_generation
     let good = ordinary().0.credentials();
     for voter in [
         Credentials { is_admitted: false, ..good },
-        Credentials { cells: newer.number(), ..good },
+        Credentials { cells: newer.id(), ..good },
         Credentials { process: later, ..good },
     ] {
         let mut rig = Loop::with_replies();

@@ -29,8 +29,14 @@ impl Script {
 
     /// On the operator's word that no node runs twice.
     pub fn readmit(&mut self, nodes: &[NodeId]) {
-        let next = self.cells().readmitting(&self.process_reports(nodes)).expect("some wait");
+        let next = self.sign_readmission(nodes);
         self.issue_cells(next, nodes);
+    }
+
+    /// The same, but the host keeps the last step.
+    pub fn sign_readmission(&mut self, nodes: &[NodeId]) -> Cells {
+        self.issue_cells(self.cells().renumbered(), nodes);
+        self.cells().readmitting(&self.process_reports(nodes)).expect("some wait")
     }
 
     /// The operator's latest.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pawl_core::{
     Cell, Cells, CrashVector, Defence, Message, Micros, NodeId, OwnProcess, ProcessId,
-    ProcessNumber, ProcessReport, ProcessState, RackId, RoundId, Voter,
+    ProcessNumber, ProcessReport, ProcessState, RackId, RoundId, Snapshot, TICK, Voter,
 };
 use pawl_operator_core::Goal;
 
@@ -29,6 +29,8 @@ pub struct Leases {
     pulls: BTreeMap<(ProcessId, RoundId), bool>,
     /// The operator gives its last admission until then to work.
     patient_until: Micros,
+    /// The id of the first step of a readmission that is under way.
+    renumbered: Option<u64>,
     /// The first manifest of the latest generation.
     pub generation_began: usize,
 }
@@ -61,6 +63,24 @@ impl Leases {
     }
 }
 
+type Running<'a> = (NodeId, &'a Snapshot);
+
+/// Whether the votes of the `chosen` and of some `others` would pass a check of the asker's cell.
+fn could_pass(asker: Running, chosen: &[Running], others: &[Running]) -> bool {
+    let (id, Snapshot { own, cells, .. }) = asker;
+    let known = chosen.iter().chain([&asker]).flat_map(|it| it.1.vector().entries());
+    let merged = Snapshot::new(*own, true, Arc::clone(cells), known.collect());
+    let counts = |&(node, it): &Running| merged.counts(node, it.credentials());
+    let is_quorum = |others: &[Running]| {
+        let has = |node| chosen.iter().chain(others).any(|it| it.0 == node && counts(it));
+        cells.cell_of(id).is_some_and(|cell| cells.is_check(cell, has))
+    };
+    is_quorum(others)
+        && others.split_first().is_none_or(|(next, rest)| {
+            could_pass(asker, &[chosen, &[*next]].concat(), rest) || could_pass(asker, chosen, rest)
+        })
+}
+
 /// Shards are placed without regard to them, so most span several.
 fn any_cells(plan: &Plan, dice: &mut Dice) -> Vec<Cell> {
     let count = plan.most_cells - dice.below(plan.most_cells).min(dice.below(plan.most_cells));
@@ -89,6 +109,7 @@ impl World {
         let (clock, machine) = (self.clock(id), &mut self.machines[usize::from(id)]);
         if let Some(cells) = self.leases.electorates.get(machine.manifest) {
             machine.node.leasing.adopt(id, cells, clock);
+            self.check_replaced_processes();
         }
     }
 
@@ -171,9 +192,34 @@ impl World {
             ProcessState::Admitted if !acted[index].contains(&life) => {
                 acted[index].push(life);
                 self.coverage.add(Mark::TookOverFromGhost, (!self.ghosts[index].is_empty()).into());
+                self.check_replaced_processes();
             }
             ProcessState::Duplicate => self.coverage.hit(Mark::DuplicateWaited),
             _ => {}
+        }
+    }
+
+    /// No process that has been replaced may be able to pass a check, whichever processes the host lets it reach.
+    /// Vectors only grow, so only an admission or a manifest could make that untrue.
+    fn check_replaced_processes(&mut self) {
+        let ghosts = self.ghosts.iter().map(|it| it.iter().map(|ghost| &ghost.machine));
+        let running = (0..).zip(ghosts.zip(&self.machines)).flat_map(|(id, (ghosts, own))| {
+            let on = ghosts.chain([own]).filter(|it| it.is_on);
+            on.filter_map(move |it| Some((id, &**it.node.leasing.known()?)))
+        });
+        let running = Vec::from_iter(running.filter(|it| it.1.is_admitted));
+        for &(id, asker) in &running {
+            if asker.cells.defence != Defence::TrustSingleCopies
+                && self.leases.has_replaced(id, asker.own)
+            {
+                let mut unaware = running.clone();
+                unaware.retain(|it| it.1.vector().of(id) <= Some(asker.own));
+                assert!(
+                    !could_pass((id, asker), &[], &unaware),
+                    "node {id} could pass a check after it had been replaced"
+                );
+                self.coverage.hit(Mark::ReplacedProcessTried);
+            }
         }
     }
 
@@ -250,13 +296,20 @@ impl World {
         if self.agenda.now() < self.leases.patient_until {
             return;
         }
-        self.leases.patient_until = self.agenda.now() + SECOND;
         if self.shards().all(|shard| self.desk(shard).ledger.is_at_rest()) {
+            self.leases.patient_until = self.agenda.now() + SECOND;
             let next = cells.with_new_generation(&self.lease_reports(), 0);
             self.leases.generation_began = self.manifests.len();
             return self.issue_electorate(next);
         }
-        // The operator's word: no node runs twice, and what runs has not been replaced.
+        if self.leases.renumbered != Some(cells.id()) {
+            let first = cells.renumbered();
+            self.leases.renumbered = Some(first.id());
+            self.leases.patient_until = self.agenda.now() + TICK / 5;
+            return self.issue_electorate(first);
+        }
+        self.leases.patient_until = self.agenda.now() + SECOND;
+        // The operator's word: no node runs twice, and what runs has not been replaced. It holds only for this instant.
         self.end_ghosts(0..self.plan.nodes as NodeId);
         for (id, machine) in (0..).zip(&mut self.machines) {
             let is_replaced = |it: ProcessReport| {
@@ -272,6 +325,11 @@ impl World {
         if let Some(next) = cells.readmitting(&self.lease_reports()) {
             self.coverage.hit(Mark::VotersReadmitted);
             self.leases.highest.fill(None);
+            // Those that do not run have ended, and a process that is readmitted need not outrank them.
+            for (acted, machine) in self.leases.acted.iter_mut().zip(&self.machines) {
+                let running = machine.node.leasing.known().filter(|_| machine.is_on);
+                acted.retain(|&life| running.is_some_and(|it| it.own == life));
+            }
             self.issue_electorate(next);
         }
     }

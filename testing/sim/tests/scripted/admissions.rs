@@ -86,6 +86,17 @@ impl Cluster {
         self.cells = cells;
     }
 
+    /// Hands these processes the first step of a readmission, and gives the second.
+    fn readmission(&mut self, of: &[Index]) -> Option<Cells> {
+        self.issue(self.cells.renumbered(), of);
+        self.cells.readmitting(&self.reports(of))
+    }
+
+    fn readmit(&mut self, of: &[Index], to: &[Index]) {
+        let second = self.readmission(of).expect("some wait");
+        self.issue(second, to);
+    }
+
     /// The processes of each group reach one another, and no others.
     fn run(&mut self, time: Micros, groups: &[&[Index]]) {
         for _ in 0..time / STEP {
@@ -501,7 +512,7 @@ fn a_readmission_admits_nobody_to_a_cell_that_has_a_quorum() {
     let mut cluster = Cluster::of(Defence::Majority, vec![cell(0..3, 0..3), cell(3..7, 3..6)]);
     let [a2, b2, g2] = [A, B, G].map(|node| cluster.start(node));
     let all = [a2, b2, C, D, E, F, g2];
-    cluster.issue(cluster.cells.readmitting(&cluster.reports(&all)).unwrap(), &all);
+    cluster.readmit(&all, &all);
     assert!(cluster.all_act(&[a2, b2, C]) && cluster.all_act(&[D, E, F]));
     assert_eq!(cluster.state(g2), ProcessState::Unadmitted);
 }
@@ -512,7 +523,7 @@ fn a_clone_safe_cell_needs_the_operator_only_while_a_process_waits() {
     assert!(cluster.cells.is_quorate(0, &cluster.reports(&[B, C])));
     let left = [cluster.replace(A), B, C];
     assert!(!cluster.cells.is_quorate(0, &cluster.reports(&left)));
-    cluster.issue(cluster.cells.readmitting(&cluster.reports(&left)).unwrap(), &left);
+    cluster.readmit(&left, &left);
     assert!(cluster.all_act(&left));
 }
 
@@ -556,8 +567,8 @@ fn a_readmission_takes_a_majority_and_spares_those_that_stayed_up() {
     let all = [a2, b2, c2, D, E];
     cluster.run(TAKEOVER, &[&all]);
     assert!(!all.iter().any(|&it| cluster.acts(it, &all)));
-    assert_eq!(cluster.cells.readmitting(&cluster.reports(&[a2, D])), None);
-    cluster.issue(cluster.cells.readmitting(&cluster.reports(&[a2, D, E])).unwrap(), &all);
+    assert_eq!(cluster.readmission(&[a2, D]), None);
+    cluster.readmit(&[a2, D, E], &all);
     cluster.run(TAKEOVER, &[&all]);
     assert!(cluster.all_act(&all));
 }
@@ -573,7 +584,7 @@ fn readmitted_behind_the_back_of_e() -> (Cluster, [Index; 4], Index) {
     }
     let four = [A, B, C, D].map(|node| cluster.start(node));
     cluster.run(TAKEOVER, &[&four]);
-    cluster.issue(cluster.cells.readmitting(&cluster.reports(&four)).unwrap(), &four);
+    cluster.readmit(&four, &four);
     cluster.run(TAKEOVER, &[&four]);
     (cluster, four, running[E])
 }
@@ -602,12 +613,50 @@ fn a_process_that_missed_a_readmission_does_not_outrank_its_successor() {
 fn a_readmission_that_comes_late_ends_none_of_the_processes_that_it_names() {
     let mut cluster = Cluster::new(5, 5);
     let [a2, b2] = [A, B].map(|node| cluster.replace(node));
-    let late = cluster.cells.readmitting(&cluster.reports(&[a2, b2, C])).unwrap();
+    let late = cluster.readmission(&[a2, b2, C]).unwrap();
     let all = [a2, b2, C, D, E];
+    cluster.issue(cluster.cells.clone(), &all);
     cluster.run(TAKEOVER, &[&all]);
+    assert!(cluster.all_act(&all));
     cluster.issue(late, &all);
     cluster.run(TAKEOVER, &[&all]);
     assert!(cluster.all_act(&all));
+}
+
+/// C, D and E would otherwise admit a later process of A under the old lists, and so with a lower number.
+#[test]
+fn a_readmission_waits_until_its_first_step_meets_every_admission() {
+    let mut cluster = Cluster::new(5, 5);
+    let ([a2, b2], old) = ([A, B].map(|node| cluster.replace(node)), cluster.cells.clone());
+    let a3 = cluster.start(A);
+    cluster.issue(old.renumbered(), &[a2, b2]);
+    let late = cluster.cells.readmitting(&cluster.reports(&[a2, b2, C]));
+    cluster.admit(a3, &[C, D, E]);
+    late.into_iter().for_each(|it| cluster.issue(it, &[a2, b2, C]));
+    assert!(cluster.acts(a3, &[a3, D, E]) && !cluster.acts(a2, &[a2, b2, C]));
+}
+
+/// One operator has handed the cell over to D, E and F on the word of A and B. Another's step then reaches those two.
+#[test]
+fn a_process_ends_rather_than_go_back_on_a_change_of_the_cells() {
+    let mut cluster = Cluster::new(7, 3);
+    let rival = cluster.cells.renumbered();
+    begin_change(&mut cluster, &[A, B, D, E, F]);
+    cluster.issue(cluster.cells.changed(&cluster.reports(&[A, B])).unwrap(), &[D, E, F]);
+    let g2 = cluster.replace(G);
+    cluster.admit(g2, &[D, E]);
+    cluster.issue(rival, &[A, B, C, G]);
+    assert!(!cluster.acts(G, &[A, B, C]) && cluster.has_ended(A) && !cluster.has_ended(C));
+}
+
+#[test]
+fn old_voters_that_have_another_operators_first_step_have_not_handed_over() {
+    let mut cluster = Cluster::new(7, 3);
+    let before = cluster.cells.clone();
+    cluster.issue(before.changing_to(vec![cell(SEVEN, [A, B, G])]), &[A, B, C]);
+    let own = before.changing_to(vec![cell(SEVEN, [D, E, F])]);
+    assert_eq!(own.number(), cluster.cells.number());
+    assert_eq!(own.changed(&cluster.reports(&SEVEN)), None);
 }
 
 /// A node with no shard, which has done its part in every drain.

@@ -144,6 +144,54 @@ fn a_readmission_of_one_cell_hides_no_successor_in_another() {
     }
 }
 
+/// The operator's word is true when it is given. Only afterwards does the host start A again, and let the voters
+/// admit that process. It then hands the readmission to the one before, and hides that from 7 and 8.
+#[test]
+fn a_readmission_that_comes_late_displaces_no_process_that_voters_have_admitted_since() {
+    for defence in DEFENCES {
+        let mut shard = serving(defence, vec![cell(&NODES, &[A, 5, 6, 7, 8])]);
+        shard.restart(A, shard.disk(A));
+        let late = shard.sign_readmission(&but(&[7, 8]));
+        shard.announce_cells(&NODES);
+        let mut other = replace(&mut shard, A, &NODES);
+        assert!(shard.is_serving(A));
+
+        shard.swap(&mut other);
+        let told = [A, C, D, E, 5, 6];
+        told.into_iter().for_each(|node| shard.isolate_lease(node, &told));
+        shard.issue_cells(late, &told);
+        shard.recover(A, &[C, D]);
+        shard.home = Some(E);
+        let is_written = shard.write(0, "new", &[A, C, D, E]) == WRITTEN;
+
+        shard.swap(&mut other);
+        shard.isolate_lease(READER, &[A, 7, 8]);
+        shard.home = Some(READER);
+        assert_eq!((is_written, shard.read(&[A, B])), (false, value("old")), "{defence:?}");
+    }
+}
+
+/// Two copies of the folder each sign a first step. The reader has the one that goes no further.
+#[test]
+fn voters_with_one_operators_cells_pass_no_check_under_anothers() {
+    for defence in DEFENCES {
+        let mut shard = serving(defence, layouts()[0].clone());
+        let (before, rest) = (shard.cells().clone(), but(&[B, READER]));
+        shard.issue_cells(before.changing_to(vec![cell(&NODES, &[C, D, E, B])]), &[READER]);
+        shard.issue_cells(before.changing_to(layouts()[1].clone()), &rest);
+        let new_voters = [A, 5, 6, 7, 8];
+        let last = shard.cells().changed(&shard.process_reports(&rest)).expect("they have it");
+        shard.issue_cells(last, &new_voters);
+        let mut earlier = replace(&mut shard, A, &new_voters);
+        assert!(shard.process_reports(&[A])[0].1.state.was_admitted());
+
+        shard.swap(&mut earlier);
+        shard.isolate_lease(READER, &[C, D, E]);
+        shard.home = Some(READER);
+        assert_eq!(shard.read(&[A, B]), None, "{defence:?}");
+    }
+}
+
 /// No process of A or B is in the new generation, so its crash vectors say nothing of them.
 #[test]
 fn a_new_generation_counts_no_process_of_the_last() {

@@ -13,7 +13,7 @@ use pawl_plan::CloneGuard;
 
 pub(crate) use self::change::change_cells;
 use crate::drive::advice;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, QUIET};
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
 use crate::words;
@@ -87,7 +87,10 @@ fn may_begin_generation(survey: &Survey, ledgers: &Ledgers) -> bool {
 fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
     upgrade(fleet, ledgers)?;
     let (fresh, all) = (fresh_generation(fleet), fleet.survey.all_cells());
-    admit(fleet, ledgers, &all, |cells, reports| Some(cells.with_new_generation(&reports, fresh)))
+    admit(fleet, ledgers, &all, |fleet| {
+        let reports = fleet.survey.process_reports();
+        Ok(fleet.survey.cells().map(|it| it.with_new_generation(&reports, fresh)))
+    })
 }
 
 fn fresh_generation(fleet: &Fleet) -> Epoch {
@@ -171,14 +174,30 @@ pub(crate) fn readmit(
                 || named.contains(node)
                 || shown.process_state(*node).is_some_and(ProcessState::was_admitted)
         });
-        admit(fleet, ledgers, among, |cells, mut reports| {
+        let reports = |survey: &Survey| {
+            let mut reports = survey.reports_in(among);
             reports.retain(|(node, it)| {
                 seen.get(node).is_some_and(|&seen| seen as ProcessId == it.process())
             });
-            cells.readmitting(&reports)
-        })?;
+            reports
+        };
+        admit(fleet, ledgers, among, |fleet| prepare_readmission(fleet, reports))?;
     }
     if fleet.survey.is_quorate_in(among) { Ok(()) } else { refuse(&fleet.survey) }
+}
+
+/// Hands out the first step, and gives the second.
+fn prepare_readmission(
+    fleet: &mut Fleet,
+    reports: impl Fn(&Survey) -> Vec<(NodeId, ProcessReport)>,
+) -> anyhow::Result<Option<Cells>> {
+    let Some(first) = fleet.survey.cells().map(Cells::renumbered) else { return Ok(None) };
+    issue(fleet, first.clone())?;
+    fleet.poll();
+    let all_have_it = |survey: &Survey| reports(survey).iter().all(|it| it.1.has(&first));
+    fleet.wait_until(PATIENCE, |it| all_have_it(it) || first.readmitting(&reports(it)).is_some());
+    fleet.wait_until(QUIET, all_have_it);
+    Ok(first.readmitting(&reports(&fleet.survey)))
 }
 
 /// Issues `next` while it could help any of these cells.
@@ -186,16 +205,16 @@ fn admit(
     fleet: &mut Fleet,
     ledgers: &Ledgers,
     among: &[CellId],
-    next: impl Fn(&Cells, Vec<(NodeId, ProcessReport)>) -> Option<Cells>,
+    next: impl Fn(&mut Fleet) -> anyhow::Result<Option<Cells>>,
 ) -> anyhow::Result<()> {
     for _ in 0..MOST_ATTEMPTS {
         let survey = &fleet.survey;
-        let can_be_helped = survey.readmissible().iter().any(|cell| among.contains(cell));
-        let Some(cells) = survey.cells().filter(|_| can_be_helped) else { break };
+        if !survey.readmissible().iter().any(|cell| among.contains(cell)) {
+            break;
+        }
         ledgers.saved().refuse_if_old(survey)?;
-        let reports = survey.reports_in(among);
-        let present = Vec::from_iter(reports.iter().map(|it| it.0));
-        let Some(next) = next(cells, reports) else { break };
+        let Some(next) = next(fleet)? else { break };
+        let present = Vec::from_iter(fleet.survey.reports_in(among).iter().map(|it| it.0));
         issue(fleet, next.clone())?;
         fleet.poll();
         // A new generation makes the processes of the last one start afresh, and may need them for a quorum.

@@ -21,7 +21,7 @@ pub enum AdmissionMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct AdmissionRequest {
     pub(super) process: ProcessNumber,
-    /// The number of the asker's lists of voters.
+    /// The id of the asker's lists of voters.
     pub(super) cells: u64,
     pub(super) is_announced: bool,
     pub(super) sent_at: Micros,

@@ -89,7 +89,7 @@ impl Process {
             Stage::Admitted | Stage::Ended => ProcessState::CutOff,
         };
         let vector = self.snapshot.vector().clone();
-        ProcessReport { state, life: *own, cells: cells.number(), vector }
+        ProcessReport { state, life: *own, cells: cells.id(), vector }
     }
 
     /// Takes up those of a newer manifest. One from before cells has none, and so admits nobody.
@@ -103,7 +103,9 @@ impl Process {
         let is_fresh_start = cells.generation != before.cells.generation
             || cells.defence != before.cells.defence
             || cells.cells().is_empty();
-        if is_fresh_start && self.has_begun() {
+        // Another copy of the operator's folder may count on this process never to vote under the lists that it had left.
+        let is_rival = !cells.descend_from(before.cells.id());
+        if (is_fresh_start || is_rival) && self.has_begun() {
             self.stage = Stage::Ended;
         }
         let vector = if is_fresh_start { CrashVector::default() } else { before.vector().clone() };
@@ -156,7 +158,7 @@ impl Process {
         }
         let request = AdmissionRequest {
             process: *own,
-            cells: cells.number(),
+            cells: cells.id(),
             is_announced: self.stage == Stage::Announced,
             sent_at: now,
         };
@@ -227,8 +229,7 @@ impl Process {
         // Its node's last process may have voted for others, which only these vectors can tell it of.
         self.merge(&vote.vector);
         let (snapshot, request) = (Arc::clone(&self.snapshot), vote.request);
-        let is_current =
-            request.process == snapshot.own && request.cells == snapshot.cells.number();
+        let is_current = request.process == snapshot.own && request.cells == snapshot.cells.id();
         if self.has_begun() || !is_current {
             return;
         }

@@ -3,13 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ProcessId;
-use crate::{CrashVector, ProcessNumber};
+use crate::{Cells, CrashVector, ProcessNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProcessReport {
     pub state: ProcessState,
     pub life: ProcessNumber,
-    /// The number of its lists of voters.
+    /// The id of its lists of voters.
     pub(crate) cells: u64,
     /// Empty, except to the operator.
     pub vector: CrashVector,
@@ -48,6 +48,10 @@ impl ProcessState {
 impl ProcessReport {
     pub fn process(&self) -> ProcessId {
         self.life.process()
+    }
+
+    pub fn has(&self, cells: &Cells) -> bool {
+        self.cells == cells.id()
     }
 
     /// For one whose check has not passed.

@@ -70,7 +70,7 @@ pub use protocol::known_epochs::KnownEpochs;
 pub use protocol::legacy;
 pub use protocol::lineage::Lineage;
 pub use protocol::listing::{Listing, NO_BUCKET, Presence, Size};
-pub use protocol::log::{DiskStamp, Entry, Log, Position};
+pub use protocol::log::{DiskProgress, DiskStamp, Entry, Log, Position};
 pub use protocol::membership::{
     Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,
     UnsoundMembership,

@@ -26,7 +26,7 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use crate::section::{FULL_FRAME_BYTES, Item};
 
 /// Earlier formats are read too.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 /// The last that had no sections, stamps or checkpoints.
 pub(crate) const LAST_LEGACY_VERSION: u32 = 4;
 

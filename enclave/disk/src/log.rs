@@ -218,6 +218,11 @@ impl DiskLog {
         self.shared.queue.push(entries.map(|entry| (shard, entry)))
     }
 
+    /// The position of the last entry.
+    pub fn appended(&self) -> Position {
+        self.shared.queue.appended()
+    }
+
     pub fn begin_flush(&self) {
         self.shared.queue.wake_writer();
     }

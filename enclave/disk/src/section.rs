@@ -7,7 +7,9 @@ use std::io;
 use std::iter::{Peekable, from_fn};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{DiskStamp, Entry, Key, Parts, RecordReader, RecordWriter, ShardId, Tag};
+use pawl_core::{
+    DiskProgress, DiskStamp, Entry, Key, Parts, RecordReader, RecordWriter, ShardId, Tag,
+};
 
 pub(crate) type Item = (ShardId, Entry);
 
@@ -16,7 +18,7 @@ pub(crate) const FULL_FRAME_BYTES: usize = 64 << 10;
 /// The shard and the length.
 const PREFIX_BYTES: usize = 6;
 /// What a section takes beyond its records, if its stamp has no horizon.
-pub(crate) const SECTION_BYTES: usize = PREFIX_BYTES + 26;
+pub(crate) const SECTION_BYTES: usize = PREFIX_BYTES + 51;
 
 const KEEP: u8 = 0;
 const REPLACE: u8 = 1;
@@ -27,6 +29,8 @@ const GATHERED_STAMP: u8 = 5;
 /// Earlier releases wrote these: a list of forgotten keys, and a mark in place of a stamp's ballot. Nothing needs them.
 const FORGOTTEN: u8 = 6;
 const MARK_BIT: u64 = 1 << 63;
+/// It comes before the stamp that it is part of.
+const PROGRESS: u8 = 7;
 
 /// Adds one frame's worth of the items to `out`. Neighbours of one shard share a section, and of
 /// their stamps only the last is kept. No entry is parted from the stamp that follows it.
@@ -164,7 +168,10 @@ fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> 
         }
         Entry::Replace(key, None) => (REMOVE, key).serialize(out),
         Entry::Clear => CLEAR.serialize(out),
-        &Entry::Stamp(DiskStamp { epoch, gathered, horizon, digest }) => {
+        &Entry::Stamp(DiskStamp { epoch, gathered, horizon, digest, progress }) => {
+            if progress != DiskProgress::default() {
+                (PROGRESS, progress).serialize(out)?;
+            }
             let stamp = (epoch, digest, Some(horizon).filter(|&it| it != Tag::NONE));
             match gathered {
                 0 => (STAMP, stamp).serialize(out),
@@ -179,6 +186,11 @@ fn read_entry<'a>(records: &mut RecordReader, bytes: &mut &'a [u8]) -> Option<En
         *bytes = rest;
         <(u64, Tag, Tag, Vec<u32>)>::deserialize(bytes).ok()?;
     }
+    let mut progress = DiskProgress::default();
+    if let Some(rest) = bytes.strip_prefix(&[PROGRESS]) {
+        *bytes = rest;
+        progress = DiskProgress::deserialize(bytes).ok()?;
+    }
     Some(match *bytes.split_off_first()? {
         KEEP => Entry::Keep(records.read(bytes)?),
         REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key), Some(it)))?,
@@ -192,6 +204,7 @@ fn read_entry<'a>(records: &mut RecordReader, bytes: &mut &'a [u8]) -> Option<En
                 gathered: if gathered < MARK_BIT { gathered } else { 0 },
                 digest,
                 horizon: horizon.unwrap_or(Tag::NONE),
+                progress,
             })
         }
         _ => return None,
@@ -205,7 +218,7 @@ mod tests {
     use super::*;
 
     fn stamp(digest: u64, horizon: Tag) -> Entry {
-        Entry::Stamp(DiskStamp { epoch: 2, gathered: 0, horizon, digest })
+        Entry::Stamp(DiskStamp { epoch: 2, horizon, digest, ..DiskStamp::default() })
     }
 
     #[test]
@@ -220,11 +233,23 @@ mod tests {
 
     #[test]
     fn a_stamp_keeps_the_ballot_of_a_gathering() {
-        let stamp = DiskStamp { epoch: 2, gathered: 9, horizon: Tag::NONE, digest: 3 };
+        let stamp = DiskStamp { epoch: 2, gathered: 9, digest: 3, ..DiskStamp::default() };
         let (items, mut bytes) = ([(7, Entry::Stamp(stamp))], Vec::new());
         write_frame(&mut items.iter().peekable(), &mut bytes);
         let numbers = [9, 2, 3].map(u64::to_le_bytes);
         assert_eq!(bytes, [&[7, 0, 26, 0, 0, 0, 5], numbers.as_flattened(), &[0]].concat());
+        assert_eq!(Vec::from_iter(decode_frame(&bytes)), items);
+    }
+
+    #[test]
+    fn a_stamp_keeps_its_progress() {
+        let progress = DiskProgress { process: [4, 5], position: 6 };
+        let stamp = DiskStamp { epoch: 2, digest: 3, progress, ..DiskStamp::default() };
+        let (items, mut bytes) = ([(7, Entry::Stamp(stamp))], Vec::new());
+        write_frame(&mut items.iter().peekable(), &mut bytes);
+        let (first, rest) = ([4, 5, 6].map(u64::to_le_bytes), [2, 3].map(u64::to_le_bytes));
+        let start = [7, 0, 43, 0, 0, 0, 7];
+        assert_eq!(bytes, [&start, first.as_flattened(), &[4], rest.as_flattened(), &[0]].concat());
         assert_eq!(Vec::from_iter(decode_frame(&bytes)), items);
     }
 

@@ -398,6 +398,7 @@ fn status() -> Status {
         has_kept_unread: false,
         outcomes: Some(26),
         is_disk_behind: true,
+        disk_progress: pawl_core::DiskProgress { process: [31, 32], position: 33 },
         era: 19,
         fingerprint: 20,
     };
@@ -427,6 +428,8 @@ fn status() -> Status {
         quota_bytes: 17,
         is_stopping: true,
         has_foreign_files: true,
+        appended: 35,
+        flushed: 34,
         absent_peers: vec![3],
         traffic: pawl_core::Traffic {
             peers: vec![pawl_core::PeerLatency { peer: 4, mean: 5, longest: 6, is_slow: true }],

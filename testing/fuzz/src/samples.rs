@@ -114,6 +114,7 @@ pub fn frames() -> Vec<Frame> {
         has_kept_unread: false,
         outcomes: None,
         is_disk_behind: false,
+disk_progress: Default::default(),
         era: 0,
         fingerprint: 0,
     };
@@ -131,6 +132,8 @@ revoked_passwords: 2,
         quota_bytes: u64::MAX,
         is_stopping: false,
         has_foreign_files: true,
+appended: 0,
+flushed: 0,
         absent_peers: vec![3],
         traffic: pawl_core::Traffic {
             peers: vec![pawl_core::PeerLatency { peer: 4, mean: 5, longest: 6, is_slow: true }],

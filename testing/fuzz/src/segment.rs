@@ -4,14 +4,14 @@ use std::fs;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use pawl_core::{Content, DiskStamp, Entry, Key, Log, Record, ScanPosition, ShardId, Tag, Usage};
+use pawl_core::{Content, DiskProgress, DiskStamp, Entry, Key, Log, Record, ScanPosition, ShardId, Tag, Usage};
 use pawl_disk::{Checkpointer, Folder, Live, SealingKey};
 
 use crate::{Edit, edited};
 
 pub const KEY: SealingKey = [7; 32];
 const ENTRIES: u8 = 12;
-const STAMP: DiskStamp = DiskStamp { epoch: 1, gathered: 3, horizon: Tag::MAX, digest: 2 };
+const STAMP: DiskStamp = DiskStamp { epoch: 1, gathered: 3, horizon: Tag::MAX, digest: 2, progress: DiskProgress { process: [4, 5], position: 6 } };
 
 static SEGMENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let state = tempfile::tempdir().unwrap();

@@ -77,6 +77,9 @@ marks! {
     ResumedUnfinishedStop,
     SalvagedWithinBound,
     SalvagedBeyondBound,
+    /// A salvage met a disk that was behind the keeper's note, or a true one that had a note.
+    DiskBehindItsNote,
+    DiskDatedByItsNote,
     SecondInitRefused,
     NoMatchingDisk,
     ProcedureInterrupted,

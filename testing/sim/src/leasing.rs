@@ -92,6 +92,10 @@ impl Leasing {
         self.own.as_ref()?.1.introduction()
     }
 
+    pub fn number(&self) -> Option<pawl_core::ProcessNumber> {
+        Some(self.introduction()?.entries().next()?.1)
+    }
+
     pub fn report(&self) -> Option<ProcessReport> {
         Some(self.own.as_ref()?.1.report(self.now()))
     }

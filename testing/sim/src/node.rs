@@ -7,6 +7,7 @@ use pawl_core::{
     Order, Origin, Outbox, Outcome, PasswordId, ProcessId, Replica, Report, Request, RoundId,
     Settings, ShardId, Step, Tag, Ticket,
 };
+use pawl_operator_core::{DiskStatus, NoteTaker};
 
 use crate::Image;
 use crate::disk::Disk;
@@ -99,6 +100,7 @@ impl Node {
         if let Some(replica) = &mut self.replicas[usize::from(order.shard)]
             && self.leasing.is_admitted()
         {
+            replica.set_process(self.leasing.number());
             replica.obey(order, now, &self.disk);
         }
     }
@@ -106,6 +108,13 @@ impl Node {
     /// `None` if the node has no part in the shard.
     pub fn report(&self, shard: ShardId) -> Option<Report> {
         Some(self.replicas[usize::from(shard)].as_ref()?.report(&self.disk))
+    }
+
+    /// The keeper has asked for its status at this time, and it has passed a check.
+    pub fn show_disk(&self, keeper: &mut NoteTaker, reports: &[Report], time: Micros) {
+        let (process, appended) = (self.leasing.process.into(), self.disk.appended());
+        let status = DiskStatus { process, reports, appended, flushed: self.disk.durable() };
+        keeper.observe(self.id, status, time);
     }
 
     /// `None` unless it serves.
@@ -195,6 +204,7 @@ impl Node {
     ) {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
             replica.set_early(!self.leasing.is_admitted());
+            replica.set_process(self.leasing.number());
             replica.poll(now, peers, false, &self.disk, out);
         }
     }

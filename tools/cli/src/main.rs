@@ -11,8 +11,9 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use pawl_operator::output::{self, eprintln};
 use pawl_operator::{
-    NoConsent, add, certificate, command_log, encrypt_keys, erase, init, lost, observer, readmit,
-    rebalance, require_format, reset, resume, retire, rotate_keys, salvage, status, stop, user,
+    NoConsent, add, certificate, command_log, encrypt_keys, erase, init, keep, lost, observer,
+    readmit, rebalance, require_format, reset, resume, retire, rotate_keys, salvage, status, stop,
+    user,
 };
 
 #[global_allocator]
@@ -41,6 +42,7 @@ enum Command {
     Add(add::Args),
     Rebalance(rebalance::Args),
     Retire(retire::Args),
+    Keep(keep::Args),
     Reset(reset::Args),
     Erase(erase::Args),
     RequireFormat(require_format::Args),
@@ -108,6 +110,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Add(args) => add::run(&args)?,
         Command::Rebalance(args) => rebalance::run(&args)?,
         Command::Retire(args) => retire::run(&args)?,
+        Command::Keep(args) => keep::run(&args)?,
         Command::Erase(args) => erase::run(&args)?,
         Command::Reset(args) => reset::run(&args)?,
         Command::RequireFormat(args) => require_format::run(&args)?,

@@ -7,14 +7,15 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use pawl_operator::command_log::Invocation;
 
-/// Those that change nothing, and those that are a client's or a server's. `dev` records its own steps.
+/// Those that change nothing, and those that are a client's or a server's. `dev` and `keep` record their own steps.
 /// Any other command that has a `--dir` is recorded.
-const LEFT_OUT: [&str; 16] = [
+const LEFT_OUT: [&str; 17] = [
     "status",
     "lost",
     "history",
     "user list",
     "dev",
+    "keep",
     "node",
     "proxy",
     "get",

@@ -6,7 +6,7 @@ use super::disputes::{Dispute, Histories};
 use super::links::shows_all;
 use super::revival::{Revival, find_revivals};
 use super::salvage::Salvage;
-use super::{Goal, Ledger, Procedure, Reports};
+use super::{Goal, Ledger, Notes, Procedure, Reports};
 
 /// What the operator has said. Each answers one objection, and none implies another.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,7 +44,8 @@ pub enum Objection {
 pub enum Loss {
     /// A stop leaves its state on a write quorum of disks, so a read quorum of intact ones would have a match.
     NoDiskMatchesStop,
-    /// No read quorum is left without these replicas, which are blank, damaged, or older than an epoch that they opened.
+    /// No read quorum is left without these replicas, which are blank, damaged, older than an epoch that they opened,
+    /// or behind their notes.
     TooFewIntact(Vec<NodeId>),
 }
 
@@ -53,6 +54,7 @@ impl SalvageChoices {
     pub fn objections(
         self,
         ledger: &Ledger,
+        notes: &Notes,
         membership: &Membership,
         reports: Reports,
         mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
@@ -69,7 +71,9 @@ impl SalvageChoices {
             found.push(Objection::QuorumOfAnotherHistory);
         }
         if !self.accept_loss {
-            found.extend(proof_of_loss(ledger, membership, reports).map(|_| Objection::ProvenLoss));
+            found.extend(
+                proof_of_loss(ledger, notes, membership, reports).map(|_| Objection::ProvenLoss),
+            );
         }
 
         let (untold, (ledger, salvage)) = (ledger, self.rehearse(ledger, reports));
@@ -181,7 +185,12 @@ impl SalvageChoices {
 }
 
 /// A node that was only off when an epoch opened has an intact disk, however old.
-pub fn proof_of_loss(ledger: &Ledger, membership: &Membership, reports: Reports) -> Option<Loss> {
+pub fn proof_of_loss(
+    ledger: &Ledger,
+    notes: &Notes,
+    membership: &Membership,
+    reports: Reports,
+) -> Option<Loss> {
     if ledger.lacks_stopped_state(reports) {
         return Some(Loss::NoDiskMatchesStop);
     }
@@ -189,6 +198,8 @@ pub fn proof_of_loss(ledger: &Ledger, membership: &Membership, reports: Reports)
     let may_be_intact = |(node, it): &(NodeId, Report)| {
         if membership.is_notary(*node) {
             it.remembered_epoch().is_some_and(|epoch| epoch >= last_opened)
+        } else if notes.is_rolled_back(ledger, *node, it) {
+            false
         } else if last_opened == 0 {
             // The disks may be of a release that made no stamps, and left no trace of an empty shard.
             let is_empty = |it: &Report| it.usage.registers == 0;

@@ -109,6 +109,7 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         has_kept_unread: false,
         outcomes: None,
         is_disk_behind: false,
+        disk_progress: Default::default(),
         era: 0,
         fingerprint: 0,
     };

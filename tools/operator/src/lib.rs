@@ -24,6 +24,7 @@ mod histories;
 mod history;
 pub mod init;
 mod inquiry;
+pub mod keep;
 mod key_reports;
 mod ledgers;
 pub mod lost;

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use pawl_core::ShardId;
-use pawl_operator_core::{Objection, SalvageChoices};
+use pawl_operator_core::{Notes, Objection, SalvageChoices};
 
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
@@ -12,12 +12,19 @@ use crate::{inquiry, words};
 pub(crate) fn refuse_if_any(
     fleet: &Fleet,
     ledgers: &Ledgers,
+    notes: &Notes,
     shards: &[ShardId],
     choices: SalvageChoices,
 ) -> anyhow::Result<()> {
     let (survey, ledgers) = (&fleet.survey, ledgers.shards());
     let found = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
-        choices.objections(&ledgers[usize::from(shard)], survey.membership(shard), reports, ask)
+        choices.objections(
+            &ledgers[usize::from(shard)],
+            notes,
+            survey.membership(shard),
+            reports,
+            ask,
+        )
     })?;
     let objections =
         found.into_iter().flat_map(|(shard, all)| all.into_iter().map(move |it| (shard, it)));

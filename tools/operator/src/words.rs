@@ -59,6 +59,15 @@ pub(crate) fn planned_stop(unix_time: Option<Micros>) -> String {
     })
 }
 
+/// "2027-01-08 09:30:05 UTC", which is never later than the time given.
+pub(crate) fn second(unix_time: Micros) -> String {
+    let since = Duration::from_micros(unix_time).try_into().ok();
+    let at = since.and_then(|it| time::OffsetDateTime::UNIX_EPOCH.checked_add(it));
+    at.map_or("an impossible time".to_owned(), |at| {
+        format!("{} {:02}:{:02}:{:02} UTC", at.date(), at.hour(), at.minute(), at.second())
+    })
+}
+
 /// "1 register", or "12 registers".
 pub(crate) fn registers(count: u64) -> String {
     format!("{count} register{}", if count == 1 { "" } else { "s" })

@@ -73,6 +73,11 @@ impl ProcessNumber {
         self.epoch
     }
 
+    /// Orders the processes of one node within a generation.
+    pub fn rank(self) -> [u64; 2] {
+        [self.number, self.tiebreak]
+    }
+
     pub fn process(self) -> ProcessId {
         self.tiebreak
     }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{Epoch, Keeping, Kept, KeptDisk, Key, Parts, Record, Settings, ShardId, Tag};
 
 /// Counts the entries that this run of the node has appended. Position 0 is always durable.
@@ -54,6 +56,29 @@ pub struct DiskStamp {
     pub horizon: Tag,
     /// The XOR of a keyed hash of each register's key and highest tag. It is never sent or shown.
     pub digest: u64,
+    pub progress: DiskProgress,
+}
+
+/// How far a replica's disk has got. Within one epoch it never falls, unless the disk is rolled back.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct DiskProgress {
+    /// The [rank](crate::ProcessNumber::rank) of the last process in which the replica served. A start alone
+    /// changes nothing, so no number of starts makes an old disk look new.
+    pub process: [u64; 2],
+    /// In that process's log. It is above that of the shard's entry before, and not above the stamp's own.
+    pub position: Position,
 }
 
 /// The log that all of a node's replicas share.

@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Era, Fingerprint, Incarnation, Keeping, Membership, MembershipNumber, NodeId,
-    Period, ShardId, Usage,
+    Digest, DiskProgress, Epoch, Era, Fingerprint, Incarnation, Keeping, Membership,
+    MembershipNumber, NodeId, Period, ShardId, Usage,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -51,6 +51,8 @@ pub struct Report {
     pub outcomes: Option<u64>,
     /// Its memory has recovered records that its disk still lacks, so the disk is not yet true.
     pub is_disk_behind: bool,
+    /// By the last stamp that it has loaded or appended. That may not have been [flushed](crate::Status::flushed) yet.
+    pub disk_progress: DiskProgress,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

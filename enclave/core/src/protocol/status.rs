@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Incarnation, Micros, NodeId, ProcessReport, ProcessState, Report, ShardId};
+use crate::{Incarnation, Micros, NodeId, Position, ProcessReport, ProcessState, Report, ShardId};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Status {
@@ -31,6 +31,10 @@ pub struct Status {
     pub is_stopping: bool,
     /// Its state folder has segments that its keys do not open.
     pub has_foreign_files: bool,
+    /// Its disk has all that the reports describe once the log is flushed up to here.
+    pub appended: Position,
+    /// 0 while the next start may not find all that was flushed.
+    pub flushed: Position,
     /// The peers that do not answer this node.
     pub absent_peers: Vec<NodeId>,
     pub process: ProcessReport,

@@ -4,15 +4,20 @@ use std::hash::{Hash, Hasher};
 
 use siphasher::sip::SipHasher13;
 
-use crate::{DiskStamp, Entry, Epoch, Key, Log, Position, Record, Settings, ShardId, Tag};
+use crate::{
+    DiskProgress, DiskStamp, Entry, Epoch, Key, Log, Position, ProcessNumber, Record, Settings,
+    ShardId, Tag,
+};
 
 #[derive(Clone, Copy, Hash)]
 pub(super) struct Logged {
     /// All that has been appended is on the disk once the log is durable up to here.
     pub position: Position,
     pub stamp: DiskStamp,
-    /// The disk names the stamp's epoch once the log is durable up to here.
+    /// The disk names the stamp's epoch and process once the log is durable up to here.
     pub named_at: Position,
+    /// The stamp names this process, so its position is one of this log.
+    is_named: bool,
     /// The same for a stamp under the present digest key. `None` until one has been appended.
     restamped_at: Option<Position>,
     secret: [u8; 16],
@@ -30,6 +35,7 @@ impl Logged {
             position: 0,
             stamp: DiskStamp::default(),
             named_at: 0,
+            is_named: false,
             restamped_at: Some(0),
             secret,
         }
@@ -77,12 +83,24 @@ impl Logged {
     }
 
     /// No read waits for this stamp, so that a replica with a full disk can still serve them.
-    pub fn serve_in(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
+    pub fn serve_in(
+        &mut self,
+        epoch: Epoch,
+        process: Option<ProcessNumber>,
+        shard: ShardId,
+        log: &dyn Log,
+    ) {
         let before = self.stamp;
         (self.stamp.epoch, self.stamp.gathered) = (epoch, 0);
+        if let Some(process) = process
+            && !std::mem::replace(&mut self.is_named, true)
+        {
+            self.stamp.progress = DiskProgress { process: process.rank(), position: self.position };
+        }
         if self.stamp != before || log.is_behind(shard) {
             let position = log.append(shard, Entry::Stamp(self.stamp));
-            if before.epoch != epoch && before.gathered != epoch {
+            let is_new = before.epoch != epoch || before.progress != self.stamp.progress;
+            if is_new && before.gathered != epoch {
                 self.named_at = position;
             }
         }
@@ -97,6 +115,9 @@ impl Logged {
     }
 
     pub fn append(&mut self, entry: Entry, shard: ShardId, log: &dyn Log) {
+        if self.is_named {
+            self.stamp.progress.position = self.position + 1;
+        }
         self.position = log.append_stamped(shard, entry, self.stamp);
     }
 

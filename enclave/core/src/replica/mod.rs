@@ -53,8 +53,8 @@ use crate::protocol::unique::Unique;
 use crate::table::{Table, fetch, fetch_start};
 use crate::{
     Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Keep, Kept, Key, Limits, Log,
-    Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Position, Pull, Record,
-    Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Position, ProcessNumber, Pull,
+    Record, Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -66,6 +66,8 @@ pub struct Replica {
     successors: Option<Successors>,
     /// See [`Replica::set_early`].
     is_early: bool,
+    /// See [`Replica::set_process`].
+    process: Option<ProcessNumber>,
     state: State,
 }
 
@@ -118,7 +120,7 @@ impl Replica {
         } else {
             State::Loading(table)
         };
-        Replica { me, membership, unique, successors: None, is_early: false, state }
+        Replica { me, membership, unique, successors: None, is_early: false, process: None, state }
     }
 
     /// A notary has no disk, so it begins by recovering, and must not be loaded.
@@ -284,7 +286,8 @@ impl Replica {
         match &mut self.state {
             State::Loading(_) => {}
             State::Recovering(recovering) => {
-                if let Some(serving) = recovering.poll(peers, self.is_early, context) {
+                if let Some(serving) = recovering.poll(peers, self.is_early, self.process, context)
+                {
                     self.state = State::Serving(serving);
                 }
             }
@@ -304,6 +307,12 @@ impl Replica {
         if std::mem::replace(&mut self.is_early, is_early) && !is_early {
             self.forget_witnesses();
         }
+    }
+
+    /// Gives the number under which this process was admitted, if it was, for the disk to name once the replica
+    /// serves. It must come before the poll or the order that makes it serve.
+    pub fn set_process(&mut self, process: Option<ProcessNumber>) {
+        self.process = process.filter(|_| !self.me.is_notary);
     }
 
     pub fn membership(&self) -> &Membership {
@@ -367,7 +376,7 @@ impl Replica {
                 if let Some(mut serving) = fenced.vouch(*digest) {
                     (serving.era, serving.keeping) = (*era, *keeping);
                     log.review_kept(self.me.shard, *keeping);
-                    serving.logged.serve_in(order.ballot, self.me.shard, log);
+                    serving.logged.serve_in(order.ballot, self.process, self.me.shard, log);
                     // Every member begins with the same keys, and a client's counters begin at 1.
                     if fenced.is_erasing {
                         serving.raise_horizon(Tag::horizon(order.ballot, 0), self.me.shard, log);
@@ -439,6 +448,7 @@ impl Replica {
             fingerprint: table.state_fingerprint(),
             disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
             horizon_epoch: self.logged().map_or(0, |logged| logged.stamp.horizon.epoch),
+            disk_progress: self.logged().map(|logged| logged.stamp.progress).unwrap_or_default(),
             keeping: match &self.state {
                 State::Serving(serving) => serving.keeping,
                 _ => Default::default(),

@@ -9,7 +9,7 @@ use super::pull::Arrival;
 use super::rebuild::Rebuild;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
-use crate::{Epoch, Keeping, Kept, NodeId, Report, Standing, serving_peers};
+use crate::{Epoch, Keeping, Kept, NodeId, ProcessNumber, Report, Standing, serving_peers};
 
 #[derive(Clone, Hash)]
 pub(super) struct Recovering {
@@ -83,6 +83,7 @@ impl Recovering {
         &mut self,
         peers: &[(NodeId, Report)],
         is_early: bool,
+        process: Option<ProcessNumber>,
         context: &mut Context,
     ) -> Option<Serving> {
         if matches!(self.stage, Stage::Restarting) {
@@ -99,7 +100,7 @@ impl Recovering {
             return None;
         }
         // First, since a salvage believes no horizon of a disk that names no epoch.
-        self.rebuild.logged.serve_in(self.epoch, context.me.shard, context.log);
+        self.rebuild.logged.serve_in(self.epoch, process, context.me.shard, context.log);
         if !context.log.commit(context.me.shard, self.rebuild.logged.stamp) {
             return None;
         }

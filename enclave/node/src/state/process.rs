@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pawl_core::{CrashVector, Micros, OwnProcess, Process, ProcessReport, Snapshot};
+use pawl_core::{CrashVector, Micros, OwnProcess, Process, ProcessNumber, ProcessReport, Snapshot};
 
 use super::Node;
 
@@ -71,6 +71,11 @@ impl SharedProcess {
     /// See [`Process::introduction`].
     pub fn introduction(&self) -> Option<&CrashVector> {
         self.introduction.get()
+    }
+
+    /// Known by the time that it [is admitted](Self::is_admitted), unless the cluster trusts single copies.
+    pub fn number(&self) -> Option<ProcessNumber> {
+        Some(self.introduction()?.entries().next()?.1)
     }
 
     /// Whether none of its members' answers would count just now.

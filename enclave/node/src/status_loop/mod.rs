@@ -316,7 +316,10 @@ impl StatusLoop {
             // Or a stop could be recorded under the old key, and no disk would match it after the restart.
             self.node.follow_digest_key(order.shard);
             let (shards, now) = (&self.node.shards, self.exchange.links.now);
-            let left = shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
+            let left = shards.with(order.shard, |replica| {
+                replica.set_process(self.node.process.number());
+                replica.obey(order, now, &shards.log)
+            });
             if let Some(left) = left.flatten() {
                 self.node.free_later(left);
             }
@@ -622,14 +625,14 @@ impl StatusLoop {
         if node.key_report.lock().as_ref().is_some_and(|it| it.refusal.is_some()) {
             alarms.push(Alarm::RefusedFiles(node.id));
         }
-        let access = node.access();
+        let (access, log) = (node.access(), node.shards.log.0.get());
         Status {
             incarnation: node.incarnation,
             reports,
             alarms,
             access_serial: access.serial,
             revoked_passwords: access.revoked.count() as u64,
-            logged_access_version: node.shards.log.0.get().map_or(0, |log| log.access_version()),
+            logged_access_version: log.map_or(0, |log| log.access_version()),
             manifest_serial: self.exchange.host.layout.serial(),
             has_saved_both: node.saved_access_version.load(Relaxed) >= access.version
                 && node.saved_manifest_serial.load(Relaxed) >= self.exchange.host.layout.serial(),
@@ -637,7 +640,9 @@ impl StatusLoop {
             format: FORMAT_VERSION,
             quota_bytes: self.quota_bytes,
             is_stopping: node.is_stopping.load(Relaxed),
-            has_foreign_files: node.shards.log.0.get().is_some_and(|log| log.has_foreign()),
+            has_foreign_files: log.is_some_and(|log| log.has_foreign()),
+            appended: log.map_or(0, |log| log.appended()),
+            flushed: log.filter(|log| !log.may_lack_records()).map_or(0, |log| log.durable()),
             absent_peers: self.heartbeat.unreached().collect(),
             process: node.process.report(self.exchange.links.now).without_vector(),
             traffic: Traffic::default(),

@@ -182,6 +182,7 @@ mod tests {
                 has_kept_unread: false,
                 outcomes: None,
                 is_disk_behind: false,
+                disk_progress: Default::default(),
                 era: 0,
                 fingerprint: 0,
             };

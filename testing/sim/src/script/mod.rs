@@ -19,7 +19,7 @@ use pawl_core::{
     Cells, Confirmation, Membership, MembershipNumber, Message, Micros, NodeId, Page, PasswordId,
     Pull, Report, Request, Settings, ShardState, Standing, Tag,
 };
-use pawl_operator_core::{Issuer, Ledger};
+use pawl_operator_core::{Issuer, Ledger, NoteTaker};
 
 use self::clients::Client;
 pub use self::clients::{Job, KEY};
@@ -47,6 +47,7 @@ const MOST_POLLS: usize = 200;
 #[derive(Clone)]
 pub struct Script {
     pub ledger: Ledger,
+    pub keeper: NoteTaker,
     /// What replicas have asked of each other so far, and have answered.
     pub pulls: Vec<Pull>,
     pub pages: Vec<Page>,
@@ -118,6 +119,7 @@ impl Script {
         let settings = Arc::new(Settings { buckets, page_keys: 2, page_bytes: 128, ..settings });
         Script {
             ledger: Ledger::default(),
+            keeper: NoteTaker::default(),
             pulls: Vec::new(),
             pages: Vec::new(),
             home: None,

@@ -64,8 +64,26 @@ impl Script {
     /// What a salvage of these members would ask the operator.
     pub fn objections(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Objection> {
         let ask = |node, inquiry| self.inquire(node, inquiry);
-        let found = choices.objections(&self.ledger, self.membership(), &self.reports(nodes), ask);
+        let found = choices.objections(
+            &self.ledger,
+            &self.keeper.notes,
+            self.membership(),
+            &self.reports(nodes),
+            ask,
+        );
         found.expect("every member answers")
+    }
+
+    /// The keeper asks these nodes how far their disks have got.
+    pub fn take_notes(&mut self, nodes: &[NodeId]) {
+        self.operators_clock += STEP;
+        for (id, report) in self.checked_reports(nodes) {
+            self.nodes[usize::from(id)].show_disk(
+                &mut self.keeper,
+                &[report],
+                self.operators_clock,
+            );
+        }
     }
 
     /// What a salvage of these members would change in its base, which is nothing unless it is a redo.

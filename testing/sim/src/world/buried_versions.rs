@@ -63,8 +63,13 @@ impl World {
                     .1,
             )
         };
-        let found =
-            SalvageChoices::default().objections(&ledger, self.membership(shard), &reports, ask);
+        let found = SalvageChoices::default().objections(
+            &ledger,
+            &Default::default(),
+            self.membership(shard),
+            &reports,
+            ask,
+        );
         let named = found.into_iter().flatten().find_map(|it| match it {
             Objection::OlderDisksHaveMore(nodes) => Some(nodes),
             _ => None,

@@ -14,6 +14,7 @@ mod leases;
 mod machine;
 mod moves;
 mod network;
+mod notes;
 mod operator;
 mod oracle;
 mod overtaken;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use pawl_core::{
     Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, Ticket, serving_peers,
 };
+use pawl_operator_core::NoteTaker;
 
 use self::buried_versions::Lifts;
 use self::clones::Ghost;
@@ -91,6 +93,7 @@ struct World {
     /// For each shard, every report that might yet be passed off as current.
     old_reports: Vec<Vec<(NodeId, Report)>>,
     operator: Operator,
+    keeper: NoteTaker,
     oracle: Oracle,
     lifts: Lifts,
     watching: Watching,
@@ -132,6 +135,7 @@ impl World {
             snapshots: vec![vec![Image::new(); plan.nodes]],
             old_reports: vec![Vec::new(); plan.shards],
             operator: Operator::new(&plan),
+            keeper: NoteTaker::default(),
             oracle: Oracle::new(&settings, &plan),
             lifts: Lifts::default(),
             watching: Watching::default(),

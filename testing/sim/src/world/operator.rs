@@ -116,6 +116,7 @@ impl World {
 
     pub fn step_operator(&mut self) {
         self.step_leases();
+        self.take_notes();
         for shard in self.shards() {
             let now = self.agenda.now();
             let mut reports = self.reports(shard, None);
@@ -242,6 +243,7 @@ impl World {
             Action::Gather { .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
                 if goal == Goal::Salvage {
                     self.note_salvaged_disks(orders);
+                    self.check_notes(orders);
                 }
                 let membership = self.membership(shard);
                 let is_true = |id: NodeId| {

@@ -35,6 +35,7 @@ mod mistaken_salvages;
 mod move_steps;
 mod moves;
 mod notary_quorums;
+mod notes;
 mod objections;
 mod offers;
 mod old_ledgers;

@@ -22,7 +22,9 @@ fn a_disk_is_intact_unless_it_is_blank_damaged_or_older_than_an_epoch_that_it_op
     for goal in [Stop, Resume] {
         assert_eq!(shard.operate(goal, &ALL_BUT_E), Step::Done);
     }
-    let loss = |it: &Script| proof_of_loss(&it.ledger, it.membership(), &it.reports(&ALL));
+    let loss = |it: &Script| {
+        proof_of_loss(&it.ledger, &it.keeper.notes, it.membership(), &it.reports(&ALL))
+    };
     shard.roll_back(&ALL, &shard.disks());
     shard.roll_back(&[B, C, D], &old);
     assert_eq!(loss(&shard), None, "E was only off");

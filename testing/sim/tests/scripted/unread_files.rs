@@ -106,7 +106,10 @@ fn a_disk_with_such_files_is_whole_and_matches_a_stop() {
     for node in ALL {
         shard.restart(node, with_unread(&shard, node, unread.clone()));
     }
-    assert_eq!(proof_of_loss(&shard.ledger, shard.membership(), &shard.reports(&ALL)), None);
+    assert_eq!(
+        proof_of_loss(&shard.ledger, &shard.keeper.notes, shard.membership(), &shard.reports(&ALL)),
+        None
+    );
     assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("nil"));
 }

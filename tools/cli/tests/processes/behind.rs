@@ -51,8 +51,9 @@ const COMMANDS: &[(&str, Duty)] = &[
     ("stop", CatchesUp),
 ];
 /// These read no more of the operator's folder than `clients`, or only change the form of one file.
+/// `keep` does not end, and its own tests run it on a copy.
 const UNCONCERNED: &str = "dev get set del watch import export plan node proxy encrypt-keys bench check chaos \
-                           completions help";
+                           completions help keep";
 
 #[test]
 fn every_command_is_in_the_table() {

@@ -23,6 +23,7 @@ mod full_disks;
 mod hashes;
 mod history;
 mod intruders;
+mod keeper;
 mod key_chains;
 mod key_procedures;
 mod late_orders;

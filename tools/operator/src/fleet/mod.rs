@@ -60,6 +60,8 @@ struct Line {
     address: Address,
     errands: mpsc::SyncSender<(Credential, Dates, Option<Errand>)>,
     is_busy: bool,
+    /// The dates of its last poll, and of the last that has ended.
+    polls: (Micros, Micros),
     has_spoken: Arc<AtomicBool>,
 }
 
@@ -173,7 +175,13 @@ impl Fleet {
             let (mut caller, answer) = (Caller::new(&self.credential, node), self.answer.clone());
             caller.claim = self.claim;
             let has_spoken = Arc::clone(&caller.has_spoken);
-            let line = Line { address: address.clone(), errands, is_busy: false, has_spoken };
+            let line = Line {
+                address: address.clone(),
+                errands,
+                is_busy: false,
+                polls: (0, 0),
+                has_spoken,
+            };
             thread::Builder::new().spawn(move || {
                 inbox.iter().try_for_each(|(credential, dates, orders)| {
                     (caller.credential, caller.dates) = (credential, dates);
@@ -195,6 +203,11 @@ impl Fleet {
     /// The Unix time from which this command's numbers are issued.
     pub fn date(&self) -> Micros {
         turn::unix_time() + self.date_lead
+    }
+
+    /// The node's status in the survey is no older than this date.
+    pub fn asked_at(&self, node: NodeId) -> Micros {
+        self.lines[usize::from(node)].polls.1
     }
 
     pub fn issuer(&self) -> Issuer {
@@ -245,6 +258,7 @@ impl Fleet {
             let is_gone = roster.manifest.is_retired(node) && self.survey.status(node).is_err();
             if !is_gone && !std::mem::replace(&mut line.is_busy, true) {
                 let errand = (self.credential.clone(), self.dates, orders.remove(&node));
+                line.polls.0 = self.dates.poll;
                 line.errands.send(errand).expect("a line outlives its sender");
                 awaited.extend((!self.survey.has_failed(node)).then_some(node));
             }
@@ -324,7 +338,7 @@ impl Fleet {
         let (node, address, contact, news) = self.answers.recv_timeout(timeout).ok()?;
         if let Some(line) = self.lines.get_mut(usize::from(node)).filter(|it| it.address == address)
         {
-            line.is_busy = false;
+            (line.is_busy, line.polls.1) = (false, line.polls.0);
             self.survey.record(node, contact);
             self.votes.record(node, news.vote);
         }

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{anyhow, bail};
 use pawl_core::{NodeId, Report, ShardId};
-use pawl_operator_core::{Goal, Procedure, SalvageChoices};
+use pawl_operator_core::{Goal, Notes, Procedure, SalvageChoices};
 
-use super::{Args, OtherHistory, PATIENCE, missing, report};
+use super::{Args, OtherHistory, PATIENCE, dating, missing, report};
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};
 use crate::fleet::Fleet;
 use crate::histories::Histories;
@@ -28,6 +28,7 @@ type Copies = BTreeMap<ShardId, Vec<(NodeId, Report)>>;
 struct Attempts<'a> {
     fleet: &'a mut Fleet,
     ledgers: &'a mut Ledgers,
+    notes: &'a Notes,
     args: &'a Args,
     choices: SalvageChoices,
     left: Vec<ShardId>,
@@ -55,6 +56,7 @@ enum Ending {
 pub fn run(
     fleet: &mut Fleet,
     ledgers: &mut Ledgers,
+    notes: &Notes,
     args: &Args,
     left: Vec<ShardId>,
 ) -> anyhow::Result<Option<Withheld>> {
@@ -66,7 +68,8 @@ pub fn run(
         revive_deleted: args.revive_deleted,
     };
     let (shown, withheld, unsteady) = (fleet.survey.clone(), Withheld::default(), Vec::new());
-    let mut attempts = Attempts { fleet, ledgers, args, choices, left, withheld, shown, unsteady };
+    let mut attempts =
+        Attempts { fleet, ledgers, notes, args, choices, left, withheld, shown, unsteady };
     let mut count = 0;
     loop {
         count += 1;
@@ -103,7 +106,7 @@ impl Withheld {
 impl Attempts<'_> {
     fn make_one(&mut self) -> anyhow::Result<Ending> {
         let (copies, cuts) = self.choose_copies()?;
-        let Attempts { fleet, ledgers, args, choices, left, withheld, shown, .. } = self;
+        let Attempts { fleet, ledgers, notes, args, choices, left, withheld, shown, .. } = self;
         if left.is_empty() {
             return Ok(Ending::Done);
         }
@@ -117,9 +120,10 @@ impl Attempts<'_> {
                 words::list("shard", left.clone())
             )));
         }
+        dating::show(shown, ledgers, notes, left);
         report::show_other_history(shown, ledgers, left, args.other_history);
-        report::show_assumptions(shown, ledgers, left);
-        objections::refuse_if_any(fleet, ledgers, left, *choices)?;
+        report::show_assumptions(shown, ledgers, notes, left);
+        objections::refuse_if_any(fleet, ledgers, notes, left, *choices)?;
         if !args.revive_revoked {
             history::refuse_if_revocations_are_lost(fleet)?;
         }

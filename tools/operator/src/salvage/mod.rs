@@ -1,6 +1,7 @@
 //! `pawl salvage`.
 
 mod attempts;
+mod dating;
 mod missing;
 mod report;
 
@@ -34,7 +35,8 @@ const SETTLING: Duration = Duration::from_micros(2 * pawl_core::TICK);
 /// if enough replicas have disks that are neither rolled back, damaged nor left out. By default that
 /// takes two, which under quorums by rack must be in different racks. With fewer, writes may be lost
 /// and old values served again. The command shows what it found and what it assumes, and changes
-/// nothing until you agree. --yes agrees to leave out only the disks of nodes that are off.
+/// nothing until you agree. If `pawl keep` has run on this folder, it also counts a disk that is behind
+/// the keeper's notes as rolled back. --yes agrees to leave out only the disks of nodes that are off.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
@@ -96,6 +98,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     );
     let mut fleet = Fleet::connect_to_ask(&args.dir, &args.consent)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
+    // Ahead of the surveys, so that no note is later than the report that it is compared with.
+    let notes = dating::read_notes(fleet.folder());
+    fleet.poll();
     fleet.muster(PATIENCE, GRACE);
     history::catch_up(&mut fleet, &mut ledgers)?;
     if args.other_history.is_some() && !args.consent.only_reports() {
@@ -135,7 +140,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if shards.is_empty() {
         return kept_halted;
     }
-    let Some(withheld) = attempts::run(&mut fleet, &mut ledgers, args, shards.clone())? else {
+    let Some(withheld) = attempts::run(&mut fleet, &mut ledgers, &notes, args, shards.clone())?
+    else {
         return Ok(());
     };
     let salvaged =

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use pawl_core::{NodeId, Report, ShardId, Standing};
-use pawl_operator_core::{Loss, proof_of_loss};
+use pawl_operator_core::{Loss, Notes, proof_of_loss};
 
 use super::OtherHistory;
 use super::missing::{self, Gap};
@@ -37,11 +37,16 @@ pub fn show_other_history(
 }
 
 /// Returns how many shards have one.
-fn show_proven_losses(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> usize {
+fn show_proven_losses(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    notes: &Notes,
+    shards: &[ShardId],
+) -> usize {
     let (mut stopped, mut too_few) = (Vec::new(), Vec::new());
     for &shard in shards {
         let ledger = &ledgers.shards()[usize::from(shard)];
-        match proof_of_loss(ledger, survey.membership(shard), &survey.copies(shard)) {
+        match proof_of_loss(ledger, notes, survey.membership(shard), &survey.copies(shard)) {
             Some(Loss::NoDiskMatchesStop) => {
                 stopped.push((shard, words::planned_stop(ledger.stopped_at())))
             }
@@ -60,9 +65,10 @@ fn show_proven_losses(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) ->
         );
     }
     if !too_few.is_empty() {
+        let noted = if notes.is_empty() { "" } else { "behind the keeper's notes, " };
         println!(
             "That is KNOWN TO BE FALSE for {}: the copies on {} are blank, damaged,\n\
-             or older than an epoch that they opened. Expect to lose acknowledged writes.",
+             {noted}or older than an epoch that they opened. Expect to lose acknowledged writes.",
             words::some("shard", too_few.iter().map(|it| it.0)),
             words::some("node", too_few.iter().flat_map(|it| it.1.clone()))
         );
@@ -164,12 +170,12 @@ fn marks(survey: &Survey, node: NodeId, shard: ShardId) -> Vec<&'static str> {
     marks
 }
 
-fn name_both(found: &[(NodeId, ShardId)]) -> (String, String) {
+pub fn name_both(found: &[(NodeId, ShardId)]) -> (String, String) {
     let (nodes, shards) = (found.iter().map(|it| it.0), found.iter().map(|it| it.1));
     (words::some("node", nodes), words::some("shard", shards))
 }
 
-pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
+pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, notes: &Notes, shards: &[ShardId]) {
     println!("\nSalvage keeps the newest record of each register that is on any of these copies.");
     let quorums = shards.iter().map(|&shard| (shard, words::read_quorum(survey.membership(shard))));
     for (quorum, shards) in words::group(quorums) {
@@ -179,9 +185,10 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) 
             words::some("shard", shards)
         );
     }
-    if show_proven_losses(survey, ledgers, shards) < shards.len() {
+    if show_proven_losses(survey, ledgers, notes, shards) < shards.len() {
+        let later = if notes.is_empty() { "" } else { " beyond the keeper's notes" };
         println!(
-            "That cannot be checked, even where the copies agree. If it is false, acknowledged writes\n\
+            "That cannot be checked{later}, even where the copies agree. If it is false, acknowledged writes\n\
          are lost for good, and retired values are served again."
         );
     }

@@ -143,6 +143,7 @@ impl Brief {
             has_kept_unread: false,
             outcomes: None,
             is_disk_behind: false,
+            disk_progress: Default::default(),
         }
     }
 }

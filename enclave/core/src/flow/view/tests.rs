@@ -23,6 +23,7 @@ fn serving(lost: u64, fingerprint: u128) -> Report {
         has_kept_unread: false,
         outcomes: None,
         is_disk_behind: false,
+        disk_progress: Default::default(),
         era: 0,
         fingerprint,
     }
@@ -74,6 +75,8 @@ fn status(incarnation: Incarnation, reports: Vec<Report>) -> Status {
         quota_bytes: 0,
         is_stopping: false,
         has_foreign_files: false,
+        appended: 0,
+        flushed: 0,
         absent_peers: Vec::new(),
         traffic: Default::default(),
         process: crate::Process::new(0, incarnation, 0).report(0),

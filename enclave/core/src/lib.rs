@@ -33,6 +33,7 @@ pub use cell::clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use cell::crash_vector::{CrashVector, ProcessNumber};
 pub use cell::late_checks::{Checked, LateChecks};
 pub use cell::lost_cells::LostCells;
+pub use cell::machines::{Machines, Replacement};
 pub use cell::margin::CellHealth;
 pub use cell::process::{
     AdmissionMessage, AdmissionRequest, AdmissionVote, Process, ProcessId, ProcessReport,

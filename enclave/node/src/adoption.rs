@@ -53,6 +53,28 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Box<dyn Send>>) -> any
     }
 }
 
+/// Waits for a manifest that gives this machine another number. Returns once the machine can start from that, with
+/// whether it is to. Otherwise it has been replaced.
+pub(crate) fn await_new_number(node: &Node) -> bool {
+    let manifest = &node.renumbering.wait().manifest;
+    let number = manifest.node_of(node.folder.enclave.node());
+    let (is_retired, mut is_failing) = (manifest.is_retired(number), false);
+    while let Err(error) = folder_now(node).remember_manifest(manifest)
+        && !is_retired
+    {
+        if !std::mem::replace(&mut is_failing, true) {
+            tracing::warn!(%error, "cannot save the manifest; the node's new number waits for that");
+        }
+        thread::sleep(SAVE_RETRY);
+    }
+    if is_retired {
+        tracing::warn!("a spare has taken this node's place, so it exits for good");
+    } else {
+        tracing::info!(node = number, "this machine has a new number, and starts afresh");
+    }
+    !is_retired
+}
+
 /// Has a thread of its own, which waits for nothing but the disk.
 pub(crate) fn save_access_lists(node: &Node) -> ! {
     // A rotation signs the list again under the same version, and what was saved is then void.

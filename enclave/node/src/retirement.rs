@@ -15,14 +15,15 @@ pub(crate) fn refuse_unless_undone(folder: NodeFolder) -> anyhow::Result<NodeFol
         return Ok(folder);
     }
     let roster = latest_of_peers(&folder);
+    let node = roster.manifest.node_of(folder.enclave.node());
     ensure!(
-        !roster.manifest.is_retired(folder.node),
+        !roster.manifest.is_retired(node),
         "this node has been retired for good; its folder can be deleted. If you are restoring a backup from \
          before that, start this node once `pawl resume` or `pawl salvage` has ended"
     );
     tracing::info!("a restore has undone this node's retirement");
     folder.remember_manifest(&roster.manifest)?;
-    Ok(NodeFolder { roster: roster.into(), ..folder })
+    Ok(NodeFolder { node, roster: roster.into(), ..folder })
 }
 
 fn latest_of_peers(own: &Roster) -> Roster {

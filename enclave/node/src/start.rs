@@ -197,6 +197,10 @@ fn serve(args: &Args) -> anyhow::Result<()> {
         std::mem::forget(checkpointer);
         outcome
     })?;
+    spawn(&node, "renumbering", |node| match adoption::await_new_number(&node) {
+        true => Err(Replaced.into()),
+        false => Ok(()),
+    })?;
     spawn(&node, "access-saver", move |node| adoption::save_access_lists(&node))?;
     spawn(&node, "keys", move |node| rekeying::follow_folder(&node, disk_keys))?;
     spawn(&node, "era-saver", move |node| adoption::save_eras(&node))?;

@@ -20,7 +20,7 @@ use crate::{
 pub struct Addresses {
     /// Present only in a node's folder.
     pub listen: Option<Listen>,
-    /// Indexed by node number. The manifest supplies any added nodes that it stops short of.
+    /// Indexed by [machine](pawl_core::Machines). The manifest supplies any added ones that it stops short of.
     pub nodes: Vec<NodeAddresses>,
 }
 

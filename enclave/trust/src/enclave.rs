@@ -13,6 +13,7 @@ use crate::{Authority, Error, StandIns, files, keys::PrivateKey};
 /// the operator replaces them.
 /// There is no counter and no clock here: Pawl asks for neither.
 pub trait Enclave: Send + Sync {
+    /// Its [machine](pawl_core::Machines). The manifest says which node that is now.
     fn node(&self) -> NodeId;
     /// The cluster that this node belongs to, and its operator's public key.
     fn authority(&self) -> Authority;

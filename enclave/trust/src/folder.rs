@@ -37,6 +37,7 @@ struct SavedEras {
 /// All that a node starts from, checked against its enclave.
 #[derive(Clone)]
 pub struct NodeFolder {
+    /// The number that its manifest gives this machine.
     pub node: NodeId,
     pub enclave: Arc<dyn Enclave>,
     /// From the newest genuine manifest in the folder. Peers may know a newer one.
@@ -107,7 +108,7 @@ impl NodeFolder {
         dir: &Path,
         provider: Arc<CryptoProvider>,
     ) -> Result<NodeFolder, Error> {
-        let (node, authority) = (enclave.node(), enclave.authority());
+        let authority = enclave.authority();
         let state_dir = dir.join(STATE);
         // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
         let saved =
@@ -120,6 +121,7 @@ impl NodeFolder {
             saved.serial != given.serial && !given.lineage().follows(&saved.lineage())
         });
         let manifest = later.as_ref().unwrap_or(&given);
+        let node = manifest.node_of(enclave.node());
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key);
         let keys = enclave.peer_keys();
         if pinned.is_none() || !keys.iter().any(|key| PublicKey::of(&**key) == pinned) {
@@ -154,7 +156,8 @@ impl NodeFolder {
             roster = roster.following(later)?;
         }
         for peer in Vec::from_iter(roster.manifest.active_node_ids()) {
-            let path = saved_file(&state_dir, &outranked_manifest(peer));
+            let path =
+                saved_file(&state_dir, &outranked_manifest(roster.manifest.machine_of(peer)));
             if let Some(old) = path.and_then(|it| Manifest::load(&it, &authority).ok()) {
                 let moved = roster.with_relocations(old.history, &Relocations::signed_in(&old));
                 roster = moved.unwrap_or(roster);

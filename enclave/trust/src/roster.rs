@@ -26,7 +26,7 @@ pub struct Roster {
     /// One for each node of the manifest: from `addresses.toml`, or else from the manifest.
     pub addresses: Vec<NodeAddresses>,
     pub peer_tls: PeerTls,
-    /// From `addresses.toml`, which may list nodes that this manifest has yet to hear of.
+    /// From `addresses.toml`, and so by machine. It may list some that this manifest has yet to hear of.
     listed: Vec<NodeAddresses>,
     /// Those that were signed into a manifest which this one has outranked, and so lacks.
     outranked: Relocations,
@@ -34,7 +34,7 @@ pub struct Roster {
     pub(crate) provider: Arc<CryptoProvider>,
 }
 
-/// The nodes that have been given other hosts, each with how often, and its latest addresses.
+/// The machines that have been given other hosts, each with how often, and its latest addresses.
 ///
 /// Operators on both sides of a partition may each sign one, so nodes keep and pass on those of every manifest.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -42,8 +42,9 @@ pub struct Relocations(pub BTreeMap<NodeId, (u32, NodeAddresses)>);
 
 impl Relocations {
     pub(crate) fn signed_in(manifest: &Manifest) -> Relocations {
-        let signed = manifest.relocations.iter().filter_map(|(&node, &count)| {
-            Some((node, (count, manifest.nodes.get(usize::from(node))?.addresses.clone()?)))
+        let signed = manifest.relocations.iter().filter_map(|(&machine, &count)| {
+            let member = manifest.nodes.get(usize::from(manifest.node_of(machine)))?;
+            Some((machine, (count, member.addresses.clone()?)))
         });
         Relocations(signed.collect())
     }
@@ -61,10 +62,11 @@ impl Roster {
     ) -> Result<Roster, Error> {
         // Taking an entry out shifts the later ones. The manifest would then supply the last node a second time.
         // A new node may also take over the host of an earlier one, so only the last active entry is compared.
-        let last =
-            manifest.active_node_ids().map(usize::from).filter(|&it| it < listed.len()).last();
+        let active = manifest.active_node_ids().map(|it| usize::from(manifest.machine_of(it)));
+        let last = active.filter(|&it| it < listed.len()).max();
         if let Some(node) = last.filter(|_| listed.len() < manifest.nodes.len()) {
-            let has_them = |&it: &usize| manifest.nodes[it].addresses.as_ref() == listed.get(node);
+            let member = |it: usize| &manifest.nodes[usize::from(manifest.node_of(it as NodeId))];
+            let has_them = |&it: &usize| member(it).addresses.as_ref() == listed.get(node);
             if let Some(added) = (node + 1..manifest.nodes.len()).find(has_them) {
                 let reason = format!(
                     "its entry for node {node} has the addresses of node {added}. Entries count from node 0, \
@@ -87,7 +89,8 @@ impl Roster {
     ) -> Result<Roster, Error> {
         let address = |node: usize| {
             let reason = || format!("it lists {} nodes, and lacks node {node}", listed.len());
-            let found = listed.get(node).or(manifest.nodes[node].addresses.as_ref());
+            let machine = usize::from(manifest.machine_of(node as NodeId));
+            let found = listed.get(machine).or(manifest.nodes[node].addresses.as_ref());
             found.cloned().ok_or_else(|| Error::malformed(dir.join(Addresses::FILE), reason()))
         };
         let obeyed = obeyed_under(&manifest, authority);
@@ -103,6 +106,12 @@ impl Roster {
             own_keys,
             provider,
         })
+    }
+
+    /// The addresses in the order of `addresses.toml`, which is by machine.
+    pub fn listing(&self) -> Vec<NodeAddresses> {
+        let nodes = self.manifest.node_ids().map(|machine| self.manifest.node_of(machine));
+        nodes.map(|node| self.addresses[usize::from(node)].clone()).collect()
     }
 
     /// This manifest, with the keys of the same node's folder as it is now.
@@ -134,12 +143,14 @@ impl Roster {
     /// in use. Either may be the later word: a rotation replaces a folder's manifest and leaves its addresses,
     /// and the file is edited when too few nodes answer for a signature.
     pub fn with_other_addresses(&self, node: NodeId) -> Option<Roster> {
-        let place = usize::from(node);
+        let (place, machine) = (usize::from(node), self.manifest.machine_of(node));
         let member = self.manifest.nodes.get(place).filter(|it| !it.retired)?;
-        let signed = self.outranked.0.get(&node).map(|it| &it.1).or(member.addresses.as_ref())?;
+        let signed =
+            self.outranked.0.get(&machine).map(|it| &it.1).or(member.addresses.as_ref())?;
         let host = &self.addresses[place].client.host;
-        let other =
-            [signed, self.listed.get(place)?].into_iter().find(|it| it.client.host != *host)?;
+        let other = [signed, self.listed.get(usize::from(machine))?]
+            .into_iter()
+            .find(|it| it.client.host != *host)?;
         let mut roster = self.clone();
         roster.addresses[place] = other.clone();
         Some(roster)
@@ -159,14 +170,15 @@ impl Roster {
     /// `None` unless some of these are news. Those of another history are not, since a restore undoes them.
     pub fn with_relocations(&self, history: u64, offered: &Relocations) -> Option<Roster> {
         let (known, mut roster) = (self.relocations(), None);
-        for (&node, (count, addresses)) in &offered.0 {
+        for (&machine, (count, addresses)) in &offered.0 {
+            let node = self.manifest.node_of(machine);
             if history == self.manifest.history
                 && !self.manifest.is_retired(node)
-                && known.0.get(&node).is_none_or(|it| it.0 < *count)
+                && known.0.get(&machine).is_none_or(|it| it.0 < *count)
             {
                 let roster = roster.get_or_insert_with(|| self.clone());
                 roster.addresses[usize::from(node)] = addresses.clone();
-                roster.outranked.0.insert(node, (*count, addresses.clone()));
+                roster.outranked.0.insert(machine, (*count, addresses.clone()));
             }
         }
         roster
@@ -191,11 +203,12 @@ impl Roster {
         let (listed, keys) = (self.listed.clone(), self.own_keys.clone());
         let provider = self.provider.clone();
         let mut next = Roster::with_keys(&self.dir, self.authority, later, listed, keys, provider)?;
-        for (place, (old, new)) in self.manifest.nodes.iter().zip(&next.manifest.nodes).enumerate()
-        {
-            if new.addresses == old.addresses && !self.outranked.0.contains_key(&(place as NodeId))
-            {
-                next.addresses[place] = self.addresses[place].clone();
+        for machine in self.manifest.node_ids().take(next.manifest.nodes.len()) {
+            let [before, place] =
+                [&self.manifest, &next.manifest].map(|it| usize::from(it.node_of(machine)));
+            let (old, new) = (&self.manifest.nodes[before], &next.manifest.nodes[place]);
+            if new.addresses == old.addresses && !self.outranked.0.contains_key(&machine) {
+                next.addresses[place] = self.addresses[before].clone();
             } else if let Some(signed) = &new.addresses {
                 next.addresses[place] = signed.clone();
             }

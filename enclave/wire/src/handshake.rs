@@ -69,13 +69,17 @@ pub enum Error {
         "it is of another history, so a restore has left it or this node behind. `pawl status` says what to do"
     )]
     OtherHistory,
+    #[error("one end's manifest lacks a replacement, so the two disagree on a node's number")]
+    OtherNumber,
 }
 
 impl Error {
     /// Whether a newer manifest may mend it. A peer's alert about an unknown key can be overtaken by its reset.
     pub fn may_need_manifest(&self) -> bool {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData};
-        let Error::Io(error) = self else { return matches!(self, Error::OldOperator) };
+        let Error::Io(error) = self else {
+            return matches!(self, Error::OldOperator | Error::OtherNumber);
+        };
         matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset)
     }
 }

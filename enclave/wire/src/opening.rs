@@ -1,5 +1,5 @@
 //! The steps that open a connection: TLS, then the formats, then a hello each way, with the oldest of the
-//! operator's keys that its sender obeys.
+//! operator's keys that its sender obeys, and the numbers that it gives both ends.
 //!
 //! Nothing here waits. So a node drives all of its handshakes on one thread, and a tool can block on one.
 
@@ -18,6 +18,9 @@ use crate::{Channel, Error, Formats, Hello};
 
 /// For a peer to prove its key and give its formats, and for all of the observer's handshake.
 const HANDSHAKE_TIMEOUT: Duration = IO_TIMEOUT.saturating_mul(2);
+
+/// Of one end and then of its peer, if they are nodes.
+type Numbers = [Option<NodeId>; 2];
 
 pub struct Opening<'a, H> {
     roster: &'a Roster,
@@ -129,13 +132,17 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
                 self.send_hello(peer)?;
                 Stage::Hello(peer, format)
             }
-            Stage::Hello(peer, format) => match self.receive(peer)? {
+            Stage::Hello(peer, format) => match self.receive::<(_, _, Numbers)>(peer)? {
                 None => return Ok(false),
                 // Whoever has the dropped key could make that node say anything.
-                Some((_, obeyed)) if self.must_shun(peer, obeyed) => {
+                Some((_, obeyed, _)) if self.must_shun(peer, obeyed) => {
                     return Err(Error::OldOperator);
                 }
-                Some((hello, _)) => Stage::Nothing(peer, format, Box::new(hello)),
+                // A spare keeps its key when it takes a node's number. No process may pass for one of the other.
+                Some((_, _, [theirs, ours])) if [ours, theirs] != self.numbers(peer) => {
+                    return Err(Error::OtherNumber);
+                }
+                Some((hello, ..)) => Stage::Nothing(peer, format, Box::new(hello)),
             },
         };
         Ok(true)
@@ -149,14 +156,20 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
             // A long list of users on a narrow link may take as long as it needs, while it moves.
             self.deadline = None;
         }
-        self.send(&(hello, self.roster.obeyed.operator))
+        self.send(&(hello, self.roster.obeyed.operator, self.numbers(peer)))
+    }
+
+    fn numbers(&self, peer: Identity) -> Numbers {
+        let tls = &self.roster.peer_tls;
+        [tls.shown.and_then(|key| tls.owner_of(key)), Some(peer)].map(|it| match it {
+            Some(Identity::Node(node)) => Some(node),
+            _ => None,
+        })
     }
 
     /// Only a node shuns a node. The operator must reach such a one, to give it the manifest.
     fn must_shun(&self, peer: Identity, obeyed: PublicKey) -> bool {
-        let tls = &self.roster.peer_tls;
-        let own = tls.shown.and_then(|key| tls.owner_of(key));
-        matches!((own, peer), (Some(Identity::Node(_)), Identity::Node(_)))
+        matches!(self.numbers(peer), [Some(_), Some(_)])
             && !self.roster.authority.trusted().trusts(obeyed)
     }
 

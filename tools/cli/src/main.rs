@@ -12,8 +12,8 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use pawl_operator::output::{self, eprintln};
 use pawl_operator::{
     NoConsent, add, certificate, command_log, encrypt_keys, erase, init, keep, lost, observer,
-    readmit, rebalance, require_format, reset, resume, retire, rotate_keys, salvage, status, stop,
-    user,
+    readmit, rebalance, replace, require_format, reset, resume, retire, rotate_keys, salvage,
+    status, stop, user,
 };
 
 #[global_allocator]
@@ -42,6 +42,7 @@ enum Command {
     Add(add::Args),
     Rebalance(rebalance::Args),
     Retire(retire::Args),
+    Replace(replace::Args),
     Keep(keep::Args),
     Reset(reset::Args),
     Erase(erase::Args),
@@ -110,6 +111,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Add(args) => add::run(&args)?,
         Command::Rebalance(args) => rebalance::run(&args)?,
         Command::Retire(args) => retire::run(&args)?,
+        Command::Replace(args) => replace::run(&args)?,
         Command::Keep(args) => keep::run(&args)?,
         Command::Erase(args) => erase::run(&args)?,
         Command::Reset(args) => reset::run(&args)?,

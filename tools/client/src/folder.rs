@@ -51,7 +51,7 @@ pub struct ClientSettings {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub insecure_clients: bool,
-    /// Indexed by node.
+    /// In the order in which the nodes were made. A spare keeps its place when it takes another's number.
     pub addresses: Vec<Address>,
     #[serde(default)]
     pub retired: Vec<NodeId>,

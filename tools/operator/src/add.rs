@@ -12,7 +12,8 @@ use crate::{behind, words};
 
 /// Make the keys and the folder of one more node
 ///
-/// The node holds nothing until `pawl rebalance` or `pawl retire` moves shards to it. Node I has
+/// The node holds nothing until `pawl rebalance` or `pawl retire` moves shards to it. Those leave a spare
+/// empty, for `pawl replace`. Node I has
 /// the ports that it would have had in the plan. The other nodes need no restart.
 /// If it is cut short, run it again, and it finishes that node.
 #[derive(clap::Args)]
@@ -29,11 +30,16 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let reports = behind::refuse_old_keys(&fleet, &[])?;
     let new = NewNode { aliases: fleet.folder().shared_names(&reports), ..args.node.clone() };
     behind::claim_any_rotation(&mut fleet)?;
-    let folder = fleet.sign(|it| it.add_node(&new))?;
+    // A spare is needed most when no shard has a write quorum. It holds nothing, so a rival manifest may undo it.
+    let folder = match new.spare && !fleet.survey.meets_every_command(|_| true) {
+        true => fleet.sign_unconfirmed(|it| it.add_node(&new))?,
+        false => fleet.sign(|it| it.add_node(&new))?,
+    };
     let node = folder.manifest.nodes.len() - 1;
     let dir = node_dir(&args.dir, node as NodeId);
     println!(
-        "Added node {node}, in rack {}, with clients at {}. Its folder is {}.",
+        "Added node {node}{}, in rack {}, with clients at {}. Its folder is {}.",
+        if new.spare { " as a spare" } else { "" },
         folder.manifest.nodes[node].rack,
         folder.addresses[node].client,
         dir.display()
@@ -46,6 +52,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         );
     }
     println!("\nNext:\n  {}", words::command("node", &dir));
-    println!("  {}", words::command("rebalance", &args.dir));
+    if !new.spare {
+        println!("  {}", words::command("rebalance", &args.dir));
+    }
     Ok(())
 }

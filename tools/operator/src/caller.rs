@@ -128,7 +128,11 @@ impl Caller {
             Err(Error::Io(error)) if is_from_tls(&error, DENIAL) => {
                 Contact::OtherKeys("it runs, but does not accept the key in this folder".to_owned())
             }
-            Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => self.swap_manifests(),
+            Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => self.on_unknown_key(),
+            Err(Error::OtherNumber) => {
+                self.swap_manifests();
+                Contact::Failed("it runs, but its manifest gives it another number".to_owned())
+            }
             Err(Error::Io(error)) if is_closure(&error) => Contact::Closed(error.to_string()),
             Err(error) => Contact::Failed(error.to_string()),
         }
@@ -189,20 +193,25 @@ impl Caller {
 
     /// A node shows an unknown key if its manifest, or the caller's, has missed a step of a rotation.
     /// Returns what to tell the operator meanwhile.
-    fn swap_manifests(&mut self) -> Contact {
-        let roster = &self.credential.roster;
-        if roster.authority.next_operator.is_some() {
-            match introduction::fetch(roster, self.node).ok().flatten() {
-                Some(theirs) if theirs.claimed_serial() < roster.manifest.serial => {
-                    if self.credential.hands_out {
-                        introduction::send(roster, self.node).ok();
-                    }
-                    return Contact::Failed("it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's".into());
-                }
-                theirs => self.news.manifest = theirs,
-            }
+    fn on_unknown_key(&mut self) -> Contact {
+        if self.credential.roster.authority.next_operator.is_some() && self.swap_manifests() {
+            return Contact::Failed("it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's".into());
         }
         Contact::OtherKeys("it runs, but with a key that this folder does not know. After `pawl rotate-keys`, use the newest copy of the folder".into())
+    }
+
+    /// For a node to which no link opens. Returns whether its manifest is the older.
+    fn swap_manifests(&mut self) -> bool {
+        let roster = &self.credential.roster;
+        let theirs = introduction::fetch(roster, self.node).ok().flatten();
+        let is_older =
+            theirs.as_ref().is_some_and(|it| it.claimed_serial() < roster.manifest.serial);
+        if !is_older {
+            self.news.manifest = theirs;
+        } else if self.credential.hands_out {
+            introduction::send(roster, self.node).ok();
+        }
+        is_older
     }
 
     fn exchange(&mut self, errand: Option<Errand>) -> Result<Box<Status>, Error> {

@@ -38,6 +38,7 @@ mod reach;
 pub mod readmit;
 pub mod rebalance;
 mod redo;
+pub mod replace;
 pub mod require_format;
 pub mod reset;
 pub mod resume;

@@ -9,7 +9,7 @@ use crate::moves::{MoveArgs, Operation, Scope};
 ///
 /// It shows what it will move, and changes nothing until you agree. It succeeds only once a write
 /// quorum of every shard has confirmed that it refuses the node's key. If it fails or is
-/// interrupted, run it again. To replace a machine, run `pawl add` and start the new node first.
+/// interrupted, run it again. For a machine that another is to take the place of, use `pawl replace`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -27,6 +27,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             usize::from(node) < count,
             "there is no node {node}: they run from 0 to {}",
             count - 1
+        );
+        let (manifest, now) = (&operation.manifest, operation.manifest.node_of(node));
+        ensure!(
+            !manifest.is_retired(node) || manifest.is_retired(now),
+            "the spare node-{node} has become node {now}. To retire that, give --node {now}"
         );
     }
     operation.intent.leaving.extend(&args.nodes);

@@ -98,18 +98,19 @@ impl OperatorFolder {
     /// Writes a certificate for each of the node's keys, or a request where a company must issue it.
     /// Returns the files.
     pub(crate) fn certify(&self, of: &EnclaveFile, hosts: &[&str]) -> Result<Vec<PathBuf>, Error> {
-        self.slots(of).iter().map(|slot| self.fill(of.node, slot, hosts)).collect()
+        self.slots(of).iter().map(|slot| self.fill(self.node_of(of), slot, hosts)).collect()
     }
 
     /// The same for its next key alone, with the names that it has now, unless that has been done.
     pub(crate) fn certify_next_key(&self, enclave: &EnclaveFile) -> Result<(), Error> {
         let slots = self.slots(enclave);
         let [_, next] = &slots[..] else { return Ok(()) };
-        if self.is_certified(enclave.node, next) {
+        let node = self.node_of(enclave);
+        if self.is_certified(node, next) {
             return Ok(());
         }
-        let names = self.names_of(enclave.node);
-        self.fill(enclave.node, next, &Vec::from_iter(names.iter().map(String::as_str))).map(drop)
+        let names = self.names_of(node);
+        self.fill(node, next, &Vec::from_iter(names.iter().map(String::as_str))).map(drop)
     }
 
     /// Puts a node's certificate in its folder, if that is here and the authority is right. The requests and the
@@ -157,7 +158,7 @@ impl OperatorFolder {
         node: NodeId,
         key: &SubjectKey,
     ) -> Option<CertificateDer<'static>> {
-        let dir = node_dir(&self.dir, node);
+        let dir = self.dir_of(node);
         let chains = [CERTIFICATE, NEXT_CERTIFICATE].map(|it| read_certificates(&dir.join(it)));
         let mut own = chains.into_iter().flatten().filter_map(|it| it.into_iter().next());
         own.find(|it| SubjectKey::certified_by(it).as_ref() == Some(key))
@@ -197,15 +198,16 @@ impl OperatorFolder {
             for slot in self.slots(&enclave) {
                 let Some(own) = chain.iter().position(|it| is_for(it, slot.key)) else { continue };
                 chain[..=own].rotate_right(1);
-                self.verify(enclave.node, slot.set, &chain).map_err(refuse)?;
-                self.check_names(enclave.node, &slot, &chain).map_err(refuse)?;
+                let node = self.node_of(&enclave);
+                self.verify(node, slot.set, &chain).map_err(refuse)?;
+                self.check_names(node, &slot, &chain).map_err(refuse)?;
                 // The node's metric then tells of the authority's expiry too.
                 let roots = self.authorities_of(slot.set)?;
                 let last_root = roots.into_iter().max_by_key(expiry_of);
                 let expiry = |chain: &[_]| chain.iter().filter_map(expiry_of).min();
                 chain.extend(last_root.filter(|root| expiry_of(root) < expiry(&chain)));
                 let (expiry, text) = (expiry(&chain).unwrap_or(0), to_pem(&chain));
-                let (node, path, own) = (enclave.node, slot.certificate, chain.swap_remove(0));
+                let (path, own) = (slot.certificate, chain.swap_remove(0));
                 return Ok(Checked { node, path, expiry, own, text });
             }
         }
@@ -222,7 +224,7 @@ impl OperatorFolder {
         slot: &Slot,
         chain: &[CertificateDer],
     ) -> Result<(), String> {
-        let present = read_certificates(&node_dir(&self.dir, node).join(CERTIFICATE));
+        let present = read_certificates(&self.dir_of(node).join(CERTIFICATE));
         let (present, request) = (present.unwrap_or_default(), fs::read_to_string(&slot.request));
         let asked = request.ok().and_then(|it| chains::hosts_requested_by(&it)).unwrap_or_default();
         let is_lost = |it: &&String| {
@@ -257,7 +259,11 @@ impl OperatorFolder {
             return Ok(slot.request.clone());
         }
         let key = SubjectKey::of(slot.key).unwrap_or_default();
-        let text = slot.set.issuer(self.keys.cluster)?.issue(node, &key, hosts)?;
+        let text = slot.set.issuer(self.keys.cluster)?.issue(
+            self.manifest.machine_of(node),
+            &key,
+            hosts,
+        )?;
         self.replace_certificate(&slot.certificate, &text).map(|()| slot.certificate.clone())
     }
 

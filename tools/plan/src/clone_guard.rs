@@ -25,7 +25,7 @@ pub enum CloneGuard {
 impl CloneGuard {
     pub fn default_for(manifest: &Manifest, addresses: &[NodeAddresses]) -> CloneGuard {
         let is_on_loopback = |node| addresses[usize::from(node)].peer.is_loopback();
-        let nodes = manifest.active_node_ids().count();
+        let nodes = manifest.active_node_ids().count() - manifest.spares().count();
         if nodes <= MOST_NODES_OF_A_TRIAL && manifest.active_node_ids().all(is_on_loopback) {
             CloneGuard::Undecided
         } else if nodes >= FEWEST_NODES_FOR_MAJORITIES {

@@ -7,14 +7,14 @@ use std::net::IpAddr;
 use pawl_core::NodeId;
 use pawl_trust::tls::read_certificates;
 
-use crate::folder::{CERTIFICATE, node_dir};
+use crate::folder::CERTIFICATE;
 use crate::staleness::{KeyReports, shown_chain};
 use crate::{OperatorFolder, chains};
 
 impl OperatorFolder {
     /// Its host, the names in its certificate, and those that its authority has been asked for.
     pub fn names_of(&self, node: NodeId) -> BTreeSet<String> {
-        let chain = read_certificates(&node_dir(&self.dir, node).join(CERTIFICATE));
+        let chain = read_certificates(&self.dir_of(node).join(CERTIFICATE));
         let mut names = chains::hosts_of(&chain.unwrap_or_default());
         let request = self.request_of(node).and_then(|it| fs::read_to_string(it).ok());
         names.extend(request.and_then(|it| chains::hosts_requested_by(&it)).unwrap_or_default());

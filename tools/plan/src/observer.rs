@@ -58,6 +58,6 @@ pub fn open_observer(dir: &Path) -> Result<Option<Roster>, Error> {
 /// Keeps a newer manifest in the observer's folder, which would otherwise know only nodes that may all
 /// be retired one day. The addresses go first, since they are taken to be as new as the manifest.
 pub fn update_observer(roster: &Roster) -> Result<(), Error> {
-    Addresses { listen: None, nodes: roster.addresses.clone() }.save(&roster.dir)?;
+    Addresses { listen: None, nodes: roster.listing() }.save(&roster.dir)?;
     files::write(&roster.dir.join(MANIFEST), &Manifest::to_json(roster.manifest.signed()), Public)
 }

@@ -263,6 +263,8 @@ impl OperatorFolder {
         }
         manifest.serial = self.serial_after(before.serial);
         manifest.made_from = Some(before.serial);
+        let replacements = manifest.cells.iter_mut().flat_map(|it| &mut it.machines.replacements);
+        replacements.filter(|it| it.serial == 0).for_each(|it| it.serial = manifest.serial);
         for shard in before.shard_ids() {
             let membership = manifest.membership(shard);
             // Clients go by these numbers, and may know higher ones from the history before.
@@ -313,9 +315,9 @@ impl OperatorFolder {
 
     fn save_roster(&self, newer: Roster) -> Result<OperatorFolder, Error> {
         // It may give a node a new address, which this file would otherwise hide.
-        let listed = Addresses::load(&self.dir)?;
-        if listed.nodes != newer.addresses {
-            Addresses { nodes: newer.addresses, ..listed }.save(&self.dir)?;
+        let (listed, nodes) = (Addresses::load(&self.dir)?, newer.listing());
+        if listed.nodes != nodes {
+            Addresses { nodes, ..listed }.save(&self.dir)?;
         }
         self.save_manifest(newer.manifest.signed())
     }
@@ -336,8 +338,13 @@ impl OperatorFolder {
             Ok(())
         })?;
         let key = ObserverKey { authority: self.authority, key };
-        key.save(&self.dir, changed.manifest.signed(), changed.addresses.clone())?;
+        key.save(&self.dir, changed.manifest.signed(), changed.listing())?;
         Ok(changed)
+    }
+
+    /// The folder that the node runs from, which is a spare's once it has been replaced.
+    pub fn dir_of(&self, node: NodeId) -> PathBuf {
+        node_dir(&self.dir, self.manifest.machine_of(node))
     }
 
     pub fn password_file(&self, user: &str) -> PathBuf {
@@ -348,7 +355,9 @@ impl OperatorFolder {
     pub fn keeps_out_all_that(&self, earlier: &OperatorFolder) -> bool {
         let (now, then) = (&self.manifest, &earlier.manifest);
         now.observer == then.observer
-            && then.node_ids().all(|it| now.is_retired(it) || !then.is_retired(it))
+            && then
+                .node_ids()
+                .all(|it| now.is_retired(now.node_of(then.machine_of(it))) || !then.is_retired(it))
     }
 
     /// Signs the list of users as it is, under a new serial.
@@ -441,18 +450,21 @@ impl OperatorFolder {
             return self.certify(&self.enclave_of(node)?, hosts);
         }
         let subject = self.subject_of(node)?;
-        let dir = node_dir(&self.dir, node);
+        let dir = self.dir_of(node);
         files::create_dir(&dir, Visibility::Public)?;
         let path = dir.join(CERTIFICATE);
         let issuer = self.keys.current.issuer(self.keys.cluster)?;
-        self.replace_certificate(&path, &issuer.issue(node, &subject, hosts)?)?;
+        self.replace_certificate(
+            &path,
+            &issuer.issue(self.manifest.machine_of(node), &subject, hosts)?,
+        )?;
         Ok(vec![path])
     }
 
     /// Refuses a node whose keys this folder lacks.
     pub fn check_can_certify(&self, node: NodeId) -> Result<(), Error> {
         // Those may be the keys of another node of this number, which a restore has undone.
-        let has_keys = node_dir(&self.dir, node).join(ENCLAVE).exists()
+        let has_keys = self.dir_of(node).join(ENCLAVE).exists()
             && self.manifest.active_node_ids().any(|it| it == node);
         if has_keys || self.needs_enclave_to_certify(node) {
             self.enclave_of(node).map(drop)
@@ -474,7 +486,8 @@ impl OperatorFolder {
         }
         self.certified_key(node)?.ok_or_else(|| {
             Error::Request(format!(
-                "this folder is older than node {node}, and lacks its key: put back node-{node}/{ENCLAVE}"
+                "this folder is older than node {node}, and lacks its key: put back node-{}/{ENCLAVE}",
+                self.manifest.machine_of(node)
             ))
         })
     }
@@ -488,7 +501,7 @@ impl OperatorFolder {
         folders.par_iter().try_for_each(|dir| {
             let mut listed = Addresses::load(dir)?;
             let known = listed.nodes.len();
-            listed.nodes.extend(self.addresses.iter().skip(known).cloned());
+            listed.nodes.extend(self.listing().into_iter().skip(known));
             if listed.nodes.len() > known { listed.save(dir) } else { Ok(()) }
         })?;
         // Another command may have retired a node since this one began, or taken a step of a rotation.
@@ -501,10 +514,13 @@ impl OperatorFolder {
         let retired = Vec::from_iter(latest.node_ids().filter(|&it| latest.is_retired(it)));
         let replaced = now.keys.replaced_client_keys.iter();
         let mut retired_keys = BTreeSet::from_iter(replaced.map(SubjectKey::to_string));
-        let known = &latest.client_keys | &self.client_keys_of(retired.iter().copied())?;
-        let known = known.into_iter().filter(|it| latest.is_retired(it.node));
+        let known = &latest.client_keys | &now.client_keys_of(retired.iter().copied())?;
+        let known = known.into_iter().filter(|it| latest.is_retired(latest.node_of(it.node)));
         retired_keys.extend(known.map(|it| hex::encode(it.key)));
-        retired_keys.extend(self.record_later_keys(&retired)?.iter().map(SubjectKey::to_string));
+        retired_keys.extend(now.record_later_keys(&retired)?.iter().map(SubjectKey::to_string));
+        // Clients know them by their certificates and their places in the list.
+        let mut retired = Vec::from_iter(retired.into_iter().map(|it| latest.machine_of(it)));
+        retired.sort_unstable();
         // A backup may have been made without it.
         files::create_dir(&self.dir.join(CLIENTS), Visibility::Public)?;
         if !retired.is_empty() || now.rotation().is_some() || now.has_rotated() {
@@ -512,7 +528,7 @@ impl OperatorFolder {
         }
         let file = ClusterFile {
             insecure_clients: self.manifest.insecure_clients,
-            addresses: self.addresses.iter().map(|node| node.client.clone()).collect(),
+            addresses: self.listing().into_iter().map(|it| it.client).collect(),
             retired_names: own_names(&retired),
             retired,
             retired_keys: retired_keys.into_iter().collect(),
@@ -525,7 +541,7 @@ impl OperatorFolder {
     fn record_later_keys(&self, retired: &[NodeId]) -> Result<Vec<SubjectKey>, Error> {
         let mut record: RetiredKeys = self.read_record(RETIRED_KEYS)?.unwrap_or_default();
         for &node in retired {
-            let enclave = files::read_json::<EnclaveFile>(&node_dir(&self.dir, node).join(ENCLAVE));
+            let enclave = files::read_json::<EnclaveFile>(&self.dir_of(node).join(ENCLAVE));
             let newest = enclave.ok().map(|it| it.next.map_or(it.client_key, |it| it.client_key));
             if let Some(key) = newest.and_then(|it| SubjectKey::of(&it))
                 && self.certified_key(node)?.as_ref() != Some(&key)
@@ -554,11 +570,12 @@ impl OperatorFolder {
     ) -> Result<BTreeSet<ClientKey>, Error> {
         let mut keys = BTreeSet::new();
         for node in nodes {
-            keys.extend(self.manifest.client_keys.iter().filter(|it| it.node == node).cloned());
+            let machine = self.manifest.machine_of(node);
+            keys.extend(self.manifest.client_keys.iter().filter(|it| it.node == machine).cloned());
             let next =
                 self.enclave_of(node).ok().and_then(|it| SubjectKey::of(&it.next?.client_key));
             keys.extend(
-                self.certified_key(node)?.into_iter().chain(next).map(|it| it.of_node(node)),
+                self.certified_key(node)?.into_iter().chain(next).map(|it| it.of_node(machine)),
             );
         }
         Ok(keys)
@@ -579,15 +596,15 @@ impl OperatorFolder {
 
     fn recorded_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
         let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
-        let planned = self.keys.certified_keys.get(usize::from(node)).cloned();
+        let machine = self.manifest.machine_of(node);
+        let planned = self.keys.certified_keys.get(usize::from(machine)).cloned();
         let planned = planned.filter(|key| *key != SubjectKey::default());
-        Ok(planned.or(added.certified_keys.remove(&node.to_string())))
+        Ok(planned.or(added.certified_keys.remove(&machine.to_string())))
     }
 
     /// For a node that was added after this copy of the operator's folder was made.
     fn key_in_folder_of(&self, node: NodeId) -> Option<SubjectKey> {
-        let enclave: EnclaveFile =
-            files::read_json(&node_dir(&self.dir, node).join(ENCLAVE)).ok()?;
+        let enclave: EnclaveFile = files::read_json(&self.dir_of(node).join(ENCLAVE)).ok()?;
         let pinned = self.manifest.nodes.get(usize::from(node))?.key.spki();
         let is_genuine = enclave.peer_key.for_tls().ok()?.public_key() == Some(pinned);
         SubjectKey::of(&enclave.client_key).filter(|_| is_genuine)
@@ -608,7 +625,7 @@ impl OperatorFolder {
 
     pub(crate) fn record_certified_key(&self, node: NodeId, key: SubjectKey) -> Result<(), Error> {
         let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
-        added.certified_keys.insert(node.to_string(), key);
+        added.certified_keys.insert(self.manifest.machine_of(node).to_string(), key);
         self.write_record(ADDED_NODES, &added)
     }
 

@@ -18,7 +18,7 @@ pub(crate) struct OperatorKeys {
     pub cluster: ClusterId,
     #[serde(flatten)]
     pub current: KeySet,
-    /// By node, so that a certificate can be reissued without that node's secrets.
+    /// By machine, so that a certificate can be reissued without that node's secrets.
     pub certified_keys: Vec<SubjectKey>,
     /// The plan's, for the nodes that are added later. Release 0.1 left it only in the nodes' folders.
     pub digest_key: Option<Secret>,

@@ -166,10 +166,12 @@ impl OperatorFolder {
     /// Release 0.4.1 listed no key of a node that it added. The last files of this rotation no longer have the
     /// old one, so a backup from before the addition could not tell clients to refuse it.
     fn list_added_client_keys(&self, manifest: &mut Manifest) -> Result<(), Error> {
-        let is_added = |&node: &NodeId| usize::from(node) >= self.keys.certified_keys.len();
+        let is_added = |&node: &NodeId| {
+            usize::from(self.manifest.machine_of(node)) >= self.keys.certified_keys.len()
+        };
         for node in self.manifest.active_node_ids().filter(is_added) {
-            let key = SubjectKey::of(&self.enclave_of(node)?.client_key);
-            manifest.client_keys.extend(key.map(|it| it.of_node(node)));
+            let EnclaveFile { node: machine, client_key, .. } = self.enclave_of(node)?;
+            manifest.client_keys.extend(SubjectKey::of(&client_key).map(|it| it.of_node(machine)));
         }
         Ok(())
     }
@@ -186,7 +188,7 @@ impl OperatorFolder {
             return Ok(());
         };
         let key = ObserverKey { authority: self.authority.after_rotation(), key };
-        key.save(&self.dir, self.manifest.signed(), self.addresses.clone())
+        key.save(&self.dir, self.manifest.signed(), self.listing())
     }
 
     /// Whether the list of users would still count without the old operator's key.
@@ -228,7 +230,7 @@ impl OperatorFolder {
             }
         }
         self.for_each_enclave(|mut enclave| {
-            if !is_due(enclave.node) {
+            if !is_due(self.node_of(&enclave)) {
                 return Ok(());
             }
             let dir = node_dir(&self.dir, enclave.node);
@@ -287,9 +289,9 @@ impl OperatorFolder {
                     }
                 }
             }
-            keys.certified_keys
-                .resize(keys.certified_keys.len().max(node as usize + 1), <_>::default());
-            keys.certified_keys[usize::from(node)] = new.unwrap_or_default();
+            let machine = usize::from(self.manifest.machine_of(node));
+            keys.certified_keys.resize(keys.certified_keys.len().max(machine + 1), <_>::default());
+            keys.certified_keys[machine] = new.unwrap_or_default();
         }
         (keys.current, keys.planned_operator) =
             (next.keys, self.authority.after_rotation().planned_operator);
@@ -317,7 +319,7 @@ impl OperatorFolder {
     }
 
     pub(crate) fn enclave_of(&self, node: NodeId) -> Result<EnclaveFile, Error> {
-        let path = node_dir(&self.dir, node).join(ENCLAVE);
+        let path = self.dir_of(node).join(ENCLAVE);
         let enclave: EnclaveFile = files::read_json(&path).map_err(|error| match error {
             Error::Missing { path } => Error::Request(format!(
                 "this needs the keys of node {node}: put its folder back, with {}",
@@ -337,6 +339,10 @@ impl OperatorFolder {
         Ok(enclave)
     }
 
+    pub(crate) fn node_of(&self, enclave: &EnclaveFile) -> NodeId {
+        self.manifest.node_of(enclave.node)
+    }
+
     fn save_enclave(&self, enclave: &EnclaveFile) -> Result<(), Error> {
         let path = node_dir(&self.dir, enclave.node).join(ENCLAVE);
         files::write(&path, &files::to_json(enclave), Private)
@@ -352,7 +358,7 @@ impl OperatorFolder {
 
     /// See [`Self::check_node_keys`] for a step that needs them all.
     fn nodes_here(&self) -> Vec<NodeId> {
-        let is_here = |&node: &NodeId| node_dir(&self.dir, node).join(ENCLAVE).exists();
+        let is_here = |&node: &NodeId| self.dir_of(node).join(ENCLAVE).exists();
         self.manifest.active_node_ids().filter(is_here).collect()
     }
 }

@@ -13,14 +13,18 @@ pub fn check(before: &Manifest, after: &Manifest) -> Result<(), String> {
     if after.lowest_peer_format < before.lowest_peer_format {
         return Err("the lowest peer format can only be raised".into());
     }
-    for (node, old) in before.nodes.iter().enumerate() {
-        let announced = before.spare_keys.as_ref().and_then(|it| it.nodes.get(node));
+    for (node, old) in before.node_ids().zip(&before.nodes) {
+        let announced = before.spare_keys.as_ref().and_then(|it| it.nodes.get(usize::from(node)));
         let is_same = |new: &Member| {
             (new.key == old.key || Some(&new.key) == announced)
                 && new.notary_only == old.notary_only
                 && (new.retired || !old.retired)
         };
-        if !after.nodes.get(node).is_some_and(is_same) {
+        if !after
+            .nodes
+            .get(usize::from(after.node_of(before.machine_of(node))))
+            .is_some_and(is_same)
+        {
             return Err(format!("node {node} can be retired, but not changed or brought back"));
         }
     }

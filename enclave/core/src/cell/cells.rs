@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{CrashVector, Epoch, Micros, NodeId, RackId};
+use crate::{CrashVector, Epoch, Machines, Micros, NodeId, RackId};
 
 /// The low bits of a process's number, below [`Cells::number`]. A clock fills half of them at most, so no run of
 /// restarts can reach the numbers of the next cells.
@@ -47,6 +47,8 @@ pub struct Cells {
     pub(super) vector: CrashVector,
     /// The processes that the operator has admitted, since no voters could.
     pub(super) admitted: CrashVector,
+    #[serde(default, skip_serializing_if = "Machines::is_empty")]
+    pub machines: Machines,
 }
 
 /// What keeps a second copy of a node from causing a wrong answer.
@@ -116,6 +118,8 @@ pub enum UnsoundCells {
     InNone(NodeId),
     #[error("node {0} belongs to a cell, so it cannot be retired or unknown")]
     Stranger(NodeId),
+    #[error("node {0} is a spare, so it cannot vote, or be retired or unknown")]
+    BadSpare(NodeId),
 }
 
 impl Cells {
@@ -173,6 +177,11 @@ impl Cells {
     /// Refuses them unless each of the nodes that are not retired is in exactly one cell, and no other is in any.
     pub fn validate(&self, active: &BTreeSet<NodeId>) -> Result<(), UnsoundCells> {
         nodes_of(&self.former, active)?;
+        let voters = self.cells.iter().chain(&self.former).flat_map(|it| &it.voters);
+        let is_bad = |&&it: &&NodeId| !active.contains(&it) || voters.clone().any(|v| v.node == it);
+        if let Some(&spare) = self.machines.spares.iter().find(is_bad) {
+            return Err(UnsoundCells::BadSpare(spare));
+        }
         match active.difference(&nodes_of(&self.cells, active)?).next() {
             Some(&node) => Err(UnsoundCells::InNone(node)),
             None => Ok(()),

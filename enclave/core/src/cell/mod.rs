@@ -6,6 +6,7 @@ pub(crate) mod late_checks;
 
 pub(crate) mod crash_vector;
 pub(crate) mod lost_cells;
+pub(crate) mod machines;
 pub(crate) mod margin;
 pub(crate) mod process;
 pub(crate) mod snapshot;

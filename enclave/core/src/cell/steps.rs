@@ -53,7 +53,8 @@ impl Cells {
     pub fn with_defence(&self, defence: Defence, reports: Reports, fresh: Epoch) -> Cells {
         let seen = reports.iter().map(|it| it.1.life.epoch).fold(self.generation, Epoch::max);
         let generation = fresh.max(seen + 1);
-        self.followed_by(Cells { generation, ..Cells::new(defence, self.cells.clone()) })
+        let (fresh, machines) = (Cells::new(defence, self.cells.clone()), self.machines.clone());
+        self.followed_by(Cells { generation, machines, ..fresh })
     }
 
     /// Whether the operator has admitted some process of this node.
@@ -123,6 +124,7 @@ impl Cells {
     /// Puts each new node in the cell of `choice`, and takes out those that have been retired. No vote changes, so
     /// this takes one step. It leaves a retired voter in, for [`Cells::validate`] to refuse.
     pub fn seat(&mut self, active: &BTreeSet<NodeId>, choice: impl Fn(NodeId, &[Cell]) -> usize) {
+        self.machines.spares.retain(|node| active.contains(node));
         for Cell { nodes, voters } in self.cells.iter_mut().chain(&mut self.former) {
             nodes.retain(|node| active.contains(node) || voters.iter().any(|it| it.node == *node));
         }

@@ -90,7 +90,7 @@ impl Alarm {
 impl Status {
     /// Whether no answer of its members would count, whatever their reports say.
     pub fn is_shut_out(&self) -> bool {
-        matches!(self.process.state, ProcessState::CutOff | ProcessState::Duplicate)
+        !matches!(self.process.state, ProcessState::Unadmitted | ProcessState::Admitted)
     }
 
     /// Whether it is admitted. To the operator, that also says that it had no successor when it made this.

@@ -5,9 +5,10 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::discriminant;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
-use pawl_core::{Clearable, Lineage, NodeId, ProcessId};
+use pawl_core::{Clearable, Lineage, MEMORY, NodeId, ProcessId};
 use pawl_trust::{Address, Identity, Roster};
 use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
 use socket2::SockRef;
@@ -96,7 +97,12 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane, has_small_packets
     });
 }
 
-async fn call(node: &Node, peer: NodeId, lane: Lane, has_small_packets: bool) -> Option<Box<Link>> {
+async fn call(
+    node: &Arc<Node>,
+    peer: NodeId,
+    lane: Lane,
+    has_small_packets: bool,
+) -> Option<Box<Link>> {
     let (layout, clearings) = (node.layout(), node.clearings());
     let address = &layout.roster.addresses.get(usize::from(peer))?.peer;
     let opened = async {
@@ -106,15 +112,32 @@ async fn call(node: &Node, peer: NodeId, lane: Lane, has_small_packets: bool) ->
     let opened = opened.await;
     // The status loop dials every peer that matters, and goes on until it is let in. A plan's
     // manifest is news to nobody.
-    if opened.as_ref().is_err_and(Error::may_need_manifest)
-        && lane == Lane::Status
-        && layout.serial() > 0
-    {
-        let roster = Arc::clone(&layout.roster);
-        spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
+    if opened.as_ref().is_err_and(Error::may_need_manifest) && lane == Lane::Status {
+        if layout.serial() > 0 {
+            let roster = Arc::clone(&layout.roster);
+            spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
+        }
+        if !node.process.is_admitted() || node.process.is_shut_out() {
+            let node = Arc::clone(node);
+            spawn_blocking(move || ask_whether_replaced(&node, peer));
+        }
     }
     let link = opened.and_then(|(channel, hello)| admit(node, &layout, channel, hello, clearings));
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
+}
+
+/// Nobody calls a machine that has been replaced while it was away. Until it knows, it holds on to its clients.
+fn ask_whether_replaced(node: &Node, peer: NodeId) {
+    let now = node.now();
+    if node.asked_at.fetch_update(SeqCst, SeqCst, |at| (now >= at + MEMORY).then_some(now)).is_ok()
+    {
+        let (roster, machine) = (&node.layout().roster, node.folder.enclave.node());
+        let theirs = introduction::fetch(roster, peer).ok().flatten();
+        let later = theirs.and_then(|it| roster.successor(it));
+        if let Some(later) = later.filter(|it| it.manifest.node_of(machine) != node.id) {
+            node.offer_manifest(later.manifest.into_signed());
+        }
+    }
 }
 
 /// Hangs up once the peer has proved its key, since a whole link would replace one that is in use.

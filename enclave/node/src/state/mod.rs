@@ -17,9 +17,9 @@ mod yielding;
 
 use std::collections::HashMap;
 use std::mem::Discriminant;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
@@ -31,7 +31,7 @@ pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
 use pawl_resp::Isolation;
 use pawl_trust::{
-    Amendment, KeyReport, Manifest, NodeFolder, Signed, SignedAccess, VerifiedAccess,
+    Amendment, KeyReport, Manifest, NodeFolder, Roster, Signed, SignedAccess, VerifiedAccess,
 };
 use pawl_wire::{Hello, Lane, Outlook};
 
@@ -105,6 +105,10 @@ pub(crate) struct Node {
     pub saved_manifest_serial: AtomicU64,
     pub saved_access_version: AtomicU64,
     pub key_report: Mutex<Option<KeyReport>>,
+    /// With a manifest that gives this machine another number. The process ends, and never goes by that one.
+    pub renumbering: OnceLock<Roster>,
+    /// When it last asked a peer for such a manifest.
+    pub asked_at: AtomicU64,
     access: RwLock<Arc<VerifiedAccess>>,
     access_version: AtomicU64,
     layout: RwLock<Arc<Layout>>,
@@ -145,7 +149,7 @@ impl Node {
         let incarnation = folder.enclave.random_u128();
         let started_unix =
             SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as Micros);
-        let shards = Shards::new(&layout.settings, Arc::clone(&folder.enclave));
+        let shards = Shards::new(&layout.settings, folder.node, Arc::clone(&folder.enclave));
         let node = Node {
             id: folder.node,
             incarnation,
@@ -159,6 +163,8 @@ impl Node {
             logins: Logins::new(folder.enclave.random_u128()),
             saved_access_version: AtomicU64::new(folder.access.version),
             key_report: Mutex::default(),
+            renumbering: OnceLock::new(),
+            asked_at: AtomicU64::new(0),
             layout: RwLock::new(Arc::new(layout)),
             adopting: Mutex::new(adopted),
             meters: workers.iter().map(|_| Meter::default()).collect(),
@@ -287,7 +293,7 @@ impl Node {
 
     /// Goes by this peer's other addresses from now on, and tells clients those. It does nothing if the roster
     /// that was `tried` has been replaced.
-    pub fn take_up_other_addresses(&self, peer: NodeId, tried: &Arc<pawl_trust::Roster>) {
+    pub fn take_up_other_addresses(&self, peer: NodeId, tried: &Arc<Roster>) {
         let (_manifest, before) = (self.adopting.lock(), self.layout());
         if Arc::ptr_eq(&before.roster, tried)
             && let Some(roster) = tried.with_other_addresses(peer)
@@ -330,7 +336,7 @@ impl Node {
     }
 
     fn adopt(&self, serial: u64, offered: impl FnOnce(&Manifest) -> Option<Signed<Manifest>>) {
-        if serial <= self.manifest_serial() {
+        if serial <= self.manifest_serial() || self.renumbering.get().is_some() {
             return;
         }
         let (adopted, before) = (self.adopting.lock(), self.layout());
@@ -339,6 +345,9 @@ impl Node {
         let Some(roster) = offered.and_then(|it| before.roster.successor(it)) else {
             return;
         };
+        if roster.manifest.node_of(self.folder.enclave.node()) != self.id {
+            return self.adopt_cells(&self.renumbering.get_or_init(|| roster).manifest);
+        }
         let layout = Arc::new(before.followed_by(roster));
         self.adopt_cells(layout.manifest());
         *self.layout.write() = Arc::clone(&layout);

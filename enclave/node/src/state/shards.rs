@@ -75,8 +75,8 @@ impl Slot {
 }
 
 impl Shards {
-    pub fn new(settings: &Arc<Settings>, enclave: Arc<dyn Enclave>) -> Shards {
-        let (node, count) = (enclave.node(), settings.memberships.len());
+    pub fn new(settings: &Arc<Settings>, node: NodeId, enclave: Arc<dyn Enclave>) -> Shards {
+        let count = settings.memberships.len();
         let active = ShardSet::new(count);
         let slot = |(shard, membership): (ShardId, &Membership)| {
             let (slot, create) =

@@ -61,7 +61,11 @@ impl Admission {
             (!process.has_ended()).then(|| process.poll(now))
         });
         // A node that has been retired is about to exit for good. Started afresh, it might never be told so again.
-        if requests.is_none() && !node.adopted_layout().manifest().is_retired(node.id) {
+        // One that has a new number must first save the manifest that says so.
+        if requests.is_none()
+            && !node.adopted_layout().manifest().is_retired(node.id)
+            && node.renumbering.get().is_none()
+        {
             tracing::warn!("{Replaced}");
             return Err(Replaced);
         }
@@ -78,8 +82,7 @@ impl Admission {
             note(node, state);
         }
         // The voters may be about to miss the other copy, and requests can wait for that.
-        let is_useless =
-            matches!(self.state, Some((ProcessState::Duplicate, at)) if now >= at + BRIEF_WAIT);
+        let is_useless = matches!(self.state, Some((ProcessState::Duplicate | ProcessState::Replaced, at)) if now >= at + BRIEF_WAIT);
         if node.process.is_duplicate.load(Relaxed) != is_useless {
             node.process.is_duplicate.store(is_useless, Relaxed);
         }
@@ -92,6 +95,9 @@ fn note(node: &Node, state: ProcessState) {
         ProcessState::Unadmitted => {}
         ProcessState::Duplicate => tracing::warn!(
             "another process of this node is running; this one waits until that is gone"
+        ),
+        ProcessState::Replaced => tracing::warn!(
+            "a spare has taken this node's place, though the manifest does not say so; see `pawl status`"
         ),
         ProcessState::Admitted => {
             tracing::info!("this process is admitted, and has its voters in reach");

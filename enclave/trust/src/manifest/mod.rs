@@ -2,6 +2,7 @@
 //! [`Lineage`] says which may replace which.
 
 mod amendment;
+mod machines;
 pub(crate) mod written;
 
 use std::{
@@ -80,9 +81,9 @@ pub struct Manifest {
     /// Those of the nodes that were added or retired, so that every copy of the operator's folder can tell
     /// clients to refuse a retired one.
     pub client_keys: BTreeSet<ClientKey>,
-    /// How often each node has been given another host, if ever.
+    /// How often each [machine](pawl_core::Machines) has been given another host, if ever.
     pub relocations: BTreeMap<NodeId, u32>,
-    /// Indexed by [`NodeId`]. A retired node keeps its place, so no number is used twice.
+    /// Indexed by [`NodeId`]. A retired node keeps its place. A replacement swaps two entries.
     pub nodes: Vec<Member>,
     memberships: Vec<Membership>,
 }
@@ -125,6 +126,7 @@ pub struct SpareKeys {
     Deserialize,
 )]
 pub struct ClientKey {
+    /// Its [machine](pawl_core::Machines).
     pub node: NodeId,
     #[serde(with = "hex")]
     pub key: Vec<u8>,

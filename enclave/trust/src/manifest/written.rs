@@ -219,6 +219,7 @@ impl TryFrom<Written> for Manifest {
         if let Some(cells) = &manifest.cells {
             cells.validate(&manifest.active_node_ids().collect()).map_err(|it| it.to_string())?;
         }
+        manifest.check_machines()?;
         Ok(manifest)
     }
 }

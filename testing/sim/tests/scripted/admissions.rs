@@ -9,6 +9,8 @@ use pawl_core::{
     Replica, Request, ShardId, TICK, Tag,
 };
 
+mod spares;
+
 const STEP: Micros = 50_000;
 const SECOND: Micros = 1_000_000;
 /// For the last process to fall silent, and the next to be admitted.

@@ -10,7 +10,7 @@ use std::{env, io, thread};
 use anyhow::Context;
 use pawl_operator::command_line;
 use pawl_operator::output::println;
-use pawl_plan::{OperatorFolder, node_dir};
+use pawl_plan::OperatorFolder;
 
 use super::check_free;
 
@@ -28,7 +28,7 @@ impl<'a> Nodes<'a> {
     pub fn start(folder: &'a OperatorFolder) -> anyhow::Result<Self> {
         let mut nodes = Nodes { folder, program: env::current_exe()?, running: Vec::new() };
         for node in folder.manifest.active_node_ids() {
-            let dir = node_dir(&folder.dir, node);
+            let dir = folder.dir_of(node);
             let log = File::create(dir.with_extension("log"))?;
             nodes.spawn(dir, log)?;
         }
@@ -42,7 +42,7 @@ impl<'a> Nodes<'a> {
         let folder = OperatorFolder::open(&self.folder.dir)?;
         for node in folder.manifest.active_node_ids() {
             let addresses = &folder.addresses[usize::from(node)];
-            let dir = node_dir(&self.folder.dir, node);
+            let dir = folder.dir_of(node);
             let is_running = self.running.iter().any(|(running, _)| *running == dir);
             if !is_running && check_free([(&*addresses.peer.host, addresses.peer.port)]).is_ok() {
                 println!("Starting {} again.", dir.display());

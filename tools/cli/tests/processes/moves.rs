@@ -16,6 +16,7 @@ use pawl_trust::Manifest;
 use crate::support::*;
 
 mod cells;
+mod spares;
 
 const KEYS: usize = 40;
 

@@ -63,7 +63,7 @@ impl Survey {
         self.cells().into_iter().flat_map(Cells::ids).collect()
     }
 
-    pub(super) fn cell_of(&self, node: NodeId) -> Vec<CellId> {
+    pub fn cell_of(&self, node: NodeId) -> Vec<CellId> {
         self.cells().and_then(|cells| cells.cell_of(node)).into_iter().collect()
     }
 

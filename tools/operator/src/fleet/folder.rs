@@ -107,8 +107,8 @@ impl Fleet {
         Ok(outcome)
     }
 
-    /// Makes a change in the folder, and hands it to the nodes while the turn lasts. This is for a revocation or
-    /// a rebuild, which cannot wait for a write quorum.
+    /// Makes a change in the folder, and hands it to the nodes while the turn lasts. This is for a revocation, a
+    /// spare or a new host, which cannot wait for a write quorum.
     pub fn sign_unconfirmed<T>(
         &mut self,
         change: impl FnOnce(&mut OperatorFolder) -> Result<T, pawl_trust::Error>,

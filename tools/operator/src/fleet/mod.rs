@@ -196,6 +196,7 @@ impl Fleet {
                 None => self.lines.push(line),
             }
             self.survey.record(node, Contact::Awaited);
+            self.votes.record(node, None);
         }
         Ok(())
     }

@@ -112,8 +112,8 @@ impl Fleet {
     pub(super) fn sign_outranked_relocations(&mut self) -> anyhow::Result<()> {
         let may_sign = self.credential.hands_out && self.survey.shards_out_of_sight().is_empty();
         let Some(roster) = self.relocated_roster().filter(|_| may_sign) else { return Ok(()) };
-        for (&node, (_, addresses)) in &roster.outranked_relocations().0 {
-            let host = &addresses.client.host;
+        for (&machine, (_, addresses)) in &roster.outranked_relocations().0 {
+            let (node, host) = (roster.manifest.node_of(machine), &addresses.client.host);
             self.sign_unconfirmed(|folder| folder.relocate(node, host))?;
             eprintln!("The manifest lacked the move of node {node} to {host}, and now has it.");
         }

@@ -18,7 +18,7 @@ pub fn present(manifest: &Manifest) -> Groups {
 }
 
 /// Gives the plan's cells their voters. A node that is to hold nothing may never have been started, so it must
-/// answer to become one. A leaver has no vote, and stays with most of its cell until it is shut out.
+/// answer to become one. A leaver or a spare has no vote, and stays with most of its cell.
 pub fn due(
     manifest: &Manifest,
     survey: &Survey,
@@ -26,9 +26,10 @@ pub fn due(
     leaving: &BTreeSet<NodeId>,
 ) -> Vec<Cell> {
     let mut groups = plan.cells.clone();
+    let stands_by = |node: &NodeId| leaving.contains(node) || manifest.is_spare(*node);
     for old in present(manifest) {
         let heir = pawl_plan::nearest_home(&old, &plan.cells);
-        groups[heir].extend(old.into_iter().filter(|node| leaving.contains(node)));
+        groups[heir].extend(old.into_iter().filter(stands_by));
     }
     let ends = manifest.memberships().iter().zip(&plan.routes);
     let ends = ends.map(|(now, route)| route.last().unwrap_or(now.destination()));
@@ -36,7 +37,7 @@ pub fn due(
     let in_use =
         BTreeSet::from_iter(ends.clone().flat_map(Side::members).chain(voters.map(|it| &it.node)));
     pawl_plan::with_voters(&groups, manifest, ends, |node| {
-        !leaving.contains(&node) && (in_use.contains(&node) || survey.status(node).is_ok())
+        !stands_by(&node) && (in_use.contains(&node) || survey.status(node).is_ok())
     })
 }
 

@@ -29,7 +29,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revocation::confirm_manifest;
-use crate::{Consent, words};
+use crate::{Consent, replace, words};
 
 const INTENT: &str = "moves.json";
 /// An emptied node goes on coordinating for this long, while clients reload their slot maps.
@@ -128,7 +128,18 @@ impl Operation<'_> {
         if !self.intent.leaving.is_empty() {
             behind::refuse_old_keys(&self.fleet, &[])?;
         }
-        let plan = self.plan(scope).map_err(|why| anyhow!("{why}.\nNothing was changed."))?;
+        let plan = self.plan(scope).map_err(|why| {
+            let survey = &self.fleet.survey;
+            let away = Vec::from_iter(survey.absent().filter(|&it| !self.manifest.is_spare(it)));
+            let advice = (!away.is_empty()).then(|| {
+                format!(
+                    "\n  No answer from {}. {}",
+                    words::list("node", away),
+                    replace::advice(survey)
+                )
+            });
+            anyhow!("{why}.{}\nNothing was changed.", advice.unwrap_or_default())
+        })?;
         let is_renaming = self.manifest != *self.fleet.folder().manifest;
         let has_moves = preview::show(&self.fleet.survey, &plan, &self.intent);
         if is_renaming {
@@ -218,6 +229,7 @@ impl Operation<'_> {
             let tenure = match (member.retired, self.intent.leaving.contains(&node)) {
                 (true, _) => Tenure::Retired,
                 (false, true) => Tenure::Leaving,
+                (false, false) if self.manifest.is_spare(node) => Tenure::Spare,
                 (false, false) => Tenure::Staying,
             };
             let host = &self.fleet.folder().addresses[usize::from(node)].client.host;

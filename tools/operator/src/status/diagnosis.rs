@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::drive::{advice, obstacle};
 use crate::ledgers::old_folder_advice;
 use crate::survey::Survey;
-use crate::words;
+use crate::{replace, words};
 
 const NOTARY_QUORUM: &str = "2 notaries";
 
@@ -71,6 +71,8 @@ pub(super) fn of(
         let unseen = survey.out_of_sight(shard);
         if !survey.has_write_quorum(shard) && survey.with_other_keys().next().is_some() {
             words::IF_SHUT_OUT.to_owned()
+        } else if !survey.has_write_quorum(shard) && survey.has_witnesses(shard) {
+            format!("Start or reconnect the unreachable nodes. {}", replace::advice(survey))
         } else if !survey.has_write_quorum(shard) {
             "Start or reconnect the unreachable nodes.".to_owned()
         } else if let Some(remedy) = free_the_stuck(survey, shard) {

@@ -102,6 +102,9 @@ pub(super) enum MemberState {
 #[derive(Serialize)]
 pub(super) struct Node {
     pub node: NodeId,
+    /// The number of the folder that it runs from, which is a spare's once it has been replaced.
+    pub folder: NodeId,
+    pub spare: bool,
     pub address: String,
     pub reachable: bool,
     /// The running nodes that it calls, and that do not answer it.
@@ -143,6 +146,8 @@ impl Health {
             cell: planned.and_then(|it| it.cell_of(node)),
             process: survey.process_state(node),
             node,
+            folder: folder.manifest.machine_of(node),
+            spare: folder.manifest.is_spare(node),
             address: folder.addresses[usize::from(node)].peer.to_string(),
             reachable: survey.status(node).is_ok(),
             cannot_reach: broken_links.get(&node).cloned().unwrap_or_default(),

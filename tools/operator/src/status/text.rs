@@ -21,6 +21,7 @@ impl Display for Health {
         )?;
         self.write_builds(f)?;
         write!(f, "\n{}", self.racks)?;
+        self.write_spares(f)?;
         if self.shards.iter().any(|shard| shard.clone_safe) {
             write!(f, "\nThe cluster is clone-safe.")?;
         }
@@ -42,6 +43,19 @@ impl Display for Health {
 }
 
 impl Health {
+    fn write_spares(&self, f: &mut Formatter) -> fmt::Result {
+        let spares = Vec::from_iter(self.nodes.iter().filter(|it| it.spare).map(|it| it.node));
+        if !spares.is_empty() {
+            write!(f, "\nSpare: {}.", list("node", spares))?;
+        }
+        let replaced = self.nodes.iter().filter(|it| it.folder != it.node);
+        let folders = replaced.map(|it| format!("node {} runs from node-{}", it.node, it.folder));
+        match Vec::from_iter(folders) {
+            none if none.is_empty() => Ok(()),
+            all => write!(f, "\nReplaced: {}.", all.join(", ")),
+        }
+    }
+
     fn write_cells(&self, f: &mut Formatter) -> fmt::Result {
         if self.awaits_guard {
             write!(
@@ -56,6 +70,9 @@ impl Health {
         let remark = |state| match state {
             ProcessState::Unadmitted | ProcessState::Admitted => None,
             ProcessState::Duplicate => Some("the voters hear another copy, so stop one of the two"),
+            ProcessState::Replaced => Some(
+                "a rival manifest has left out its replacement, so run `pawl replace` for it again",
+            ),
             ProcessState::CutOff => {
                 Some("it reaches too few of its voters, so none of its answers counts")
             }

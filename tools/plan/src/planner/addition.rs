@@ -25,6 +25,9 @@ pub struct NewNode {
     /// Make a node that is a notary only: it holds no replicas, and has no state folder
     #[arg(long)]
     pub notary: bool,
+    /// Make a spare: it runs and holds nothing, until `pawl replace` or `pawl keep` gives it a node's place
+    #[arg(long, conflicts_with = "notary")]
+    pub spare: bool,
     /// For its certificate, beside its host.
     #[arg(skip)]
     pub aliases: BTreeSet<String>,
@@ -37,20 +40,23 @@ impl OperatorFolder {
     /// next node to be added takes the same number. The folder gets its manifest last, so one that
     /// was cut short after that can be told, and is finished by the next call.
     pub fn add_node(&self, new: &NewNode) -> Result<OperatorFolder, Error> {
-        let first = &self.addresses[0].client;
+        let listed = self.listing();
+        let first = &listed[0].client;
         let is_local = first.host.parse::<IpAddr>().is_ok_and(|host| host.is_loopback());
         if new.host.is_none() && !is_local {
             let reason = "this cluster is not on loopback, so name the new node's host";
             return Err(Error::Request(reason.into()));
         }
         let last = self.manifest.nodes.len() as NodeId - 1;
-        let has_keys = node_dir(&self.dir, last).join(folder::ENCLAVE).exists();
+        let has_keys = self.dir_of(last).join(folder::ENCLAVE).exists();
         let member = &self.manifest.nodes[usize::from(last)];
         if member.addresses.is_some() && !member.retired && has_keys && !self.is_finished(last) {
             self.finish_folder(last)?;
-            let site = hosts::added(new, &self.addresses[..last.into()])?;
+            let site = hosts::added(new, &listed[..last.into()])?;
             let asked = (Some(site.addresses()), site.rack(), site.notary_only);
-            if asked == (member.addresses.clone(), &*member.rack, member.notary_only) {
+            if asked == (member.addresses.clone(), &*member.rack, member.notary_only)
+                && new.spare == self.manifest.is_spare(last)
+            {
                 return OperatorFolder::open(&self.dir);
             }
         }
@@ -64,7 +70,12 @@ impl OperatorFolder {
                     node_dir(&self.dir, node).display()
                 )));
             }
-            let site = hosts::added(new, &self.addresses)?;
+            let site = hosts::added(new, &listed)?;
+            if new.spare {
+                let reason = "a spare needs a cluster that has been resumed since its upgrade";
+                let cells = manifest.cells.as_mut().ok_or_else(|| Error::Request(reason.into()))?;
+                cells.machines.spares.insert(node);
+            }
             self.check_rack(&site)?;
             let (peer_key, key) = keys::generate_ed25519();
             let (client_key, certified_key) = certificates::generate_key()?;
@@ -139,7 +150,7 @@ impl OperatorFolder {
     /// Makes the rest of the folder of a node that was added after this copy of the operator's was made,
     /// once its keys have been put back. Any other node's is left alone.
     pub fn restore_node_folder(&self, node: NodeId) -> Result<(), Error> {
-        let dir = node_dir(&self.dir, node);
+        let dir = self.dir_of(node);
         if !dir.join(folder::ENCLAVE).exists() || dir.join(Addresses::FILE).exists() {
             return Ok(());
         }
@@ -152,10 +163,9 @@ impl OperatorFolder {
 
     /// The addresses come last, since they show that a restored folder is whole.
     fn write_lists(&self, node: NodeId, listen: Listen) -> Result<(), Error> {
-        let (dir, access) =
-            (node_dir(&self.dir, node), self.access_for_hosts(&self.read_access()?));
+        let (dir, access) = (self.dir_of(node), self.access_for_hosts(&self.read_access()?));
         files::write(&dir.join(folder::ACCESS), &access, Public)?;
-        Addresses { listen: Some(listen), nodes: self.addresses.clone() }.save(&dir)
+        Addresses { listen: Some(listen), nodes: self.listing() }.save(&dir)
     }
 
     /// Whether the node's folder is here, with a manifest that names it.
@@ -167,7 +177,7 @@ impl OperatorFolder {
 
     fn finish_folder(&self, node: NodeId) -> Result<(), Error> {
         self.publish_addresses()?;
-        let path = node_dir(&self.dir, node).join(folder::MANIFEST);
+        let path = self.dir_of(node).join(folder::MANIFEST);
         files::write(&path, &Manifest::to_json(self.manifest.signed()), Public)
     }
 }

@@ -6,7 +6,6 @@ use pawl_trust::{Addresses, Error, NodeAddresses};
 
 use super::hosts::{check_host, every_interface};
 use crate::OperatorFolder;
-use crate::folder::node_dir;
 
 impl OperatorFolder {
     /// Signs the node's new host into the manifest, and corrects the files that are here. Its ports stay.
@@ -18,8 +17,10 @@ impl OperatorFolder {
         let mut moved = self.addresses[usize::from(node)].clone();
         self.rename(node, &mut moved, host);
         self.change_manifest(|manifest| {
-            manifest.nodes[usize::from(node)].addresses = Some(moved);
-            *manifest.relocations.entry(node).or_default() += 1;
+            let machine = self.manifest.machine_of(node);
+            let place = usize::from(manifest.node_of(machine));
+            manifest.nodes[place].addresses = Some(moved);
+            *manifest.relocations.entry(machine).or_default() += 1;
             Ok(())
         })?;
         self.list_at(node, host)
@@ -28,8 +29,9 @@ impl OperatorFolder {
     /// The host that the nodes and the clients were last given. This folder's `addresses.toml` may have been
     /// edited since.
     pub fn published_host(&self, node: NodeId) -> Option<String> {
-        let place = usize::from(node);
-        let signed = self.manifest.nodes[place].addresses.as_ref().map(|it| it.client.clone());
+        let place = usize::from(self.manifest.machine_of(node));
+        let signed =
+            self.manifest.nodes[usize::from(node)].addresses.as_ref().map(|it| it.client.clone());
         let planned = || ClusterFile::load(&self.dir).ok()?.addresses.get(place).cloned();
         signed.or_else(planned).map(|it| it.host)
     }
@@ -39,10 +41,12 @@ impl OperatorFolder {
         let folders = self.local_folders().chain([self.dir.clone()]);
         for dir in folders.filter(|dir| dir.join(Addresses::FILE).exists()) {
             let mut listed = Addresses::load(&dir)?;
-            if let Some(addresses) = listed.nodes.get_mut(usize::from(node)) {
+            if let Some(addresses) =
+                listed.nodes.get_mut(usize::from(self.manifest.machine_of(node)))
+            {
                 self.rename(node, addresses, host);
             }
-            if let Some(own) = listed.listen.as_mut().filter(|_| dir == node_dir(&self.dir, node)) {
+            if let Some(own) = listed.listen.as_mut().filter(|_| dir == self.dir_of(node)) {
                 let sockets = [&mut own.client, &mut own.peer, &mut own.http].into_iter();
                 sockets
                     .filter(|it| it.ip().is_unspecified())

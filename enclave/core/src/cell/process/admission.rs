@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::cell::machines::Announced;
 use crate::{CrashVector, Credentials, INTERVAL, Micros, NodeId, ProcessNumber, TICK};
 
 /// For how long a voter's word on other copies stands, from when it was asked for.
@@ -23,6 +24,8 @@ pub struct AdmissionRequest {
     pub(super) process: ProcessNumber,
     /// The id of the asker's lists of voters.
     pub(super) cells: u64,
+    /// The serial of the replacement that gave its machine this number, or 0.
+    pub(super) replaced_at: u64,
     pub(super) is_announced: bool,
     pub(super) sent_at: Micros,
 }
@@ -35,6 +38,7 @@ pub struct AdmissionVote {
     pub(super) hears_another: bool,
     /// Empty unless the voter has been admitted.
     pub(super) vector: CrashVector,
+    pub(super) spares: Announced,
 }
 
 /// The latest answer of each voter, for one number and one stage of the asker.

@@ -14,6 +14,7 @@ use self::admission::Votes;
 pub use self::admission::{AdmissionMessage, AdmissionRequest, AdmissionVote};
 pub use self::report::{ProcessReport, ProcessState};
 use self::sightings::Sightings;
+use super::machines::Announced;
 use crate::{
     Cells, CrashVector, Defence, Incarnation, Message, Micros, NodeId, ProcessNumber, Refusal,
     Request, Snapshot,
@@ -25,6 +26,10 @@ pub type ProcessId = u64;
 #[derive(Clone, Hash)]
 pub struct Process {
     me: NodeId,
+    /// The one that had its number under its first manifest.
+    machine: Option<NodeId>,
+    /// In this generation. It outlasts a manifest that leaves one of those replacements out.
+    spares: Announced,
     /// The Unix time. It only helps to rank this process above earlier ones that no voter tells it of.
     started_at: Micros,
     stage: Stage,
@@ -48,6 +53,8 @@ impl Process {
         let own = ProcessNumber::after(None, 0, 0, incarnation);
         Process {
             me,
+            machine: None,
+            spares: Announced::default(),
             started_at: unix_time,
             stage: Stage::Asking,
             snapshot: Arc::new(Snapshot::new(own, false, Arc::default(), CrashVector::default())),
@@ -84,6 +91,7 @@ impl Process {
         let Snapshot { own, is_admitted, cells, .. } = &*self.snapshot;
         let state = match self.stage {
             _ if *is_admitted => ProcessState::Admitted,
+            Stage::Asking | Stage::Announced if self.is_ousted() => ProcessState::Replaced,
             Stage::Asking if self.votes.tell_of_another(now) => ProcessState::Duplicate,
             Stage::Asking | Stage::Announced => ProcessState::Unadmitted,
             Stage::Admitted | Stage::Ended => ProcessState::CutOff,
@@ -95,6 +103,10 @@ impl Process {
     /// Takes up those of a newer manifest. One from before cells has none, and so admits nobody.
     pub fn adopt(&mut self, cells: Option<&Cells>) {
         let (before, cells) = (Arc::clone(&self.snapshot), cells.cloned().unwrap_or_default());
+        let machine = cells.machines.machine_of(self.me);
+        if *self.machine.get_or_insert(machine) != machine {
+            return self.end();
+        }
         if cells == *before.cells {
             return;
         }
@@ -107,6 +119,9 @@ impl Process {
         let is_rival = !cells.descend_from(before.cells.id());
         if (is_fresh_start || is_rival) && self.has_begun() {
             self.stage = Stage::Ended;
+        }
+        if is_fresh_start {
+            self.spares = Announced::default();
         }
         let vector = if is_fresh_start { CrashVector::default() } else { before.vector().clone() };
         self.snapshot = Arc::new(Snapshot::new(before.own, false, Arc::new(cells), vector.clone()));
@@ -159,6 +174,7 @@ impl Process {
         let request = AdmissionRequest {
             process: *own,
             cells: cells.id(),
+            replaced_at: cells.machines.replaced_at(self.me),
             is_announced: self.stage == Stage::Announced,
             sent_at: now,
         };
@@ -215,6 +231,9 @@ impl Process {
         if request.is_announced {
             self.merge(&CrashVector::from_iter([(from, asker)]));
             self.on_heard(from, asker.process(), now);
+            if asker.epoch == self.snapshot.cells.generation {
+                self.spares.record(from, request.replaced_at);
+            }
         }
         let vector = self.snapshot.is_admitted.then(|| self.snapshot.vector().clone());
         AdmissionVote {
@@ -222,6 +241,7 @@ impl Process {
             voter: self.snapshot.credentials(),
             hears_another: self.sightings.of(from, now).is_some_and(|it| it != asker.process()),
             vector: vector.unwrap_or_default(),
+            spares: self.spares.clone(),
         }
     }
 
@@ -229,6 +249,9 @@ impl Process {
         // Its node's last process may have voted for others, which only these vectors can tell it of.
         self.merge(&vote.vector);
         let (snapshot, request) = (Arc::clone(&self.snapshot), vote.request);
+        if vote.voter.process.epoch == snapshot.cells.generation {
+            self.spares.merge(&vote.spares);
+        }
         let is_current = request.process == snapshot.own && request.cells == snapshot.cells.id();
         if self.has_begun() || !is_current {
             return;
@@ -240,6 +263,7 @@ impl Process {
             snapshot.cells.is_admission(cell, |node| counts(node) && agrees(node))
         };
         match self.stage {
+            _ if self.is_ousted() => {}
             // To announce itself any sooner could only end a process that serves, or begin a duel with it.
             Stage::Asking if is_admission(&|node| self.votes.says_it_is_alone(node, now)) => {
                 self.enter(Stage::Announced, snapshot.own)
@@ -249,6 +273,11 @@ impl Process {
             }
             _ => {}
         }
+    }
+
+    /// Whether its number has gone to a spare, by a later replacement than its own manifest knows of.
+    fn is_ousted(&self) -> bool {
+        self.spares.of(self.me) > self.snapshot.cells.machines.replaced_at(self.me)
     }
 
     /// Whether voters or the operator have admitted it, so that it may have served.
@@ -272,6 +301,7 @@ impl Process {
 
     fn enter(&mut self, stage: Stage, own: ProcessNumber) {
         (self.stage, self.votes) = (stage, Votes::default());
+        self.spares.record(self.me, self.snapshot.cells.machines.replaced_at(self.me));
         let mut vector = self.snapshot.vector().clone();
         vector.record(self.me, own);
         self.publish(own, vector);

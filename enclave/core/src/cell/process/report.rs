@@ -24,11 +24,13 @@ pub enum ProcessState {
     Admitted,
     /// It was admitted, and too few voters answer to say that it has not been replaced since.
     CutOff,
+    /// It is not admitted, since voters know of a replacement of its node that its manifest lacks.
+    Replaced,
 }
 
 impl ProcessState {
-    pub const ALL: [ProcessState; 4] =
-        [Self::Unadmitted, Self::Duplicate, Self::Admitted, Self::CutOff];
+    pub const ALL: [ProcessState; 5] =
+        [Self::Unadmitted, Self::Duplicate, Self::Admitted, Self::CutOff, Self::Replaced];
 
     /// If so it votes, though it may be cut off.
     pub fn was_admitted(self) -> bool {
@@ -41,6 +43,7 @@ impl ProcessState {
             ProcessState::Duplicate => "duplicate",
             ProcessState::Admitted => "admitted",
             ProcessState::CutOff => "cut_off",
+            ProcessState::Replaced => "replaced",
         }
     }
 }

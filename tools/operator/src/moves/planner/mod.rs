@@ -35,6 +35,8 @@ pub struct Site {
 pub enum Tenure {
     Staying,
     Leaving,
+    /// It stays, and is given nothing.
+    Spare,
     Retired,
 }
 
@@ -75,7 +77,7 @@ pub enum Refusal {
 }
 
 pub struct Plan {
-    /// The nodes of each cell, without the leavers.
+    /// The nodes of each cell, without the leavers and the spares.
     pub cells: pawl_plan::Groups,
     /// For each shard, the sides to move to in turn. There are none if it can stay as it is.
     pub routes: Vec<Vec<Side>>,

@@ -31,9 +31,27 @@ def test_nodes_tolerate_an_unreachable_or_unready_machine_for_good(own):
 
 @pytest.mark.parametrize("kind", ["StatefulSet", "Service"])
 def test_helm_may_delete_only_a_retired_node(kind):
-    objects = render(kind, nodes=[{"retired": True}, {}])
+    objects = render(kind, nodes=[{"retired": True, "number": 0}, {}])
     assert ['"helm.sh/resource-policy":"keep"' in it for it in objects] == [False, True]
 
 
 def test_a_retired_node_has_no_pod():
-    assert re.findall("replicas: (.*)", "".join(render("StatefulSet", nodes=[{"retired": True}, {}]))) == ["0", "1"]
+    assert re.findall("replicas: (.*)", "".join(render("StatefulSet", nodes=[{"retired": True, "number": 0}, {}]))) == ["0", "1"]
+
+
+@pytest.mark.parametrize("kind", ["StatefulSet", "Service", "PodDisruptionBudget"])
+def test_neither_argo_cd_nor_flux_prunes_a_node_or_a_budget(kind: str) -> None:
+    objects = [it.replace('"', "").replace(": ", ":") for it in render(kind)]
+    guards = ["argocd.argoproj.io/sync-options:Prune=false,Delete=false", "kustomize.toolkit.fluxcd.io/prune:disabled"]
+    assert objects and all(guard in it for it in objects for guard in guards)
+
+
+@pytest.mark.parametrize(("entry", "cause"), [({"number": 2}, "is in the place of node 1"), ({}, "would end pawl-1")])
+def test_a_retired_entry_that_may_have_shifted_ends_no_node(entry: dict[str, int], cause: str, capfd: pytest.CaptureFixture[str]) -> None:
+    pytest.raises(subprocess.CalledProcessError, render, "StatefulSet", nodes=[{}, {"retired": True, **entry}, {}])
+    assert cause in capfd.readouterr().err
+
+
+def test_every_budget_allows_some_eviction_as_managed_upgrades_demand() -> None:
+    limits = re.findall(r"^  (minAvailable|maxUnavailable): (.*)", "".join(render("PodDisruptionBudget", nodes=[{}] * 9)), re.MULTILINE)
+    assert limits == [("minAvailable", "8"), ("maxUnavailable", "1"), ("maxUnavailable", "1")]

@@ -10,6 +10,7 @@ image:
 #   - zone: eu-west-1a    Where the pod must run: the node's rack. Write {} for anywhere
 #     notary: true        A notary only, which gets no volume
 #     retired: true       After `pawl retire`. The pod goes, and its volume stays
+#     number: 0           Checked against the entry's place. Give it with `retired`
 nodes: []
 
 node:

@@ -233,6 +233,7 @@ fn spawn(
 }
 
 /// Answers what has been asked, so that a planned restart leaves no write uncertain that it has read.
+/// The unit and the chart allow for every wait here: see `tools/cli/tests/stop_limits.rs`.
 fn drain(node: &Node) {
     tracing::info!("stopping");
     node.is_stopping.store(true, SeqCst);

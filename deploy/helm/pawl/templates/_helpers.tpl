@@ -5,6 +5,13 @@ app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
 app.kubernetes.io/component: {{ last . }}
 {{- end }}
 
+{{- /* Each of Helm, Argo CD and Flux would otherwise delete what has left the manifests. */}}
+{{- define "pawl.keep" -}}
+helm.sh/resource-policy: keep
+argocd.argoproj.io/sync-options: Prune=false,Delete=false
+kustomize.toolkit.fluxcd.io/prune: disabled
+{{- end }}
+
 {{- define "pawl.pod" -}}
 automountServiceAccountToken: false
 enableServiceLinks: false

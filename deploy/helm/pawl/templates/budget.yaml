@@ -7,7 +7,7 @@ kind: PodDisruptionBudget
 metadata:
   name: {{ .Release.Name }}
   labels: {{- $labels | nindent 4 }}
-  annotations: {helm.sh/resource-policy: keep}
+  annotations: {{- include "pawl.keep" $ | nindent 4 }}
 spec:
   # All but one. `maxUnavailable: 1` would overlook a StatefulSet whose only pod is missing.
   minAvailable: {{ sub (len $active) 1 }}
@@ -25,7 +25,7 @@ kind: PodDisruptionBudget
 metadata:
   name: {{ $.Release.Name }}-{{ . }}
   labels: {{- $labels | nindent 4 }}
-  annotations: {helm.sh/resource-policy: keep}
+  annotations: {{- include "pawl.keep" $ | nindent 4 }}
 spec:
   maxUnavailable: 1
   selector:

@@ -1,7 +1,8 @@
 {{- /* A StatefulSet for each node, so that a pod has only its own keys, runs in its own zone, and can be retired alone. */}}
 {{- $labels := include "pawl.labels" (list . "node") }}
 {{- $all := .Values.node }}
-{{- range dig "items" list (lookup "apps/v1" "StatefulSet" .Release.Namespace "") }}
+{{- $installed := lookup "apps/v1" "StatefulSet" .Release.Namespace "" }}
+{{- range dig "items" list $installed }}
 {{- $number := dig "spec" "selector" "matchLabels" "pawl/node" "" . }}
 {{- if and (eq .metadata.name (print $.Release.Name "-" $number)) (ge (atoi $number) (len $.Values.nodes)) .spec.replicas }}
 {{- fail (printf "%s is running, and `nodes` has no entry for it. Use values that list every node" .metadata.name) }}
@@ -12,6 +13,13 @@
 {{- $ended := "" }}
 {{- range $number, $node := .Values.nodes }}
 {{- $name := printf "%s-%d" $.Release.Name $number }}
+{{- if and (hasKey $node "number") (ne (int $node.number) $number) }}
+{{- fail (printf "the entry with `number: %d` is in the place of node %d. Put back any entry that was taken out of `nodes`" (int $node.number) $number) }}
+{{- end }}
+{{- /* `helm template` and Argo CD see no cluster, so only its number shows that a retired entry has not shifted. */}}
+{{- if and $node.retired (not $installed) (not (hasKey $node "number")) }}
+{{- fail (printf "these values would end %s. If that is the node that you retired, add `number: %d` to its entry" $name $number) }}
+{{- end }}
 {{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
 {{- if and .spec.replicas $node.retired }}{{ $ended = $name }}{{ end }}
 {{- if not (or .spec.replicas $node.retired) }}{{ $started = $name }}{{ end }}
@@ -28,7 +36,7 @@
 {{- range $number, $node := .Values.nodes }}
 {{- $name := printf "%s-%d" $.Release.Name $number }}
 {{- /* A rollback to before a growth would otherwise delete all the added nodes at once. */}}
-{{- $annotations := empty $node.retired | ternary (dict "helm.sh/resource-policy" "keep") dict | toJson }}
+{{- $annotations := empty $node.retired | ternary (include "pawl.keep" $ | fromYaml) dict | toJson }}
 ---
 apiVersion: v1
 kind: Service
@@ -69,6 +77,7 @@ spec:
       annotations: {{ toJson $all.podAnnotations }}
     spec:
       {{- include "pawl.pod" $ | nindent 6 }}
+      terminationGracePeriodSeconds: 40
       priorityClassName: {{ quote $all.priorityClassName }}
       tolerations: {{ concat $tolerations ($all.tolerations | default list) | toJson }}
       nodeSelector: {{ merge (empty $node.zone | ternary dict (dict $all.zoneLabel $node.zone)) $all.nodeSelector | toJson }}

@@ -144,6 +144,17 @@ groups:
           summary: No node answers.
           runbook: docs/runbook.md#a-shard-is-unavailable
 
+      # A node with a bad link finds all its peers slow, so it takes most of them. A stall counts for up to 10 s.
+      - alert: PawlNodeSlow
+        expr: |
+          sum by (peer) (count_over_time(pawl_peer_slow[1m]))
+            / sum by (peer) (count_over_time(pawl_peer_round_trip_seconds[1m])) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Most peers of node {{ $labels.peer }} find it slow.
+          runbook: docs/runbook.md#why-a-read-was-slow
+
       - alert: PawlRecoveryStuck
         expr: pawl_ready == 0
         for: 2m

@@ -275,3 +275,28 @@ tests:
         eval_time: 150s
         exp_samples: [{labels: '{alertname="PawlReadmitNeeded"}', value: 1}]
       - {expr: *firing, eval_time: 180s}
+
+  - name: node 3 stalls again and again, node 2 only briefly, and only one peer finds node 1 slow
+    interval: 10s
+    input_series:
+      - {series: *up, values: 1x30}
+      - {series: 'pawl_peer_round_trip_seconds{instance="a",peer="1"}', values: 0.09x30}
+      - {series: 'pawl_peer_round_trip_seconds{instance="b",peer="1"}', values: 0.001x30}
+      - {series: 'pawl_peer_round_trip_seconds{instance="a",peer="2"}', values: 0.09x30}
+      - {series: 'pawl_peer_round_trip_seconds{instance="a",peer="3"}', values: 0.09x30}
+      - {series: 'pawl_peer_round_trip_seconds{instance="b",peer="3"}', values: 0.09x30}
+      - {series: 'pawl_peer_slow{instance="a",peer="1"}', values: 1x30}
+      - {series: 'pawl_peer_slow{instance="a",peer="2"}', values: _x3 1 1 stale}
+      - {series: 'pawl_peer_slow{instance="a",peer="3"}', values: 1x18 stale}
+      - {series: 'pawl_peer_slow{instance="b",peer="3"}', values: 1 1 1 stale 1x14 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 50s}
+      - {expr: *firing, eval_time: 240s}
+    alert_rule_test:
+      - alertname: PawlNodeSlow
+        eval_time: 110s
+        exp_alerts:
+          - exp_labels: {severity: warning, peer: "3"}
+            exp_annotations:
+              summary: Most peers of node 3 find it slow.
+              runbook: docs/runbook.md#why-a-read-was-slow

@@ -2,17 +2,19 @@
 
 import json
 import re
+import signal
 import socket
 import subprocess
 import time
 from contextlib import contextmanager
+from pathlib import Path
 from urllib.error import HTTPError, URLError
 from urllib.parse import urlencode
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
-from cluster import NODES, ROOT, SHARDS, Proxy, free_ports
-from launcher import run
+from cluster import NODES, ROOT, SHARDS, Cluster, Proxy, free_ports
+from launcher import output_of, run
 
 ALERTS = ROOT / "deploy" / "alerts.yml"
 DASHBOARD = ROOT / "deploy" / "dashboard.json"
@@ -64,6 +66,33 @@ def test_every_query_of_the_dashboard_has_an_answer(cluster, tmp_path):
             write_and_read(cluster.ports[0])
             write_and_read(proxy.ports[0])
             time.sleep(0.2)
+
+
+def test_status_and_the_dashboard_name_a_node_that_keeps_pausing_and_the_busiest_shard(cluster: Cluster, tmp_path: Path) -> None:
+    queries = {it["title"]: it["targets"][0]["expr"] for it in json.loads(DASHBOARD.read_text())["panels"] if "targets" in it}
+    shard = int(run("redis-cli", "-p", cluster.ports[0], "CLUSTER", "KEYSLOT", "key")) * SHARDS // 16384
+    metrics, deadline = f"127.0.0.1:{free_ports(1)}", time.monotonic() + 90
+
+    def named(title: str, least: float) -> list[str]:
+        parameters = urlencode({"query": f"topk(1, ({queries[title]}) > {least})"})
+        series = json.loads(get(f"{address}/api/v1/query?{parameters}"))["data"]["result"]
+        return [label for it in series for label in it["metric"].values()]
+
+    with Proxy(cluster, tmp_path, "--metrics", metrics) as proxy, prometheus(cluster, tmp_path, [metrics]) as address:
+        while True:
+            for _ in range(4):
+                cluster.processes[3].send_signal(signal.SIGSTOP)
+                time.sleep(0.3)
+                cluster.processes[3].send_signal(signal.SIGCONT)
+                time.sleep(0.2)
+                write_and_read(proxy.ports[0])
+            run("redis-cli", "-p", proxy.ports[0], "-r", 20, "GET", "key")
+            status = json.loads(output_of(cluster.binary, "status", "--dir", cluster.dir, "--json") or "{}")
+            found = [status.get("slow_nodes"), [it["shard"] for it in status.get("busiest_shards", [])][:1]]
+            found += [named("Slow nodes", 0.5), named("Round trip to each node, from its peers", 0.01), named("Busiest shards", 0)]
+            if found == [[3], [shard], ["3"], ["3"], [str(shard)]]:
+                break
+            assert time.monotonic() < deadline, found
 
 
 def has_answer(address, query):

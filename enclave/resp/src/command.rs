@@ -81,6 +81,8 @@ pub enum Local {
     Time,
     Role,
     Acl,
+    Slowlog,
+    HotKeys,
 }
 
 impl Command {
@@ -116,6 +118,12 @@ impl Command {
 }
 
 impl Keyed {
+    /// The first, if it has several.
+    pub fn name(self) -> &'static str {
+        let is_it = |command: &&Command| matches!(command.verb, Verb::Keyed(verb) if verb == self);
+        COMMANDS.iter().find(is_it).expect("every verb has a command").name
+    }
+
     pub fn writes(self) -> bool {
         use Keyed::*;
         matches!(self, Set | Del | VersionedSet | VersionedDel | Setnx | Delifeq | Delex)
@@ -295,6 +303,8 @@ static COMMANDS: &[Command] = &{
         local("time", Local::Time, 1, "Gives this machine's time."),
         local("role", Local::Role, 1, "Says that this is a primary, as every node is."),
         local("acl", Local::Acl, -2, "WHOAMI: names this connection's user."),
+        local("slowlog", Local::Slowlog, -2, "GET [count] | LEN | RESET: the commands that were slow at a proxy, and the nodes that they asked."),
+        local("pawl.hotkeys", Local::HotKeys, 1, "Lists the keys that a proxy's clients have lately named most."),
         local("readonly", Local::ReplicaReads, 1, "Changes nothing: every read asks a quorum."),
         local("readwrite", Local::ReplicaReads, 1, "Changes nothing: every node takes writes."),
     ]

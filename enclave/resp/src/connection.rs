@@ -9,7 +9,7 @@ use crate::library::Library;
 use crate::login::Login;
 use crate::refusal::Refusal;
 use crate::reply::{Protocol, Replies};
-use crate::{Server, cluster, info};
+use crate::{Server, cluster, diagnostics, info};
 
 #[derive(Default)]
 pub struct Connection {
@@ -33,7 +33,7 @@ pub struct Labels {
     /// Not shown. It is here because most commands do not need it either.
     pub last_watch_answer: pawl_core::LastAnswer,
     pub address: Option<SocketAddr>,
-    name: Box<str>,
+    pub name: Box<str>,
     library: Box<str>,
     version: Box<str>,
 }
@@ -89,6 +89,8 @@ impl Connection {
             (Local::Client, _) => self.client(arguments, server, replies)?,
             (Local::Info, _) => info::info(arguments, server, replies),
             (Local::Config, _) => info::config(arguments, server, replies)?,
+            (Local::Slowlog, _) => diagnostics::slowlog(arguments, server, replies)?,
+            (Local::HotKeys, _) => diagnostics::hot_keys(server, replies)?,
             (Local::Time, _) => info::time(server, replies)?,
             (Local::Role, _) => _ = replies.array(3).bulk("master").integer(0).array(0),
             (Local::Acl, [word]) if is(word, "WHOAMI") => _ = replies.bulk(self.login.user()),

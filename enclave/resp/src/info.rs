@@ -1,4 +1,4 @@
-//! `INFO`, `CONFIG GET` and `TIME`: what libraries and tools ask about a server.
+//! `INFO`, `CONFIG` and `TIME`: what libraries and tools ask about a server.
 //!
 //! A field has Redis's name only if it has Redis's meaning. One that Pawl does not count is left out, and is not
 //! given as 0.
@@ -6,6 +6,7 @@
 use std::fmt::Write;
 
 use crate::command::is;
+use crate::diagnostics::{self, MAX_SLOW_COMMANDS, THRESHOLD_SETTING};
 use crate::glob::Glob;
 use crate::refusal::Refusal;
 use crate::reply::Replies;
@@ -100,6 +101,9 @@ pub fn config(
     replies: &mut Replies,
 ) -> Result<(), Refusal> {
     let patterns = match arguments {
+        [set, rest @ ..] if let Some(log) = server.diagnostics().filter(|_| is(set, "SET")) => {
+            return diagnostics::configure(rest, log).map(|()| replies.ok());
+        }
         [get, ..] if !is(get, "GET") => return Err(Refusal::unknown_subcommand(get)),
         [] | [_] => return Err(Refusal::Arity("config|get")),
         [_, patterns @ ..] => patterns,
@@ -111,6 +115,10 @@ pub fn config(
             .iter()
             .filter_map(|&(name, fact)| Some((name, take(&mut facts, fact)?))),
     );
+    if let Some(log) = server.diagnostics() {
+        unasked.push((THRESHOLD_SETTING, log.slow_threshold().to_string()));
+        unasked.push(("slowlog-max-len", MAX_SLOW_COMMANDS.to_string()));
+    }
     let mut asked = Facts::new();
     for pattern in patterns.iter().map(|pattern| Glob::new(&pattern.to_ascii_lowercase())) {
         asked.extend(unasked.extract_if(.., |(name, _)| pattern.matches(name.as_bytes())));

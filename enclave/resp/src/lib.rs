@@ -10,6 +10,7 @@ mod cluster;
 mod command;
 mod connection;
 mod denial;
+mod diagnostics;
 mod direct;
 mod frames;
 mod glob;
@@ -35,6 +36,7 @@ mod wire;
 mod writes;
 
 pub use denial::{Denial, DenialReason};
+pub use diagnostics::{CommandOutline, Diagnostics, HotKey, MAX_SLOW_COMMANDS, SlowCommand};
 pub use direct::Replicas;
 pub use frames::{ClientMap, DIRECT_FORMAT, Frame, Welcome, decode_frame, encode_frame};
 pub use hang_up::Activity;

@@ -135,6 +135,8 @@ pub enum Refusal {
     Protocol,
     #[error("ERR PAWL.DIRECT needs a node, not a proxy")]
     DirectToProxy,
+    #[error("ERR only a proxy answers {0}, since it shows other clients' keys")]
+    OnlyAtAProxy(&'static str),
     #[error(
         "ERR this node speaks only format {DIRECT_FORMAT} of the library's protocol: use the proxy of \
          the node's release, or rebuild the program with its library"

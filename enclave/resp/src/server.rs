@@ -3,7 +3,7 @@
 use pawl_core::{CellId, Membership, Micros, NodeId, Operation, Outcome, Period, Route, ShardId};
 use pawl_trust::Access;
 
-use crate::{Binding, Refusal, Replicas, WatchRequest};
+use crate::{Binding, Diagnostics, Refusal, Replicas, WatchRequest};
 
 /// From how many shards a node is cut off, when its clients would do better at any node that is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +89,14 @@ pub trait Server {
 
     /// Counts a command that has been taken, whatever becomes of it.
     fn on_command(&mut self) {}
+
+    /// Hears once of the keys of each command on registers that has been taken.
+    fn on_keys(&mut self, _keys: &[&[u8]]) {}
+
+    /// `None` for a server whose clients may not see each other's keys.
+    fn diagnostics(&self) -> Option<&dyn Diagnostics> {
+        None
+    }
 
     /// Operations have been taken on that wait for earlier ones on their keys. Each is later given to
     /// [`Server::submit_queued`], or shares an outcome, or is refused.

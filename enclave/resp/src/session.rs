@@ -21,6 +21,7 @@ use crate::answer::answer;
 use crate::bars::{Arrival, Hold};
 use crate::command::{Command, Keyed, Listed, Local, Verb, is};
 use crate::connection::Connection;
+use crate::diagnostics::CommandOutline;
 use crate::direct::Direct;
 use crate::hold_up::HoldUp;
 use crate::keyed::Operations;
@@ -179,6 +180,20 @@ impl Session {
         if self.pipeline.is_empty() {
             self.pipeline.shrink();
         }
+    }
+
+    /// The command on registers that waits for this operation and no other. Ask before [`Self::complete`].
+    pub fn command_ending_with(&self, ticket: u32) -> Option<CommandOutline> {
+        let (Running::Keyed(asked), key, other_keys) = self.pipeline.ending_with(ticket)? else {
+            return None;
+        };
+        Some(CommandOutline {
+            name: asked.verb.name(),
+            key: key.clone(),
+            other_keys,
+            client_address: self.address(),
+            client_name: self.connection.labels.name.clone(),
+        })
     }
 
     /// Answers the commands that can be, and begins those whose turn has come.
@@ -620,7 +635,10 @@ impl Session {
             {
                 return Err(NotRun::Yet);
             }
-            Verb::Keyed(verb) => self.start_keyed(verb, arguments, server)?,
+            Verb::Keyed(verb) => {
+                self.start_keyed(verb, arguments, server)?;
+                server.on_keys(verb.keys(arguments));
+            }
             Verb::Scan(Listed::Dbsize) if !server.is_proxy() => {
                 return Err(Refusal::CountMayBeSummed.into());
             }

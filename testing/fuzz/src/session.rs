@@ -5,7 +5,9 @@ use std::sync::Arc;
 use pawl_core::{
     Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, ShardId,
 };
-use pawl_resp::{Identity, Replicas, Server, Session, Topology};
+use pawl_resp::{
+    CommandOutline, Diagnostics, HotKey, Identity, Replicas, Server, Session, SlowCommand, Topology,
+};
 use pawl_trust::{Access, PasswordHash, Role, User};
 
 /// What every listing holds.
@@ -178,6 +180,30 @@ impl Server for Node {
 
     fn facts(&self) -> Vec<(&'static str, String)> {
         Vec::new()
+    }
+
+    fn diagnostics(&self) -> Option<&dyn Diagnostics> {
+        if self.is_proxy() { Some(self) } else { None }
+    }
+}
+
+impl Diagnostics for Node {
+    fn slow_commands(&self) -> Vec<SlowCommand> {
+        let (key, client_name) = (Key::new(&[b'\n'; 200]), "".into());
+        let command = CommandOutline { name: "mget", key, other_keys: 1, client_address: None, client_name };
+        vec![SlowCommand { id: 0, unix_seconds: 1, took: 2, command, route: "asked no node".into() }; 3]
+    }
+
+    fn forget_slow_commands(&self) {}
+
+    fn slow_threshold(&self) -> i64 {
+        -1
+    }
+
+    fn set_slow_threshold(&self, _: i64) {}
+
+    fn hot_keys(&self) -> Vec<HotKey> {
+        KEYS.map(|key| HotKey { key: Key::new(key), per_second: 1, percent: 14 }).into()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
-use std::mem::{MaybeUninit, replace};
+use std::mem::{MaybeUninit, replace, take};
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
@@ -11,11 +11,13 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending, Watcher};
+use pawl_client_core::Asked;
 use pawl_core::{
     BEAT, Failure, INTERVAL, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGET,
 };
 use pawl_resp::{
-    Activity, Binding, Identity, Lag, Refusal, Server, Session, Transport, Unread, WatchRequest,
+    Activity, Binding, Diagnostics, Identity, Lag, Refusal, Server, Session, Transport, Unread,
+    WatchRequest,
 };
 use pawl_trust::{Address, Delivery, Linger, has_gone_silent};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -67,6 +69,10 @@ struct Operations {
     /// How long the operation took that has just ended.
     last_took: Duration,
     watcher: Option<Watcher>,
+    /// How many keys that has.
+    watched_keys: usize,
+    /// The connection's `looked_at`, which spares each command a look at the clock.
+    turn_at: Micros,
     knows_eras: bool,
 }
 
@@ -99,6 +105,8 @@ impl Connection {
                 running: VecDeque::new(),
                 last_took: Duration::ZERO,
                 watcher: None,
+                watched_keys: 0,
+                turn_at: 0,
                 knows_eras: false,
             },
             output: Vec::new(),
@@ -187,7 +195,15 @@ impl Connection {
         }
         let mut passed = 0;
         loop {
-            while let Some((ticket, outcome)) = self.operations.next_outcome(&mut passed, context) {
+            while let Some((ticket, outcome, asked)) =
+                self.operations.next_outcome(&mut passed, context)
+            {
+                let (log, took) = (&self.operations.proxy.slow_log, self.operations.last_took);
+                if log.is_slow(took)
+                    && let Some(command) = self.session.command_ending_with(ticket)
+                {
+                    log.add(command, took, asked, &outcome);
+                }
                 let (session, unread) = (&mut self.session, || in_socket(stream));
                 self.activity.pause_writes_if_unsure(
                     session,
@@ -270,13 +286,14 @@ impl Connection {
             }
         };
         *self.session.last_watch_answer() = watcher.last_answer;
-        self.operations.watcher = None;
+        self.operations.end_watch();
         self.session.end_watch(answer, &mut self.operations, &mut self.output);
         true
     }
 
     fn look_for_stall(&mut self) {
         let now = now();
+        self.operations.turn_at = now;
         let behind_at = self.operations.worker.pulse.last_behind(now);
         // One that waits for an outcome has no turn until then, and its next commands have waited too.
         let has_waited = behind_at > replace(&mut self.looked_at, now) && self.activity.is_busy();
@@ -396,6 +413,7 @@ impl Drop for Connection {
     fn drop(&mut self) {
         self.on_given_up();
         self.set_busy(false);
+        self.operations.end_watch();
         self.operations.worker.connections.fetch_sub(1, Relaxed);
     }
 }
@@ -403,6 +421,11 @@ impl Drop for Connection {
 impl Operations {
     fn call_off(&self) {
         self.running.iter().for_each(|it| it.pending.call_off());
+    }
+
+    fn end_watch(&mut self) {
+        self.watcher = None;
+        self.worker.watches.fetch_sub(take(&mut self.watched_keys), Relaxed);
     }
 
     fn next_cut_off(&self) -> Option<Micros> {
@@ -414,7 +437,7 @@ impl Operations {
         &mut self,
         passed: &mut usize,
         context: &mut Context,
-    ) -> Option<(u32, Outcome)> {
+    ) -> Option<(u32, Outcome, Asked)> {
         let outcome = loop {
             let Running { pending, cut_off_at, .. } = self.running.get_mut(*passed)?;
             match Pin::new(&mut *pending).poll(context) {
@@ -426,11 +449,11 @@ impl Operations {
                 Poll::Pending => *passed += 1,
             }
         };
-        let Running { ticket, began, .. } = self.running.remove(*passed)?;
+        let Running { ticket, began, pending, .. } = self.running.remove(*passed)?;
         self.last_took = began.elapsed();
         self.worker.readiness.on_outcome(&outcome);
         self.worker.meter.count_outcome(&outcome, self.last_took);
-        Some((ticket, outcome))
+        Some((ticket, outcome, pending.asked()))
     }
 }
 
@@ -460,6 +483,8 @@ impl Server for Operations {
         WatchRequest { keys, timeout, last_answer, .. }: WatchRequest,
     ) -> Result<(), Refusal> {
         let client = self.worker.client().expect("a session watches nothing until it is connected");
+        self.watched_keys = keys.len();
+        self.worker.watches.fetch_add(keys.len(), Relaxed);
         let watcher = self.watcher.insert(client.watcher(keys));
         watcher.last_answer = last_answer;
         watcher.wait(Some(timeout));
@@ -492,6 +517,14 @@ impl Server for Operations {
 
     fn on_command(&mut self) {
         self.worker.meter.commands.add(1);
+    }
+
+    fn on_keys(&mut self, keys: &[&[u8]]) {
+        self.worker.keys.lock().add(keys, self.turn_at);
+    }
+
+    fn diagnostics(&self) -> Option<&dyn Diagnostics> {
+        Some(&*self.proxy)
     }
 
     fn is_down(&self, _: ShardId) -> bool {

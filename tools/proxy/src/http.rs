@@ -1,11 +1,14 @@
 //! The optional HTTP port. `docs/monitoring.md` says how to read its metrics.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{fmt, io};
 
 use pawl_client::Stats;
-use pawl_metrics::{Count, Exposition, Metrics, Page};
+use pawl_core::Timings;
+use pawl_metrics::{Count, Exposition, Metrics, Page, seconds};
 
 use crate::meter::Meter;
 use crate::worker::{Proxy, Worker};
@@ -15,7 +18,9 @@ pub(crate) fn serve(listener: TcpListener, proxy: Arc<Proxy>) -> io::Result<()> 
     let metrics = Metrics::new(move |out| {
         let stats = Vec::from_iter(source.workers.iter().map(|worker| worker.stats()));
         let shared_reads = source.workers.iter().map(|it| it.meter.shared_reads.get()).sum();
-        requests(&source, out).and_then(|()| library(&stats, shared_reads, out))
+        requests(&source, out)?;
+        library(&stats, shared_reads, out)?;
+        round_trips(&source, out)
     });
     pawl_metrics::serve(listener, move |path| match path {
         "/metrics" => metrics.to_page(),
@@ -42,6 +47,8 @@ fn requests(proxy: &Proxy, out: &mut Exposition) -> fmt::Result {
     out.gauge("pawl_proxy_clients", "Open local connections.")?.is(proxy.clients())?;
     out.counter("pawl_proxy_refused_clients_total", "Connections refused for being too many.")?
         .is(proxy.client_limit.refused())?;
+    out.gauge("pawl_proxy_watches", "Keys that clients are waiting on, counted for each client.")?
+        .is(proxy.workers.iter().map(|it| it.watches.load(Relaxed)).sum::<usize>())?;
     out.counter("pawl_proxy_requests_total", "Requests begun, one for each register.")?.by(
         "kind",
         [
@@ -68,6 +75,20 @@ fn requests(proxy: &Proxy, out: &mut Exposition) -> fmt::Result {
     out.histogram("pawl_proxy_read_duration_seconds", "Reads that succeeded.", reads)?;
     let writes = meters.map(|meter| &meter.write_durations);
     out.histogram("pawl_proxy_write_duration_seconds", "Writes that succeeded.", writes)
+}
+
+/// Two series for each node that is in use, where a histogram would take eighteen.
+fn round_trips(proxy: &Proxy, out: &mut Exposition) -> fmt::Result {
+    let mut nodes = BTreeMap::<_, Timings>::new();
+    for (node, more) in
+        proxy.workers.iter().filter_map(|it| it.client()).flat_map(|it| it.round_trips())
+    {
+        nodes.entry(node).and_modify(|it| *it = it.and(more)).or_insert(more);
+    }
+    out.gauge("pawl_proxy_round_trip_seconds", "The mean to the node, in the last 5 to 10 s.")?
+        .by("node", nodes.iter().map(|(&node, it)| (node, seconds(it.mean()))))?;
+    out.gauge("pawl_proxy_longest_round_trip_seconds", "The longest of those.")?
+        .by("node", nodes.iter().map(|(&node, it)| (node, seconds(it.longest))))
 }
 
 fn library(stats: &[Stats], shared_reads: u64, out: &mut Exposition) -> fmt::Result {

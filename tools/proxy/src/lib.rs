@@ -6,12 +6,14 @@
 
 mod bindings;
 mod connection;
+mod hot_keys;
 mod http;
 mod laggards;
 mod listener;
 mod meter;
 mod pulse;
 mod readiness;
+mod slow_log;
 mod start;
 mod worker;
 

@@ -11,7 +11,6 @@ use std::{future, io, thread};
 use anyhow::Context;
 use pawl_client::Config;
 use pawl_core::BRIEF_WAIT;
-use pawl_metrics::ClientLimit;
 use pawl_trust::Address;
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -71,7 +70,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let listener = Listener::bind(&args.listen, args.allow_remote)?;
         let threads = start_threads(args.threads.get())?;
         let workers = threads.iter().map(|_| Arc::default()).collect();
-        let proxy = Arc::new(Proxy { workers, client_limit: ClientLimit::default() });
+        let proxy = Arc::new(Proxy { workers, ..Proxy::default() });
         let workers = &proxy.workers;
         for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
@@ -169,6 +168,7 @@ async fn accept(
 }
 
 /// Takes no more requests, and waits until those in hand have been answered.
+/// The unit allows for every wait here: see `tools/cli/tests/stop_limits.rs`.
 async fn drain(workers: &[Arc<Worker>]) {
     workers.iter().for_each(|worker| _ = worker.stop.set(()));
     let drained = async || {

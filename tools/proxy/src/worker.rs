@@ -9,24 +9,29 @@ use parking_lot::Mutex;
 use pawl_client::{Client, Config, ConnectError, Stats};
 use pawl_client_core::DirectCounts;
 use pawl_metrics::ClientLimit;
+use pawl_resp::{Diagnostics, HotKey, SlowCommand};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use crate::bindings::Bindings;
 use crate::connection::{self, Connection};
+use crate::hot_keys::{KeySample, Tally};
 use crate::laggards::Laggards;
 use crate::meter::Meter;
 use crate::pulse::Pulse;
 use crate::readiness::Readiness;
+use crate::slow_log::SlowLog;
 
 const RETRY_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK / 2);
 /// How long a connection that comes as the proxy starts may wait for the cluster.
 const FIRST_ATTEMPT_WAIT: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT);
 
 /// What all the threads share.
+#[derive(Default)]
 pub(crate) struct Proxy {
     pub workers: Vec<Arc<Worker>>,
     pub client_limit: ClientLimit,
+    pub slow_log: SlowLog,
 }
 
 #[derive(Default)]
@@ -36,6 +41,9 @@ pub(crate) struct Worker {
     failure: Mutex<Option<String>>,
     has_tried: SetOnce<()>,
     pub meter: Meter,
+    pub keys: Mutex<KeySample>,
+    /// The keys that its connections are waiting on.
+    pub watches: AtomicUsize,
     pub readiness: Readiness,
     pub connections: AtomicUsize,
     /// How many of the connections are owed a reply.
@@ -160,5 +168,29 @@ impl Proxy {
         facts.extend(pawl_metrics::process::facts(connection::now()));
         facts.extend(counts.map(|(name, count)| (name, count.to_string())));
         facts
+    }
+}
+
+impl Diagnostics for Proxy {
+    fn slow_commands(&self) -> Vec<SlowCommand> {
+        self.slow_log.entries()
+    }
+
+    fn forget_slow_commands(&self) {
+        self.slow_log.clear();
+    }
+
+    fn slow_threshold(&self) -> i64 {
+        self.slow_log.threshold.load(Relaxed)
+    }
+
+    fn set_slow_threshold(&self, micros: i64) {
+        self.slow_log.threshold.store(micros, Relaxed);
+    }
+
+    fn hot_keys(&self) -> Vec<HotKey> {
+        let (mut tally, now) = (Tally::default(), connection::now());
+        self.workers.iter().for_each(|worker| tally.add(&worker.keys.lock(), now));
+        tally.hottest(now)
     }
 }

@@ -13,12 +13,14 @@ use pawl_core::{
 /// peer's. Lateness is counted from a link's quickest round trip, so that distance is not taken for it.
 const SLOW: Micros = 2 * TARGET;
 const TIMES_THE_OTHERS: Micros = 4;
+/// Fewer late replies than this are a hiccup, however late they were.
+const LATE_REPLIES: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct TrafficMeter {
-    /// The peers that it shares a shard with, each with its link's quickest round trip. No others are timed, so
-    /// that the metrics do not grow with the square of the cluster.
-    quickest: BTreeMap<NodeId, Option<Micros>>,
+    /// To the peers that it shares a shard with. No others are timed, so that the metrics do not grow with the
+    /// square of the cluster.
+    links: BTreeMap<NodeId, Link>,
     round_trips: RoundTrips,
     turned_at: Micros,
     /// When the status loop last went on after being held up. A reply to anything earlier has waited for it too.
@@ -27,10 +29,16 @@ pub(crate) struct TrafficMeter {
     reads: Vec<Recent<u64>>,
 }
 
+#[derive(Clone, Default)]
+struct Link {
+    quickest: Option<Micros>,
+    late_replies: Recent<u64>,
+}
+
 impl TrafficMeter {
     pub fn follow(&mut self, peers: BTreeSet<NodeId>) {
-        let known = |peer| (peer, self.quickest.get(&peer).copied().flatten());
-        self.quickest = peers.into_iter().map(known).collect();
+        let known = |peer| (peer, self.links.get(&peer).cloned().unwrap_or_default());
+        self.links = peers.into_iter().map(known).collect();
     }
 
     /// Before the status loop handles its frames, which it does at least once a beat.
@@ -42,15 +50,17 @@ impl TrafficMeter {
 
     /// The next link may go another way, or to another machine.
     pub fn on_link_failed(&mut self, peer: NodeId) {
-        self.quickest.entry(peer).and_modify(|it| *it = None);
+        self.links.entry(peer).and_modify(|it| *it = Link::default());
     }
 
     pub fn on_reply(&mut self, peer: NodeId, sent_at: Micros, now: Micros) {
-        if let Some(quickest) = self.quickest.get_mut(&peer)
+        if let Some(link) = self.links.get_mut(&peer)
             && (self.woke_at..=now).contains(&sent_at)
         {
             let took = now - sent_at;
-            *quickest = Some(quickest.map_or(took, |it| it.min(took)));
+            let quickest = link.quickest.map_or(took, |it| it.min(took));
+            link.quickest = Some(quickest);
+            *link.late_replies.at(now) += u64::from(took - quickest >= SLOW);
             self.round_trips.record(peer, took, now);
         }
     }
@@ -64,16 +74,18 @@ impl TrafficMeter {
 
     pub fn report(&self, now: Micros) -> Traffic {
         let timed = Vec::from_iter(self.round_trips.recent(now).filter_map(|(peer, timings)| {
-            let lateness = timings.mean().saturating_sub((*self.quickest.get(&peer)?)?);
+            let lateness = timings.mean().saturating_sub(self.links.get(&peer)?.quickest?);
             Some((peer, timings, lateness))
         }));
         let mut all = Vec::from_iter(timed.iter().map(|&(.., lateness)| lateness));
         all.sort_unstable();
+        let late_replies = |peer| self.links[&peer].late_replies.parts(now).iter().sum::<u64>();
         let peers = timed.into_iter().map(|(peer, timings, lateness)| PeerLatency {
             peer,
             mean: timings.mean(),
             longest: timings.longest,
-            is_slow: lateness >= SLOW.max(TIMES_THE_OTHERS * all[(all.len() - 1) / 2]),
+            is_slow: lateness >= SLOW.max(TIMES_THE_OTHERS * all[(all.len() - 1) / 2])
+                && late_replies(peer) >= LATE_REPLIES,
         });
         let rates = self.reads.iter().map(|it| recent_rate(it.parts(now).iter().sum(), now));
         let reads = (0..=ShardId::MAX).zip(rates).filter(|&(_, rate)| rate > 0);
@@ -124,7 +136,11 @@ mod tests {
     }
 
     #[test]
-    fn no_peer_is_blamed_if_all_are_as_late_or_it_is_late_by_little() {
+    fn no_peer_is_blamed_if_all_are_as_late_or_it_is_late_by_little_or_seldom() {
+        assert_eq!(
+            slow_ones(|it, now| if it == 2 && now > 36 * TICK { stall(now) * 2 } else { MS }),
+            NONE
+        );
         assert_eq!(slow_ones(|_, now| stall(now)), NONE);
         assert_eq!(slow_ones(|peer, now| if peer == 2 { stall(now) / 25 } else { MS }), NONE);
     }

@@ -117,6 +117,13 @@ impl<T: From<Refusal>> Pipeline<T> {
         self.commands.back().map(|entry| &entry.command)
     }
 
+    /// If this is the last step that its command waits for: the command, the step's key, and how many others it has.
+    pub fn ending_with(&self, ticket: u32) -> Option<(&T, &Key, usize)> {
+        let key = self.steps.get(self.index_of(ticket))?.key.as_ref()?;
+        let entry = &self.commands[(self.number_of(ticket) - self.answered) as usize];
+        (entry.unfinished == 1).then_some((&entry.command, key, entry.steps as usize - 1))
+    }
+
     pub fn step_count(&self) -> usize {
         self.steps.len()
     }

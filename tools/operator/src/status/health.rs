@@ -1,4 +1,4 @@
-//! The state of a cluster at one moment. `status --json` prints exactly this.
+//! The state of a cluster at one moment. `status --json` prints this, and its traffic.
 
 use std::collections::BTreeMap;
 

@@ -4,6 +4,7 @@ mod cells;
 mod diagnosis;
 mod health;
 mod text;
+mod traffic;
 
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
@@ -13,8 +14,10 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use pawl_core::{NodeId, ShardState};
+use serde::Serialize;
 
 pub use self::health::Health;
+use self::traffic::Traffic;
 use crate::fleet::Fleet;
 use crate::output::println;
 use crate::{behind, words};
@@ -26,8 +29,8 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// Show which shards serve, and for the others why not and what to run
 ///
-/// Exits 0 only if every shard serves reads and writes, and has room for more. Lost registers are
-/// shown, but do not change that.
+/// Exits 0 only if every shard serves reads and writes, and has room for more. Lost registers, slow
+/// nodes and the busiest shards are shown, but do not change that.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's or the observer's folder, from `pawl plan` or `pawl dev`
@@ -42,6 +45,15 @@ pub struct Args {
     /// Exit 0 only if every shard would keep its reads, its writes and its values without this node
     #[arg(long, value_name = "NODE", conflicts_with_all = ["json", "watch"])]
     can_stop: Option<NodeId>,
+}
+
+/// What `--json` prints.
+#[derive(Serialize)]
+struct Everything<'a> {
+    #[serde(flatten)]
+    health: &'a Health,
+    #[serde(flatten)]
+    traffic: &'a Traffic,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
@@ -75,13 +87,22 @@ fn look(dir: &Path, leaver: Option<NodeId>) -> anyhow::Result<Fleet> {
 
 fn show(fleet: &mut Fleet, args: &Args) -> anyhow::Result<bool> {
     let redraws = args.watch && !args.json && io::stdout().is_terminal();
-    let mut shown = String::new();
+    let mut shown = None;
     loop {
-        let health = Health::of(fleet)?;
-        let text = if args.json { serde_json::to_string(&health)? } else { health.to_string() };
-        if text != shown {
+        let (health, traffic) = (&Health::of(fleet)?, &Traffic::of(&fleet.survey));
+        let (text, lasting) = if args.json {
+            (
+                serde_json::to_string(&Everything { health, traffic })?,
+                serde_json::to_string(health)?,
+            )
+        } else {
+            (format!("{health}{traffic}"), health.to_string())
+        };
+        // Rates and times always change, and would fill a log.
+        let news = Some((if redraws { text.clone() } else { lasting }, traffic.slow_nodes.clone()));
+        if news != shown {
             writeln!(io::stdout(), "{}{text}", if redraws { CLEAR_SCREEN } else { "" })?;
-            shown = text;
+            shown = news;
         }
         if !args.watch {
             return Ok(health.is_serving() && health.has_room());

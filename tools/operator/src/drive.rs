@@ -74,9 +74,11 @@ pub(crate) fn drive_procedures(
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
-        let unadmitted = fleet.survey.with_state(|state| state != ProcessState::Admitted);
+        let mut unsteady = fleet.survey.with_state(|state| state != ProcessState::Admitted);
+        // A member that is left out catches up later, but after a stop its disk would not match.
+        unsteady.extend(fleet.survey.stragglers.iter().filter(|_| goal != Goal::Stop));
         running.retain(|&shard, procedure| {
-            procedure.note_unsteady(unadmitted.iter().copied());
+            procedure.note_unsteady(unsteady.iter().copied());
             procedure.set_time(now);
             // Busy nodes answer heartbeats late, and a salvage has no second attempt. So it goes on while it gains.
             let is_gaining = goal == Goal::Salvage

@@ -196,6 +196,10 @@ fn publish_epochs(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
 
 fn await_manifest(fleet: &mut Fleet) {
     let serial = fleet.folder().manifest.serial;
-    let has_it = |survey: &Survey| survey.present().all(|(_, it)| it.manifest_serial >= serial);
+    let has_it = |survey: &Survey| {
+        survey
+            .present()
+            .all(|(node, it)| it.manifest_serial >= serial || survey.is_passed_over(node))
+    };
     fleet.wait_until(ADOPTION_TIMEOUT, has_it);
 }

@@ -15,6 +15,8 @@ pub(crate) struct Survey {
     pub roster: Arc<Roster>,
     /// On the operator's word, a disk that was not all read counts like one that has lost those files.
     pub accepts_unread_disks: bool,
+    /// The nodes whose answers the polls have ceased to wait for. What they last said may be some polls old.
+    pub stragglers: BTreeSet<NodeId>,
     /// Indexed by node.
     contacts: Vec<Contact>,
     /// Each member that restarted or went away, with its last report of a disk that it had read in full.
@@ -34,9 +36,13 @@ pub(crate) enum Contact {
 
 impl Survey {
     pub fn new(roster: &Arc<Roster>) -> Survey {
-        let contacts = vec![Contact::Awaited; roster.addresses.len()];
-        let departed = BTreeMap::new();
-        Survey { roster: Arc::clone(roster), accepts_unread_disks: false, contacts, departed }
+        Survey {
+            roster: Arc::clone(roster),
+            accepts_unread_disks: false,
+            stragglers: BTreeSet::new(),
+            contacts: vec![Contact::Awaited; roster.addresses.len()],
+            departed: BTreeMap::new(),
+        }
     }
 
     /// Goes by a newer manifest from now on.
@@ -86,7 +92,11 @@ impl Survey {
             if counts(node) { it.clone() } else { Contact::Awaited }
         };
         let contacts = (0..).zip(&self.contacts).map(contact).collect();
-        Survey { roster: Arc::clone(&self.roster), contacts, departed: BTreeMap::new(), ..*self }
+        Survey {
+            contacts,
+            accepts_unread_disks: self.accepts_unread_disks,
+            ..Survey::new(&self.roster)
+        }
     }
 
     pub fn has_failed(&self, node: NodeId) -> bool {

@@ -223,6 +223,7 @@ fn admit(
                 survey.process_state(node) == Some(ProcessState::Unadmitted)
             }
             Some(ProcessState::Admitted) => true,
+            _ if survey.is_passed_over(node) && survey.is_quorate_in(&survey.cell_of(node)) => true,
             Some(_) if next.admits(node) => {
                 next.cell_of(node).is_some_and(|it| !survey.has_check_in_sight(it))
             }

@@ -2,6 +2,7 @@
 
 mod folder;
 mod rivals;
+mod stragglers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -49,6 +50,8 @@ pub(crate) struct Fleet {
     access_lists: BTreeMap<NodeId, SignedAccess>,
     /// The last of each node.
     greetings: BTreeMap<NodeId, Greeting>,
+    /// When a node that had been absent last answered. The first answers count as having taken [`QUIET`].
+    arrived_at: Instant,
     /// Indexed by node.
     lines: Vec<Line>,
     answer: mpsc::Sender<Answer>,
@@ -62,10 +65,12 @@ struct Line {
     is_busy: bool,
     /// The dates of its last poll, and of the last that has ended.
     polls: (Micros, Micros),
+    /// Of its last exchange.
+    took: Duration,
     has_spoken: Arc<AtomicBool>,
 }
 
-type Answer = (NodeId, Address, Contact, News);
+type Answer = (NodeId, Address, Contact, News, Duration);
 
 impl Fleet {
     /// Dials every node and takes a first survey, for a command that only looks. So `dir` may also be the observer's folder.
@@ -106,6 +111,7 @@ impl Fleet {
             manifests: BTreeMap::new(),
             access_lists: BTreeMap::new(),
             greetings: BTreeMap::new(),
+            arrived_at: Instant::now() + QUIET,
             lines: Vec::new(),
             answer,
             answers,
@@ -180,15 +186,15 @@ impl Fleet {
                 errands,
                 is_busy: false,
                 polls: (0, 0),
+                took: Duration::ZERO,
                 has_spoken,
             };
             thread::Builder::new().spawn(move || {
                 inbox.iter().try_for_each(|(credential, dates, orders)| {
                     (caller.credential, caller.dates) = (credential, dates);
-                    let contact = caller.survey(orders);
-                    answer
-                        .send((node, address.clone(), contact, std::mem::take(&mut caller.news)))
-                        .ok()
+                    let (began, contact) = (Instant::now(), caller.survey(orders));
+                    let news = std::mem::take(&mut caller.news);
+                    answer.send((node, address.clone(), contact, news, began.elapsed())).ok()
                 })
             })?;
             match old {
@@ -264,11 +270,7 @@ impl Fleet {
                 awaited.extend((!self.survey.has_failed(node)).then_some(node));
             }
         }
-        while !awaited.is_empty()
-            && let Some(answered) = self.take_answer(QUIET)
-        {
-            awaited.retain(|&node| node != answered);
-        }
+        self.await_answers(awaited);
         self.review_offers();
         // It may name nodes that have not been asked.
         if !Arc::ptr_eq(&self.credential.roster, &roster) {
@@ -299,7 +301,8 @@ impl Fleet {
             self.wait_until(patience, |it| it.has_write_quorums() && it.has_majority_in_sight());
         while has_quorums
             && let missing @ 1.. = self.survey.absent().count()
-            && self.wait_until(grace, |survey| survey.absent().count() < missing)
+            && let left = grace.saturating_sub(self.arrived_at.elapsed())
+            && self.wait_until(left, |survey| survey.absent().count() < missing)
         {}
         let all = Vec::from_iter(self.survey.roster.manifest.shard_ids());
         self.await_loading(|survey| {
@@ -336,10 +339,17 @@ impl Fleet {
     }
 
     fn take_answer(&mut self, timeout: Duration) -> Option<NodeId> {
-        let (node, address, contact, news) = self.answers.recv_timeout(timeout).ok()?;
+        let (node, address, contact, news, took) = self.answers.recv_timeout(timeout).ok()?;
         if let Some(line) = self.lines.get_mut(usize::from(node)).filter(|it| it.address == address)
         {
             (line.is_busy, line.polls.1) = (false, line.polls.0);
+            line.took = took;
+            if !line.was_late() {
+                self.survey.stragglers.remove(&node);
+            }
+            if matches!(contact, Contact::Answered(_)) && self.survey.status(node).is_err() {
+                self.arrived_at = self.arrived_at.max(Instant::now());
+            }
             self.survey.record(node, contact);
             self.votes.record(node, news.vote);
         }

@@ -22,6 +22,9 @@ from usage import Usage, descendants
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 LOGS = TARGET / "suite-logs"
+# Of the cores, for the loaded jobs together. A busy host gives a machine only about 0.6 of its cores' time, and the
+# other jobs, which mostly wait, take the rest of that.
+LOADED_SHARE = 0.45
 
 
 @dataclass(frozen=True)
@@ -44,13 +47,8 @@ class Job:
 class Budget:
     cores: int
     seconds: float
-    # Its cores are then kept awake, and as many again are left idle. A busy host gives a machine only a share of
-    # its cores' time, and spinning on all of them would use that up.
+    # Its cores are then kept awake.
     is_loaded: bool = False
-
-    @property
-    def held(self) -> int:
-        return self.cores * (2 if self.is_loaded else 1)
 
 
 @dataclass(frozen=True)
@@ -66,10 +64,9 @@ class Result:
 
 
 class Running:
-    def __init__(self, job: Job, held: list[int], budget: Budget | None) -> None:
+    def __init__(self, job: Job, cores: list[int], budget: Budget | None) -> None:
         """A job with no budget is not timed."""
-        cores = held[: budget.cores] if budget else held
-        self.job, self.held, self.cores, self.began = job, held, cores, time.monotonic()
+        self.job, self.cores, self.began = job, cores, time.monotonic()
         spins = "1" if budget and budget.is_loaded else ""
         shutil.rmtree(job.logs, ignore_errors=True)
         job.logs.mkdir(parents=True)
@@ -131,18 +128,23 @@ def run_together(jobs: list[Job]) -> Iterator[Result]:
 
 
 def run_pinned(jobs: list[Job], budgets: dict[str, Budget]) -> Iterator[Result]:
-    """Whenever cores are free, the first job that fits in them begins."""
+    """Whenever cores are free, the first job that fits in them begins. The loaded jobs have their share, and no more."""
     free = sorted(os.sched_getaffinity(0))
     waiting = in_order(jobs, budgets, len(free))
-    cores = {job.name: min(budgets[job.name].held, len(free)) for job in jobs}
+    cores = {job.name: min(budgets[job.name].cores, len(free)) for job in jobs}
+    loaded = {job.name for job in jobs if budgets[job.name].is_loaded}
+    share = max([int(len(free) * LOADED_SHARE), *(cores[name] for name in loaded)])
     running: list[Running] = []
     try:
         while waiting or running:
+            unused = share - sum(len(it.cores) for it in running if it.job.name in loaded)
+            is_kept = any(job.name in loaded for job in waiting)
             for job in list(waiting):
-                if (count := cores[job.name]) <= len(free):
+                if (count := cores[job.name]) <= (unused if job.name in loaded else len(free) - unused * is_kept):
                     running.append(Running(job, free[:count], budgets[job.name]))
                     waiting.remove(job)
                     free = free[count:]
+                    unused -= count * (job.name in loaded)
             result, freed = next_to_end(running)
             free = sorted(free + freed)
             yield result
@@ -163,11 +165,11 @@ def in_order(jobs: list[Job], budgets: dict[str, Budget], cores: int) -> list[Jo
 
     A job that takes much of the whole run comes before both, or the run would end with it alone.
     """
-    whole_s = sum(budgets[job.name].seconds * min(budgets[job.name].held, cores) for job in jobs) / cores
+    whole_s = sum(budgets[job.name].seconds * min(budgets[job.name].cores, cores) for job in jobs) / cores
 
     def place(job: Job) -> tuple[bool, int, float]:
         budget = budgets[job.name]
-        return budget.seconds < whole_s / 4, -budget.held, -budget.seconds
+        return budget.seconds < whole_s / 4, -budget.cores, -budget.seconds
 
     return sorted(jobs, key=place)
 
@@ -178,4 +180,4 @@ def next_to_end(running: list[Running]) -> tuple[Result, list[int]]:
     running.remove(ended)
     ended.process.returncode = status
     ended.end()
-    return Result(ended.job, status == 0, len(ended.cores), time.monotonic() - ended.began, Usage(ended.job.logs)), ended.held
+    return Result(ended.job, status == 0, len(ended.cores), time.monotonic() - ended.began, Usage(ended.job.logs)), ended.cores

@@ -65,8 +65,7 @@ impl Past {
         Arc::new(Past { epochs, erasures: self.erasures.clone() })
     }
 
-    pub(super) fn with_erasures(&self, mut more: Vec<Erasure>) -> Arc<Past> {
-        more.retain(|it| !self.erasures.contains(it));
+    pub(super) fn with_erasures(&self, more: Vec<Erasure>) -> Arc<Past> {
         let erasures = latest([self.erasures.clone(), more].concat());
         Arc::new(Past { epochs: self.epochs.clone(), erasures })
     }
@@ -94,9 +93,23 @@ fn recent_erasures(ledgers: &[Ledger]) -> Vec<Erasure> {
     }))
 }
 
-/// A salvage's order carries them, and must fit in a frame.
-fn latest(mut erasures: Vec<Erasure>) -> Vec<Erasure> {
+/// In order, and with those joined that differ only in their shards, which finish at different steps of a command.
+fn joined(mut erasures: Vec<Erasure>) -> Vec<Erasure> {
     erasures.sort_by_key(|it| it.epoch);
+    let mut joined = Vec::<Erasure>::new();
+    for it in erasures {
+        let mut of_epoch = joined.iter_mut().rev().take_while(|other| other.epoch == it.epoch);
+        match of_epoch.find(|other| other.prefixes == it.prefixes) {
+            Some(alike) => alike.shards = ShardRuns::union([&alike.shards, &it.shards].into_iter()),
+            None => joined.push(it),
+        }
+    }
+    joined
+}
+
+/// A salvage's order carries them, and must fit in a frame.
+fn latest(erasures: Vec<Erasure>) -> Vec<Erasure> {
+    let mut erasures = joined(erasures);
     let mut bytes = 0;
     let too_old = erasures.iter().rfind(|it| {
         bytes +=
@@ -247,5 +260,29 @@ impl ShardPast {
         let earlier = self.recent.epochs.openings().iter().cloned();
         self.recent.epochs =
             EpochLog::new(earlier.chain([Opening { first, last, cause, shards, absent }]));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_erasure_is_recorded_alike_in_whatever_order_its_shards_finish() {
+        let recorded = |steps: &[&[usize]]| {
+            let mut ledgers = vec![Ledger::default(); 4];
+            let mut past = Arc::<Past>::default().share(&mut ledgers);
+            for &step in steps {
+                for &shard in step {
+                    ledgers[shard].past.record_erasure(7, Prefixes::from_iter([&b"m:"[..]]));
+                }
+                past = past.share(&mut ledgers);
+            }
+            past
+        };
+        let at_once = recorded(&[&[0, 1, 2, 3]]);
+        assert_eq!(at_once.erasures.len(), 1);
+        assert_eq!(recorded(&[&[0, 2], &[3], &[1]]), at_once);
+        assert_eq!(at_once.with_erasures(recorded(&[&[1]]).erasures.clone()), at_once);
     }
 }

@@ -32,7 +32,7 @@ impl ShardRuns {
         self.0.get(self.0.partition_point(|run| run.1 < shard)).is_some_and(|run| run.0 <= shard)
     }
 
-    pub(crate) fn union<'a>(sets: impl Iterator<Item = &'a ShardRuns>) -> ShardRuns {
+    pub fn union<'a>(sets: impl Iterator<Item = &'a ShardRuns>) -> ShardRuns {
         ShardRuns::new(sets.flat_map(|it| &it.0).copied())
     }
 

@@ -1,8 +1,8 @@
-"""Two nodes that have just been cut off together say WRONGPASS to a password that was made since.
+"""Two nodes that have just been cut off together must not say WRONGPASS to a password that was made since.
 
 They are a read quorum of the first shard, and the others are a write quorum of the second. They are frozen meanwhile,
 so that they have had no time to notice the cut. In the control they are given that time.
-The plan is clone-safe, since two nodes are no majority of the voters.
+The plan is the default, so a verdict waits for a majority of the voters.
 """
 
 import json
@@ -31,11 +31,12 @@ def is_called_wrong(rig, user):
     return reply.startswith("WRONGPASS")
 
 
-def scenario(rig):
+def scenario(rig, flags=()):
     placement = rig.root / "two-shards"
     placement.write_text(json.dumps([{"replicas": [*range(first, first + 5)], "notaries": []} for first in (0, 1)]))
-    rig.form("abcdef", shards=2, flags=["--placement", placement, "--clone-safe"])
+    rig.form("abcdef", shards=2, flags=["--placement", placement, *flags])
     return any(is_called_wrong(rig, f"newcomer{trial}") for trial in range(1 if CONTROL else 5))
 
 
-main(scenario)
+if __name__ == "__main__":
+    main(scenario)

@@ -17,7 +17,7 @@ PROXY, PORTS = 20, range(6000, 6003)
 WRITES = [("SET", "v"), ("HSET", "f", "v"), ("SETNX", "v"), ("PAWL.SET", "1", "v")]
 
 
-def scenario(rig, round_trip=0.075, writer_count=9, restarts=5, shards=16, recovery_s=30):
+def scenario(rig, round_trip=0.075, writer_count=9, restarts=5, shards=16):
     rig.relay([*range(9), PROXY], range(9)).round_trip = round_trip
     rig.form("abcabcabc", shards=shards)
     for port in PORTS:
@@ -44,7 +44,7 @@ def scenario(rig, round_trip=0.075, writer_count=9, restarts=5, shards=16, recov
                 assert until(lambda node=node: rig.pawl("status", f"--can-stop={node}")[0] == 0, 30)
                 rig.kill(node, how=signal.SIGTERM)
                 rig.start(node)
-                assert until(lambda node=node: rig.ready(node, "/readyz/disk"), recovery_s)
+                assert until(lambda node=node: rig.ready(node, "/readyz/disk"), 30)
         finally:
             done.set()
         list(writers)

@@ -11,6 +11,8 @@ use crate::state::{Node, OVERDUE, PAGE_TIME, PageWindow, Path};
 
 /// So many shards may await full pages at once.
 const MOST_TRANSFERS: f32 = 8.0;
+/// And so many from peers that are busy, unless writes await the recovery.
+const MOST_FROM_BUSY_PEERS: f32 = 1.0;
 /// A fingerprint, or all of a tiny shard, counts as so much of a page. Otherwise each would cost a round trip.
 const LEAST_WEIGHT: f32 = 1.0 / 16.0;
 /// How long a member waits before it leaves a slow peer.
@@ -128,9 +130,10 @@ impl Pacer {
     pub fn is_full(&mut self, node: &Node, links: &Links) -> bool {
         self.asked.retain(|_, it| links.now < it.at + OVERDUE);
         let is_awaited = node.recovery_plan.read().is_awaited;
-        let is_busy = |it: &Asked| path_to(node, links, it.witness).is_too_busy();
+        let is_busy = |it: &&Asked| path_to(node, links, it.witness).is_too_busy();
+        let of_busy = self.asked.values().filter(is_busy).map(|it| it.weight);
         self.asked.values().map(|it| it.weight).sum::<f32>() >= MOST_TRANSFERS
-            || (!is_awaited && self.asked.values().any(is_busy))
+            || (!is_awaited && of_busy.sum::<f32>() >= MOST_FROM_BUSY_PEERS)
             || self.awaits_room(node, links)
     }
 

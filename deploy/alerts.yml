@@ -229,3 +229,30 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is slow, and writes may be waiting for it.
           runbook: docs/runbook.md#slow-or-refused-requests
+
+  # These need `pawl keep --metrics`, scraped as the job "pawl-keeper". Of several keepers, the best view counts.
+  - name: pawl-keeper
+    rules:
+      - alert: PawlNoSpare
+        expr: max(pawl_keeper_spares and pawl_keeper_cut_off == 0) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No spare answers, so the next node that dies will not be replaced.
+          runbook: docs/runbook.md#the-keeper-needs-help
+
+      - alert: PawlNodeNotReplaced
+        expr: max(pawl_keeper_overdue_nodes) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The keeper cannot replace a dead node. Its log says why.
+          runbook: docs/runbook.md#the-keeper-needs-help
+
+      - alert: PawlKeeperNotWorking
+        expr: max(up{job="pawl-keeper"}) == 0 or time() - max(pawl_keeper_note_timestamp_seconds) > 60 or min(pawl_keeper_cut_off) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The keeper is down, sees too few nodes or cannot save its notes.
+          runbook: docs/runbook.md#the-keeper-needs-help

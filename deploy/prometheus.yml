@@ -16,3 +16,7 @@ scrape_configs:
           - 127.0.0.1:7008
           - 127.0.0.1:7011
           - 127.0.0.1:7014
+  # For `pawl keep --metrics 127.0.0.1:6381`. Take this out if you run no keeper.
+  - job_name: pawl-keeper
+    static_configs:
+      - targets: [127.0.0.1:6381]

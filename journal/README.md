@@ -77,6 +77,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Checkpoints and the tail](checkpoint-tail.md): where requests waited, and slowing writers that outrun the disk.
 - [The bytes of a copy](bytes-of-a-copy.md): where a register's memory goes.
 - [What `--yes` agrees to in a salvage](consent-to-a-salvage.md): only to leave out the nodes that are off.
+- [The keeper](keeper.md): what dates a disk, when a node counts as dead, and how a person's command goes first.
 - [Two histories](two-histories.md): why a redo leaves a key `LOST` in place of merging, and which disks are kept for it.
 - [Large salvages](large-salvages.md): when a salvage need rewrite nothing.
 - [Writes in doubt](writes-in-doubt.md): telling racing writes their outcome after a restart or a move.

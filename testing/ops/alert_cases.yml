@@ -300,3 +300,36 @@ tests:
             exp_annotations:
               summary: Most peers of node 3 find it slow.
               runbook: docs/runbook.md#why-a-read-was-slow
+
+  - name: the keeper uses its last spare, and a new one is added after ten minutes
+    interval: 1m
+    input_series:
+      - {series: *up, values: 1x12}
+      - {series: 'pawl_keeper_spares{instance="k"}', values: 1 0x9 1 1}
+      - {series: 'pawl_keeper_cut_off{instance="k"}', values: 0x12}
+      - {series: 'pawl_keeper_overdue_nodes{instance="k"}', values: 1 0x5 1x3 0 0}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m}
+      - expr: *firing
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="PawlNoSpare"}', value: 1}]
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="PawlNoSpare"}', value: 1}, {labels: '{alertname="PawlNodeNotReplaced"}', value: 1}]
+      - {expr: *firing, eval_time: 11m}
+
+  - name: a keeper that is cut off cannot count the spares, and then it stops
+    interval: 1m
+    input_series:
+      - {series: *up, values: 1x12}
+      - {series: 'up{job="pawl-keeper",instance="k"}', values: 1x9 0x2}
+      - {series: 'pawl_keeper_spares{instance="k"}', values: 0x7 1 1 stale}
+      - {series: 'pawl_keeper_cut_off{instance="k"}', values: 1x7 0 0 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="PawlKeeperNotWorking"}', value: 1}]
+      - {expr: *firing, eval_time: 9m}
+      - expr: *firing
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="PawlKeeperNotWorking"}', value: 1}]

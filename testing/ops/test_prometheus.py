@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.error import HTTPError, URLError
@@ -13,7 +14,7 @@ from urllib.parse import urlencode
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
-from cluster import NODES, ROOT, SHARDS, Cluster, Proxy, free_ports
+from cluster import BUILD, NODES, ROOT, SHARDS, Cluster, Proxy, free_ports
 from launcher import output_of, run
 
 ALERTS = ROOT / "deploy" / "alerts.yml"
@@ -37,8 +38,8 @@ def test_every_alert_names_a_section_of_the_runbook():
 
 def test_the_metrics_are_well_formed_and_match_the_rules_and_the_manual(cluster, tmp_path):
     proxy, exported = f"127.0.0.1:{free_ports(1)}", set()
-    with Proxy(cluster, tmp_path, "--metrics", proxy):
-        for address in [cluster.http(0), proxy]:
+    with Proxy(cluster, tmp_path, "--metrics", proxy), keeper(tmp_path / "kept") as keepers_address:
+        for address in [cluster.http(0), proxy, keepers_address]:
             metrics = get(f"{address}/metrics")
             run("promtool", "check", "metrics", input=metrics)
             exported.update(re.findall(r"^# TYPE (\w+)", metrics, re.MULTILINE))
@@ -151,9 +152,24 @@ def prometheus(cluster, folder, proxies=()):
             server.kill()
 
 
-def is_ready(address):
+@contextmanager
+def keeper(folder: Path) -> Iterator[str]:
+    """Runs the keeper of a cluster whose nodes are off, and gives the address of its metrics."""
+    folder.mkdir()
+    planned, address = Cluster(folder, secure=False, plan=["--clone-safe"]), f"127.0.0.1:{free_ports(1)}"
+    with subprocess.Popen([BUILD / "pawl", "keep", "--dir", planned.dir, "--metrics", address]) as process:
+        try:
+            while not is_ready(address, "healthz"):
+                assert process.poll() is None
+                time.sleep(0.1)
+            yield address
+        finally:
+            process.kill()
+
+
+def is_ready(address, path="-/ready"):
     try:
-        return bool(get(f"{address}/-/ready"))
+        return bool(get(f"{address}/{path}"))
     except URLError:
         return False
 

@@ -55,3 +55,12 @@ def test_a_retired_entry_that_may_have_shifted_ends_no_node(entry: dict[str, int
 def test_every_budget_allows_some_eviction_as_managed_upgrades_demand() -> None:
     limits = re.findall(r"^  (minAvailable|maxUnavailable): (.*)", "".join(render("PodDisruptionBudget", nodes=[{}] * 9)), re.MULTILINE)
     assert limits == [("minAvailable", "8"), ("maxUnavailable", "1"), ("maxUnavailable", "1")]
+
+
+def test_the_keeper_is_off_by_default_and_needs_a_volume() -> None:
+    assert render("Deployment") == []
+    with pytest.raises(subprocess.CalledProcessError):
+        render("Deployment", keeper={"enabled": True})
+    [keeper] = render("Deployment", keeper={"enabled": True, "claim": "operator", "passphraseSecret": "words"})
+    for line in ["- --after=120", 'claimName: "operator"', 'secretName: "words"', "PAWL_PASSPHRASE_FILE"]:
+        assert line in keeper

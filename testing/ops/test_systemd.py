@@ -6,7 +6,7 @@ import pytest
 from cluster import BUILD, ROOT
 
 
-@pytest.mark.parametrize("name", ["pawl@.service", "pawl-proxy.service"])
+@pytest.mark.parametrize("name", ["pawl@.service", "pawl-proxy.service", "pawl-keeper@.service"])
 def test_systemd_has_nothing_to_say_about_the_unit(tmp_path, name):
     unit = (ROOT / "deploy" / name).read_text()
     instance = tmp_path / name.replace("@", "@3")

@@ -49,3 +49,18 @@ proxy:
     requests: {cpu: 100m, memory: 64Mi}
   nodeSelector: {}
   tolerations: []
+
+# `pawl keep`, with its metrics at RELEASE-keeper:6381.
+keeper:
+  # It replaces dead nodes with spares, and lets a salvage refuse old disks. It is off because it holds the operator's
+  # keys. Turn it on if it can run on a machine that you trust. See docs/keeper.md and journal/keeper.md.
+  enabled: false
+  # A PersistentVolumeClaim of yours, with the operator's folder in it as `cluster`.
+  claim: ""
+  # If the operator's keys are encrypted: a Secret with the key `passphrase`.
+  passphraseSecret: ""
+  afterSeconds: 120
+  resources:
+    requests: {cpu: 100m, memory: 64Mi}
+  nodeSelector: {}
+  tolerations: []

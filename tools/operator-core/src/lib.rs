@@ -30,6 +30,7 @@ mod removals;
 mod revival;
 mod rotation;
 mod salvage;
+mod silence;
 mod unsteady;
 mod wait;
 
@@ -53,6 +54,7 @@ pub use self::removals::Removals;
 pub use self::revival::Revival;
 pub use self::rotation::{KeyHolder, Rotation, RotationStep};
 use self::salvage::Salvage;
+pub use self::silence::{Sighting, Silences, Verdict};
 use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
 
 /// In one order. A node is sent one for each of its shards at a step.

@@ -1,7 +1,8 @@
 //! The operator's record of each shard's ballots, planned stop and last vouch.
 
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind::NotFound;
+use std::io::{self, ErrorKind::NotFound};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
@@ -24,6 +25,11 @@ const LOCK: &str = "ledgers.lock";
 /// Whether `init` has vouched for every shard.
 pub fn is_initialised(folder: &OperatorFolder) -> anyhow::Result<bool> {
     Ok(Ledgers::read(folder)?.iter().all(Ledger::is_initialised))
+}
+
+/// Whether a command holds the ledgers just now.
+pub(crate) fn are_locked(dir: &Path) -> io::Result<bool> {
+    Ok(File::create(OperatorFolder::private_dir_in(dir).join(LOCK))?.try_lock().is_err())
 }
 
 pub(crate) fn old_folder_advice(survey: &Survey) -> String {
@@ -172,6 +178,7 @@ impl Stored {
 
 impl Ledgers {
     pub fn lock(folder: &Arc<OperatorFolder>) -> anyhow::Result<Ledgers> {
+        crate::keep::await_replacement(&folder.dir);
         let path = folder.private_dir().join(LOCK);
         let cannot_lock = || format!("cannot lock {}", path.display());
         let lock = File::create(&path).with_context(cannot_lock)?;

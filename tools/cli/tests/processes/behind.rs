@@ -51,7 +51,7 @@ const COMMANDS: &[(&str, Duty)] = &[
     ("stop", CatchesUp),
 ];
 /// These read no more of the operator's folder than `clients`, or only change the form of one file.
-/// `keep` does not end, and its own tests run it on a copy.
+/// `keep` never ends, and changes the folder only as `replace` does.
 const UNCONCERNED: &str = "dev get set del watch import export plan node proxy encrypt-keys bench check chaos \
                            completions help keep";
 

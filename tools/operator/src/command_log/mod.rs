@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::NoConsent;
+use crate::keep::Needless;
 use crate::output::eprintln;
 use crate::turn::unix_time;
 use crate::user::Unconcluded;
@@ -71,7 +72,7 @@ enum Outcome {
     Running,
     Succeeded,
     DryRun,
-    /// It needed a yes.
+    /// It needed a yes, or the keeper found it [`Needless`].
     Declined,
     /// See [`Unconcluded`].
     Unfinished,
@@ -111,7 +112,7 @@ pub fn record<T>(
     let outcome = match &result {
         Ok(_) if is_dry_run => Outcome::DryRun,
         Ok(_) => Outcome::Succeeded,
-        Err(error) if error.is::<NoConsent>() => Outcome::Declined,
+        Err(error) if error.is::<NoConsent>() || error.is::<Needless>() => Outcome::Declined,
         Err(error) if error.is::<Unconcluded>() => Outcome::Unfinished,
         Err(_) => Outcome::Failed,
     };

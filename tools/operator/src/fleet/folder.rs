@@ -278,6 +278,9 @@ impl Fleet {
 
     /// Two commands that each get some of the nodes both hang up, and try again at different times.
     fn take_turn(dir: &Path, subject: Option<Subject>, hands_out: bool) -> anyhow::Result<Fleet> {
+        if subject == Some(Subject::Cluster) {
+            crate::keep::await_replacement(dir);
+        }
         let mut refused_at = None;
         loop {
             let folder = OperatorFolder::open(dir)?;

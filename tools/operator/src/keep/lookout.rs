@@ -9,6 +9,7 @@ use pawl_trust::Addresses;
 
 use super::Trouble;
 use crate::fleet::Fleet;
+use crate::survey::Survey;
 
 pub struct Lookout {
     dir: PathBuf,
@@ -29,8 +30,9 @@ impl Lookout {
         })
     }
 
-    pub fn poll(&mut self) -> &Fleet {
-        let modified = modified(&self.dir);
+    /// The survey leaves out a node that has yet to answer this poll, whose last status would stand for seconds.
+    pub fn poll(&mut self) -> (&Fleet, Survey) {
+        let (began, modified) = (self.fleet.date(), modified(&self.dir));
         if modified != self.modified
             && let Some(fleet) = self.trouble.note("cannot open the folder", Fleet::look(&self.dir))
         {
@@ -38,7 +40,7 @@ impl Lookout {
         } else {
             self.fleet.poll();
         }
-        &self.fleet
+        (&self.fleet, self.fleet.survey.among(|node| self.fleet.asked_at(node) >= began))
     }
 }
 

@@ -87,7 +87,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// For a command that nobody watches. Gives the spare, once it has been admitted. It changes nothing if the node
 /// answers, or `machine` no longer has its number.
-#[expect(dead_code, reason = "`pawl keep` is to call it")]
 pub(crate) fn replace_silent(
     dir: &Path,
     node: NodeId,
@@ -112,7 +111,6 @@ pub(crate) fn replace_silent(
 }
 
 /// The node of a replacement that the surveyor's folder has, and no node in sight.
-#[expect(dead_code, reason = "`pawl keep` is to call it")]
 pub(crate) fn unfinished(survey: &Survey) -> Option<NodeId> {
     let (last, newest) = (
         survey.cells()?.machines.replacements.last()?,

@@ -109,3 +109,21 @@ fn a_salvage_that_lacks_nodes_goes_on_with_a_spare() {
     succeeds(&cluster, "salvage --yes");
     assert_holds(&cluster, spare, 1);
 }
+
+#[test]
+fn two_keepers_use_one_spare_for_each_dead_node() {
+    let cluster = launch_with_data(&in_three_racks());
+    let spares = ["b", "a", "c"].map(|rack| add_spare(&cluster, rack));
+    cluster.kill(&[0, 1]);
+    let keepers = [(); 2].map(|()| cluster.begin(&["keep", "--after=5"]).unwrap());
+    let history = || succeeds(&cluster, "history");
+    eventually("two replacements", || history().matches("succeeded    keep replace").count() == 2);
+    whole(&cluster);
+    assert_eq!(machines(&cluster), [10, 9, 2, 3, 4, 5, 6, 7, 8, 11]);
+    assert_holds(&cluster, spares[0], 1);
+    succeeds(&cluster, "rebalance --dry-run");
+    for mut keeper in keepers {
+        keeper.terminate();
+        keeper.finish().unwrap().success().unwrap();
+    }
+}

@@ -43,3 +43,7 @@ Real links send the manifest with the higher serial ahead of a vote, which hides
 ## The seeded runs
 
 They again demand that no replaced process can pass a check. At each admission and each manifest they try every set of running processes as its voters, which is more than any one run would let it reach.
+
+## Voters that are slow
+
+On busy cores `readmit` once gave up after its three seconds, and advised starting voters that were running. Cells had not changed that. A refused connection shows that a node is off, and silence does not. So where silent voters are all that a cell lacks, the command now waits up to 20 s for them, and its advice says what it saw.

@@ -151,13 +151,11 @@ An independent review read the changes to the tests since `ec01d930`, and ran no
 - A sixth of the seeded runs are clone-safe, where 30% were.
 - The oracle's excuse for a settle that is passed on now also holds while a vote is handled.
 - The three seeds that `seeds.rs` pins play other runs, so they no longer show what they were kept for.
-- No test runs `pawl readmit` beside a recovery that a full disk keeps from ending. The one that did now heals without it.
 - `pawl chaos dropped-reply` adds `--accept-loss` if its second resume had opened some shards, since the trial itself then rolls those back. The intact shards are still salvaged first, without it.
 - The rule that a copy which was never admitted passes no check has no mutation of its own, since another rule masks it.
 - The test of the longest list of users leaves the list's history out of its length.
 - The plan's tests of covers ask for even connections only within each cell. They no longer ask which shards a client's nodes hold, and `more_clients_than_a_node_takes` no longer asks that replicas answer.
 - The simulated crowd does not count a node's polls of its voters.
-- `blank_node_bridges_lost_history` now pauses the lost node during the first restart, and nobody else has checked that. In three runs of four the emptied node had failed to join the restored history. In the one log that was read, it had met the lost one first and followed it, which no rule forbids.
 - The open `farthest_leases_fail_in_a_restart` waits 90 s for each recovery, where it waited 30, and nobody else has checked that. It ran out of time in two runs of five. Writes now fail more rarely, so it restarts more nodes. Other such recoveries took 4 to about 18 s, and with `ec01d930` 10 and over 17. The slow ones are not traced.
 - The search for stale quorums no longer mixes generations, and nobody else has checked that. Seed 1382 failed it with a process of an ended generation beside a current one. No coordinator counts both.
 

@@ -24,7 +24,7 @@ To hand a receipt over is to move its file, so there is no command for it. `pawl
 
 **The cost.** Every script that restores now needs `--accept-old-folder`, as does the resume after a stop by 0.4.1. A refusal of the first kind had been built once before, and taken out because three scripts of independent testing then failed. This time the scripts were changed.
 
-**What is left.** A colleague who resumes with the flag leaves the first machine's receipt unspent, until a command there that takes a turn sees that its folder is old. If the folder and every disk in sight then go back, that machine sees exactly an ordinary resume. Only a witness that no host can roll back could tell.
+**What is left.** A colleague who resumes with the flag leaves the first machine's receipt unspent, until a command there sees that its folder is old. If the folder and every disk in sight then go back, that machine sees exactly an ordinary resume. Only a witness that no host can roll back could tell.
 
 ## No clock ranks two histories
 
@@ -52,3 +52,23 @@ This removed the test for forks by the log of epochs, the rules on who serves an
 - Nodes of a lost history that were never turned off go on serving it to whoever asks them, until they are stopped or handed a history that lists theirs. The earlier trial showed this as nil reads at a paused node. Dates used to end it when the clocks were right and the network was whole. The only rule that ends it without them halts every restore to which one node returns.
 - A proxy that outlives a restore keeps a lost membership if that has the higher number, and its reads of that shard fail until it restarts. That takes another machine, whose clock is behind the lost history's last resume, salvage or move. We found this by reading.
 - [A half-sent step](dates-of-restores.md#a-step-that-was-never-sent) is a fork *within* one history, and stays open. An abandonment could begin a history of its own. But an old copy that sees only rolled-back nodes could then replace a step that a shard has relied on, which turns a halt into a loss.
+
+## What a node or a command can see
+
+Both limits were read again for any case in which the facts are in sight.
+
+| Case | What is seen | Outcome |
+|---|---|---|
+| `pawl status` on the machine with the old receipt | That the folder is behind | It used to leave the receipt, since it only looks. It now voids it |
+| That machine gives no command until the disks have gone back | Byte for byte, an ordinary resume | A limit |
+| A node that was added after the backup runs on | Its peers refuse its key, and nobody called it | It now fetches a refusing peer's manifest, and exits if that replaces its history and lacks it |
+| Any other node runs on, and the restore lists its history | A manifest that follows its own | It takes that, as before |
+| The restore does not list its history | A rival, exactly as the restored nodes do | A limit. If each side stopped, one returning node would halt a restore |
+| It is cut off from the restored nodes, with a quorum of its own | A partition | A limit |
+
+## Lists from before they named their history
+
+Two such lists go by their serials, as they did in the release that signed them. That brings back no password that 0.4.0 or later revoked, since revocations are signed apart and accumulate whichever list wins. [A test](../tools/plan/tests/plan/users.rs) shows that for two lists of one history, which is what these count as.
+Nor does one replace a list that was signed in a later history, and the first resume or salvage begins one before anything serves.
+
+Release 0.2.0 removed a password only by leaving it out. If a second folder or a restore left a higher list that has it, the upgrade takes that for a colleague's later change, which it looks just like. This is from reading the code.

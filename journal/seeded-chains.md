@@ -42,10 +42,23 @@ The first fix had the salvage ask about such a base. That failed too: the questi
 
 With those mended, `pawl-sim chains --from 20000 --seeds 20000` passes. The rarest had shown in about one chain of 10,000, so CI's 150 would miss them, and each has a scripted test.
 
+## A redo that undid a restore
+
+A redo is of the last salvage that each shard has finished. If a mistake was cut short before it opened a shard, that could be a restore, and a kept disk's higher version then won. The chains used to discard kept disks before they gave up a mistake.
+
+The disks cannot tell a restore from a mistake, but the operator has said: a restore takes `--accept-old-folder`. The ledger keeps that word until the next vouch, which marks the epoch.
+
+| Option | Verdict |
+|---|---|
+| Keep no disk from before a restore | The flag is also what a new machine needs, so a mistake there could never be redone |
+| Leave such disks out of a redo | The same, and silently |
+| Ask, if they would change a key | Chosen. `--other-history` already answers that question for a restore from a stop |
+
+With the excuse gone, `pawl-sim chains --from 0 --seeds 1500` passes, and asks 115 times. A restore that was made without the flag, or by an earlier release, has no mark.
+
 ## What the model excuses
 
 - After a slow restore, a command refuses until the operator empties the node with the later epoch. That is a refusal within the static bound, though no key is wrong.
 - If a node still keeps a disk from an earlier salvage, a redo may leave any key of that shard `LOST`.
-- `--redo` is of the last salvage that was finished in each shard. If the mistake was cut short before it opened a shard, that may be a restore, and a kept disk's higher version then wins. The chains discard kept disks before they give up a mistake.
 - No node keeps a disk from before an erasure, so after one a redo needs snapshots.
 - A machine whose receipt is as old as its folder asks for no flag, whatever another machine has done since.

@@ -18,6 +18,10 @@ pub enum Refusal {
         "TRYAGAIN too few replicas or notaries of shard {0} answered in time; nothing was written"
     )]
     NoQuorum(ShardId),
+    #[error(
+        "TRYAGAIN this node has not been admitted since it started, so ask another; nothing was written"
+    )]
+    NotAdmitted,
     #[error("TRYAGAIN this node is cut off from its peers, so ask another; nothing was written")]
     CutOff,
     /// In reply to a greeting, `LOADING` is the one error that redis-py takes for a failed node.

@@ -76,6 +76,11 @@ pub trait Server {
         None
     }
 
+    /// If not, it can count no reply, whichever members answer.
+    fn is_admitted(&self) -> bool {
+        true
+    }
+
     /// Whether it knows that it is out of touch with the nodes that would tell it of a new password.
     fn may_lack_users(&self) -> bool {
         false

@@ -278,7 +278,10 @@ impl Session {
             }
             result.unwrap_or_else(|refusal| {
                 denial::report(&refusal, &[], login, server);
-                replies.error(refusal)
+                replies.error(match refusal {
+                    Refusal::NoQuorum(_) if !server.is_admitted() => Refusal::NotAdmitted,
+                    refusal => refusal,
+                })
             });
         });
         if is_held_up {

@@ -36,6 +36,8 @@ pub struct Hello {
 pub struct Outlook {
     pub lineage: pawl_core::Lineage,
     pub relocations: pawl_trust::Relocations,
+    /// It has met a rival history, and serves nothing in its own. No node takes up that history from it.
+    pub is_disputed: bool,
 }
 
 /// Which thread a connection is for. Requests have their own, so that none ever queues behind a bulk transfer.

@@ -110,6 +110,7 @@ fn hellos() -> [Hello; 3] {
             },
 
             relocations: pawl_trust::Relocations([moved].into()),
+            is_disputed: true,
         };
         Hello { manifest_serial: 1, incarnation: 2, lane, access, outlook }
     })

@@ -1,7 +1,7 @@
 """A lost history with the higher serial got into a restored cluster that served, by way of a node that restarted on an empty disk.
 
-That node first meets the restored history, and must join it. It is then emptied again, and meets the lost one first.
-The others must keep theirs.
+That node must join the history that serves, whether it meets both at once or the lost one first. Last, it is cut off
+with a process of the lost history that has never met the other, and may follow that. The others must keep theirs.
 In the control it restarts on its own disk. --leases and --move give the cluster leases, and the lost history a move.
 """
 
@@ -60,24 +60,21 @@ def scenario(rig):
         return seen
 
     before = look()
-    for is_cut_off in False, True:
-        rig.kill(bridge, *[left] * is_cut_off)
+    for is_cut_off, is_fresh in (False, False), (True, False), (True, True):
+        rig.kill(bridge, *[left] * is_fresh)
         if not CONTROL:
             rig.restore(None, bridge)
         if is_cut_off:
             rig.cut([bridge, left], [it for it in restored if it != bridge])
-        else:
-            # An empty disk knows of neither history, so the node follows the first that it meets.
-            rig.pause(left)
-        rig.start(bridge, *[left] * is_cut_off, under=slow)
+        rig.start(bridge, *[left] * is_fresh, under=slow)
         if is_cut_off:
             time.sleep(3)
             rig.mend()
+        if is_fresh:
             time.sleep(6)
         elif not rig.await_ready(bridge, seconds=30):
             say("the emptied node does not recover")
             return True
-        rig.wake(left)
         if look() != before:
             return True
     return False

@@ -26,6 +26,8 @@ pub(super) struct Histories<'a> {
     pub ledger: &'a Ledger,
     pub salvage: &'a Salvage,
     pub reports: Reports<'a>,
+    /// What was last so before this epoch is left out. That is the last restore, if the operator stays with it.
+    pub since: Epoch,
 }
 
 /// What one history has of a key.
@@ -54,8 +56,41 @@ impl Histories<'_> {
         Ok(Vec::from_iter(found))
     }
 
+    /// The members whose disks from before a restore would change what a redo makes of some key.
+    pub fn members_that_undo_a_restore(&self, ask: &mut impl Ask) -> Result<Vec<NodeId>, NodeId> {
+        let restore = self.ledger.past.last_restore(self.salvage.latest);
+        let disks = if restore > 0 { self.disks(true, ask)? } else { Vec::new() };
+        if disks.iter().all(|it| it.epoch >= restore) {
+            return Ok(Vec::new());
+        }
+        let found = self.changes(&disks, ask)?;
+        let older = found.iter().flat_map(|it| &it.1).filter(|it| it.epoch < restore);
+        let nodes = BTreeSet::from_iter(older.flat_map(|it| &it.holders).map(|it| it.node));
+        Ok(Vec::from_iter(nodes))
+    }
+
     pub fn disputes(&self, ask: &mut impl Ask) -> Result<Vec<Dispute>, NodeId> {
-        let (disks, mut found) = (self.disks(true, ask)?, Vec::new());
+        let disks = self.disks(true, ask)?;
+        let found = self.changes(&disks, ask)?;
+        let mut values = fetch(&disks, found.iter().flat_map(|it| &it.1), ask)?;
+        let disputes = found.iter().map(|(is_lost, sides)| {
+            let mut had = Vec::from_iter(sides.iter().map(|it| self.record_of(it, &mut values)));
+            let version = sides.iter().map(Side::version).max().unwrap_or(0);
+            let lost = Tag::of_dispute(0, version);
+            let lost = || Record::without_value(&sides[0].record.key, lost, Content::Value);
+            let outcome = if *is_lost { lost() } else { had.remove(0) };
+            Dispute { outcome, had }
+        });
+        Ok(disputes.collect())
+    }
+
+    /// For each key that a redo changes: whether it is lost, and all its sides if so, or else the winner.
+    fn changes<'a>(
+        &self,
+        disks: &'a [Disk],
+        ask: &mut impl Ask,
+    ) -> Result<Vec<(bool, Vec<Side<'a>>)>, NodeId> {
+        let mut found = Vec::new();
         let missed = |it: &Disk| self.ledger.past.salvage_that_may_have_lost(it.epoch, it.epoch);
         let redone = disks.iter().filter(|it| it.epoch > 0).filter_map(missed).max().unwrap_or(0);
         // A disk that was kept for an earlier salvage may be of a history that a restore was meant to end. So it
@@ -64,7 +99,7 @@ impl Histories<'_> {
             side.missed < redone
                 && side.holders.iter().all(|it| it.kept.is_some_and(|it| !self.is_open(it)))
         };
-        compare(&disks, self.ledger, ask, |key, holdings| {
+        compare(disks, self.ledger, ask, |key, holdings| {
             let mut sides = self.sides(key, &holdings);
             let others = sides.split_off(1).into_iter();
             let others =
@@ -76,16 +111,7 @@ impl Histories<'_> {
                 None => found.push((true, sides)),
             }
         })?;
-        let mut values = fetch(&disks, found.iter().flat_map(|it| &it.1), ask)?;
-        let disputes = found.iter().map(|(is_lost, sides)| {
-            let mut had = Vec::from_iter(sides.iter().map(|it| self.record_of(it, &mut values)));
-            let version = sides.iter().map(Side::version).max().unwrap_or(0);
-            let lost = Tag::of_dispute(0, version);
-            let lost = || Record::without_value(&sides[0].record.key, lost, Content::Value);
-            let outcome = if *is_lost { lost() } else { had.remove(0) };
-            Dispute { outcome, had }
-        });
-        Ok(disputes.collect())
+        Ok(found)
     }
 
     /// Whether the base comes out the same from these `replicas` alone as from them and this member.
@@ -138,7 +164,8 @@ impl Histories<'_> {
         let removed_in = self.ledger.last_removal(key, Epoch::MAX).map_or(0, |it| it.tag().epoch);
         let mut by_salvage = BTreeMap::<_, Vec<_>>::new();
         // A reset or an erasure has ended whatever came before it, in every history.
-        for holding in holdings.iter().filter(|it| it.epoch() >= removed_in) {
+        let later = holdings.iter().filter(|it| it.epoch() >= self.since);
+        for holding in later.filter(|it| it.epoch() >= removed_in) {
             if let Some(missed) = self.salvage_missed_by(holding, base.epoch) {
                 by_salvage.entry(missed).or_default().push(holding);
             }

@@ -41,6 +41,9 @@ pub struct Ledger {
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
     pub(super) unvouched: Vec<Epoch>,
+    /// The operator has allowed the next opening to be a restore. A command that is run again need not say so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_restoring: bool,
     /// A reset whose record may be on some disk. Every gathering adds it, until one is vouched for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) reset: Option<StoredRecord>,
@@ -165,6 +168,11 @@ impl Ledger {
     pub fn merge_histories(&mut self, reports: Reports) {
         let epochs = reports.iter().flat_map(|(_, it)| [it.disk_epoch, it.highest_epoch]);
         self.past.merge_histories(&Vec::from_iter(epochs));
+    }
+
+    /// On the operator's word that the disks may be backups. No redo then takes what they lack without asking.
+    pub fn allow_restore(&mut self) {
+        self.is_restoring = true;
     }
 
     /// Whether this member waits for the vouch that is on record.
@@ -352,6 +360,9 @@ impl Ledger {
                 salvage.cause(self.last_epoch(), has_outcomes),
                 absent.clone(),
             );
+        }
+        if std::mem::take(&mut self.is_restoring) && salvage.is_some() {
+            self.past.record(vouch.epoch, Cause::Restore, absent.clone());
         }
         if self.is_resetting() {
             self.past.record(vouch.epoch, Cause::Reset, absent);

@@ -33,6 +33,9 @@ pub enum Objection {
     /// These members missed a gathering, and the ledger cannot tell whether it was vouched for. One guess would
     /// replace a conditional write that clients have read, and the other would drop acknowledged ones.
     GatheringInDoubt(Vec<NodeId>),
+    /// These members have what a salvage left out that the operator allowed to be a restore. If it was one, a redo
+    /// would undo it. If not, they may have the only copies of acknowledged writes.
+    RedoUndoesRestore(Vec<NodeId>),
     /// See [`proof_of_loss`].
     ProvenLoss,
     /// Every disk has missed a reset or an erasure that the ledger cannot repeat, or may have.
@@ -81,8 +84,12 @@ impl SalvageChoices {
         if !self.revive_deleted && has_registers && untold.lacks_a_reset(&salvage) {
             found.push(Objection::UndoesRemoval);
         }
+        let histories = self.histories(&ledger, &salvage, reports);
+        if self.redo == Some(true) && self.keep_other_history.is_none() {
+            let members = histories.members_that_undo_a_restore(&mut ask)?;
+            found.extend(any(members).map(Objection::RedoUndoesRestore));
+        }
         if self.redo.is_none() {
-            let histories = Histories { ledger: &ledger, salvage: &salvage, reports };
             found.extend(
                 any(histories.members_with_more(&mut ask)?).map(Objection::OlderDisksHaveMore),
             );
@@ -104,7 +111,7 @@ impl SalvageChoices {
             return Ok(Vec::new());
         }
         let (ledger, salvage) = self.rehearse(ledger, reports);
-        Histories { ledger: &ledger, salvage: &salvage, reports }.disputes(&mut ask)
+        self.histories(&ledger, &salvage, reports).disputes(&mut ask)
     }
 
     /// The writes of revoked passwords that the salvage could bring back.
@@ -137,7 +144,7 @@ impl SalvageChoices {
         mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<(NodeId, Report)>, NodeId> {
         let (ledger, salvage) = self.rehearse(ledger, reports);
-        let histories = Histories { ledger: &ledger, salvage: &salvage, reports };
+        let histories = self.histories(&ledger, &salvage, reports);
         let mut kept = reports.to_vec();
         for &member in unwanted {
             let rest = Vec::from_iter(kept.iter().copied().filter(|it| it.0 != member));
@@ -174,6 +181,17 @@ impl SalvageChoices {
             shown: shown.to_vec(),
             ..Procedure::new(membership, shard, Goal::Salvage)
         }
+    }
+
+    fn histories<'a>(
+        self,
+        ledger: &'a Ledger,
+        salvage: &'a Salvage,
+        reports: Reports<'a>,
+    ) -> Histories<'a> {
+        let stays_with_restore = self.redo == Some(true) && self.keep_other_history == Some(false);
+        let since = if stays_with_restore { ledger.past.last_restore(salvage.latest) } else { 0 };
+        Histories { ledger, salvage, reports, since }
     }
 
     fn rehearse(self, ledger: &Ledger, reports: Reports) -> (Ledger, Salvage) {

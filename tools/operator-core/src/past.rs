@@ -197,7 +197,7 @@ impl ShardPast {
         let (mut before, mut found) = (0, None);
         for it in self.since(served + 1) {
             let may_have_lost = match it.cause {
-                Cause::Resume | Cause::Reset => false,
+                Cause::Resume | Cause::Reset | Cause::Restore => false,
                 // A salvage that put a reset in force follows that entry, in the same epoch.
                 Cause::Salvage => before <= written || before == it.first,
                 Cause::Rollback { to } => it.first > served && to <= written,
@@ -213,6 +213,12 @@ impl ShardPast {
     /// 0 if there is none.
     pub fn last_salvage(&self) -> Epoch {
         self.since(0).rfind(|it| it.cause.may_be_salvage()).map_or(0, |it| it.last)
+    }
+
+    /// The last salvage up to this epoch that may have been a restore, or 0.
+    pub fn last_restore(&self, last: Epoch) -> Epoch {
+        let restore = self.since(0).rfind(|it| it.cause == Cause::Restore && it.last <= last);
+        restore.map_or(0, |it| it.last)
     }
 
     /// The erasures of this history after this epoch, oldest first.

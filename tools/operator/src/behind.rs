@@ -84,7 +84,14 @@ pub(crate) fn describe(fleet: &Fleet) -> anyhow::Result<Option<String>> {
         return Ok(None);
     }
     // A change is saved before it is sent, so this finds any that another command of this folder has made.
-    let lag = lag(fleet, &OperatorFolder::open(&opened.dir)?)?;
+    let folder = OperatorFolder::open(&opened.dir)?;
+    let (lag, ledgers) = (lag(fleet, &folder)?, Stored::read(&folder)?);
+    // The host may hide those nodes from the next command. Looking must work even if this fails.
+    if ledgers.is_surely_old(&fleet.survey)
+        && let Err(error) = ledgers.revoke_receipt(&folder)
+    {
+        eprintln!("Warning: {error:#}");
+    }
     Ok(lag.map(|it| format!("Note: {it}")))
 }
 

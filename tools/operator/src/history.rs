@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use pawl_operator_core::Goal;
+use pawl_operator_core::{Goal, Ledger};
 
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
@@ -40,7 +40,7 @@ pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Resu
             "This folder's ledger was behind, and has been brought up to date from the nodes."
         );
     }
-    if ledgers.saved().is_behind(survey) && ledgers.saved().disks_in_doubt(survey).is_none() {
+    if ledgers.saved().is_surely_old(survey) {
         ledgers.revoke_receipt()?;
     }
     ledgers.saved().refuse_if_old(survey)?;
@@ -146,7 +146,7 @@ pub(crate) fn confirm_if_restoring(
 ) -> anyhow::Result<()> {
     ledgers.saved().refuse_if_old(&fleet.survey)?;
     if ledgers.may_open(fleet.folder(), goal, !fleet.survey.is_down()) {
-        return Ok(());
+        return if has_asked { allow_restore(fleet, ledgers) } else { Ok(()) };
     }
     let (doubt, remedy) = match ledgers.is_known_to_be_old(fleet.folder()) {
         true => {
@@ -169,7 +169,18 @@ pub(crate) fn confirm_if_restoring(
         words::list("node", fleet.survey.absent())
     );
     ensure!(has_asked || consent::is_typed("go on from this folder")?, Unasked(remedy));
+    allow_restore(fleet, ledgers)?;
     ledgers.take_as_newest()
+}
+
+/// Records that word, so that no redo takes a restore for a mistake. No shard serves before a restore.
+pub(crate) fn allow_restore(fleet: &Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
+    if !fleet.survey.is_down() {
+        return Ok(());
+    }
+    let mut shards = ledgers.shards().to_vec();
+    shards.iter_mut().for_each(Ledger::allow_restore);
+    ledgers.save(shards)
 }
 
 /// For a command that has opened epochs. The manifest tells the other copies of the folder of them. A failure

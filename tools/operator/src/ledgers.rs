@@ -157,6 +157,16 @@ impl Stored {
         (!nodes.is_empty() && !manifest.memberships().iter().any(is_quorum)).then_some(nodes)
     }
 
+    /// Whether nothing but another copy of the folder can explain what the nodes show.
+    pub fn is_surely_old(&self, survey: &Survey) -> bool {
+        self.is_behind(survey) && self.disks_in_doubt(survey).is_none()
+    }
+
+    /// For a command that only looks. If it crosses another's change, the worst is that the flag is needed.
+    pub fn revoke_receipt(&self, folder: &OperatorFolder) -> anyhow::Result<()> {
+        ReceiptFile::open(folder).change(|it| it.revoke(&self.shards))
+    }
+
     pub fn refuse_if_old(&self, survey: &Survey) -> anyhow::Result<()> {
         if let Some(nodes) = self.disks_in_doubt(survey) {
             bail!(

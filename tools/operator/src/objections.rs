@@ -62,6 +62,12 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
              If not, use --redo, which compares them key by key.",
             words::list("node", nodes)
         ),
+        Objection::RedoUndoesRestore(nodes) => format!(
+            "some copies are from before a salvage with --accept-old-folder, and have what it left out: {shards} on {}.\n  \
+             If that was a restore, add --other-history=drop, which redoes only the salvages since.\n  \
+             If it was a mistake too, add --other-history=keep.",
+            words::list("node", nodes)
+        ),
         Objection::ProvenLoss => format!(
             "too few disks of {shards} are intact, as the report shows.\n  \
              Start the nodes on the disks that they last had, and run this again. --shard salvages the \

@@ -64,6 +64,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 fn readmit_voters(fleet: &mut Fleet, ledgers: &mut Ledgers, args: &Args) -> anyhow::Result<()> {
     fleet.muster(PATIENCE, GRACE);
+    cells::await_voters(fleet, &fleet.survey.all_cells());
     let (shown, status) = (fleet.survey.clone(), words::command("status", &args.dir));
     ledgers.saved().refuse_if_old(&shown)?;
     let mut stopped = Vec::from_iter(shown.roster.manifest.shard_ids());

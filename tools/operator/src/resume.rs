@@ -71,6 +71,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         eprintln!("{}", history::RESTORE);
     }
     let sees_all = fleet.survey.shards_out_of_sight().is_empty();
+    if accept_old_folder && sees_all {
+        history::allow_restore(&fleet, &mut ledgers)?;
+    }
     if (accept_old_folder && sees_all) || (args.needs_no_receipt && !is_restore) {
         ledgers.take_as_newest()?;
     }

@@ -103,6 +103,11 @@ impl Survey {
         !matches!(self.contacts[usize::from(node)], Contact::Awaited | Contact::Answered(_))
     }
 
+    /// Whether it does not answer, though nothing shows it to be off.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        matches!(self.contacts[usize::from(node)], Contact::Awaited | Contact::Failed(_))
+    }
+
     pub fn with_other_keys(&self) -> impl Iterator<Item = NodeId> {
         self.absent().filter(|&it| matches!(self.contacts[usize::from(it)], Contact::OtherKeys(_)))
     }

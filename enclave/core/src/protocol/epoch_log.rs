@@ -70,6 +70,8 @@ pub enum Cause {
     Redo { of: Epoch },
     /// Any of these.
     Unknown,
+    /// It follows the entry of a salvage, in the same epoch, if the operator allowed that to be a restore.
+    Restore,
 }
 
 impl EpochLog {

@@ -307,6 +307,10 @@ impl pawl_resp::Server for Serving<'_> {
         self.has_users().then_some(&**self.requests.access)
     }
 
+    fn is_admitted(&self) -> bool {
+        self.requests.node.process.is_admitted()
+    }
+
     fn may_lack_users(&self) -> bool {
         let Requests { node, access, .. } = &*self.requests;
         // The peers that put it in touch may have brought a list since this worker took its copy.

@@ -7,6 +7,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use anyhow::anyhow;
 use parking_lot::Mutex;
 use pawl_core::{Clearable, Lineage, MEMORY, NodeId, ProcessId};
 use pawl_trust::{Address, Identity, Roster};
@@ -113,29 +114,38 @@ async fn call(
     // The status loop dials every peer that matters, and goes on until it is let in. A plan's
     // manifest is news to nobody.
     if opened.as_ref().is_err_and(Error::may_need_manifest) && lane == Lane::Status {
-        if layout.serial() > 0 {
+        if layout.serial() > 0 && !node.is_disputed(&layout) {
             let roster = Arc::clone(&layout.roster);
             spawn_blocking(move || introduction::send(&roster, peer)).await.ok();
         }
-        if !node.process.is_admitted() || node.process.is_shut_out() {
-            let node = Arc::clone(node);
-            spawn_blocking(move || ask_whether_replaced(&node, peer));
-        }
+        let node = Arc::clone(node);
+        spawn_blocking(move || ask_whether_replaced(&node, peer));
     }
     let link = opened.and_then(|(channel, hello)| admit(node, &layout, channel, hello, clearings));
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
 }
 
-/// Nobody calls a machine that has been replaced while it was away. Until it knows, it holds on to its clients.
+/// Nobody calls a machine that has been replaced while it was away, or that is younger than a restored backup. Until
+/// it knows, it holds on to its clients.
 fn ask_whether_replaced(node: &Node, peer: NodeId) {
     let now = node.now();
     if node.asked_at.fetch_update(SeqCst, SeqCst, |at| (now >= at + MEMORY).then_some(now)).is_ok()
     {
         let (roster, machine) = (&node.layout().roster, node.folder.enclave.node());
         let theirs = introduction::fetch(roster, peer).ok().flatten();
-        let later = theirs.and_then(|it| roster.successor(it));
-        if let Some(later) = later.filter(|it| it.manifest.node_of(machine) != node.id) {
-            node.offer_manifest(later.manifest.into_signed());
+        let Some(Roster { manifest, .. }) = theirs.and_then(|it| roster.successor(it)) else {
+            return;
+        };
+        if manifest.history != roster.manifest.history
+            && manifest.nodes.len() <= usize::from(machine)
+        {
+            let cause = anyhow!(
+                "the cluster has been restored from a backup that is older than this node, so it has no place \
+                 in it. To use its machine again, run `pawl add`"
+            );
+            node.stop.try_send(Err(cause)).ok();
+        } else if manifest.node_of(machine) != node.id {
+            node.offer_manifest(manifest.into_signed());
         }
     }
 }
@@ -238,7 +248,18 @@ fn admit(
 ) -> Result<Box<Link>, Error> {
     let (mut lane, own, theirs) = (Lane::Status, layout.manifest().lineage(), &hello.outlook);
     let is_node = matches!(channel.peer, Identity::Node(_));
+    let refuse_rival = || {
+        *node.rivalled_history.lock() = Some(own.history);
+        Err(Error::OtherHistory)
+    };
     if is_node && own.is_apart_from(&theirs.lineage) {
+        return refuse_rival();
+    }
+    if is_node
+        && theirs.is_disputed
+        && theirs.lineage.history != own.history
+        && theirs.lineage.follows(&own)
+    {
         return Err(Error::OtherHistory);
     }
     // The operator must still see a node that is left out.
@@ -246,7 +267,7 @@ fn admit(
         && node.offer_access(access).is_err()
         && is_node
     {
-        return Err(Error::OtherHistory);
+        return refuse_rival();
     }
     if let Identity::Node(peer) = channel.peer {
         node.take_up_relocations(theirs);

@@ -76,6 +76,8 @@ pub(crate) struct Node {
     pub copy_turns: Mutex<CopyTurns>,
     pub peer_restarts: Mutex<PeerRestarts>,
     pub traffic: Mutex<TrafficMeter>,
+    /// The one that it was in when it last met a node of a rival history.
+    pub rivalled_history: Mutex<Option<u64>>,
     /// So that one kind of refusal in the log hides no other.
     pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
     /// One for each worker, which alone writes to it.
@@ -181,6 +183,7 @@ impl Node {
             copy_turns: Mutex::default(),
             peer_restarts: Mutex::default(),
             traffic: Mutex::default(),
+            rivalled_history: Mutex::default(),
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),
             client_limit: ClientLimit::default(),
@@ -243,8 +246,21 @@ impl Node {
         let outlook = Outlook {
             lineage: layout.manifest().lineage(),
             relocations: layout.roster.relocations(),
+            is_disputed: self.is_disputed(layout),
         };
         Hello { manifest_serial, incarnation: self.incarnation, lane, access, outlook }
+    }
+
+    /// A node on an old disk could follow either of two rival histories, and can never leave the one that it
+    /// takes. Only one that serves is known to be of any use to it.
+    pub fn is_disputed(&self, layout: &Layout) -> bool {
+        let serves = || {
+            self.process.is_admitted()
+                && !self.process.is_shut_out()
+                && self.shards.reports().iter().any(|it| it.standing.serving_epoch().is_some())
+        };
+        let has_rival = *self.rivalled_history.lock() == Some(layout.manifest().history);
+        has_rival && !serves()
     }
 
     /// The newest, which the replicas may still be taking up. No replica has a newer one.

@@ -191,7 +191,17 @@ impl Chain<'_> {
         for &shard in &halted {
             for objection in self.objections(shard, *choices) {
                 self.tell(format!("shard {shard} meets {objection:?}"));
-                self.require(answer(&objection, choices), || "that has no cause".into());
+                if !matches!(objection, Objection::RedoUndoesRestore(_)) {
+                    self.require(answer(&objection, choices), || "that has no cause".into());
+                }
+            }
+        }
+        // Every restore of a chain is meant.
+        for &shard in &halted {
+            if let [Objection::RedoUndoesRestore(_)] = self.objections(shard, *choices)[..] {
+                self.require(!self.lost_folders.is_empty(), || "nothing was restored".into());
+                self.note(Met::RedoAskedAboutARestore);
+                choices.keep_other_history = Some(false);
             }
         }
         if self.is_down() {

@@ -47,6 +47,7 @@ pub enum Met {
     OlderDiskNotAskedAbout,
     ProvenLoss,
     RedoOfAMistakeGivenUp,
+    RedoAskedAboutARestore,
     RegisterMendedByRedo,
     RedoWithoutSnapshots,
     TwoValuesOfOneVersion,

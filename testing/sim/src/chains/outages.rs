@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pawl_core::NodeId;
-use pawl_operator_core::{Objection, SalvageChoices};
+use pawl_operator_core::{Ledger, Objection, SalvageChoices};
 
 use super::desk::Machine;
 use super::model::{Change, Model, Register};
@@ -111,9 +111,6 @@ impl Chain<'_> {
 
     /// The mistake serves nobody, and is cut short at any step. The next salvage has right disks, and is redone if it asks.
     pub(super) fn give_up_a_mistake(&mut self) {
-        // Otherwise the last salvage that the redo finds may be a restore, and it would undo that.
-        self.start_every_node();
-        self.discard_kept_disks();
         let (right, wrong) = self.begin_a_mistake();
         self.cut_power();
         self.roll_back(&NODES, wrong);
@@ -215,7 +212,8 @@ impl Chain<'_> {
         }
     }
 
-    /// A machine must refuse a folder that stands anywhere but where the machine last saw it.
+    /// The operator gives the flag. Without it, a machine must refuse a folder that stands anywhere but where the
+    /// machine last saw it.
     fn ask_for_a_restore(&mut self) {
         let knows_no_other = self.desk.machine.edition == Some(self.desk.folder.edition);
         if !self.has_receipt() {
@@ -229,6 +227,9 @@ impl Chain<'_> {
         } else {
             self.require(knows_no_other, || "a restore needs no flag".into());
         }
+        let mut ledgers = self.desk.folder.ledgers.clone();
+        ledgers.iter_mut().for_each(Ledger::allow_restore);
+        self.desk.save(ledgers);
     }
 
     /// It serves what those disks had, less what has been reset or erased since. It must object if it can prove a loss.

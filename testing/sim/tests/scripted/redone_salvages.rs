@@ -44,6 +44,33 @@ fn equal_keys_stay_the_higher_version_wins_and_the_rest_are_lost() {
     }
 }
 
+/// E is off through the restore, and comes back with a version from after the backup.
+#[test]
+fn a_redo_undoes_a_restore_only_on_the_operators_word() {
+    for has_recovered in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        let backup = shard.disks();
+        assert_eq!(shard.write(2, "after the backup", &ALL), WRITTEN);
+        shard.roll_back(&ALL_BUT_E, &backup);
+        shard.ledger.allow_restore();
+        assert_eq!(shard.operate(Salvage, &ALL_BUT_E), Step::Done);
+        if has_recovered {
+            shard.restart(E, shard.disk(E));
+            shard.connect(&ALL);
+        }
+        shard.roll_back(&ALL, &shard.disks());
+        assert_eq!(shard.objections(REDO, &ALL), [Objection::RedoUndoesRestore(vec![E])]);
+        for (keeps, expected) in [(false, "old"), (true, "after the backup")] {
+            let mut shard = shard.clone();
+            let choices = SalvageChoices { keep_other_history: Some(keeps), ..REDO };
+            assert_eq!(shard.objections(choices, &ALL), []);
+            let mut salvage = shard.salvage_with(choices, &ALL);
+            assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+            assert_eq!(shard.read(&ALL), value(expected));
+        }
+    }
+}
+
 #[test]
 fn a_key_that_the_other_history_never_had_is_not_in_dispute() {
     let (mut shard, right) = mistaken(None, false);

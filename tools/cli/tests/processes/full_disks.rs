@@ -118,6 +118,19 @@ fn an_admission_does_not_wait_for_a_recovery_that_cannot_end() {
 }
 
 #[test]
+fn nor_does_a_readmission() {
+    let cluster = Cluster::launch(&Plan { clone_safe: true, ..plan(&[]) }).unwrap();
+    fill_disks_until_noticed(&cluster, &[4]);
+    // The reset goes on without node 4, which then cannot flush what it recovers.
+    succeeds(&cluster, RESET);
+    cluster.kill(&[2, 3]);
+    start(&cluster, &[2, 3]);
+    await_advice(&cluster, "too few voters stayed up to admit nodes 2-3");
+    assert_says(&succeeds(&cluster, "readmit --yes"), "Readmitted: nodes 2-3");
+    heals(&mut connect(&cluster, 0), "PAWL.SET key 8 next", "OK");
+}
+
+#[test]
 fn status_names_the_disks_that_keep_a_shard_from_healing() {
     let cluster = launch();
     fill_disks_until_noticed(&cluster, &[4]);

@@ -62,6 +62,33 @@ fn a_cell_is_readmitted_alone_and_meanwhile_the_other_takes_commands() {
 }
 
 #[test]
+fn a_readmission_waits_for_voters_that_are_slow_to_answer() {
+    let cluster = launch_two_cells();
+    restart(&cluster, &[5, 6, 7]);
+    await_status(&cluster, "too few voters stayed up to admit nodes 5-7");
+    cluster.pause_all(&[5, 6, 7]);
+    await_status(&cluster, "No answer has come from nodes 5-7, which may be busy");
+    let mut readmit = cluster.begin(&["readmit", "--yes"]).unwrap();
+    // The first such line is that of any command.
+    eventually("it to wait for the voters", || {
+        readmit.has_exited() || readmit.stderr().matches("Waiting for").count() > 1
+    });
+    [5, 6, 7].into_iter().for_each(|node| cluster.unpause(node));
+    assert_says(&readmit.finish().unwrap().success().unwrap().stdout, "Readmitted");
+    answers(&cluster, 0, "GET a", "second");
+}
+
+#[test]
+fn a_node_that_waits_to_be_admitted_says_so_of_another_cells_keys() {
+    let cluster = launch_two_cells();
+    restart(&cluster, &[5, 6, 7]);
+    eventually("that refusal", || {
+        let reply = redis::cmd("GET").arg("b").query::<String>(&mut connect(&cluster, 5));
+        reply.is_err_and(|it| it.to_string().contains("has not been admitted"))
+    });
+}
+
+#[test]
 fn a_cell_is_readmitted_or_salvaged_while_the_other_is_off() {
     let cluster = launch_two_cells();
     cluster.kill(&SECOND);

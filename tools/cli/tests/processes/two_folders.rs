@@ -163,6 +163,67 @@ fn a_receipt_that_is_handed_over_works_there_once_and_no_longer_here() {
 }
 
 #[test]
+fn a_receipt_is_void_once_a_status_has_seen_that_a_colleague_resumed() {
+    let cluster = launch();
+    stop_and_start(&cluster);
+    let (copy, machine, stopped) =
+        (copy_of(&cluster), TempDir::new().unwrap(), snapshots(&cluster));
+    let mut resume = Command::new(PAWL);
+    resume.args(["resume", "--accept-old-folder", "--dir"]).arg(copy.path());
+    assert!(resume.env("XDG_STATE_HOME", machine.path()).output().unwrap().status.success());
+    assert_says(&cluster.operate(&["status"]).unwrap().stdout, "folder is behind");
+
+    halt_on(&cluster, &stopped);
+    assert_says(&fails(&cluster, "resume"), "has no receipt");
+}
+
+#[test]
+fn a_node_that_is_younger_than_the_backup_and_was_left_running_exits_after_a_restore() {
+    let cluster = launch();
+    succeeds(&cluster, "stop");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    let backup = TempDir::new().unwrap();
+    copy_tree(&cluster.dir(), backup.path());
+    start(&cluster, &ALL);
+    succeeds(&cluster, "resume");
+    let added = cluster.add(&[]).unwrap();
+    start(&cluster, &[added]);
+    heals(&mut connect(&cluster, added), "SET key lost", "OK");
+
+    // In reach, it would hand its manifest to the restored nodes, and the restore would be refused.
+    cluster.pause(added);
+    cluster.kill(&ALL);
+    ALL.iter().for_each(|&node| fs::remove_dir_all(cluster.node_dir(node)).unwrap());
+    copy_tree(backup.path(), &cluster.dir());
+    start(&cluster, &ALL);
+    succeeds(&cluster, "resume --accept-old-folder");
+    cluster.unpause(added);
+    cluster.wait_for_exit(added).unwrap();
+    assert_says(&cluster.log(added), "a backup that is older than this node");
+}
+
+#[test]
+fn a_redo_asks_before_it_undoes_a_restore_from_snapshots() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), "PAWL.SET key 1 backed-up", "OK");
+    let old = snapshots(&cluster);
+    heals(&mut connect(&cluster, 0), "PAWL.SET key 2 later", "OK");
+    cluster.kill(&ALL);
+    // At least one of these has that write.
+    let later = [3, 4].map(|node| Disk::Old(cluster.snapshot(node).unwrap()));
+    halt_on(&cluster, &old);
+    succeeds(&cluster, "salvage --yes --accept-old-folder");
+
+    cluster.kill(&ALL);
+    start(&cluster, &[0, 1, 2]);
+    [3, 4].into_iter().zip(&later).for_each(|(node, it)| cluster.restart(node, it).unwrap());
+    await_halt(&cluster);
+    assert_says(&fails(&cluster, "salvage --yes --redo"), "If that was a restore");
+    succeeds(&cluster, "salvage --yes --redo --other-history=drop");
+    heals(&mut connect(&cluster, 0), "GET key", "backed-up");
+}
+
+#[test]
 fn snapshots_from_before_a_revocation_are_a_restore_though_no_epoch_has_ended() {
     let cluster = launch();
     let (backup, old) = (copy_of(&cluster), snapshots(&cluster));

@@ -15,11 +15,13 @@ pub(crate) use self::change::change_cells;
 use crate::drive::advice;
 use crate::fleet::{Fleet, QUIET};
 use crate::ledgers::Ledgers;
+use crate::output::eprintln;
 use crate::survey::Survey;
 use crate::words;
 
 /// For a process to be admitted, or to start afresh.
 const PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
+const SLOW_VOTERS: Duration = Duration::from_micros(2 * pawl_core::HEALING);
 /// Each is spoilt only if processes restart while it is made.
 const MOST_ATTEMPTS: usize = 3;
 
@@ -181,21 +183,40 @@ pub(crate) fn readmit(
             });
             reports
         };
-        admit(fleet, ledgers, among, |fleet| prepare_readmission(fleet, reports))?;
+        await_voters(fleet, among);
+        admit(fleet, ledgers, among, |fleet| prepare_readmission(fleet, among, reports))?;
+        await_voters(fleet, among);
     }
     if fleet.survey.is_quorate_in(among) { Ok(()) } else { refuse(&fleet.survey) }
+}
+
+/// Busy nodes are slow to answer, above all when they have just restarted. So unless something can be done for these
+/// cells already, this waits for the voters that nothing shows to be off.
+pub(crate) fn await_voters(fleet: &mut Fleet, among: &[CellId]) {
+    let is_decided = |survey: &Survey| {
+        survey.readmissible().iter().any(|cell| among.contains(cell))
+            || survey.awaited_voters(among).is_empty()
+    };
+    if !is_decided(&fleet.survey) {
+        eprintln!("Waiting for {} ...", words::list("node", fleet.survey.awaited_voters(among)));
+        fleet.wait_until(SLOW_VOTERS, is_decided);
+    }
 }
 
 /// Hands out the first step, and gives the second.
 fn prepare_readmission(
     fleet: &mut Fleet,
+    among: &[CellId],
     reports: impl Fn(&Survey) -> Vec<(NodeId, ProcessReport)>,
 ) -> anyhow::Result<Option<Cells>> {
     let Some(first) = fleet.survey.cells().map(Cells::renumbered) else { return Ok(None) };
     issue(fleet, first.clone())?;
     fleet.poll();
     let all_have_it = |survey: &Survey| reports(survey).iter().all(|it| it.1.has(&first));
-    fleet.wait_until(PATIENCE, |it| all_have_it(it) || first.readmitting(&reports(it)).is_some());
+    fleet.wait_until(SLOW_VOTERS, |it| {
+        first.readmitting(&reports(it)).is_some()
+            || (all_have_it(it) && it.awaited_voters(among).is_empty())
+    });
     fleet.wait_until(QUIET, all_have_it);
     Ok(first.readmitting(&reports(&fleet.survey)))
 }

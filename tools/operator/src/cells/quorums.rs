@@ -59,7 +59,7 @@ impl Survey {
         self.roster.manifest.cells.is_none()
     }
 
-    pub(super) fn all_cells(&self) -> Vec<CellId> {
+    pub fn all_cells(&self) -> Vec<CellId> {
         self.cells().into_iter().flat_map(Cells::ids).collect()
     }
 
@@ -92,6 +92,15 @@ impl Survey {
         lacking.filter(|&cell| self.has_check_in_sight(cell)).collect()
     }
 
+    /// The silent voters of each of these cells that is out of sight, and would not be if they answered.
+    pub fn awaited_voters(&self, among: &[CellId]) -> BTreeSet<NodeId> {
+        let Some(cells) = self.cells() else { return BTreeSet::new() };
+        let may_answer = |node| self.status(node).is_ok() || self.is_silent(node);
+        let unseen = among.iter().copied().filter(|&it| !self.has_check_in_sight(it));
+        let slow = unseen.filter(|&it| cells.is_check(it, may_answer));
+        slow.flat_map(|it| cells.voters_of(it)).filter(|&node| self.is_silent(node)).collect()
+    }
+
     /// The processes of these cells that nobody has admitted.
     pub fn waiting_in(&self, cells: &[CellId]) -> Vec<NodeId> {
         let reports = self.reports_in(cells).into_iter();
@@ -118,6 +127,17 @@ impl Survey {
         let away = self.nodes_of(&lacking).into_iter().filter(|&node| self.status(node).is_err());
         let away = Vec::from_iter(away);
         let (is_whole, absent) = (away.is_empty(), words::list("node", away));
+        let awaited = self.awaited_voters(&lacking);
+        if helped.is_empty() && !awaited.is_empty() {
+            return (
+                "too few voters answer to check the nodes".to_owned(),
+                format!(
+                    "No answer has come from {}, which may be busy, frozen, cut off or off. Restart nothing \
+                     that runs. If too many have restarted, run `{readmit}` once they answer.",
+                    words::list("node", awaited)
+                ),
+            );
+        }
         let restarted = words::list("node", self.waiting_in(&helped));
         if helped.is_empty() {
             return (

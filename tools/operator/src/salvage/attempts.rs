@@ -148,9 +148,9 @@ impl Attempts<'_> {
             return Ok(Ending::OnlyReported);
         }
         fleet.poll_afresh();
+        history::confirm_if_restoring(fleet, ledgers, Goal::Salvage, args.accept_old_folder)?;
         let mut told = ledgers.shards().to_vec();
         left.iter().for_each(|&it| choices.tell(&mut told[usize::from(it)], &shown.copies(it)));
-        history::confirm_if_restoring(fleet, ledgers, Goal::Salvage, args.accept_old_folder)?;
         ledgers.save(told)?;
         Histories::add(&args.dir, &disputes)?;
         history::begin(fleet, ledgers)?;

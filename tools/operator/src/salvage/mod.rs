@@ -74,7 +74,7 @@ pub struct Args {
     #[arg(long)]
     pub accept_old_folder: bool,
     /// What to do with writes from a history that a restore left behind [default: drop them, unless the
-    /// disks that have them are a read quorum]
+    /// disks that have them are a read quorum, or --redo would bring them back]
     #[arg(long, value_name = "CHOICE")]
     pub other_history: Option<OtherHistory>,
     #[command(flatten)]

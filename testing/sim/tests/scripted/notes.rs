@@ -106,7 +106,8 @@ fn a_disk_that_has_recovered_is_true_though_its_new_log_is_shorter() {
 fn a_recovery_that_is_cut_short_leaves_a_true_disk_true() {
     let mut shard = noted();
     (1..20).for_each(|version| write_and_note(&mut shard, version));
-    assert_eq!(shard.write(20, "missed", &[B, C, D, E]), WRITTEN);
+    shard.begin_write(20, "unsettled", &ALL);
+    shard.deliver(Round::Store, &[B, C]);
     shard.lose_messages();
     let before = shard.disk(A);
     shard.restart(A, before.clone());

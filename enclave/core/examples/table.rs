@@ -68,7 +68,9 @@ fn main() -> Result<(), Box<dyn Error>> {
             let started = Instant::now();
             for batch in keys.chunks(at_once) {
                 if at_once > 1 {
-                    let keys = batch.iter().map(|(replica, key)| (*replica, &key[..], None));
+                    let keys = batch
+                        .iter()
+                        .map(|(replica, key)| (*replica, &key[..], pawl_core::Visit::Read));
                     Replica::prefetch(&smallvec::SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys));
                 }
                 for (replica, key) in batch {

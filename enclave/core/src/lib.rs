@@ -108,7 +108,7 @@ pub use table::check_table;
 #[cfg(debug_assertions)]
 pub use table::counts;
 pub use table::held::Held;
-pub use table::{Digest, Fingerprint, HashRange, PREFETCH_KEYS, Usage};
+pub use table::{Digest, Fingerprint, HashRange, PREFETCH_KEYS, Usage, Visit};
 pub use watch::{
     Bookmark, Change, Cursor, Excerpt, FeedPosition, Follow, Followed, Hints, Interest, LastAnswer,
     Listeners, MAX_WATCH_BYTES, WatchAnswer, WatcherId, Watches,

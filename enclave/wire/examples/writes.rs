@@ -91,7 +91,8 @@ impl Cluster {
         let vector = (0..NODES).map(|node| (node, own)).collect();
         let snapshot = Arc::new(Snapshot::new(own, true, cells, vector));
         let node = |me| {
-            let members = (0..SHARDS as ShardId).map(|shard| member(&settings, me, shard)).collect();
+            let members =
+                (0..SHARDS as ShardId).map(|shard| member(&settings, me, shard)).collect();
             let (outputs, inputs) = (0..NODES).map(|_| Default::default()).unzip();
             (
                 Engine::new(&settings, (me, 0), 0, u128::from(me + 1) << 110),

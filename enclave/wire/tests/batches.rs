@@ -67,7 +67,7 @@ impl Dice {
                     attempts: Vec::from_iter(it.maybe(Dice::proposal)),
                 });
                 let (version, size_bytes) = (self.word(), self.word() as u32);
-                Request::Query { key, version, size_bytes, prepare: prepare.map(Box::new) }
+                Request::Query { key, version, size_bytes, prepare: prepare }
             }
             3 => {
                 let parents = [Parent::Unknown, Parent::None, Parent::Record(self.proposal())];

@@ -291,7 +291,7 @@ fn requests() -> [Request; 8] {
     let confirmation = Confirmation { tag: TAG, attempt: 7, decider: Some(8) };
     [
         Request::Read { key: key(), have: TAG },
-        Request::Query { key: key(), version: 5, size_bytes: 6, prepare: Some(Box::new(prepare)) },
+        Request::Query { key: key(), version: 5, size_bytes: 6, prepare: Some(prepare) },
         Request::Store {
             epoch: 5,
             record: record(),

@@ -11,7 +11,7 @@
 //! confirmation, and reads that include it never wait for this node's writes, even in an outage.
 //! Any coordinator that gives up also says so, which frees the readers of the replicas that are left.
 
-use std::hint::black_box;
+use std::mem::offset_of;
 
 use smallvec::SmallVec;
 
@@ -25,53 +25,57 @@ use crate::{
 
 /// Members that have stored, each with the incarnation that did.
 #[derive(Clone, Default, PartialEq, Hash)]
+#[repr(C)]
 struct Stores {
     nodes: Voters,
     /// In order of node.
     incarnations: SmallVec<[Incarnation; 8]>,
 }
 
+/// What every reply needs comes first, so that it lies in adjacent cache lines.
 #[derive(Clone, Hash)]
+#[repr(C)]
 pub(super) struct Finish {
+    store_round: RoundId,
+    /// The members that owe a reply to the store.
+    awaited: Voters,
+    /// The store replies in hand.
+    stored: Stores,
+    confirm: Option<Confirm>,
     epoch: Epoch,
     /// It has no tag if only the limits are to be made complete.
     record: Record,
-    parent: Parent,
-    limits: Limits,
+    /// It is sent the record unhurried, while the others seem to be enough.
+    spare: Option<NodeId>,
+    /// For rounds to come: this node, if it has a replica that has not refused.
+    decider: Option<NodeId>,
     /// Names the whole attempt, however many rounds it takes.
     attempt: RoundId,
-    store_round: RoundId,
+    has_sought_confirmation: bool,
+    has_retried: bool,
+    /// One of those that have outbid it has promised another change, and has not merely restarted.
+    pub has_a_rival: bool,
+    limits: Limits,
+    parent: Parent,
     /// The members that have promised above the record, and the highest counter that they named.
     outbid: (Voters, u64),
     /// How long the first of those took to reply.
     outbid_after: Micros,
     began_at: Micros,
-    /// One of those has promised another change, and has not merely restarted.
-    pub has_a_rival: bool,
-    /// The store replies in hand.
-    stored: Stores,
-    /// The members that owe a reply to the store.
-    awaited: Voters,
-    /// It is sent the record unhurried, while the others seem to be enough.
-    spare: Option<NodeId>,
-    confirm: Option<Confirm>,
-    /// For rounds to come: this node, if it has a replica that has not refused.
-    decider: Option<NodeId>,
-    has_sought_confirmation: bool,
-    has_retried: bool,
 }
 
-/// All but the last two are fixed when the round begins.
+/// Its round, its decider and its members are fixed when it begins.
 #[derive(Clone, Hash)]
+#[repr(C)]
 struct Confirm {
     round: RoundId,
-    /// A store reply that comes later cannot join.
-    members: Stores,
-    /// It need not be a member, so that no write waits for one particular disk.
-    decider: Option<NodeId>,
     confirmed: Voters,
     /// How long the latest of those took to reply.
     confirmed_after: Micros,
+    /// It need not be a member, so that no write waits for one particular disk.
+    decider: Option<NodeId>,
+    /// A store reply that comes later cannot join.
+    members: Stores,
 }
 
 pub(super) enum Finished {
@@ -81,6 +85,10 @@ pub(super) enum Finished {
 }
 
 impl Finish {
+    /// How much of it every reply needs.
+    pub const BYTES_FOR_A_REPLY: usize =
+        offset_of!(Finish, confirm) + offset_of!(Confirm, members.incarnations);
+
     pub fn begin(
         epoch: Epoch,
         record: Record,
@@ -117,13 +125,6 @@ impl Finish {
         Finish::begin(epoch, Record::new(b"", Tag::NONE, None), Parent::None, limits, context)
     }
 
-    /// Loads what the next reply will need.
-    pub fn touch(&self) {
-        let confirm = self.confirm.as_ref().map(|it| (it.round, it.confirmed.is_empty()));
-        black_box((self.store_round, self.has_stored(0), self.awaited.is_empty(), confirm));
-        black_box((self.stored.incarnations.len(), self.decider));
-    }
-
     pub fn outbid_by(&self) -> u64 {
         self.outbid.1
     }
@@ -145,13 +146,13 @@ impl Finish {
             || self.confirm.as_ref().is_some_and(|confirm| confirm.round == round)
     }
 
-    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Finished> {
-        let Reply { from, round, answer } = reply;
+    pub fn on_reply(&mut self, reply: &Reply, context: &mut Context) -> Option<Finished> {
+        let Reply { from, round, ref answer } = *reply;
         let membership = context.membership;
         if round == self.store_round {
             self.awaited.remove(from);
         }
-        match answer {
+        match *answer {
             Some((_, Answer::Stored { incarnation, .. })) => self.stored.insert(from, incarnation),
             Some((_, Answer::Confirmed)) => {
                 let confirm = self.confirm.as_mut()?;
@@ -164,8 +165,8 @@ impl Finish {
                 }
                 self.ask_decider(context);
             }
-            refusal => {
-                if let Some((epoch, Answer::Outbid(promised))) = refusal {
+            _ => {
+                if let Some((epoch, Answer::Outbid(promised))) = *answer {
                     context.note_minimum(epoch, self.record.tag().version, promised.minimum);
                     if self.outbid.0.is_empty() {
                         self.outbid_after = context.now.abs_diff(self.began_at);
@@ -245,12 +246,13 @@ impl Finish {
             && !membership.is_write_quorum(|it| !outbid.contains(it) && is_likely(it))
     }
 
-    fn store(&self) -> Request {
+    fn store(&self, context: &Context) -> Message {
         let Finish { epoch, parent, limits, .. } = *self;
-        match self.record.tag() {
+        let request = match self.record.tag() {
             Tag::NONE => Request::RaiseLimits { epoch, limits },
             _ => Request::Store { epoch, record: self.record.clone(), parent, limits },
-        }
+        };
+        context.message(self.store_round, request)
     }
 
     fn has_stored(&self, node: NodeId) -> bool {
@@ -270,24 +272,19 @@ impl Finish {
     }
 
     fn send_stores(&mut self, context: &mut Context) {
-        let request = self.store();
+        let store = self.store(context);
         for &node in context.membership.members() {
             let is_queued = self.awaited.contains(node) && context.is_queued_at(node);
             if !(self.has_stored(node) || is_queued) {
                 self.awaited.insert(node);
-                if self.spare == Some(node) {
-                    context.ask_unhurried(node, self.store_round, request.clone());
-                } else {
-                    context.ask(node, self.store_round, request.clone());
-                }
+                context.ask_to_store(node, &store, self.spare != Some(node));
             }
         }
     }
 
     fn hurry_spare(&mut self, context: &mut Context) {
         if let Some(node) = self.spare.take().filter(|&it| self.awaited.contains(it)) {
-            let request = self.store();
-            context.ask(node, self.store_round, request);
+            context.ask_to_store(node, &self.store(context), true);
         }
     }
 
@@ -339,11 +336,8 @@ impl Finish {
         for &node in membership.members() {
             // While the shard is healthy, readers wait only at the replicas that have confirmed.
             let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));
-            if !is_healthy || (has_confirmed && membership.is_replica(node)) {
-                context.out.send(node, settle.clone());
-            } else {
-                context.out.send_unhurried(node, settle.clone());
-            }
+            let is_hurried = !is_healthy || (has_confirmed && membership.is_replica(node));
+            context.out.send_copy(node, &settle, is_hurried);
         }
     }
 }

@@ -224,13 +224,14 @@ impl Coordinator {
                         offset_of!(Task, work) + 2 * size_of::<u128>(),
                     ),
                 }
-                tasks.push(task);
+                tasks.push((task, reply));
             }
         }
-        for task in tasks {
-            match &task.work {
-                Work::Read(read) => read.touch(),
-                work => work.writing().into_iter().for_each(Writing::touch),
+        for &(task, reply) in &tasks {
+            match (&task.work, reply) {
+                (Work::Read(read), _) => read.touch(),
+                (Work::Write(writing), Ok((_, answer))) => writing.fetch_for(answer),
+                _ => {}
             }
         }
     }
@@ -318,8 +319,9 @@ impl Coordinator {
             _ => {}
         }
         let (shard, deadline) = (task.shard, self.settings.deadline);
-        let is_recovering = reply == Err(Refusal::Recovering);
-        let is_halted = reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership);
+        let is_recovering = matches!(reply, Err(Refusal::Recovering));
+        let is_halted =
+            matches!(reply, Err(Refusal::Stranded)) && task.is_halted_without(from, membership);
         let outcome = if is_halted {
             Some(task.work.failure(Failure::Halted))
         } else if task.work.is_querying()

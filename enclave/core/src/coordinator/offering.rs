@@ -53,6 +53,9 @@ impl Coordinator {
     pub(super) fn send_offers(&mut self, slot: usize) {
         let task = &mut self.tasks[slot];
         let Work::Write(writing) = &task.work else { return };
+        if writing.offered_at().is_none() {
+            return;
+        }
         for offer in writing.offers(OfferId::slot_of(self.number, slot)) {
             let ticket = task.ticket_at(offer.id.place as usize).take();
             self.outcomes.extend(ticket.map(|it| (it, Outcome::Offer(Box::new(offer)))));

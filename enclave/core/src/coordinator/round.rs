@@ -106,27 +106,28 @@ impl Context<'_> {
         *self.retry = Retry { at, began_at, interval, timeouts: 0, ..*self.retry };
     }
 
-    pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
-        let has_a_record = matches!(request, Request::Store { .. });
-        let is_a_store = has_a_record || matches!(request, Request::RaiseLimits { .. });
-        let (shard, membership) = (self.shard, self.membership.number());
-        let message = Message::Request { round, shard, membership, request };
-        if !is_a_store {
-            let has_left = self.shared.send_with_check((node, round, message), self.now, self.out);
-            self.retry.is_waiting_to_leave |= !has_left;
-            return;
-        }
-        // A replica's reply to a record waits for the disk, so it says nothing of its speed at reads.
-        if !has_a_record || self.membership.is_notary(node) {
-            self.shared.choice.peers.on_request(node, round, self.now);
-        }
-        self.out.send(node, message);
+    pub fn message(&self, round: RoundId, request: Request) -> Message {
+        Message::Request { round, shard: self.shard, membership: self.membership.number(), request }
     }
 
-    /// It may wait for a later packet, so it is not timed.
-    pub fn ask_unhurried(&mut self, node: NodeId, round: RoundId, request: Request) {
-        let (shard, membership) = (self.shard, self.membership.number());
-        self.out.send_unhurried(node, Message::Request { round, shard, membership, request });
+    /// For any request but a store.
+    #[inline]
+    pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
+        let message = self.message(round, request);
+        let has_left = self.shared.send_with_check((node, round, message), self.now, self.out);
+        self.retry.is_waiting_to_leave |= !has_left;
+    }
+
+    /// A store needs no check. One that may wait for a later packet is not timed.
+    pub fn ask_to_store(&mut self, node: NodeId, store: &Message, is_hurried: bool) {
+        // A replica's reply to a record waits for the disk, so it says nothing of its speed at reads.
+        if let Message::Request { round, request, .. } = store
+            && is_hurried
+            && (!matches!(request, Request::Store { .. }) || self.membership.is_notary(node))
+        {
+            self.shared.choice.peers.on_request(node, *round, self.now);
+        }
+        self.out.send_copy(node, store, is_hurried);
     }
 
     /// Whether a request that `node` has not answered in time is probably only waiting its turn. A
@@ -146,7 +147,7 @@ impl Context<'_> {
 
     pub fn tell_all(&mut self, message: &Message) {
         for &node in self.membership.members() {
-            self.out.send(node, message.clone());
+            self.out.send_copy(node, message, true);
         }
     }
 

@@ -6,8 +6,6 @@
 
 mod decision;
 
-use std::hint::black_box;
-
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::decision::{Step, can_bid_blind};
@@ -18,13 +16,18 @@ use super::query::{Query, Seen};
 use super::round::{Context, Reply};
 use crate::flow::timing::{GRANULE, INTERVAL, SLOW_ROUND};
 use crate::protocol::record::HIGHEST_CLOCK;
+use crate::table::fetch_start;
 use crate::{
-    Descent, Epoch, Failure, Key, Limits, Membership, Message, Micros, NodeId, Offer, OfferId,
-    Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag, Write,
+    Answer, Descent, Epoch, Failure, Key, Limits, Membership, Message, Micros, NodeId, Offer,
+    OfferId, Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag,
+    Write,
 };
 
+/// Its stage comes first, and a [`Finish`] first in that, so that most replies need load only the start of it.
 #[derive(Clone, Hash)]
+#[repr(C)]
 pub(super) struct Writing {
+    stage: Stage,
     key: Key,
     batch: Batch,
     /// The clock ranks a blind write above an earlier one that was abandoned. It is read as the
@@ -56,10 +59,10 @@ pub(super) struct Writing {
     attempts: Each<(Proposal, Effect)>,
     /// The proposals that it has reserved, and made no record of.
     unused: Each<Proposal>,
-    stage: Stage,
 }
 
 #[derive(Clone, Hash)]
+#[repr(u8)]
 enum Stage {
     Querying(Query),
     RaisingLimit(Finish),
@@ -142,12 +145,11 @@ impl Writing {
         }
     }
 
-    /// Loads what the next reply will need.
-    pub fn touch(&self) {
-        black_box((self.key.len(), self.version, self.attempts.len()));
-        if let Stage::Finishing(finish, _) = &self.stage {
-            finish.touch();
-        }
+    /// Begins to load what this answer will need.
+    pub fn fetch_for(&self, answer: &Answer) {
+        let is_short = matches!(answer, Answer::Stored { .. } | Answer::Confirmed);
+        let start = align_of::<Finish>() + Finish::BYTES_FOR_A_REPLY;
+        fetch_start(self, if is_short { start } else { usize::MAX });
     }
 
     pub fn key(&self) -> &Key {
@@ -275,7 +277,7 @@ impl Writing {
             let (shard, key, proposals) = (context.shard, self.key.clone(), self.unused.to_vec());
             let release = Message::Release { shard, key, proposals };
             for &node in context.membership.replicas() {
-                context.out.send(node, release.clone());
+                context.out.send_copy(node, &release, true);
             }
         }
         Some(outcome)
@@ -286,7 +288,7 @@ impl Writing {
             self.hear(reply, context);
             return self.advance(context);
         };
-        match (finish.on_reply(reply, context)?, &mut self.stage) {
+        match (finish.on_reply(&reply, context)?, &mut self.stage) {
             (Finished::Outbid, _) => self.pause(context),
             (Finished::Complete(record), Stage::Finishing(_, outcomes)) => {
                 let outcomes = std::mem::take(outcomes);
@@ -515,7 +517,7 @@ impl Writing {
             let attempts = self.attempts.iter().map(|attempt| attempt.0).collect();
             let (is_a_change, reserves) = (self.is_a_change, self.reserves());
             let limits = context.limits();
-            Box::new(Prepare { proposal, is_a_change, reserves, limits, attempts })
+            Prepare { proposal, is_a_change, reserves, limits, attempts }
         });
         let (key, size_bytes) = (self.key.clone(), self.batch.size_bytes());
         let request = Request::Query { key, version: self.version, size_bytes, prepare };

@@ -69,10 +69,6 @@ impl Confirmations {
         }
     }
 
-    pub fn touch(&self) -> (u64, Option<u64>) {
-        (self.firm.counter, self.retractable.first().map(|it| it.tag.counter))
-    }
-
     pub fn add_firm(&mut self, tag: Tag) {
         self.firm = self.firm.max(tag);
     }

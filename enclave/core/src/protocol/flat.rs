@@ -125,7 +125,7 @@ impl FlatBatch {
                 key
             }
             Request::Query { ref key, version, size_bytes, ref prepare } => {
-                let (flags, proposal, (epoch, limits)) = match prepare.as_deref() {
+                let (flags, proposal, (epoch, limits)) = match prepare {
                     Some(it) => (bits([true, it.is_a_change, it.reserves]), it.proposal, it.limits),
                     None => Default::default(),
                 };
@@ -225,8 +225,7 @@ fn unpack_request(
             let (version, size_bytes, epoch) = (words.next(), words.next() as u32, words.next());
             let (proposal, limits) = (words.proposal(), (epoch, words.limits()));
             let (is_a_change, reserves, attempts) = (flag(1), flag(2), Vec::new());
-            let prepare =
-                || Box::new(Prepare { proposal, is_a_change, reserves, limits, attempts });
+            let prepare = || Prepare { proposal, is_a_change, reserves, limits, attempts };
             Request::Query { key, version, size_bytes, prepare: flag(0).then(prepare) }
         }
         _ => {

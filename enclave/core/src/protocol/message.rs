@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Confirmation, Digest, Epoch, Era, Fingerprint, HashRange, Incarnation, Key, Limits,
     MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Proposal, Reading, Record,
-    RoundId, ShardId, Tag, Usage,
+    RoundId, ShardId, Tag, Usage, Visit,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -16,6 +16,14 @@ pub trait Outbox {
     /// a later one's packet.
     fn send_unhurried(&mut self, to: NodeId, message: Message) {
         self.send(to, message);
+    }
+
+    /// As one of those two, for a message that goes to several nodes. A link that encodes it needs no clone.
+    fn send_copy(&mut self, to: NodeId, message: &Message, is_hurried: bool) {
+        match is_hurried {
+            true => self.send(to, message.clone()),
+            false => self.send_unhurried(to, message.clone()),
+        }
     }
 
     /// Whether the page that answers this pull is known to be on its way, however slowly.
@@ -121,7 +129,7 @@ pub enum Request {
         version: u64,
         size_bytes: u32,
         /// `None` for a blind write.
-        prepare: Option<Box<Prepare>>,
+        prepare: Option<Prepare>,
     },
     Store {
         epoch: Epoch,
@@ -302,24 +310,21 @@ impl Message {
         }
     }
 
-    /// The key that a replica will look up for it.
-    /// A member that has the digest will not look the key up.
-    pub fn key_to_prefetch(&self) -> Option<(ShardId, &[u8], Option<Digest>)> {
-        let key: &[u8] = match self {
-            Message::Settle { key, .. } => key,
-            Message::Request { request, .. } => match request {
-                Request::Read { key, .. }
-                | Request::Query { key, .. }
-                | Request::Confirm { key, .. } => key,
-                Request::Store { record, .. } => record.key(),
-                Request::Compare { key, digest, .. } => {
-                    return Some((self.shard()?, key, Some(*digest)));
-                }
+    /// The register that a replica will visit for it.
+    #[inline]
+    pub fn key_to_prefetch(&self) -> Option<(ShardId, &[u8], Visit<'_>)> {
+        match *self {
+            Message::Settle { shard, ref key, .. } => Some((shard, key, Visit::Settle)),
+            Message::Request { shard, ref request, .. } => Some(match request {
+                Request::Read { key, .. } => (shard, key, Visit::Read),
+                Request::Compare { key, digest, .. } => (shard, key, Visit::Compare(digest)),
+                Request::Query { key, .. } => (shard, key, Visit::Query),
+                Request::Store { record, .. } => (shard, record.key(), Visit::Store),
+                Request::Confirm { key, .. } => (shard, key, Visit::Confirm),
                 _ => return None,
-            },
-            _ => return None,
-        };
-        Some((self.shard()?, key, None))
+            }),
+            _ => None,
+        }
     }
 
     pub fn may_hold_up_a_read(&self) -> bool {

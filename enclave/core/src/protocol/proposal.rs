@@ -3,6 +3,8 @@
 //! A *change* is a write whose outcome depends on what the register holds. As in Paxos, it first has a read
 //! quorum promise to store nothing below its proposal, and builds on the highest record that they hold.
 
+use std::io::{self, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Epoch, Tag};
@@ -11,19 +13,8 @@ use crate::{Epoch, Tag};
 const CHANGE: u32 = u32::from_le_bytes(*b"chng");
 
 /// The part of a tag that orders the records of one epoch and version.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshDeserialize)]
+#[repr(C, packed(8))]
 pub struct Proposal {
     pub counter: u64,
     pub writer: u128,
@@ -99,6 +90,12 @@ pub enum Parent {
     /// It is a blind write.
     None,
     Record(Proposal),
+}
+
+impl BorshSerialize for Proposal {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.counter, self.writer).serialize(writer)
+    }
 }
 
 impl Proposal {

@@ -1,5 +1,6 @@
 //! What a register holds: a key, a value or a tombstone, and the tag that orders it.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::io::{self, Read, Write};
@@ -53,19 +54,10 @@ pub enum Kind {
 ///
 /// The epoch comes first so that a record which a vouch did not see can never outrank a write
 /// made after that vouch, should its disk turn up in a later salvage.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
+///
+/// Its writer's alignment would add a fifth to it, and to every message and task that holds one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshDeserialize)]
+#[repr(C, packed(8))]
 pub struct Tag {
     pub epoch: Epoch,
     /// Chosen by the client of a versioned write; 0 for a plain one.
@@ -100,28 +92,46 @@ impl Tag {
 
     #[inline]
     pub(crate) fn from_bytes(bytes: &[u8; TAG_BYTES]) -> Tag {
-        Tag::deserialize(&mut &bytes[..]).expect("any TAG_BYTES bytes are a tag")
+        let [epoch, version, counter, low, high] = words(bytes);
+        Tag { epoch, version, counter, writer: u128::from(high) << u64::BITS | u128::from(low) }
     }
 }
 
+impl BorshSerialize for Tag {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.epoch, self.version, self.counter, self.writer).serialize(writer)
+    }
+}
+
+#[inline]
+fn words<const N: usize>(bytes: &[u8]) -> [u64; N] {
+    bytes.as_chunks().0.first_chunk().expect("there are enough").map(u64::from_le_bytes)
+}
+
 /// A register's name. One of the usual length needs no allocation.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(SmallVec<[u8; 40]>);
+#[derive(Clone)]
+pub struct Key(KeyBytes);
+
+const SHORT_KEY_BYTES: usize = 46;
+
+#[derive(Clone)]
+enum KeyBytes {
+    Short(u8, [u8; SHORT_KEY_BYTES]),
+    Long(Box<[u8]>),
+}
 
 impl Key {
     /// # Panics
     /// If the key is longer than [`MAX_KEY_BYTES`].
+    #[inline]
     pub fn new(bytes: &[u8]) -> Key {
         assert!(bytes.len() <= MAX_KEY_BYTES);
-        Key(SmallVec::from_slice(bytes))
-    }
-}
-
-/// A derived clone would copy one byte at a time.
-impl Clone for Key {
-    #[inline]
-    fn clone(&self) -> Key {
-        Key(SmallVec::from_slice(self))
+        let mut short = [0; SHORT_KEY_BYTES];
+        let Some(room) = short.get_mut(..bytes.len()) else {
+            return Key(KeyBytes::Long(bytes.into()));
+        };
+        room.copy_from_slice(bytes);
+        Key(KeyBytes::Short(bytes.len() as u8, short))
     }
 }
 
@@ -130,7 +140,38 @@ impl Deref for Key {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            KeyBytes::Short(length, bytes) => &bytes[..usize::from(*length)],
+            KeyBytes::Long(bytes) => bytes,
+        }
+    }
+}
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Key) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for Key {}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Key) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl Hash for Key {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
     }
 }
 
@@ -237,18 +278,21 @@ impl Record {
         self.has(LIFTED_AGAIN)
     }
 
+    #[inline]
     pub fn tag(&self) -> Tag {
         Tag::from_bytes(self.0[AUTHORSHIP_BYTES..].first_chunk().expect("it has a header"))
     }
 
     pub fn authorship(&self) -> Authorship {
-        Authorship::deserialize(&mut &self.0[..AUTHORSHIP_BYTES]).expect("two numbers")
+        let [password, time] = words(&self.0);
+        Authorship { password, time }
     }
 
     pub fn kind(&self) -> Kind {
         if self.has(HASH) { Kind::Hash } else { Kind::String }
     }
 
+    #[inline]
     pub fn key(&self) -> &[u8] {
         &self.0[HEADER_BYTES..self.key_end()]
     }
@@ -262,6 +306,7 @@ impl Record {
         (!self.has(TOMBSTONE)).then(|| self.body())
     }
 
+    #[inline]
     pub fn content(&self) -> Content {
         match (self.has(BARE), self.has(TOMBSTONE)) {
             (true, _) => Content::Bare,
@@ -275,6 +320,7 @@ impl Record {
     }
 
     /// Orders records by their tags, and puts a whole record above its own bare tag.
+    #[inline]
     pub fn rank(&self) -> (Tag, bool) {
         (self.tag(), !self.is_bare())
     }
@@ -321,6 +367,7 @@ impl Record {
         Parts { tag, origins: origins.into(), ..self.parts() }.assemble()
     }
 
+    #[inline]
     pub fn parts(&self) -> Parts<'_> {
         Parts {
             key: self.key(),
@@ -329,7 +376,7 @@ impl Record {
             content: self.content(),
             kind: self.kind(),
             body: self.body(),
-            origins: self.origins().collect(),
+            origins: if self.is_lifted() { self.origins().collect() } else { Origins::new() },
         }
     }
 
@@ -401,9 +448,8 @@ impl<'a> Parts<'a> {
     /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
     /// never open: a lift is marked, unless it has been made bare, and a reset names its ballot as the writer.
     pub(crate) fn shows_service(&self) -> bool {
-        self.origins.is_empty()
-            && self.content != Content::Bare
-            && self.tag.writer != self.tag.epoch.into()
+        self.origins.is_empty() && self.content != Content::Bare && { self.tag.writer }
+            != self.tag.epoch.into()
     }
 
     /// # Panics
@@ -441,11 +487,15 @@ impl<'a> Parts<'a> {
         let lifts = [0, LIFTED, LIFTED | LIFTED_AGAIN][origins.len()];
         let flags = content | lifts | if kind == Kind::Hash { HASH } else { 0 };
         let words = [authorship.password, authorship.time, tag.epoch, tag.version, tag.counter];
-        writer.write_all(words.map(u64::to_le_bytes).as_flattened())?;
-        writer.write_all(&tag.writer.to_le_bytes())?;
-        writer.write_all(&[flags])?;
-        write_bytes(key, writer)?;
-        writer.write_all(body)?;
+        let mut header = [flags; HEADER_BYTES];
+        header[..size_of_val(&words)].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        header[size_of_val(&words)..FLAGS_AT].copy_from_slice(&tag.writer.to_le_bytes());
+        header[FLAGS_AT + 1..].copy_from_slice(&(key.len() as u16).to_le_bytes());
+        writer.write_all(&header)?;
+        writer.write_all(key)?;
+        if !body.is_empty() {
+            writer.write_all(body)?;
+        }
         more.into_iter().try_for_each(|piece| writer.write_all(piece))?;
         origins.iter().try_for_each(|origin| writer.write_all(&origin.to_le_bytes()))
     }
@@ -476,7 +526,7 @@ impl Hash for Record {
 // Keys and values stay out of logs and panic messages.
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Key({} bytes)", self.0.len())
+        write!(f, "Key({} bytes)", self.len())
     }
 }
 
@@ -488,15 +538,16 @@ impl fmt::Debug for Record {
 
 impl BorshSerialize for Key {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_bytes(&self.0, writer)
+        write_bytes(self, writer)
     }
 }
 
 impl BorshDeserialize for Key {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Key> {
-        let mut bytes = SmallVec::from_elem(0, read_length(reader, MAX_KEY_BYTES)?);
+        let length = read_length(reader, MAX_KEY_BYTES)?;
+        let mut bytes = SmallVec::<[u8; 64]>::from_elem(0, length);
         reader.read_exact(&mut bytes)?;
-        Ok(Key(bytes))
+        Ok(Key::new(&bytes))
     }
 }
 

@@ -34,6 +34,7 @@ mod successors;
 mod transfer;
 mod witnesses;
 
+use std::mem::offset_of;
 use std::sync::Arc;
 
 pub use self::cache::{Cache, KeptDisk};
@@ -50,17 +51,20 @@ use self::successors::Successors;
 use crate::protocol::log::NoDisk;
 
 use crate::protocol::unique::Unique;
-use crate::table::{Table, fetch, fetch_start};
+use crate::table::{Table, Visit, fetch_start};
 use crate::{
     Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Keep, Kept, Key, Limits, Log,
     Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Position, ProcessNumber, Pull,
     Record, Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
+/// What a request reads comes first, here and in [`Serving`], so that it lies in adjacent cache lines.
 #[derive(Clone, Hash)]
+#[repr(C)]
 pub struct Replica {
     me: Me,
     membership: Arc<Membership>,
+    state: State,
     unique: Unique,
     /// While reports say that it has been left behind.
     successors: Option<Successors>,
@@ -68,7 +72,6 @@ pub struct Replica {
     is_early: bool,
     /// See [`Replica::set_process`].
     process: Option<ProcessNumber>,
-    state: State,
 }
 
 #[derive(Clone, Copy, Hash)]
@@ -88,6 +91,7 @@ pub struct Response {
 
 #[derive(Clone, Hash)]
 #[allow(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
+#[repr(u8)]
 enum State {
     Loading(Table),
     Recovering(Recovering),
@@ -179,11 +183,12 @@ impl Replica {
     pub fn receive(&mut self, from: NodeId, message: Message, log: &dyn Log) -> Option<Response> {
         let log = self.own(log);
         match message {
-            Message::Request { round, membership, request, .. } => {
-                let result = match &mut self.state {
+            Message::Request { round, membership, ref request, .. } => {
+                let mut after = 0;
+                let reply = match &mut self.state {
                     _ if membership != self.membership.number() => Err(Refusal::Outdated),
                     State::Serving(serving) => {
-                        serving.answer(request, from, self.me, &mut self.unique, log)
+                        serving.answer(request, from, self.me, &mut self.unique, log, &mut after)
                     }
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
@@ -192,8 +197,6 @@ impl Replica {
                     State::Fenced(_) => Err(Refusal::Stranded),
                     State::Loading(_) | State::Recovering(_) => Err(Refusal::Recovering),
                 };
-                let after = result.as_ref().map_or(0, |&(_, _, after)| after);
-                let reply = result.map(|(epoch, answer, _)| (epoch, answer));
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
             Message::Pull { round, source, pull, .. } => {
@@ -212,9 +215,9 @@ impl Replica {
                 }
                 None
             }
-            Message::Settle { epoch, key, tag, limits, .. } => {
+            Message::Settle { epoch, ref key, tag, limits, .. } => {
                 if let State::Serving(serving) = &mut self.state {
-                    serving.settle(epoch, &key, tag, limits);
+                    serving.settle(epoch, key, tag, limits);
                 }
                 None
             }
@@ -504,20 +507,19 @@ impl Replica {
     }
 
     /// Makes the lookups of these keys that follow quicker, and has no other effect. It pays from two keys to
-    /// [`PREFETCH_KEYS`](crate::PREFETCH_KEYS). A member whose secret digest is the one given will not look its key up.
-    pub fn prefetch(keys: &[(&Replica, &[u8], Option<crate::Digest>)]) {
-        for &(replica, ..) in keys {
-            fetch_start(&replica.state, 1);
-            fetch(&replica.me);
-            fetch(&replica.membership);
+    /// [`PREFETCH_KEYS`](crate::PREFETCH_KEYS).
+    pub fn prefetch(visits: &[(&Replica, &[u8], Visit)]) {
+        for &(replica, _, visit) in visits {
+            fetch_start(replica, offset_of!(Replica, state) + Serving::bytes_for(visit));
         }
-        for &(replica, ..) in keys {
-            fetch(replica.tables().0);
-            fetch(&*replica.membership);
-        }
-        let tables = keys.iter().map(|&(replica, key, digest)| (replica.tables().0, key, digest));
-        let needed = tables.filter(|&(table, _, digest)| digest != Some(table.secret_digest()));
-        crate::table::prefetch(needed.map(|(table, key, _)| (table, key)));
+        crate::table::prefetch(visits.iter().filter_map(|&(replica, key, visit)| {
+            let State::Serving(serving) = &replica.state else { return None };
+            fetch_start(&*replica.membership, 1);
+            if matches!(visit, Visit::Query | Visit::Store) {
+                serving.promises.fetch_room();
+            }
+            Some((&serving.table, key, visit))
+        }));
     }
 
     pub fn is_loading(&self) -> bool {

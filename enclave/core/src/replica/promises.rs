@@ -10,6 +10,7 @@ use indexmap::{Equivalent, IndexMap};
 use smallvec::SmallVec;
 
 use crate::flow::timing::MEMORY;
+use crate::table::fetch_next;
 use crate::{
     Descent, Epoch, Key, Limits, Micros, Parent, Prepare, Promise, Promised, Proposal, Record,
     Settings, Tag,
@@ -130,6 +131,16 @@ impl Promises {
         let own = entry.iter().flat_map(|entry| &entry.reserved).copied();
         let reserved = (version == 0).then(|| own.fold(self.reserved, Proposal::max));
         Promised { counter, minimum, reserved: reserved.unwrap_or_default() }
+    }
+
+    /// As in [`Promises::promised`]. Versioned writes reserve nothing, so this looks no entry up for them.
+    pub fn reserved(&self, key: &[u8], version: u64) -> Proposal {
+        if version == 0 { self.promised(key, 0).reserved } else { Proposal::default() }
+    }
+
+    /// Begins to load the place of the next new entry.
+    pub fn fetch_room(&self) {
+        self.recent.last().inspect(|(_, last)| fetch_next(*last));
     }
 
     /// `newest` is the tag that the reply will give.

@@ -1,6 +1,7 @@
 //! A member that is known to hold everything it has ever helped to complete.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::offset_of;
 
 use super::collector::Collector;
 use super::logged::Logged;
@@ -14,8 +15,8 @@ use super::witnesses::Witnesses;
 use super::{Context, Me};
 use crate::flow::timing::is_due;
 use crate::protocol::unique::Unique;
-use crate::table::Table;
 use crate::table::register::{Pending, Register};
+use crate::table::{Table, Visit};
 use crate::watch::feed::Feed;
 use crate::{
     Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Held, Keeping, Lack, Limits,
@@ -30,16 +31,19 @@ const CATCH_UP_INTERVAL: Micros = crate::HEALING / 2;
 const RECENT_DIGESTS: usize = 4;
 
 #[derive(Clone, Hash)]
+#[repr(C)]
 pub(super) struct Serving {
     epoch: Epoch,
+    pub quota: Quota,
+    /// Only while somebody watches the shard.
+    pub feed: Option<Box<Feed>>,
     /// As the vouch gave it, or the members that this one recovered among.
     pub era: Era,
-    pub keeping: Keeping,
     pub table: Table,
-    pub collector: Collector,
-    pub logged: Logged,
     pub promises: Promises,
-    pub quota: Quota,
+    pub logged: Logged,
+    pub keeping: Keeping,
+    pub collector: Collector,
     pub hold: Hold,
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
@@ -59,8 +63,6 @@ pub(super) struct Serving {
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
-    /// Only while somebody watches the shard.
-    pub feed: Option<Box<Feed>>,
 }
 
 /// The step of a move in which the new side takes over what the old side alone completed.
@@ -118,17 +120,27 @@ impl Serving {
         &self.table
     }
 
-    /// The answer may leave once the log is durable up to the position returned with it.
+    /// How much of it a visit reads, with the tag of its state in front.
+    pub fn bytes_for(visit: Visit) -> usize {
+        align_of::<Serving>()
+            + match visit {
+                Visit::Read | Visit::Compare(_) | Visit::Confirm => offset_of!(Serving, promises),
+                Visit::Query | Visit::Settle => offset_of!(Serving, logged),
+                Visit::Store => offset_of!(Serving, keeping),
+            }
+    }
+
+    /// The answer may leave once the log is durable up to where this puts `after`.
     pub fn answer(
         &mut self,
-        request: Request,
+        request: &Request,
         from: NodeId,
         me: Me,
         unique: &mut Unique,
         log: &dyn Log,
-    ) -> Result<(Epoch, Answer, Position), Refusal> {
-        let mut after = 0;
-        let answer = match request {
+        after: &mut Position,
+    ) -> Result<(Epoch, Answer), Refusal> {
+        let answer = match *request {
             Request::Store { epoch, .. }
             | Request::RaiseLimits { epoch, .. }
             | Request::Confirm { epoch, .. }
@@ -143,10 +155,10 @@ impl Serving {
             Request::Query { .. } | Request::Store { .. } if log.is_backlogged() => {
                 return Err(Refusal::Backlogged);
             }
-            Request::Store { record, .. } if self.quota.refuses(&record, &self.table) => {
+            Request::Store { ref record, .. } if self.quota.refuses(record, &self.table) => {
                 return Err(Refusal::Backlogged);
             }
-            Request::Read { key, have } => match self.table.get(&key) {
+            Request::Read { ref key, have } => match self.table.get(key) {
                 register if from == me.node && register.is_none_or(|it| it.is_settled()) => {
                     Answer::AtRest(self.read(register, have), self.table.secret_digest())
                 }
@@ -161,21 +173,21 @@ impl Serving {
             {
                 Answer::Read(Reading { exposed: Exposure::firm(have), ..Reading::default() })
             }
-            Request::Compare { key, have, .. } => {
-                Answer::Read(self.read(self.table.get(&key), have))
+            Request::Compare { ref key, have, .. } => {
+                Answer::Read(self.read(self.table.get(key), have))
             }
-            Request::Query { key, version, size_bytes, prepare } => {
+            Request::Query { ref key, version, size_bytes, ref prepare } => {
                 // Only replicas' promises count, and every write quorum has one of each read quorum of those.
-                let prepare = prepare.filter(|_| !me.is_notary);
-                Answer::Newest(self.query(&key, version, size_bytes as usize, prepare.as_deref()))
+                let prepare = prepare.as_ref().filter(|_| !me.is_notary);
+                Answer::Newest(self.query(key, version, size_bytes as usize, prepare))
             }
-            Request::Store { record, parent, .. }
-                if !(me.is_notary || self.promises.accept(&record, parent)) =>
+            Request::Store { ref record, parent, .. }
+                if !(me.is_notary || self.promises.accept(record, parent)) =>
             {
                 Answer::Outbid(self.promises.promised(record.key(), record.tag().version))
             }
             Request::RaiseLimits { limits, .. } => self.store_limits(limits, me, log),
-            Request::Store { record, limits, .. } => {
+            Request::Store { ref record, limits, .. } => {
                 // The reply says that this record or a higher one is on the disk.
                 if (log.may_lack_records() || log.is_behind(me.shard))
                     && let Some(held) = self.table.newest(record.key())
@@ -184,25 +196,25 @@ impl Serving {
                     self.logged.append(Entry::Keep(held), me.shard, log);
                 }
                 self.promises.on_stored(record.tag());
-                self.learn(&record, false, me.shard, log);
-                after = self.logged.position;
+                self.learn(record, false, me.shard, log);
+                *after = self.logged.position;
                 self.store_limits(limits, me, log)
             }
-            Request::Confirm { key, confirmation, .. } => {
-                if !self.table.confirm(&key, confirmation) {
+            Request::Confirm { ref key, confirmation, .. } => {
+                if !self.table.confirm(key, confirmation) {
                     return Err(Refusal::Outdated);
                 }
                 Answer::Confirmed
             }
-            Request::List { bucket, after } => {
+            Request::List { bucket, ref after } => {
                 let (page, more) = crate::Listing::page(&self.table, bucket, after.as_deref());
                 Answer::Keys { page, more }
             }
-            Request::Follow { since, interest, wants_hints } => {
-                Answer::Excerpt(Box::new(self.excerpt(since, &interest, wants_hints, unique)))
+            Request::Follow { since, ref interest, wants_hints } => {
+                Answer::Excerpt(Box::new(self.excerpt(since, interest, wants_hints, unique)))
             }
         };
-        Ok((self.epoch, answer, after))
+        Ok((self.epoch, answer))
     }
 
     pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag, limits: Limits) {
@@ -271,12 +283,13 @@ impl Serving {
             && self.copy.is_none()
             && self.collector.is_idle()
             && self.promises.is_empty()
-            && self.table.totals().unsettled == 0
+            && self.table.is_at_rest()
     }
 
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.promises.poll(context.now, self.table.settings());
+        self.table.shrink();
         self.feed.take_if(|feed| !feed.poll(self.table.settings().memberships.len(), context.now));
         self.hold.poll(self.table.settings().collection_period, context.now);
         self.carry_on_copying(peers, context);
@@ -337,7 +350,7 @@ impl Serving {
         }
         let tag = newest.map_or(Tag::NONE, |(tag, _)| tag);
         // A write need not outrank its own reservation.
-        let reserved = self.promises.promised(key, version).reserved;
+        let reserved = self.promises.reserved(key, version);
         let settled = register.map_or(Tag::NONE, |it| it.settled_tag());
         let promise = prepare.map(|it| self.promises.prepare(key, version, it, tag, settled));
         Newest {
@@ -474,8 +487,9 @@ impl Target for Serving {
         if self.is_below_horizon(record) {
             return;
         }
-        self.collector.has_tombstones |=
-            record.content() == Content::Tombstone && record.tag().version == 0;
+        if record.content() == Content::Tombstone && record.tag().version == 0 {
+            self.collector.has_tombstones = true;
+        }
         if is_settled {
             self.on_settled(record.key());
         }

@@ -3,7 +3,7 @@
 //! They go in groups, whose cache misses overlap and whose digests are [hashed together](super::lanes).
 
 use super::Table;
-use super::digest::Digests;
+use super::digest::{Digests, Totals};
 use super::lanes::LANES;
 use super::prefetch::prefetch_positions;
 use crate::table::register::{Register, Summary};
@@ -22,7 +22,7 @@ impl Table {
             positions.iter_mut().zip(group).for_each(|(at, it)| *at = self.position(it.key));
             let positions = &positions[..group.len()];
             if !positions.is_sorted() {
-                prefetch_positions(positions.iter().map(|&position| (&*self, position)));
+                prefetch_positions(positions.iter().map(|&position| (&*self, position, true)));
             }
             let mut held = [None; LANES];
             for (at, record) in group.iter().enumerate() {
@@ -54,8 +54,10 @@ impl Table {
     ) -> Option<Option<Summary>> {
         let found = self.find(position, record.key);
         let slot = found.map_or(Err(0), |(_, slot)| slot);
-        let register = found.and_then(|(segment, slot)| Some(segment.register(slot.ok()?)));
+        let register =
+            found.and_then(|(segment, slot)| Some(segment.register(slot.ok()?, &self.under_way)));
         let held = register.as_ref().map(Register::summary);
+        let before = register.as_ref().map(Totals::counts_of).unwrap_or_default();
         if register.is_some_and(|it| !it.is_settled()) {
             return self.insert(&record.assemble(), true).map(|_| held);
         }
@@ -66,7 +68,8 @@ impl Table {
             (Some((tag, _)), Some((known, digests))) if tag == known => digests,
             (Some((tag, _)), _) => self.secrets.digests(record.key, tag),
         };
-        self.update(position, |it, _| it.store_settled(slot, position, record, replaced ^ digests));
+        let after = Totals::counts(record.size_bytes(), record.content, None);
+        self.put(slot, position, record, before, after, replaced ^ digests);
         Some(held)
     }
 }

@@ -24,6 +24,7 @@ pub(crate) mod register;
 mod segment;
 #[cfg(test)]
 pub(crate) mod tests;
+mod under_way;
 mod usage;
 
 use std::hash::{Hash, Hasher};
@@ -31,19 +32,20 @@ use std::sync::Arc;
 
 pub(crate) use digest::position;
 pub use digest::{Digest, Fingerprint};
-use digest::{Secrets, Totals};
+use digest::{Digests, Secrets, Totals};
 use directory::Directory;
 #[cfg(feature = "fuzzing")]
 pub use model::check_table;
 pub(crate) use packed::Packed;
-pub use prefetch::PREFETCH_KEYS;
-pub(crate) use prefetch::{RECORD_BYTES, fetch, fetch_start, prefetch};
+pub use prefetch::{PREFETCH_KEYS, Visit};
+pub(crate) use prefetch::{RECORD_BYTES, fetch, fetch_next, fetch_start, prefetch};
 pub use range::HashRange;
 use segment::{Segment, Slot};
+use under_way::UnderWay;
 pub use usage::Usage;
 
 use crate::table::register::{Pending, Register};
-use crate::{Confirmation, Epoch, Parts, Record, Settings, Tag};
+use crate::{Epoch, Parts, Record, Settings, Tag};
 
 /// A segment is split beyond this size, or beyond [`Settings::segment_keys`].
 const SEGMENT_BYTES: usize = 1 << 20;
@@ -54,6 +56,7 @@ pub(crate) struct Table {
     settings: Arc<Settings>,
     secrets: Secrets,
     segments: Directory,
+    under_way: UnderWay,
     highest_epoch: Epoch,
     written_epoch: Epoch,
     /// See [`crate::protocol::horizon`]. Whoever inserts a record below it must first see to the key's absence.
@@ -66,6 +69,7 @@ impl Table {
             settings: Arc::clone(settings),
             secrets: Secrets::new(settings),
             segments: Directory::default(),
+            under_way: UnderWay::default(),
             highest_epoch: 0,
             written_epoch: 0,
             horizon: Tag::NONE,
@@ -82,7 +86,10 @@ impl Table {
         (self.settings, self.secrets) = (Arc::clone(settings), Secrets::new(settings));
         let all = self.segments.overlapping(0..=u64::MAX);
         for first in Vec::from_iter(all.map(|it| it.range.first())) {
-            self.segments.update(first, |segment| segment.rekey(&self.secrets));
+            self.segments.update(first, |segment| segment.rekey(&self.secrets, &self.under_way));
+        }
+        for unsettled in self.under_way.iter_mut() {
+            unsettled.digests = self.secrets.digests_of(Some(unsettled.pending.newest()));
         }
     }
 
@@ -93,9 +100,10 @@ impl Table {
 
     /// As [`Table::new`], which takes longer.
     fn emptied(&self) -> Table {
-        let (segments, highest_epoch, written_epoch) = Default::default();
+        let (segments, under_way, highest_epoch, written_epoch) = Default::default();
+        let horizon = Tag::NONE;
         let (settings, secrets) = (Arc::clone(&self.settings), self.secrets.clone());
-        Table { settings, secrets, segments, highest_epoch, written_epoch, horizon: Tag::NONE }
+        Table { settings, secrets, segments, under_way, highest_epoch, written_epoch, horizon }
     }
 
     /// Where a key comes in hash order, on every member.
@@ -175,96 +183,93 @@ impl Table {
 
     /// Adds a record. If it became its register's newest, returns the tag that was, or [`Tag::NONE`].
     pub fn insert(&mut self, record: &Record, is_settled: bool) -> Option<Tag> {
-        let (tag, position) = (record.tag(), self.position(record.key()));
+        let (key, tag, position) = (record.key(), record.tag(), self.position(record.key()));
         if tag.epoch > self.written_epoch {
             self.note_epoch(&record.parts());
         }
-        let found = self.find(position, record.key());
-        let held = found.and_then(|(segment, slot)| Some(segment.register(slot.ok()?)));
+        let found = self.find(position, key);
+        let held = found.and_then(|(it, slot)| Some(it.register(slot.ok()?, &self.under_way)));
         let slot = found.map_or(Err(0), |(_, slot)| slot);
-        if held.is_none_or(|held| record.rank() > held.rank()) {
-            let replaced = held.map_or(Tag::NONE, |held| held.newest_tag());
-            let horizon = self.horizon;
-            self.update(position, |it, secrets| {
-                it.store_newest(slot, position, record, is_settled, secrets);
-                if let Some(pending) = slot.err().and_then(|new| it.pending_mut(new)) {
-                    pending.absent_at = horizon;
-                }
-            });
-            return Some(replaced);
-        }
-        if let Ok(slot) = slot
-            && held.is_some_and(|held| !held.is_settled())
-        {
-            let store = |pending: &mut Pending| {
+        let held = held.as_ref();
+        if !held.is_none_or(|held| record.rank() > held.rank()) {
+            self.update_pending(key, |pending| {
                 pending.store(record.clone());
                 if is_settled {
                     pending.settle(tag);
                 }
-            };
-            self.update(position, |it, secrets| it.update_pending(slot, position, secrets, store));
+            });
+            return None;
         }
-        None
-    }
-
-    pub fn settle(&mut self, key: &[u8], tag: Tag) {
-        if let Some((position, slot)) = self.find_unsettled(key) {
-            self.update(position, |segment, secrets| segment.settle(slot, position, tag, secrets));
-        }
-    }
-
-    /// False if the register has no record as high.
-    pub fn confirm(&mut self, key: &[u8], confirmation: Confirmation) -> bool {
-        let confirmed = self.with_pending(key, |pending| {
-            let is_held = pending.newest().tag() >= confirmation.tag;
-            is_held.then(|| pending.confirmations.add(confirmation)).is_some()
-        });
-        confirmed.unwrap_or_else(|| {
-            self.get(key).map_or(self.horizon, |it| it.newest_tag()) >= confirmation.tag
-        })
-    }
-
-    /// `None` unless a write is under way. `update` must leave the register's records as they are.
-    pub fn with_pending<T>(
-        &mut self,
-        key: &[u8],
-        update: impl FnOnce(&mut Pending) -> T,
-    ) -> Option<T> {
-        let (position, slot) = self.find_unsettled(key)?;
-        self.segments.update(position, |segment| segment.pending_mut(slot).map(update))
-    }
-
-    /// Makes readers wait for the newest record of every register that has a write under way.
-    pub fn expose_unsettled(&mut self) {
-        for record in self.select_unsettled(|_| true) {
-            self.with_pending(record.key(), |it| it.confirmations.add_firm(record.tag()));
-        }
-    }
-
-    /// The newest record of each register that has a write under way, if `select` accepts it.
-    /// `select` must leave the register's records as they are.
-    pub fn select_unsettled(
-        &mut self,
-        mut select: impl FnMut(&mut Pending) -> bool,
-    ) -> Vec<Record> {
-        let mut selected = Vec::new();
-        if self.totals().unsettled > 0 {
-            let busy = self.segments.overlapping(0..=u64::MAX).filter(|it| it.totals.unsettled > 0);
-            for first in Vec::from_iter(busy.map(|it| it.range.first())) {
-                self.segments.update(first, |segment| {
-                    let all = segment.all_pending_mut();
-                    selected.extend(all.filter_map(|it| select(it).then(|| it.newest().clone())));
-                });
+        let (replaced, digests) = (held.map(Register::newest_tag), self.secrets.digests(key, tag));
+        let before = held.map(Totals::counts_of).unwrap_or_default();
+        let (change, after) = if held.is_some_and(|it| !it.is_settled()) {
+            let unsettled = self.under_way.get_mut(key).expect("a write is under way");
+            unsettled.pending.store(record.clone());
+            let change = std::mem::replace(&mut unsettled.digests, digests) ^ digests;
+            (change.unsettled(), Totals::counts_with(record, Some(&unsettled.pending)))
+        } else if is_settled || replaced == Some(tag) {
+            // The second case is that of a record whose bare tag is settled.
+            let old = replaced.map(|tag| self.secrets.digests(key, tag)).unwrap_or_default();
+            (old ^ digests, Totals::counts_with(record, None))
+        } else {
+            let mut pending = Pending::new(held.map(Register::newest), record.clone());
+            if held.is_none() {
+                pending.absent_at = self.horizon;
             }
+            let after = Totals::counts_with(record, Some(&pending));
+            self.under_way.add(pending, digests, position);
+            (digests.unsettled(), after)
+        };
+        self.put(slot, position, &record.parts(), before, after, change);
+        if is_settled && after.unsettled > 0 {
+            self.settle(key, tag);
         }
-        selected
+        Some(replaced.unwrap_or(Tag::NONE))
     }
 
     pub fn remove(&mut self, key: &[u8]) {
         let position = self.position(key);
-        if let Some((_, Ok(slot))) = self.find(position, key) {
-            self.update(position, |segment, secrets| segment.remove(slot, position, secrets));
+        if let Some((segment, Ok(slot))) = self.find(position, key) {
+            let register = segment.register(slot, &self.under_way);
+            let (before, change) =
+                (Totals::counts_of(&register), self.secrets.digests_of_register(&register));
+            self.under_way.remove(key);
+            self.update(position, |segment| {
+                segment.remove(slot, position);
+                segment.account(position, before, Totals::default(), change);
+            });
         }
+    }
+
+    /// Adds a copy of a register whose key it lacks. The `digests` are of its newest record.
+    fn add(&mut self, register: &Register, digests: Digests) {
+        let position = self.position(register.key());
+        let slot = self.find(position, register.key()).map_or(Err(0), |(_, slot)| slot);
+        if let Some(pending) = register.pending() {
+            self.under_way.add(pending.clone(), digests, position);
+        }
+        let (after, change) =
+            (Totals::counts_of(register), self.secrets.digests_with_newest(register, digests));
+        register
+            .packed()
+            .with_parts(|parts| self.put(slot, position, parts, Totals::default(), after, change));
+    }
+
+    /// Writes a register's newest record, which does this to its counts and its digests.
+    #[inline]
+    fn put(
+        &mut self,
+        slot: Slot,
+        position: u64,
+        record: &Parts,
+        before: Totals,
+        after: Totals,
+        change: Digests,
+    ) {
+        self.update(position, |segment| {
+            segment.put(slot, position, record);
+            segment.account(position, before, after, change);
+        });
     }
 
     fn note_epoch(&mut self, record: &Parts) {
@@ -277,7 +282,7 @@ impl Table {
     #[inline]
     fn at(&self, position: u64, key: &[u8]) -> Option<Register<'_>> {
         let (segment, slot) = self.find(position, key)?;
-        Some(segment.register(slot.ok()?))
+        Some(segment.register(slot.ok()?, &self.under_way))
     }
 
     fn find(&self, position: u64, key: &[u8]) -> Option<(&Segment, Slot)> {
@@ -285,21 +290,17 @@ impl Table {
         Some((segment, segment.find(position, key, &self.secrets)))
     }
 
-    fn find_unsettled(&self, key: &[u8]) -> Option<(u64, usize)> {
-        let position = self.position(key);
-        Some((position, self.segments.get(position)?.find_unsettled(position, key)?))
-    }
-
     /// Changes the segment that holds a position, which is made if there is none. Then keeps it within its limits.
-    fn update<T>(&mut self, position: u64, change: impl FnOnce(&mut Segment, &Secrets) -> T) -> T {
+    #[inline]
+    fn update(&mut self, position: u64, change: impl FnOnce(&mut Segment)) {
         let range = self.segments.get(position).map(|segment| segment.range);
         let range = range.unwrap_or_else(|| self.fill_gap(position));
-        let (result, is_empty, is_full) = self.segments.update(range.first(), |segment| {
-            let result = change(segment, &self.secrets);
+        let (is_empty, is_full) = self.segments.update(range.first(), |segment| {
+            change(segment);
             if segment.records.is_wasteful(segment.len()) {
                 segment.compact();
             }
-            (result, segment.len() == 0, exceeds_limits(segment, 1, &self.settings))
+            (segment.len() == 0, exceeds_limits(segment, 1, &self.settings))
         });
         if is_empty {
             self.segments.take(range);
@@ -309,7 +310,6 @@ impl Table {
             let [first, last] = [0, segment.len() - 1].map(|slot| self.position(segment.key(slot)));
             self.put_halves(&segment, HashRange::around(first, last));
         }
-        result
     }
 
     /// Makes an empty segment. It is about as wide as the one before it, so that a table that is filled in
@@ -329,7 +329,7 @@ impl Table {
 
     /// Puts back a segment that has been taken out, as the two halves of a range that has all its registers.
     fn put_halves(&mut self, segment: &Segment, range: HashRange) {
-        for half in segment.split(range, &self.secrets).filter(|it| it.len() > 0) {
+        for half in segment.split(range, &self.secrets, &self.under_way).filter(|it| it.len() > 0) {
             self.segments.put(Arc::new(half));
         }
     }

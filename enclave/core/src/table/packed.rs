@@ -197,7 +197,7 @@ impl Records {
     ) -> &'a [u8] {
         let Parts { key, tag, authorship, content, kind, ref origins, .. } = *parts;
         let (is_versioned, has_time) = (tag.version > 0, authorship.time != 0);
-        let origins = Origins::from_slice(origins);
+        let origins = copy_of(origins);
         let shape = Shape { epoch: tag.epoch, origins, content, kind, is_versioned, has_time };
         let rest = &mut &mut buffer[..];
         put_varint(rest, key.len() as u64);
@@ -299,7 +299,7 @@ impl Packed<'_> {
             content: self.shape.content,
             kind: self.shape.kind,
             body,
-            origins: Origins::from_slice(&self.shape.origins),
+            origins: copy_of(&self.shape.origins),
         }
     }
 }
@@ -310,6 +310,12 @@ impl BorshSerialize for Packed<'_> {
         (self.size_bytes() as u16).serialize(writer)?;
         self.parts(&[]).lay_out(self.body(), writer)
     }
+}
+
+/// Nearly all are empty, and those need no call.
+#[inline]
+fn copy_of(origins: &Origins) -> Origins {
+    if origins.is_empty() { Origins::new() } else { Origins::from_slice(origins) }
 }
 
 fn intern<T: PartialEq>(known: &mut SmallVec<[T; 2]>, item: T) -> u64 {

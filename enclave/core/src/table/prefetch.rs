@@ -6,8 +6,10 @@
 use multiversion::multiversion;
 use multiversion::target::target_cfg;
 
-use super::Table;
-use crate::Record;
+use smallvec::SmallVec;
+
+use super::under_way::Unsettled;
+use super::{Digest, Table};
 
 /// About as many misses as a core can have under way.
 pub const PREFETCH_KEYS: usize = 16;
@@ -15,39 +17,69 @@ const LINE_BYTES: usize = 64;
 /// The head of a record, and a small value.
 pub(crate) const RECORD_BYTES: usize = 3 * LINE_BYTES;
 
-pub(crate) fn prefetch<'a>(keys: impl Iterator<Item = (&'a Table, &'a [u8])>) {
-    prefetch_positions(keys.map(|(table, key)| (table, table.position(key))));
+type Few<T> = SmallVec<[T; PREFETCH_KEYS]>;
+
+/// What a message will do with its register.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Visit<'a> {
+    Read,
+    /// A member with this secret digest will not look the key up.
+    Compare(&'a Digest),
+    Query,
+    Store,
+    Confirm,
+    Settle,
 }
 
-pub(super) fn prefetch_positions<'a>(positions: impl IntoIterator<Item = (&'a Table, u64)>) {
-    let mut found = [None; PREFETCH_KEYS];
-    for (place, (table, position)) in found.iter_mut().zip(positions) {
-        *place = table.segments.candidate(position).map(|segment| (&**segment, position, 0));
-        place.inspect(|it| it.0.fetch_header());
+pub(crate) fn prefetch<'a>(visits: impl Iterator<Item = (&'a Table, &'a [u8], Visit<'a>)>) {
+    let (mut lookups, mut writes) = (Few::new(), Few::new());
+    for (table, key, visit) in visits {
+        match visit {
+            Visit::Compare(&digest) if digest == table.secret_digest() => {}
+            Visit::Confirm | Visit::Settle => {
+                writes.extend(table.under_way.fetch(key).map(|it| (table, it, visit)))
+            }
+            _ => lookups.push((table, table.position(key), visit == Visit::Store)),
+        }
     }
-    for &(segment, position, _) in found.iter().flatten() {
+    prefetch_positions(lookups.iter().copied());
+    let mut settling = Few::new();
+    for &(table, Unsettled { pending, position, .. }, visit) in &writes {
+        pending.newest().touch();
+        if visit == Visit::Settle {
+            pending.settled().inspect(|it| it.touch());
+            let segment = table.segments.candidate(*position).inspect(|it| it.fetch_totals());
+            settling.extend(segment.map(|it| (it, *position)));
+        }
+    }
+    settling.iter().for_each(|&(segment, position)| segment.fetch_cell(position));
+}
+
+/// Each with whether its register is to be changed.
+pub(super) fn prefetch_positions<'a>(positions: impl IntoIterator<Item = (&'a Table, u64, bool)>) {
+    let mut found = Few::new();
+    for (table, position, is_changed) in positions {
+        let segment = table.segments.candidate(position).inspect(|it| it.fetch_header());
+        found.extend(segment.map(|it| (&**it, position, is_changed)));
+    }
+    for &(segment, position, is_changed) in &found {
         segment.index.fetch(segment.prefix(position));
-        segment.fetch_unsettled();
+        if is_changed {
+            segment.fetch_totals();
+            segment.fetch_cell(position);
+        }
     }
-    let mut pending = [None; PREFETCH_KEYS];
-    for (place, pending) in found.iter_mut().zip(&mut pending) {
-        let Some((segment, position, _)) = *place else { continue };
-        *pending = segment.unsettled_with(position).next().map(|it| it.1).inspect(|it| fetch(*it));
-        // While a write is under way, the register's records are outside the pages.
-        place.take_if(|_| pending.is_some());
+    let mut records = Few::new();
+    for &(segment, position, _) in &found {
+        if let Some(slot) = segment.index.slots(segment.prefix(position)).next() {
+            let (pages, address) = (&segment.records.pages, segment.index.address(slot));
+            pages.fetch_entry(address);
+            records.push((pages, address));
+        }
     }
-    for place in &mut found {
-        *place = place.and_then(|(segment, position, _)| {
-            let address =
-                segment.index.address(segment.index.slots(segment.prefix(position)).next()?);
-            segment.records.pages.fetch_entry(address);
-            Some((segment, position, address))
-        });
+    for &(pages, address) in &records {
+        fetch_start(pages.rest_of_page(address), RECORD_BYTES);
     }
-    for &(segment, _, address) in found.iter().flatten() {
-        fetch_start(segment.records.pages.rest_of_page(address), RECORD_BYTES);
-    }
-    pending.into_iter().flatten().flat_map(|it| it.touch()).flatten().for_each(Record::touch);
 }
 
 /// Begins to load it, and does not wait.
@@ -62,6 +94,13 @@ pub(crate) fn fetch_start<T: ?Sized>(value: &T, bytes: usize) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let end = start.addr() % LINE_BYTES + bytes.min(size_of_val(value));
     fetch_lines(start, end.div_ceil(LINE_BYTES));
+}
+
+/// The same, for the next of an array of these, which has up to a line between them.
+#[inline]
+pub(crate) fn fetch_next<T>(value: &T) {
+    let next = std::ptr::from_ref(value).wrapping_add(1).cast();
+    fetch_lines(next, size_of::<T>().div_ceil(LINE_BYTES) + 2);
 }
 
 /// The instruction is safe only in a version for a feature that implies it. Other processors do without.

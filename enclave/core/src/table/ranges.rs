@@ -12,7 +12,7 @@ impl Table {
     /// In hash order. It takes time only for the registers that are taken from it.
     pub fn between(&self, positions: RangeInclusive<u64>) -> impl Iterator<Item = Register<'_>> {
         self.segments.overlapping(positions.clone()).flat_map(move |segment| {
-            segment.slots(positions.clone(), &self.secrets).map(|slot| segment.register(slot))
+            segment.registers(segment.slots(positions.clone(), &self.secrets), &self.under_way)
         })
     }
 
@@ -113,6 +113,7 @@ impl Table {
                 part.segments.put(Arc::clone(segment));
             }
         }
+        part.under_way.copy(&self.under_way, |position| part.segments.get(position).is_some());
         part
     }
 
@@ -125,7 +126,9 @@ impl Table {
     pub fn clear_range(&mut self, range: HashRange) {
         let ranges = self.overlapping(range).map(|segment| segment.range);
         for whole in Vec::from_iter(ranges.filter(|&it| range.covers(it))) {
-            self.segments.take(whole);
+            if self.segments.take(whole).totals.unsettled > 0 {
+                self.under_way.remove_at(|position| whole.contains(position));
+            }
         }
         for key in Vec::from_iter(self.range(range).map(|it| Key::new(it.key()))) {
             self.remove(&key);
@@ -143,11 +146,11 @@ impl Table {
             }
             self.clear_range(range);
             other.overlapping(range).for_each(|theirs| self.segments.put(Arc::clone(theirs)));
+            self.under_way.copy(&other.under_way, |position| range.contains(position));
         } else {
             self.clear_range(range);
             for (register, digests) in other.secrets.with_digests(other.range(range)) {
-                let position = self.position(register.key());
-                self.update(position, |it, secrets| it.add(position, &register, digests, secrets));
+                self.add(&register, digests);
             }
         }
         self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
@@ -202,7 +205,8 @@ impl Table {
     }
 
     fn hidden_digest(&self, range: HashRange) -> Digest {
-        self.overlapping(range).fold(0, |sum, it| sum ^ it.hidden_digest(range, &self.secrets))
+        let of = |it: &Arc<Segment>| it.hidden_digest(range, &self.secrets, &self.under_way);
+        self.overlapping(range).fold(0, |sum, it| sum ^ of(it))
     }
 
     fn overlapping(&self, range: HashRange) -> impl Iterator<Item = &Arc<Segment>> {

@@ -1,7 +1,5 @@
 //! One replica's view of one register: `newest`, `exposed` and `settled`.
 
-use std::hint::black_box;
-
 use smallvec::{SmallVec, smallvec};
 
 use crate::protocol::exposure::Confirmations;
@@ -150,18 +148,13 @@ impl Pending {
         Pending { settled, records, confirmations, swept: false, absent_at: Tag::NONE }
     }
 
+    #[inline]
     pub fn newest(&self) -> &Record {
         self.records.last().or(self.settled()).expect("a register holds a record")
     }
 
     pub fn settled(&self) -> Option<&Record> {
         self.settled.as_ref()
-    }
-
-    /// Loads itself, and gives the records that a confirm or a settle will read.
-    pub fn touch(&self) -> [Option<&Record>; 2] {
-        black_box(self.confirmations.touch());
-        [self.records.last(), self.settled()]
     }
 
     /// Whether the register has come to rest.
@@ -195,7 +188,10 @@ impl Pending {
     /// Does nothing if the record is not held: the next catch-up will bring it.
     pub fn settle(&mut self, tag: Tag) {
         let Ok(index) = self.records.binary_search_by_key(&tag, Record::tag) else { return };
-        self.settled = self.records.drain(..=index).next_back();
+        self.settled = Some(self.records.remove(index));
+        if index > 0 {
+            self.records.drain(..index);
+        }
         self.confirmations.on_settled(tag);
     }
 

@@ -122,13 +122,13 @@ fn a_replica_promises_only_below_the_limit_that_the_query_names() {
         (EPOCH - 1, 100, Promise::OverLimit(100)),
         (EPOCH, 51, Promise::Given(Descent::Apart)),
     ] {
-        let prepare = Some(Box::new(Prepare {
+        let prepare = Some(Prepare {
             proposal: Proposal::for_a_change(50, 1),
             is_a_change: true,
             reserves: false,
             limits: (epoch, limits(limit)),
             attempts: Vec::new(),
-        }));
+        });
         let answer = rig.ask(1, Request::Query { key: key(), version: 1, size_bytes: 1, prepare });
         assert!(matches!(answer, Ok(Answer::Newest(it)) if it.promise == expected), "{limit}");
     }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, Digest, DiskStamp, Entry, Epoch, Keeping, Kept, KeptDisk, Log, Membership, Message,
-    NodeId, PREFETCH_KEYS, Parts, Position, Record, Refusal, Replica, Report, Request, Response,
-    ScanPosition, Settings, ShardId, Usage,
+    Cache, DiskStamp, Entry, Epoch, Keeping, Kept, KeptDisk, Log, Membership, Message, NodeId,
+    PREFETCH_KEYS, Parts, Position, Record, Refusal, Replica, Report, Request, Response,
+    ScanPosition, Settings, ShardId, Usage, Visit,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -324,18 +324,26 @@ impl Shards {
     }
 
     /// See [`Replica::prefetch`]. It holds several shards' locks for a moment, so it waits for none.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (ShardId, &'a [u8], Option<Digest>)>) {
-        let keys = SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys);
-        if keys.len() < 2 {
+    pub fn prefetch<'a>(&self, visits: impl Iterator<Item = (ShardId, &'a [u8], Visit<'a>)>) {
+        let mut wanted = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        for (shard, key, visit) in visits {
+            wanted.extend(self.slot(shard).map(|slot| (shard, slot, key, visit)));
+        }
+        if wanted.len() < 2 {
             return;
         }
-        let lock = |&(shard, _, _)| Some((shard, self.serving(shard)?.replica.try_lock()?));
-        let locked = SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys.iter().filter_map(lock));
-        let with_replica = |&(shard, key, digest)| {
-            Some((locked.iter().find(|it| it.0 == shard)?.1.as_deref()?, key, digest))
-        };
-        let keys = SmallVec::<[_; PREFETCH_KEYS]>::from_iter(keys.iter().filter_map(with_replica));
-        Replica::prefetch(&keys);
+        // A lock waits for its cache line by itself, where these loads overlap.
+        wanted.retain(|it| it.1.is_serving.load(Relaxed));
+        let mut locked = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        for &(shard, slot, ..) in &wanted {
+            locked.extend(slot.replica.try_lock().map(|guard| (shard, guard)));
+        }
+        let mut visits = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        for &(shard, _, key, visit) in &wanted {
+            let replica = locked.iter().find(|it| it.0 == shard).and_then(|it| it.1.as_deref());
+            visits.extend(replica.map(|it| (it, key, visit)));
+        }
+        Replica::prefetch(&visits);
     }
 
     fn within_quota<T>(

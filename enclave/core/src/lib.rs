@@ -62,7 +62,7 @@ pub use protocol::epochs::{Binding, Epochs};
 pub use protocol::era::{Era, FIRST_ERA, Period};
 pub use protocol::exposure::{Confirmation, Exposure};
 pub use protocol::fields::{FIELD_OVERHEAD_BYTES, Fields};
-pub use protocol::flat::FlatBatch;
+pub use protocol::flat::{BatchKind, FlatStream};
 pub use protocol::inquiry::{
     DiskOutline, Finding, INQUIRY_KEYS, INQUIRY_VALUES, Inquiry, RecordHeader,
 };

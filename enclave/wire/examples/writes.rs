@@ -14,7 +14,7 @@ use pawl_core::{
     Outcome, OwnProcess, PREFETCH_KEYS, Position, ProcessNumber, Prospect, QuorumRule, Relay,
     Replica, Response, Settings, ShardId, Snapshot, Step,
 };
-use pawl_wire::{Decoder, Encoder, Frame};
+use pawl_wire::{Decoder, Encoder, Frame, Piece};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -126,9 +126,16 @@ impl Cluster {
         for peer in 0..NODES {
             let (mut decoder, mut input) = std::mem::take(&mut step.links.inputs[peer as usize]);
             let mut rest = &input[..];
-            while let Some(Frame::Message(message)) = decoder.decode(&mut rest).unwrap() {
-                self.messages += 1;
-                step.links.inbox.push_back((peer, message));
+            while let Some(piece) = Piece::take(&mut rest).unwrap() {
+                let mut take = |message| {
+                    self.messages += 1;
+                    step.links.inbox.push_back((peer, message));
+                };
+                match piece {
+                    Piece::Batch(batch) => decoder.unpack(&batch, take).unwrap(),
+                    Piece::Frame(Frame::Message(message)) => take(message),
+                    Piece::Frame(_) => unreachable!("engines send only messages"),
+                }
                 if step.links.inbox.len() >= PREFETCH_KEYS {
                     deliver(&mut step);
                 }
@@ -239,8 +246,8 @@ impl OwnProcess for Process {
 }
 
 impl Host for Process {
-    fn receive(&mut self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {
-        self.members[usize::from(shard)].as_mut()?.receive(from, message, &self.disk)
+    fn receive(&mut self, from: NodeId, shard: ShardId, message: &Message) -> Option<Response> {
+        self.members[usize::from(shard)].as_mut()?.serve(from, message, &self.disk)
     }
 
     fn durable(&self) -> Position {
@@ -297,6 +304,17 @@ impl Outbox for Wires {
         }
         let (encoder, output) = &mut self.outputs[usize::from(to)];
         encoder.encode(&Frame::Message(message), output);
+    }
+
+    fn send_to_each(&mut self, nodes: &[(NodeId, bool)], message: Message) {
+        let frame = Frame::Message(message);
+        for &(to, _) in nodes.iter().filter(|it| it.0 != self.me) {
+            let (encoder, output) = &mut self.outputs[usize::from(to)];
+            encoder.encode(&frame, output);
+        }
+        if let (true, Frame::Message(message)) = (nodes.iter().any(|it| it.0 == self.me), frame) {
+            self.send(self.me, message);
+        }
     }
 }
 

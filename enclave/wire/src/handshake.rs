@@ -107,6 +107,7 @@ pub struct Channel {
     pub format: u32,
     /// The bodies of the frames that the rest of a batch stands for.
     pub(crate) unread: VecDeque<Vec<u8>>,
+    pub(crate) decoder: Box<Decoder>,
 }
 
 impl Channel {
@@ -154,11 +155,8 @@ impl Channel {
         if !is_batch(prefix) {
             return borsh::from_slice(&body);
         }
-        let (batch, mut decoder) = ([&prefix[..], &body].concat(), Decoder::default());
-        let rest = &mut &batch[..];
-        while let Some(frame) = decoder.decode(rest)? {
-            self.unread.push_back(borsh::to_vec(&frame)?);
-        }
+        let keep = |frame| self.unread.push_back(borsh::to_vec(&frame).expect("it is plain data"));
+        self.decoder.decode(&mut &[&prefix[..], &body].concat()[..], keep)?;
         self.receive()
     }
 

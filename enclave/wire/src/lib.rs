@@ -11,7 +11,7 @@ pub mod introduction;
 mod opening;
 mod time_limited;
 
-pub use batch::{Decoder, Encoder};
+pub use batch::{Batch, Decoder, Encoder, Piece};
 pub use formats::{FORMAT_VERSION, Formats, OLDEST_FORMAT};
 pub use frame::{
     Dismissal, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES, decode,

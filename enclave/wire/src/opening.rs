@@ -94,7 +94,8 @@ impl<'a, H: FnOnce() -> Hello> Opening<'a, H> {
     pub fn finish(self, socket: TcpStream) -> (Channel, Hello) {
         let Stage::Nothing(peer, format, hello) = self.stage else { panic!("it is not open") };
         let shown = self.roster.peer_tls.shown;
-        (Channel { socket, tls: self.tls, peer, shown, format, unread: Default::default() }, *hello)
+        let (decoder, unread) = Default::default();
+        (Channel { socket, tls: self.tls, peer, shown, format, decoder, unread }, *hello)
     }
 
     fn new(roster: &'a Roster, mut tls: Connection, hello: H) -> Self {

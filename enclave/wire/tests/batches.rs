@@ -1,10 +1,10 @@
 //! Messages come out of a batch as they went in, however the stream is cut, and damaged batches are refused.
 
 use pawl_core::{
-    Answer, Confirmation, Descent, Exposure, Key, Lack, Limits, MAX_KEY_BYTES, Message, Newest,
-    Parent, Prepare, Promise, Promised, Proposal, Reading, Record, Refusal, Request, Tag,
+    Answer, BatchKind, Confirmation, Descent, Exposure, Key, Lack, Limits, MAX_KEY_BYTES, Message,
+    Newest, Parent, Prepare, Promise, Promised, Proposal, Reading, Record, Refusal, Request, Tag,
 };
-use pawl_wire::{Decoder, Encoder, Frame, MAX_FRAME_BYTES, encode};
+use pawl_wire::{Decoder, Encoder, Frame, MAX_FRAME_BYTES, Piece, encode};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
@@ -67,7 +67,7 @@ impl Dice {
                     attempts: Vec::from_iter(it.maybe(Dice::proposal)),
                 });
                 let (version, size_bytes) = (self.word(), self.word() as u32);
-                Request::Query { key, version, size_bytes, prepare: prepare }
+                Request::Query { key, version, size_bytes, prepare }
             }
             3 => {
                 let parents = [Parent::Unknown, Parent::None, Parent::Record(self.proposal())];
@@ -161,19 +161,37 @@ proptest! {
         for piece in bytes.chunks(1 + cut.index(bytes.len())) {
             input.extend_from_slice(piece);
             let mut rest = &input[..];
-            while let Some(frame) = decoder.decode(&mut rest).unwrap() {
-                found.push(alone(&frame));
-            }
+            decoder.decode(&mut rest, |frame| found.push(alone(&frame))).unwrap();
             input = rest.to_vec();
         }
         prop_assert_eq!((found, input), (each, Vec::new()));
     }
 
     #[test]
+    fn the_batches_of_reads_may_be_unpacked_ahead_of_those_of_writes((each, bytes) in stream()) {
+        let mut rest = &bytes[..];
+        let pieces = Vec::from_iter(std::iter::from_fn(|| Piece::take(&mut rest).unwrap()));
+        let (mut decoder, mut found) = (Decoder::default(), vec![Vec::new(); pieces.len()]);
+        for kind in [BatchKind::Reads, BatchKind::Writes] {
+            for (piece, found) in pieces.iter().zip(&mut found) {
+                match piece {
+                    Piece::Frame(frame) => *found = vec![alone(frame)],
+                    Piece::Batch(batch) if batch.kind == kind => {
+                        decoder.unpack(batch, |it| found.push(alone(&Frame::Message(it)))).unwrap()
+                    }
+                    Piece::Batch(_) => {}
+                }
+            }
+        }
+        prop_assert_eq!(found.concat(), each);
+    }
+
+    #[test]
     fn damage_yields_an_error_or_messages_that_are_well_formed((_, mut bytes) in stream(), at: Index, byte: u8) {
         *at.get_mut(&mut bytes) = byte;
-        let (mut decoder, mut rest) = (Decoder::default(), &bytes[..]);
-        while let Ok(Some(frame)) = decoder.decode(&mut rest) {
+        let mut frames = Vec::new();
+        Decoder::default().decode(&mut &bytes[..], |frame| frames.push(frame)).ok();
+        for frame in frames {
             prop_assert!(matches!(pawl_wire::decode::<Frame>(&mut &alone(&frame)[..]), Ok(Some(_))));
         }
     }
@@ -181,10 +199,12 @@ proptest! {
 
 #[test]
 fn a_batch_that_is_empty_or_too_long_is_refused() {
-    let refuses = |length: usize| {
-        Decoder::default().decode(&mut &(1 << 31 | length as u32).to_le_bytes()[..]).is_err()
+    let refuses = |messages: u32, length: usize| {
+        let prefix = (1 << 31 | messages << 24 | length as u32).to_le_bytes();
+        Decoder::default().decode(&mut &prefix[..], drop).is_err()
     };
-    assert!(refuses(0) && refuses(MAX_FRAME_BYTES + 1) && !refuses(MAX_FRAME_BYTES));
+    assert!(refuses(1, 0) && refuses(1, MAX_FRAME_BYTES + 1) && !refuses(1, MAX_FRAME_BYTES));
+    assert!(refuses(0, 100) && refuses(33, 100) && !refuses(32, 100));
 }
 
 #[test]

@@ -41,7 +41,9 @@ fn hellos_and_frames_have_the_pinned_bytes() {
         assert_eq!(encoded(&decode::<Frame>(&mut &bytes[..]).unwrap().unwrap()), bytes);
         note(name(&frame), bytes);
     }
-    for message in messages().filter(pawl_core::FlatBatch::takes).map(Frame::Message) {
+    for message in
+        messages().filter(|it| pawl_core::FlatStream::batch_for(it).is_some()).map(Frame::Message)
+    {
         let (mut encoder, mut twice) = (pawl_wire::Encoder::default(), Vec::new());
         (0..2).for_each(|_| encoder.encode(&message, &mut twice));
         note("batch", twice);

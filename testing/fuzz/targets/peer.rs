@@ -19,7 +19,10 @@ fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     let framed = [&(input.len() as u32).to_le_bytes(), input].concat();
     round_trip::<Frame>(&framed);
     round_trip::<Hello>(&framed);
-    let batch = [&(1 << 31 | input.len() as u32).to_le_bytes(), input].concat();
+    // The first byte says how many messages the batch has.
+ let (count, body) = input.split_first().unwrap_or((&0, input));
+ let prefix = 1 << 31 | u32::from(*count) << 24 | body.len() as u32;
+ let batch = [&prefix.to_le_bytes(), body].concat();
     for frames in [input, &batch].map(out_of_batches) {
         assert_eq!(bytes(&out_of_batches(&in_batches(&frames))), bytes(&frames));
     }
@@ -32,8 +35,9 @@ fn in_batches(frames: &[Frame]) -> Vec<u8> {
 }
 
 fn out_of_batches(mut input: &[u8]) -> Vec<Frame> {
-    let mut decoder = Decoder::default();
-    std::iter::from_fn(|| decoder.decode(&mut input).ok()?).collect()
+    let mut frames = Vec::new();
+    Decoder::default().decode(&mut input, |frame| frames.push(frame)).ok();
+    frames
 }
 
 fn round_trip<T: BorshDeserialize + BorshSerialize>(input: &[u8]) {

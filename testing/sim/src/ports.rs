@@ -50,10 +50,10 @@ impl Host for Parts<'_> {
         false
     }
 
-    fn receive(&mut self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {
+    fn receive(&mut self, from: NodeId, shard: ShardId, message: &Message) -> Option<Response> {
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
         let replica = self.replicas[usize::from(shard)].as_mut()?;
-        let response = replica.receive(from, message, self.disk)?;
+        let response = replica.receive(from, message.clone(), self.disk)?;
         let has_answered = match &response.message {
             Message::Reply { reply, .. } => reply.is_ok(),
             Message::Page { page, .. } => wants_witness && page.is_some(),

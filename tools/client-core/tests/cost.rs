@@ -40,11 +40,11 @@ fn requests_on_five_replicas() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 28, bytes: 2_932, allocations: 28, lookups: 19, digests: 10 }
+        Cost { messages: 28, bytes: 2_932, allocations: 19, lookups: 9, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 30, bytes: 3_222, allocations: 42, lookups: 19, digests: 10 }
+        Cost { messages: 30, bytes: 3_222, allocations: 29, lookups: 9, digests: 10 }
     );
 }
 
@@ -58,11 +58,11 @@ fn requests_on_three_racks_with_notaries() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 41, bytes: 4_399, allocations: 38, lookups: 27, digests: 16 }
+        Cost { messages: 41, bytes: 4_399, allocations: 25, lookups: 12, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),
-        Cost { messages: 43, bytes: 4_617, allocations: 52, lookups: 27, digests: 16 }
+        Cost { messages: 43, bytes: 4_617, allocations: 35, lookups: 12, digests: 16 }
     );
 }
 

@@ -23,6 +23,9 @@ use crate::{
     Parent, Record, Request, RoundId, Tag,
 };
 
+/// Each with whether its message is hurried.
+type Addressees = SmallVec<[(NodeId, bool); 8]>;
+
 /// Members that have stored, each with the incarnation that did.
 #[derive(Clone, Default, PartialEq, Hash)]
 #[repr(C)]
@@ -246,13 +249,12 @@ impl Finish {
             && !membership.is_write_quorum(|it| !outbid.contains(it) && is_likely(it))
     }
 
-    fn store(&self, context: &Context) -> Message {
+    fn store(&self) -> Request {
         let Finish { epoch, parent, limits, .. } = *self;
-        let request = match self.record.tag() {
+        match self.record.tag() {
             Tag::NONE => Request::RaiseLimits { epoch, limits },
             _ => Request::Store { epoch, record: self.record.clone(), parent, limits },
-        };
-        context.message(self.store_round, request)
+        }
     }
 
     fn has_stored(&self, node: NodeId) -> bool {
@@ -272,19 +274,20 @@ impl Finish {
     }
 
     fn send_stores(&mut self, context: &mut Context) {
-        let store = self.store(context);
+        let mut asked = Addressees::new();
         for &node in context.membership.members() {
             let is_queued = self.awaited.contains(node) && context.is_queued_at(node);
             if !(self.has_stored(node) || is_queued) {
                 self.awaited.insert(node);
-                context.ask_to_store(node, &store, self.spare != Some(node));
+                asked.push((node, self.spare != Some(node)));
             }
         }
+        context.ask_to_store(&asked, self.store_round, self.store());
     }
 
     fn hurry_spare(&mut self, context: &mut Context) {
         if let Some(node) = self.spare.take().filter(|&it| self.awaited.contains(it)) {
-            context.ask_to_store(node, &self.store(context), true);
+            context.ask_to_store(&[(node, true)], self.store_round, self.store());
         }
     }
 
@@ -333,12 +336,13 @@ impl Finish {
             tag,
             limits: self.limits,
         };
+        let mut told = Addressees::new();
         for &node in membership.members() {
             // While the shard is healthy, readers wait only at the replicas that have confirmed.
             let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));
-            let is_hurried = !is_healthy || (has_confirmed && membership.is_replica(node));
-            context.out.send_copy(node, &settle, is_hurried);
+            told.push((node, !is_healthy || (has_confirmed && membership.is_replica(node))));
         }
+        context.out.send_to_each(&told, settle);
     }
 }
 

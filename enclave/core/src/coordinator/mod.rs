@@ -20,6 +20,7 @@ mod write;
 
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
+use std::hint::black_box;
 use std::mem::offset_of;
 use std::sync::Arc;
 
@@ -212,11 +213,17 @@ impl Coordinator {
 
     /// Makes the calls of [`Coordinator::on_reply`] for these messages quicker, and has no other effect.
     pub fn prefetch<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
-        let mut tasks = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        let mut replies = SmallVec::<[_; PREFETCH_KEYS]>::new();
         for message in messages {
-            if let &Message::Reply { round, ref reply } = message
-                && let Some(task) = self.tasks.get(self.shared.unique.label(round) as usize)
-            {
+            if let Message::Reply { round, reply } = message {
+                replies.push((self.shared.unique.label(*round) as usize, reply));
+            }
+        }
+        // With no branch on what they load, these misses overlap.
+        black_box(replies.iter().filter(|it| self.tasks.contains(it.0)).count());
+        let mut tasks = SmallVec::<[_; PREFETCH_KEYS]>::new();
+        for &(slot, reply) in &replies {
+            if let Some(task) = self.tasks.get(slot) {
                 match reply {
                     Ok((_, Answer::Read(_) | Answer::AtRest(..))) => crate::table::fetch(task),
                     _ => crate::table::fetch_start(

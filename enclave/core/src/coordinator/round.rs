@@ -106,7 +106,7 @@ impl Context<'_> {
         *self.retry = Retry { at, began_at, interval, timeouts: 0, ..*self.retry };
     }
 
-    pub fn message(&self, round: RoundId, request: Request) -> Message {
+    fn message(&self, round: RoundId, request: Request) -> Message {
         Message::Request { round, shard: self.shard, membership: self.membership.number(), request }
     }
 
@@ -118,16 +118,16 @@ impl Context<'_> {
         self.retry.is_waiting_to_leave |= !has_left;
     }
 
-    /// A store needs no check. One that may wait for a later packet is not timed.
-    pub fn ask_to_store(&mut self, node: NodeId, store: &Message, is_hurried: bool) {
-        // A replica's reply to a record waits for the disk, so it says nothing of its speed at reads.
-        if let Message::Request { round, request, .. } = store
-            && is_hurried
-            && (!matches!(request, Request::Store { .. }) || self.membership.is_notary(node))
-        {
-            self.shared.choice.peers.on_request(node, *round, self.now);
+    /// A store needs no check. One that is not hurried may wait for a later packet, so it is not timed.
+    pub fn ask_to_store(&mut self, nodes: &[(NodeId, bool)], round: RoundId, store: Request) {
+        let has_a_record = matches!(store, Request::Store { .. });
+        for &(node, is_hurried) in nodes {
+            // A replica's reply to a record waits for the disk, so it says nothing of its speed at reads.
+            if is_hurried && (!has_a_record || self.membership.is_notary(node)) {
+                self.shared.choice.peers.on_request(node, round, self.now);
+            }
         }
-        self.out.send_copy(node, store, is_hurried);
+        self.out.send_to_each(nodes, self.message(round, store));
     }
 
     /// Whether a request that `node` has not answered in time is probably only waiting its turn. A
@@ -147,7 +147,7 @@ impl Context<'_> {
 
     pub fn tell_all(&mut self, message: &Message) {
         for &node in self.membership.members() {
-            self.out.send_copy(node, message, true);
+            self.out.send(node, message.clone());
         }
     }
 

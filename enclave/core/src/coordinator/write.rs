@@ -277,7 +277,7 @@ impl Writing {
             let (shard, key, proposals) = (context.shard, self.key.clone(), self.unused.to_vec());
             let release = Message::Release { shard, key, proposals };
             for &node in context.membership.replicas() {
-                context.out.send_copy(node, &release, true);
+                context.out.send(node, release.clone());
             }
         }
         Some(outcome)

@@ -8,14 +8,14 @@ const MAX_HELD: usize = 65_536;
 
 impl<H: Host, L: Links> Step<'_, H, L> {
     #[inline]
-    pub(super) fn serve(&mut self, from: Origin<L::Route>, shard: ShardId, message: Message) {
+    pub(super) fn serve(&mut self, from: Origin<L::Route>, shard: ShardId, message: &Message) {
         if let Some(refusal) =
-            self.host.snapshot().and_then(|own| own.refusal((from.node, from.process), &message))
+            self.host.snapshot().and_then(|own| own.refusal((from.node, from.process), message))
         {
             return self.links.reply(from.route, refusal);
         }
-        self.engine.coordinator.overhear(&message);
-        if self.engine.hints.on_message(from.route, &message).is_some() {
+        self.engine.coordinator.overhear(message);
+        if self.engine.hints.on_message(from.route, message).is_some() {
             self.send_hints(shard);
         }
         if let Some(response) = self.host.receive(from.node, shard, message) {

@@ -141,19 +141,21 @@ impl<H: Host, L: Links> Step<'_, H, L> {
     #[inline]
     pub fn on_message(&mut self, from: Origin<L::Route>, message: Message) {
         self.catch_up();
+        if let Some(shard) = message.shard() {
+            return self.serve(from, shard, &message);
+        }
         match message {
             Message::Hint { shard, keys } => self.engine.hinted.push((shard, keys)),
             Message::Relay(relay) => self.on_relay(from, relay),
-            message => match message.shard() {
-                Some(shard) => self.serve(from, shard, message),
-                None => {
-                    let (sender, coordinator) =
-                        ((from.node, from.process), &mut self.engine.coordinator);
-                    let vote =
-                        coordinator.on_message(sender, message, self.host, self.now, self.links);
-                    vote.into_iter().for_each(|vote| self.links.reply(from.route, vote));
+            _ => {
+                let (sender, coordinator) =
+                    ((from.node, from.process), &mut self.engine.coordinator);
+                if let Some(vote) =
+                    coordinator.on_message(sender, message, self.host, self.now, self.links)
+                {
+                    self.links.reply(from.route, vote);
                 }
-            },
+            }
         }
     }
 

@@ -27,7 +27,7 @@ pub trait Host: OwnProcess {
     fn is_stopping(&self) -> bool;
 
     /// Hands a message to this node's member of the shard, if it has one.
-    fn receive(&mut self, from: NodeId, shard: ShardId, message: Message) -> Option<Response>;
+    fn receive(&mut self, from: NodeId, shard: ShardId, message: &Message) -> Option<Response>;
     /// Runs `action` on a serving member. [`Step::send_hints`](super::Step::send_hints) must follow its next news.
     fn listen<T>(&mut self, shard: ShardId, action: impl FnOnce(&mut Replica) -> T) -> Option<T>;
     fn durable(&self) -> Position;

@@ -1,7 +1,7 @@
 //! The form in which the messages of reads and writes travel, many to a batch.
 //!
 //! A message is its kind, a mask, some words of 64 bits, and a tail with its key or its records. The mask says which
-//! words differ from those of the batch's last message of that kind, and only they are sent. Epochs, memberships,
+//! words differ from those of the link's last message of that kind, and only they are sent. Epochs, memberships,
 //! limits and the upper halves of ids seldom do.
 //!
 //! A batch is only transport. Each message comes out as it went in, and in its turn.
@@ -29,31 +29,46 @@ const MOST_WORDS: usize = u16::BITS as usize;
 const HEAD_BYTES: usize = 3;
 const WORD_BYTES: usize = size_of::<u64>();
 
-/// What each end remembers of one batch: the words of its last message of each kind.
+/// What each end remembers of one link: the words of its last message of each kind.
 #[derive(Default)]
-pub struct FlatBatch([[u64; MOST_WORDS]; KINDS]);
+pub struct FlatStream([[u64; MOST_WORDS]; KINDS]);
 
-impl FlatBatch {
-    /// Whether [`FlatBatch::pack`] takes it. The others are rare or large.
-    pub fn takes(message: &Message) -> bool {
+/// No kind of message is in both, so a receiver may unpack those of reads ahead of their turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchKind {
+    Reads,
+    Writes,
+}
+
+impl FlatStream {
+    /// `None` unless [`FlatStream::pack`] takes it. The others are rare or large.
+    #[inline]
+    pub fn batch_for(message: &Message) -> Option<BatchKind> {
         match message {
             Message::Request { request, .. } => match request {
-                Request::Query { prepare: Some(prepare), .. } => prepare.attempts.is_empty(),
-                Request::List { .. } | Request::RaiseLimits { .. } | Request::Follow { .. } => {
-                    false
+                Request::Read { .. } | Request::Compare { .. } => Some(BatchKind::Reads),
+                Request::Query { prepare: Some(prepare), .. } if !prepare.attempts.is_empty() => {
+                    None
                 }
-                _ => true,
+                Request::Query { .. } | Request::Store { .. } | Request::Confirm { .. } => {
+                    Some(BatchKind::Writes)
+                }
+                Request::List { .. } | Request::RaiseLimits { .. } | Request::Follow { .. } => None,
             },
-            Message::Reply { reply: Ok((_, answer)), .. } => matches!(
-                answer,
-                Answer::Read(_) | Answer::Newest(_) | Answer::Stored { .. } | Answer::Confirmed
-            ),
-            message => matches!(message, Message::Settle { .. }),
+            Message::Reply { reply: Ok((_, answer)), .. } => match answer {
+                Answer::Read(_) => Some(BatchKind::Reads),
+                Answer::Newest(_) | Answer::Stored { .. } | Answer::Confirmed => {
+                    Some(BatchKind::Writes)
+                }
+                _ => None,
+            },
+            Message::Settle { .. } => Some(BatchKind::Writes),
+            _ => None,
         }
     }
 
     /// # Panics
-    /// Unless it [takes](FlatBatch::takes) the message.
+    /// Unless the message has [a flat form](FlatStream::batch_for).
     pub fn pack(&mut self, message: &Message, out: &mut Vec<u8>) {
         match *message {
             Message::Request { round, shard, membership, ref request } => {
@@ -72,9 +87,14 @@ impl FlatBatch {
         }
     }
 
-    /// Takes one message off the front of `input`. `None` if that is malformed.
+    /// Begins to load a batch that may have waited for long.
+    pub fn prefetch(batch: &[u8]) {
+        crate::table::fetch(batch);
+    }
+
+    /// Takes one message off the front of `input`, and gives it. `None` if that is malformed.
     #[inline]
-    pub fn unpack(&mut self, input: &mut &[u8]) -> Option<Message> {
+    pub fn unpack(&mut self, input: &mut &[u8], give: &mut impl FnMut(Message)) -> Option<()> {
         let &[kind, low, high] = take(input)?;
         let words = self.0.get_mut(usize::from(kind))?;
         let mut mask = u16::from_le_bytes([low, high]);
@@ -83,7 +103,7 @@ impl FlatBatch {
             mask &= mask - 1;
         }
         let words = &mut Words(words);
-        Some(match kind {
+        give(match kind {
             SETTLE => {
                 let [shard, key_bytes, ..] = words.quarters();
                 let (epoch, tag, limits) = (words.next(), words.tag(), words.limits());
@@ -98,7 +118,8 @@ impl FlatBatch {
                 let (round, epoch) = (words.wide(), words.next());
                 Message::Reply { round, reply: Ok((epoch, unpack_answer(kind, words, input)?)) }
             }
-        })
+        });
+        Some(())
     }
 
     #[inline]

@@ -18,11 +18,13 @@ pub trait Outbox {
         self.send(to, message);
     }
 
-    /// As one of those two, for a message that goes to several nodes. A link that encodes it needs no clone.
-    fn send_copy(&mut self, to: NodeId, message: &Message, is_hurried: bool) {
-        match is_hurried {
-            true => self.send(to, message.clone()),
-            false => self.send_unhurried(to, message.clone()),
+    /// To each of these nodes, with whether anybody waits for it there. A link that encodes it needs no clone.
+    fn send_to_each(&mut self, nodes: &[(NodeId, bool)], message: Message) {
+        for &(to, is_hurried) in nodes {
+            match is_hurried {
+                true => self.send(to, message.clone()),
+                false => self.send_unhurried(to, message.clone()),
+            }
         }
     }
 
@@ -318,8 +320,10 @@ impl Message {
             Message::Request { shard, ref request, .. } => Some(match request {
                 Request::Read { key, .. } => (shard, key, Visit::Read),
                 Request::Compare { key, digest, .. } => (shard, key, Visit::Compare(digest)),
-                Request::Query { key, .. } => (shard, key, Visit::Query),
-                Request::Store { record, .. } => (shard, record.key(), Visit::Store),
+                Request::Query { key, version, .. } => (shard, key, Visit::Query(*version)),
+                Request::Store { record, .. } => {
+                    (shard, record.key(), Visit::Store(record.tag().version))
+                }
                 Request::Confirm { key, .. } => (shard, key, Visit::Confirm),
                 _ => return None,
             }),

@@ -345,7 +345,7 @@ impl Record {
 
     /// Loads its header and the start of its key.
     pub(crate) fn touch(&self) {
-        crate::table::fetch_start(&*self.0, crate::table::RECORD_BYTES);
+        crate::table::fetch_shared(&*self.0, crate::table::RECORD_BYTES);
     }
 
     pub(crate) fn size_for(key: &[u8], value: Option<&[u8]>) -> usize {

@@ -181,8 +181,26 @@ impl Replica {
 
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
     pub fn receive(&mut self, from: NodeId, message: Message, log: &dyn Log) -> Option<Response> {
+        let Message::Page { round, page, shard } = message else {
+            return self.serve(from, &message, log);
+        };
+        if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
+            successors.on_page(from, round);
+        }
+        let arrival = &mut pull::Arrival { from, round, page, shard, log: self.own(log) };
+        match &mut self.state {
+            State::Loading(_) => {}
+            State::Recovering(recovering) => recovering.on_page(arrival),
+            State::Serving(serving) => serving.on_page(arrival),
+            State::Fenced(fenced) => fenced.on_page(arrival),
+        }
+        None
+    }
+
+    /// The same for any but a page, which is the only one that must be taken apart.
+    pub fn serve(&mut self, from: NodeId, message: &Message, log: &dyn Log) -> Option<Response> {
         let log = self.own(log);
-        match message {
+        match *message {
             Message::Request { round, membership, ref request, .. } => {
                 let mut after = 0;
                 let reply = match &mut self.state {
@@ -199,21 +217,8 @@ impl Replica {
                 };
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
-            Message::Pull { round, source, pull, .. } => {
-                Some(self.draft_page(round, source, pull).finish())
-            }
-            Message::Page { round, page, shard } => {
-                if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
-                    successors.on_page(from, round);
-                }
-                let arrival = &mut pull::Arrival { from, round, page, shard, log };
-                match &mut self.state {
-                    State::Loading(_) => {}
-                    State::Recovering(recovering) => recovering.on_page(arrival),
-                    State::Serving(serving) => serving.on_page(arrival),
-                    State::Fenced(fenced) => fenced.on_page(arrival),
-                }
-                None
+            Message::Pull { round, source, ref pull, .. } => {
+                Some(self.draft_page(round, source, pull.clone()).finish())
             }
             Message::Settle { epoch, ref key, tag, limits, .. } => {
                 if let State::Serving(serving) = &mut self.state {
@@ -221,19 +226,20 @@ impl Replica {
                 }
                 None
             }
-            Message::Retract { key, attempt, .. } => {
+            Message::Retract { ref key, attempt, .. } => {
                 if let State::Serving(serving) = &mut self.state {
-                    serving.retract(&key, attempt);
+                    serving.retract(key, attempt);
                 }
                 None
             }
-            Message::Release { key, proposals, .. } => {
+            Message::Release { ref key, ref proposals, .. } => {
                 if let State::Serving(serving) = &mut self.state {
-                    serving.promises.release(&key, |it| proposals.contains(&it));
+                    serving.promises.release(key, |it| proposals.contains(&it));
                 }
                 None
             }
             Message::Reply { .. }
+            | Message::Page { .. }
             | Message::Hint { .. }
             | Message::Relay(_)
             | Message::Check(_)
@@ -515,11 +521,15 @@ impl Replica {
         crate::table::prefetch(visits.iter().filter_map(|&(replica, key, visit)| {
             let State::Serving(serving) = &replica.state else { return None };
             fetch_start(&*replica.membership, 1);
-            if matches!(visit, Visit::Query | Visit::Store) {
-                serving.promises.fetch_room();
-            }
             Some((&serving.table, key, visit))
         }));
+        for &(replica, key, visit) in visits {
+            if let (State::Serving(serving), Visit::Query(version) | Visit::Store(version)) =
+                (&replica.state, visit)
+            {
+                serving.promises.fetch(key, version);
+            }
+        }
     }
 
     pub fn is_loading(&self) -> bool {

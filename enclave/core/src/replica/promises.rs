@@ -10,7 +10,7 @@ use indexmap::{Equivalent, IndexMap};
 use smallvec::SmallVec;
 
 use crate::flow::timing::MEMORY;
-use crate::table::fetch_next;
+use crate::table::{fetch, fetch_next};
 use crate::{
     Descent, Epoch, Key, Limits, Micros, Parent, Prepare, Promise, Promised, Proposal, Record,
     Settings, Tag,
@@ -138,9 +138,13 @@ impl Promises {
         if version == 0 { self.promised(key, 0).reserved } else { Proposal::default() }
     }
 
-    /// Begins to load the place of the next new entry.
-    pub fn fetch_room(&self) {
-        self.recent.last().inspect(|(_, last)| fetch_next(*last));
+    /// Loads this entry, or the place that it will have.
+    #[inline]
+    pub fn fetch(&self, key: &[u8], version: u64) {
+        match self.get(key, version) {
+            Some(entry) => fetch(entry),
+            None => self.recent.last().into_iter().for_each(|(_, last)| fetch_next(last)),
+        }
     }
 
     /// `newest` is the tag that the reply will give.

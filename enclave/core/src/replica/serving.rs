@@ -125,8 +125,8 @@ impl Serving {
         align_of::<Serving>()
             + match visit {
                 Visit::Read | Visit::Compare(_) | Visit::Confirm => offset_of!(Serving, promises),
-                Visit::Query | Visit::Settle => offset_of!(Serving, logged),
-                Visit::Store => offset_of!(Serving, keeping),
+                Visit::Query(_) | Visit::Settle => offset_of!(Serving, logged),
+                Visit::Store(_) => offset_of!(Serving, keeping),
             }
     }
 

@@ -24,6 +24,7 @@ pub struct PageDraft {
     pub(super) page: Option<Draft>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is taken apart at once")]
 pub(super) enum Draft {
     Done(Page),
     Ranges(Table, Vec<(HashRange, Question)>),

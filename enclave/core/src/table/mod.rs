@@ -38,7 +38,7 @@ use directory::Directory;
 pub use model::check_table;
 pub(crate) use packed::Packed;
 pub use prefetch::{PREFETCH_KEYS, Visit};
-pub(crate) use prefetch::{RECORD_BYTES, fetch, fetch_next, fetch_start, prefetch};
+pub(crate) use prefetch::{RECORD_BYTES, fetch, fetch_next, fetch_shared, fetch_start, prefetch};
 pub use range::HashRange;
 use segment::{Segment, Slot};
 use under_way::UnderWay;
@@ -191,7 +191,8 @@ impl Table {
         let held = found.and_then(|(it, slot)| Some(it.register(slot.ok()?, &self.under_way)));
         let slot = found.map_or(Err(0), |(_, slot)| slot);
         let held = held.as_ref();
-        if !held.is_none_or(|held| record.rank() > held.rank()) {
+        let is_newest = held.is_none_or(|held| record.rank() > held.rank());
+        if !is_newest {
             self.update_pending(key, |pending| {
                 pending.store(record.clone());
                 if is_settled {

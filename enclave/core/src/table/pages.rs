@@ -46,7 +46,7 @@ impl Pages {
     /// Loads what [`Pages::rest_of_page`] will need.
     #[inline]
     pub fn fetch_entry(&self, address: Address) {
-        super::fetch(&*self.groups[address / GROUP_BYTES]);
+        super::fetch_shared(&*self.groups[address / GROUP_BYTES], usize::MAX);
     }
 
     /// Loads them in order, which is many times as fast as to miss the cache at each record.

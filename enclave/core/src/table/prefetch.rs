@@ -25,8 +25,9 @@ pub enum Visit<'a> {
     Read,
     /// A member with this secret digest will not look the key up.
     Compare(&'a Digest),
-    Query,
-    Store,
+    /// These two have the write's version.
+    Query(u64),
+    Store(u64),
     Confirm,
     Settle,
 }
@@ -39,7 +40,7 @@ pub(crate) fn prefetch<'a>(visits: impl Iterator<Item = (&'a Table, &'a [u8], Vi
             Visit::Confirm | Visit::Settle => {
                 writes.extend(table.under_way.fetch(key).map(|it| (table, it, visit)))
             }
-            _ => lookups.push((table, table.position(key), visit == Visit::Store)),
+            _ => lookups.push((table, table.position(key), matches!(visit, Visit::Store(_)))),
         }
     }
     prefetch_positions(lookups.iter().copied());
@@ -93,6 +94,15 @@ pub(crate) fn fetch<T: ?Sized>(value: &T) {
 pub(crate) fn fetch_start<T: ?Sized>(value: &T, bytes: usize) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let end = start.addr() % LINE_BYTES + bytes.min(size_of_val(value));
+    fetch_lines(start, end.div_ceil(LINE_BYTES));
+}
+
+/// The same, for what an `Arc` holds. Its counts lie just in front, and any change reads them.
+#[inline]
+pub(crate) fn fetch_shared<T: ?Sized>(value: &T, bytes: usize) {
+    const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+    let start = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(COUNTS_BYTES);
+    let end = start.addr() % LINE_BYTES + COUNTS_BYTES + bytes.min(size_of_val(value));
     fetch_lines(start, end.div_ceil(LINE_BYTES));
 }
 

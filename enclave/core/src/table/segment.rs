@@ -53,7 +53,7 @@ impl Segment {
     /// These two load what [`Segment::account`] changes.
     #[inline]
     pub fn fetch_totals(&self) {
-        super::fetch_start(self, std::mem::offset_of!(Segment, index));
+        super::fetch_shared(self, std::mem::offset_of!(Segment, index));
     }
 
     #[inline]

@@ -118,8 +118,8 @@ impl Host for Process {
         self.cleared = clearing;
     }
 
-    fn receive(&mut self, _: NodeId, _: ShardId, message: Message) -> Option<Response> {
-        let Message::Request { round, .. } = message else { return None };
+    fn receive(&mut self, _: NodeId, _: ShardId, message: &Message) -> Option<Response> {
+        let Message::Request { round, .. } = *message else { return None };
         self.access_version = self.next_access_version.take().unwrap_or(self.access_version);
         let message = Message::Reply { round, reply: Ok((1, Answer::Confirmed)) };
         Some(Response { message, after: self.appended })

@@ -7,7 +7,7 @@ use mio::net::TcpStream;
 use pawl_core::{Lineage, Micros, ProcessId};
 use pawl_trust::{Identity, PublicKey};
 use pawl_wire::{
-    Channel, Decoder, Encoder, Formats, Frame, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES,
+    Channel, Encoder, Formats, Frame, Lane, MAX_FRAME_BYTES, Piece, SHORT_FRAME_BYTES,
 };
 
 use super::Stream;
@@ -56,7 +56,6 @@ pub(crate) struct Link {
     /// Its manifest is to go ahead of the next frame.
     unannounced: Option<Arc<Layout>>,
     encoder: Encoder,
-    decoder: Decoder,
     input: Vec<u8>,
     /// How much of the input has been given out.
     decoded_bytes: usize,
@@ -93,7 +92,7 @@ impl Link {
             lineage,
             unannounced: None,
             encoder: Encoder::default(),
-            decoder: Decoder::default(),
+
             input: Vec::new(),
             decoded_bytes: 0,
             decoded_frames: 0,
@@ -174,7 +173,7 @@ impl Link {
         }
     }
 
-    /// Reads once. [`Link::next_frame`] then gives what has come.
+    /// Reads once. [`Link::next_piece`] then gives what has come.
     pub fn receive(&mut self, scratch: &mut [u8]) -> io::Result<()> {
         self.stream.read(scratch, |plain, _| {
             self.input.extend_from_slice(plain);
@@ -185,27 +184,29 @@ impl Link {
     }
 
     #[inline]
-    pub fn next_frame(&mut self) -> io::Result<Option<Frame>> {
-        let mut rest = &self.input[self.decoded_bytes..];
-        let Some(frame) = self.decoder.decode(&mut rest)? else {
+    pub fn next_piece(&mut self) -> io::Result<Option<Piece<'_>>> {
+        if !Piece::has_come(&self.input[self.decoded_bytes..])? {
             self.input.drain(..self.decoded_bytes);
             (self.decoded_bytes, self.decoded_frames) = (0, 0);
             shrink_if_empty(&mut self.input);
             return Ok(None);
-        };
+        }
+        let mut rest = &self.input[self.decoded_bytes..];
+        let piece = Piece::take(&mut rest)?;
         self.decoded_bytes = self.input.len() - rest.len();
-        self.decoded_frames += 1;
+        self.decoded_frames += if let Some(Piece::Batch(it)) = &piece { it.messages } else { 1 };
         self.limit_observer(self.decoded_frames, OBSERVER_FRAMES_AT_ONCE)?;
-        self.known_serial = self.known_serial.max(match &frame {
+        let Some(Piece::Frame(frame)) = &piece else { return Ok(piece) };
+        self.known_serial = self.known_serial.max(match frame {
             Frame::Manifest(manifest) => manifest.claimed_serial(),
             Frame::Amendment(amendment) => amendment.lineage.serial,
             _ => 0,
         });
-        if let (Frame::KeyProof(proof), Identity::Node(_)) = (&frame, self.peer) {
+        if let (Frame::KeyProof(proof), Identity::Node(_)) = (frame, self.peer) {
             let key = self.stream.tls().and_then(|tls| proof.verify(tls));
             self.later_keys = [self.later_keys[1], key];
         }
-        Ok(Some(frame))
+        Ok(piece)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {

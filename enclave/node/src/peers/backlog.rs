@@ -2,64 +2,101 @@
 //!
 //! A burst of writes brings thousands of frames, and a read's few come by the same links. So a turn handles all the
 //! frames of reads, but only so many others. Those keep their order, since a settle must not pass its store.
+//! A batch waits as it came, in a fraction of the room that its messages take.
 
 use std::collections::VecDeque;
 
-use pawl_core::{Answer, Message, Request};
-use pawl_wire::Frame;
+use pawl_core::{Answer, BatchKind, INTERVAL, Message, Micros, Request};
+use pawl_wire::{Batch, Frame, Piece};
 
 /// About half a millisecond of work. With fewer, the writes would share too few packets.
 const FRAMES_PER_TURN: usize = 256;
+/// While no read has come for an [`INTERVAL`], a long turn holds none up, and its writes share far fewer packets.
+const FRAMES_PER_TURN_WITHOUT_READS: usize = 2_048;
 /// Past this, a turn goes on. The queue then forms in the sockets, where it slows its senders.
 const MOST_WAITING: usize = 8_192;
 
 pub(super) struct Backlog<R> {
-    waiting: VecDeque<(R, Frame)>,
+    waiting: VecDeque<(R, Waiting)>,
+    /// How many those are, where each message of a batch counts.
+    frames: usize,
     /// What is left of this turn's frames.
     allowance: usize,
+    /// When this turn began, and when the last did that brought a read.
+    now: Micros,
+    read_at: Micros,
+}
+
+pub(super) enum Waiting {
+    Frame(Box<Frame>),
+    Batch(Batch<Box<[u8]>>),
 }
 
 impl<R> Backlog<R> {
     pub fn new() -> Backlog<R> {
-        Backlog { waiting: VecDeque::new(), allowance: 0 }
+        Backlog { waiting: VecDeque::new(), frames: 0, allowance: 0, now: 0, read_at: 0 }
     }
 
-    pub fn begin_turn(&mut self) {
-        self.allowance = FRAMES_PER_TURN;
+    pub fn begin_turn(&mut self, now: Micros) {
+        let has_reads = now.abs_diff(self.read_at) < INTERVAL;
+        self.allowance = if has_reads { FRAMES_PER_TURN } else { FRAMES_PER_TURN_WITHOUT_READS };
+        self.now = now;
     }
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    /// Whether a frame that has just been read may be handled now. If not, it is to be pushed.
+    /// Gives back what has just been read, if it may be handled now. Otherwise it is kept.
     #[inline]
-    pub fn admits(&mut self, frame: &Frame) -> bool {
-        !can_wait(frame) || (self.waiting.is_empty() && self.take_allowance())
-    }
-
-    pub fn push(&mut self, route: R, frame: Frame) {
-        self.waiting.push_back((route, frame));
+    pub fn admit<'a>(&mut self, route: R, piece: Piece<'a>) -> Option<Piece<'a>> {
+        let (can_wait, frames) = match &piece {
+            Piece::Frame(frame) => (can_wait(frame), 1),
+            Piece::Batch(Batch { kind: BatchKind::Writes, messages, .. }) => (true, *messages),
+            Piece::Batch(Batch { kind: BatchKind::Reads, messages, .. }) => {
+                (self.read_at, self.allowance) = (self.now, self.allowance.min(FRAMES_PER_TURN));
+                (false, *messages)
+            }
+        };
+        if !can_wait || (self.is_empty() && self.take_allowance(frames)) {
+            return Some(piece);
+        }
+        self.frames += frames;
+        self.waiting.push_back(match piece {
+            Piece::Frame(frame) => (route, Waiting::Frame(Box::new(frame))),
+            Piece::Batch(batch) => (route, Waiting::Batch(batch.to_owned())),
+        });
+        None
     }
 
     /// The next that this turn is to handle, once it has read all that has come.
-    pub fn pop(&mut self) -> Option<(R, Frame)> {
-        let is_due =
-            self.waiting.len() > MOST_WAITING || (!self.is_empty() && self.take_allowance());
-        self.waiting.pop_front_if(|_| is_due)
+    pub fn pop(&mut self) -> Option<(R, Waiting)> {
+        let frames = self.waiting.front()?.1.frames();
+        (self.frames > MOST_WAITING || self.take_allowance(frames)).then_some(())?;
+        self.frames -= frames;
+        self.waiting.pop_front()
     }
 
     /// A closed link must bring nothing more, since a drain takes its end for its mark.
     pub fn discard(&mut self, is_closed: impl Fn(&R) -> bool) {
         self.waiting.retain(|(route, _)| !is_closed(route));
+        self.frames = self.waiting.iter().map(|(_, it)| it.frames()).sum();
     }
 
     pub fn shrink(&mut self) {
         self.waiting.shrink_to_fit();
     }
 
-    fn take_allowance(&mut self) -> bool {
-        self.allowance.checked_sub(1).map(|left| self.allowance = left).is_some()
+    /// A turn's last batch may be larger than what was left.
+    fn take_allowance(&mut self, frames: usize) -> bool {
+        let left = self.allowance.saturating_sub(frames);
+        std::mem::replace(&mut self.allowance, left) > 0
+    }
+}
+
+impl Waiting {
+    fn frames(&self) -> usize {
+        if let Waiting::Batch(batch) = self { batch.messages } else { 1 }
     }
 }
 
@@ -98,9 +135,9 @@ mod tests {
     /// Gives the numbers of the frames that the turn handles, in order.
     fn turn(backlog: &mut Backlog<usize>, come: Vec<(usize, Frame)>) -> Vec<usize> {
         let mut handled = Vec::new();
-        backlog.begin_turn();
+        backlog.begin_turn(0);
         for (number, frame) in come {
-            if backlog.admits(&frame) { handled.push(number) } else { backlog.push(number, frame) }
+            handled.extend(backlog.admit(number, Piece::Frame(frame)).map(|_| number));
         }
         handled.extend(std::iter::from_fn(|| backlog.pop()).map(|it| it.0));
         handled
@@ -117,6 +154,39 @@ mod tests {
         let handled = turn(&mut backlog, vec![(count, Frame::Marked), (9_999, read())]);
         assert_eq!(handled, Vec::from_iter([9_999].into_iter().chain(FRAMES_PER_TURN..=count)));
         assert!(backlog.is_empty());
+    }
+
+    #[test]
+    fn a_batch_counts_as_its_messages_and_only_one_of_writes_waits() {
+        let (mut encoder, mut bytes) = (pawl_wire::Encoder::default(), Vec::new());
+        let frames = (0..2 * FRAMES_PER_TURN).map(|_| settle()).chain([read()]);
+        frames.for_each(|frame| encoder.encode(&frame, &mut bytes));
+        let (mut backlog, mut rest, mut handled) = (Backlog::new(), &bytes[..], [0; 2]);
+        backlog.begin_turn(0);
+        while let Some(piece) = Piece::take(&mut rest).unwrap() {
+            if let Some(Piece::Batch(batch)) = backlog.admit((), piece) {
+                handled[usize::from(batch.kind == BatchKind::Reads)] += batch.messages;
+            }
+        }
+        assert_eq!((handled, backlog.pop().is_none()), ([FRAMES_PER_TURN, 1], true));
+        backlog.begin_turn(0);
+        let later: usize = std::iter::from_fn(|| backlog.pop()).map(|it| it.1.frames()).sum();
+        assert_eq!((later, backlog.is_empty()), (FRAMES_PER_TURN, true));
+    }
+
+    #[test]
+    fn turns_are_long_only_while_no_reads_come() {
+        let (mut backlog, mut a_read) = (Backlog::new(), Vec::new());
+        pawl_wire::Encoder::default().encode(&read(), &mut a_read);
+        turn(&mut backlog, burst(MOST_WAITING));
+        let mut take_turn = |now, mut come: &[u8]| {
+            backlog.begin_turn(now);
+            Piece::take(&mut come).unwrap().map(|piece| backlog.admit(0, piece));
+            std::iter::from_fn(|| backlog.pop()).count()
+        };
+        assert_eq!(take_turn(INTERVAL, &[]), FRAMES_PER_TURN_WITHOUT_READS);
+        assert_eq!(take_turn(2 * INTERVAL, &a_read), FRAMES_PER_TURN);
+        assert_eq!(take_turn(3 * INTERVAL - 1, &[]), FRAMES_PER_TURN);
     }
 
     #[test]

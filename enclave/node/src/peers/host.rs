@@ -82,7 +82,7 @@ impl pawl_core::Host for Host {
     }
 
     #[inline]
-    fn receive(&mut self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {
+    fn receive(&mut self, from: NodeId, shard: ShardId, message: &Message) -> Option<Response> {
         let response = self.node.shards.receive(from, shard, message);
         if response.is_none() {
             self.wake_listeners(shard);

@@ -11,10 +11,10 @@ use pawl_core::{
     ProcessId, Relay, SLOW_ROUND,
 };
 use pawl_trust::Identity;
-use pawl_wire::{Frame, Lane};
+use pawl_wire::{Batch, Decoder, Frame, Lane, Piece};
 use slab::Slab;
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, Waiting};
 use super::handshake;
 use crate::connection::{Link, OwedReplies, Route};
 use crate::layout::Layout;
@@ -82,6 +82,7 @@ struct Open {
     holds_until: Option<Micros>,
     marks_owed: u64,
     owed: OwedReplies,
+    decoder: Decoder,
 }
 
 #[derive(Clone)]
@@ -177,18 +178,33 @@ impl Links {
                 .inbox
                 .push_back((Route { from, process, lane: self.lane, link: None }, frame));
         }
+        self.send_to_peer(to, &frame);
+    }
+
+    fn send_to_peer(&mut self, to: NodeId, frame: &Frame) {
         self.follow_manifest();
         // The process takes up a manifest, and so its voters, a moment before the links do.
         if !self.knows(to) {
             return;
         }
-        let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
-        let expects_reply = match &frame {
+        let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, frame) };
+        let expects_reply = match frame {
             Frame::Message(message) => message.expects_reply(),
             _ => true,
         };
         if !expects_reply || self.await_reply(slot) {
-            self.queue(slot, &frame);
+            self.queue(slot, frame);
+        }
+    }
+
+    fn send_to_peer_unhurried(&mut self, to: NodeId, frame: &Frame) {
+        self.follow_manifest();
+        match self.slot_to(to) {
+            Some(slot) => {
+                self.open[slot].queue(frame, self.now);
+                self.hold_at_most(slot, self.now + SLOW_ROUND);
+            }
+            None => self.send_to_peer(to, frame),
         }
     }
 
@@ -428,7 +444,7 @@ impl Links {
     /// Reads each link once. [`Links::fill_inbox`] must then be called until it gives false.
     pub(super) fn read(&mut self) {
         self.follow_manifest();
-        self.backlog.begin_turn();
+        self.backlog.begin_turn(self.now);
         let mut readable = std::mem::take(&mut self.readable);
         readable.retain(|&slot| {
             let Some(Open { link, .. }) = self.open.get_mut(slot) else { return false };
@@ -457,40 +473,56 @@ impl Links {
         while self.inbox.len() < frames
             && let Some(&slot) = self.undecoded.front()
         {
-            let Open { link, serial, owed, .. } = &mut self.open[slot];
+            let Open { link, serial, owed, decoder, .. } = &mut self.open[slot];
             let route = Route {
                 from: link.peer,
                 process: link.process,
                 lane: self.lane,
                 link: Some((slot, *serial)),
             };
-            match link.next_frame() {
-                Ok(Some(frame))
-                    if link.note_lineage(&frame) && link.is_apart_from(&self.layout) =>
-                {
-                    self.close(slot, &"it is of another history")
+            let piece = match link.next_piece() {
+                Ok(Some(piece)) if !matches!(self.lane, Lane::Worker(_)) => Some(piece),
+                Ok(Some(piece)) => self.backlog.admit(route, piece),
+                Ok(None) => self.undecoded.pop_front().and(None),
+                Err(error) => {
+                    self.close(slot, &error);
+                    continue;
                 }
-                Ok(Some(Frame::Lineage(_))) => {}
-                Ok(Some(frame)) => {
-                    if let Frame::Message(message) = &frame {
-                        owed.on_received(message);
-                    }
-                    if !matches!(self.lane, Lane::Worker(_)) || self.backlog.admits(&frame) {
-                        self.inbox.push_back((route, frame))
-                    } else {
-                        self.backlog.push(route, frame)
-                    }
+            };
+            match piece {
+                Some(Piece::Batch(batch)) => {
+                    unpack(&batch, route, decoder, owed, &mut self.inbox)
+                        .unwrap_or_else(|error| self.close(slot, &error));
                 }
-                Ok(None) => _ = self.undecoded.pop_front(),
-                Err(error) => self.close(slot, &error),
+                Some(Piece::Frame(frame)) => self.take_in(slot, route, frame),
+                None => {}
             }
         }
         while self.inbox.len() < frames
-            && let Some(next) = self.backlog.pop()
+            && let Some((route, waiting)) = self.backlog.pop()
         {
-            self.inbox.push_back(next);
+            let (slot, _) = route.link.expect("it came by a link");
+            let Open { owed, decoder, .. } = &mut self.open[slot];
+            match waiting {
+                Waiting::Batch(batch) => unpack(&batch, route, decoder, owed, &mut self.inbox)
+                    .unwrap_or_else(|error| self.close(slot, &error)),
+                Waiting::Frame(frame) => self.take_in(slot, route, *frame),
+            }
         }
         !self.inbox.is_empty()
+    }
+
+    fn take_in(&mut self, slot: usize, route: Route, frame: Frame) {
+        let Open { link, owed, .. } = &mut self.open[slot];
+        if link.note_lineage(&frame) && link.is_apart_from(&self.layout) {
+            return self.close(slot, &"it is of another history");
+        }
+        match &frame {
+            Frame::Lineage(_) => return,
+            Frame::Message(message) => owed.on_received(message),
+            _ => {}
+        }
+        self.inbox.push_back((route, frame));
     }
 
     /// When the first of the frames that are held back must leave.
@@ -609,6 +641,7 @@ impl Links {
             holds_until: None,
             marks_owed: 0,
             owed: OwedReplies::default(),
+            decoder: Decoder::default(),
         });
         self.readable.push(slot);
         // The manifest and the list may have changed since the hello.
@@ -653,6 +686,24 @@ impl Links {
         }
         self.lost.extend(was_in_use.then_some(peer));
     }
+}
+
+#[inline]
+fn unpack(
+    batch: &Batch<impl AsRef<[u8]>>,
+    route: Route,
+    decoder: &mut Decoder,
+    owed: &mut OwedReplies,
+    inbox: &mut VecDeque<(Route, Frame)>,
+) -> std::io::Result<()> {
+    let before = inbox.len();
+    decoder.unpack(batch, |message| inbox.push_back((route, Frame::Message(message))))?;
+    for (_, frame) in inbox.range(before..) {
+        if let Frame::Message(message) = frame {
+            owed.on_received(message);
+        }
+    }
+    Ok(())
 }
 
 impl Open {
@@ -739,13 +790,19 @@ impl Outbox for Links {
     }
 
     fn send_unhurried(&mut self, to: NodeId, message: Message) {
-        self.follow_manifest();
-        match self.slot_to(to) {
-            Some(slot) => {
-                self.open[slot].queue(&Frame::Message(message), self.now);
-                self.hold_at_most(slot, self.now + SLOW_ROUND);
+        self.send_to_each(&[(to, false)], message);
+    }
+
+    fn send_to_each(&mut self, nodes: &[(NodeId, bool)], message: Message) {
+        let (me, frame) = (self.node.id, Frame::Message(message));
+        for &(to, is_hurried) in nodes.iter().filter(|it| it.0 != me) {
+            match is_hurried {
+                true => self.send_to_peer(to, &frame),
+                false => self.send_to_peer_unhurried(to, &frame),
             }
-            None => self.send(to, message),
+        }
+        if nodes.iter().any(|it| it.0 == me) {
+            self.send_frame(me, frame);
         }
     }
 }

@@ -108,7 +108,7 @@ impl RecoveryLoop {
             (from, frame)
         {
             give_way();
-            self.node.shards.receive(from, shard, page);
+            self.node.shards.take_page(from, shard, page);
             self.pacer.on_page(&self.node, &self.exchange.links, from, shard, round);
             self.agenda.put_back(shard);
             let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);

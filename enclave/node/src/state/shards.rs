@@ -285,10 +285,13 @@ impl Shards {
         })
     }
 
-    pub fn receive(&self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {
-        if let Message::Pull { round, source, pull, .. } = message {
+    /// For any message but a page.
+    pub fn receive(&self, from: NodeId, shard: ShardId, message: &Message) -> Option<Response> {
+        if let Message::Pull { round, source, ref pull, .. } = *message {
             give_way();
-            return Some(self.with(shard, |it| it.draft_page(round, source, pull))?.finish());
+            return Some(
+                self.with(shard, |it| it.draft_page(round, source, pull.clone()))?.finish(),
+            );
         }
         let slot = self.slot(shard)?;
         // Recovery holds the lock for long, and a worker must not wait to be refused.
@@ -296,7 +299,7 @@ impl Shards {
         if !can_wait && matches!(message, Message::Request { request: Request::Store { .. }, .. }) {
             slot.missed_stores.fetch_add(1, Relaxed);
         }
-        let mut replica = match (slot.replica.try_lock(), &message) {
+        let mut replica = match (slot.replica.try_lock(), message) {
             (Some(replica), _) => replica,
             (None, &Message::Request { round, .. }) if !can_wait => {
                 let message = Message::Reply { round, reply: Err(Refusal::Recovering) };
@@ -316,11 +319,22 @@ impl Shards {
             _ => self.active.set(shard, true),
         }
         let replica = replica.as_mut()?;
-        let response = self.within_quota(slot, replica, |it| it.receive(from, message, &self.log));
+        let response = self.within_quota(slot, replica, |it| it.serve(from, message, &self.log));
         if response.is_none() && replica.take_news() {
             slot.has_news.store(true, Relaxed);
         }
         response
+    }
+
+    pub fn take_page(&self, from: NodeId, shard: ShardId, page: Message) {
+        let Some(slot) = self.slot(shard) else { return };
+        let mut replica = slot.replica.lock();
+        self.active.set(shard, true);
+        let Some(replica) = replica.as_mut() else { return };
+        self.within_quota(slot, replica, |it| it.receive(from, page, &self.log));
+        if replica.take_news() {
+            slot.has_news.store(true, Relaxed);
+        }
     }
 
     /// See [`Replica::prefetch`]. It holds several shards' locks for a moment, so it waits for none.

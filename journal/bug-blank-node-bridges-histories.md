@@ -16,6 +16,7 @@ A first fix also kept a node from giving its manifest away for 10 s after it had
 Once lists of users named their history, the list in the first hello was enough for that. By the code, a node could also take its list from one side and its manifest from the other, and be refused by both.
 
 One fact decides without a clock: the unrestored node has met a rival, and serves nothing. It now says so in its hello, and nobody takes up its history from it. If the restored side is halted too, the emptied node waits for the operator.
+The script now also lets that node meet the lost history first. It failed in two runs of two before the change, and held in eleven of eleven after.
 
 | Option | Verdict |
 |---|---|

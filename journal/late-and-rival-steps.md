@@ -43,6 +43,7 @@ Real links send the manifest with the higher serial ahead of a vote, which hides
 ## The seeded runs
 
 They again demand that no replaced process can pass a check. At each admission and each manifest they try every set of running processes as its voters, which is more than any one run would let it reach.
+`pawl-sim run --from 20000 --seeds 2000` passes, with 19,153 such searches and 6,312 readmissions. If voters do not record a process before they vote, the search fails within 60 seeds.
 
 ## Voters that are slow
 

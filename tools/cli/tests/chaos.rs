@@ -66,6 +66,7 @@ trials! {
     a_move_can_be_killed_at_every_step_under_the_library: "move-interrupted --instances=8", &[];
     a_move_outlasts_the_outage_of_each_zone: "move-in-outage", &[];
     old_manifests_disks_orders_and_nodes_change_no_answer: "move-replayed", SILENCE;
+    spares_take_over_and_the_old_machines_change_no_answer: "spares", &[];
     random_faults_while_nodes_are_replaced: "random-moves", &[];
 }
 

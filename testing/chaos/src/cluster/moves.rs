@@ -16,9 +16,10 @@ const MANIFEST: &str = "manifest.json";
 const POLL: Duration = Duration::from_millis(2);
 
 impl Cluster {
-    /// The nodes that have not been retired.
+    /// The nodes that have not been retired, each by the number of its folder.
     pub fn active_nodes(&self) -> anyhow::Result<Vec<usize>> {
-        Ok(OperatorFolder::open(&self.dir())?.manifest.active_node_ids().map(usize::from).collect())
+        let manifest = &OperatorFolder::open(&self.dir())?.manifest;
+        Ok(manifest.active_node_ids().map(|it| manifest.machine_of(it).into()).collect())
     }
 
     /// The stage of each shard that is moving.

@@ -13,6 +13,7 @@ mod rack;
 mod random;
 mod replay;
 mod restart_loop;
+mod spares;
 mod stale_majority;
 mod unreachable;
 mod upgrade;
@@ -76,6 +77,8 @@ pub enum Scenario {
     SalvageInterrupted,
     /// Every machine of a shard is replaced in turn by one with an empty disk
     ReplaceMachines,
+    /// Spares replace two dead nodes, a frozen one and a running one, and the old machines come back
+    Spares,
     /// Every node is restarted in turn, as soon as status says that it can be spared
     RollingRestart,
     /// The cluster grows and then loses its oldest nodes: nothing is refused, and reads stay fast
@@ -118,6 +121,7 @@ impl Scenario {
             Self::PowerCutRollback => power_cut::with_old_disks(stage),
             Self::SalvageInterrupted => power_cut::with_an_interrupted_salvage(stage),
             Self::ReplaceMachines => maintenance::replace_machines(stage),
+            Self::Spares => spares::play(stage),
             Self::RollingRestart => maintenance::rolling_restart(stage),
             Self::GrowAndShrink => moves::grow_and_shrink(stage),
             Self::MoveInterrupted => moves::with_a_dying_command(stage),
@@ -140,7 +144,9 @@ impl Scenario {
             | Self::TotalRollback => Some(Shape::Counted),
             Self::UndeclaredRack => Some(Shape::Undeclared),
             Self::DeclaredRack | Self::WriteInOutage => Some(Shape::Rack),
-            Self::ZoneOutage | Self::Unreachable | Self::RandomMoves => Some(Shape::Zones),
+            Self::ZoneOutage | Self::Unreachable | Self::RandomMoves | Self::Spares => {
+                Some(Shape::Zones)
+            }
             Self::AllFiveHonest
             | Self::AllFiveThreeOld
             | Self::AllFiveLoop

@@ -56,8 +56,13 @@ impl Stage<'_> {
 
     /// Adds a node in the next zone, and does not start it.
     pub fn add_node(&mut self) -> anyhow::Result<usize> {
+        self.add(&["--rack", &rack_name(zone_of(self.cluster.nodes().end))])
+    }
+
+    /// Runs `pawl add ARGS`, and does not start the node.
+    pub fn add(&mut self, args: &[&str]) -> anyhow::Result<usize> {
         self.log_lengths.push(0);
-        self.cluster.add(&["--rack", &rack_name(zone_of(self.cluster.nodes().end))])
+        self.cluster.add(args)
     }
 
     /// The nodes that a grown cluster is to lose. They are the oldest, which clients were first given.

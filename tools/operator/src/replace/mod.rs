@@ -300,9 +300,12 @@ fn conclude(folder: &OperatorFolder, node: NodeId, args: &Args) -> anyhow::Resul
         "node {node} has yet to recover {}. See `{status}`",
         words::some("shard", lacking)
     );
+    // Its peers may still be dialling the old machine.
+    fleet.wait_until(GRACE, |survey| survey.all_broken_links().is_empty());
     println!("It has recovered its shards, and the old machine is shut out for good.");
     let rack = |it: NodeId| &manifest.nodes[usize::from(it)].rack;
-    if rack(node) != rack(machine) {
+    let has_mates = manifest.active_node_ids().any(|it| it != node && rack(it) == rack(node));
+    if has_mates && rack(node) != rack(machine) {
         println!(
             "It is in another rack, so a rack's loss may stop more shards until `{}` has run.",
             words::command("rebalance", &args.dir)

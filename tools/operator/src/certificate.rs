@@ -12,7 +12,7 @@ use crate::fleet::Fleet;
 use crate::output::println;
 use crate::{behind, key_reports, words};
 
-/// Reissue the certificates that nodes show to clients, for a node's new machine or a load balancer's name,
+/// Reissue the certificates that nodes show to clients, for a node's new host name or a load balancer's name,
 /// or install those that your own authority has issued
 ///
 /// A certificate keeps the names that it has, but for the host that its node has left.
@@ -110,7 +110,8 @@ impl Command {
 
     fn reissue(mut self, args: &Args) -> anyhow::Result<()> {
         let (folder, newest) = (self.fleet.folder().clone(), &self.fleet.survey.roster.manifest);
-        let nodes = args.node.map_or_else(|| newest.active_node_ids().collect(), |it| vec![it]);
+        let named = args.node.map(|it| vec![folder.manifest.node_named(it)]);
+        let nodes = named.unwrap_or_else(|| newest.active_node_ids().collect());
         let reports = behind::refuse_old_keys(&self.fleet, &nodes)?;
         let mut drafts = Vec::new();
         for node in nodes {

@@ -28,9 +28,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             "there is no node {node}: they run from 0 to {}",
             count - 1
         );
-        let (manifest, now) = (&operation.manifest, operation.manifest.node_of(node));
+        let now = operation.manifest.node_named(node);
         ensure!(
-            !manifest.is_retired(node) || manifest.is_retired(now),
+            now == node || operation.manifest.is_retired(now),
             "the spare node-{node} has become node {now}. To retire that, give --node {now}"
         );
     }

@@ -4,12 +4,14 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::discriminant;
 use std::net::{SocketAddr, TcpListener};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
-use pawl_core::{Clearable, Lineage, MEMORY, NodeId, ProcessId};
+use pawl_core::{Clearable, INTERVAL, Lineage, MEMORY, NodeId, ProcessId};
 use pawl_trust::{Address, Identity, Roster};
 use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
 use socket2::SockRef;
@@ -106,11 +108,19 @@ async fn call(
 ) -> Option<Box<Link>> {
     let (layout, clearings) = (node.layout(), node.clearings());
     let address = &layout.roster.addresses.get(usize::from(peer))?.peer;
-    let opened = async {
+    let mut opening = pin!(async {
         let socket = connect(address, has_small_packets).await?;
         open(socket, Opening::dial(&layout.roster, peer, || node.hello(lane, &layout))?).await
+    });
+    // A frozen machine would hold this up for seconds after a spare had taken its place.
+    let opened = loop {
+        if let Ok(opened) = timeout(Duration::from_micros(INTERVAL), &mut opening).await {
+            break opened;
+        }
+        if node.layout().roster.addresses.get(usize::from(peer))?.peer != *address {
+            return None;
+        }
     };
-    let opened = opened.await;
     // The status loop dials every peer that matters, and goes on until it is let in. A plan's
     // manifest is news to nobody.
     if opened.as_ref().is_err_and(Error::may_need_manifest) && lane == Lane::Status {

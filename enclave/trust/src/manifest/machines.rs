@@ -25,6 +25,11 @@ impl Manifest {
         self.machines().map_or(machine, |it| it.node_of(machine))
     }
 
+    /// The node that a person means. A spare's own number goes on naming its machine.
+    pub fn node_named(&self, number: NodeId) -> NodeId {
+        if self.is_retired(number) { self.node_of(number) } else { number }
+    }
+
     /// Gives the node's number to the spare, and retires the machine that had it. The replacement gets its serial
     /// when the manifest does.
     pub fn replace(&mut self, node: NodeId, spare: NodeId) -> Result<(), String> {

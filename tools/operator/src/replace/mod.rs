@@ -74,9 +74,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if !args.consent.ask("replace it")? {
             return Ok(());
         }
-        fleet.go_ahead();
-        check(&fleet.survey, node, args).map_err(unchanged)?;
-        choose_spare(&fleet.survey, node, Some(spare)).map_err(unchanged)?;
+        if !args.consent.is_given_already() {
+            fleet.go_ahead();
+            check(&fleet.survey, node, args).map_err(unchanged)?;
+            choose_spare(&fleet.survey, node, Some(spare)).map_err(unchanged)?;
+        }
         sign(&mut fleet, node, spare)?;
     }
     await_admission(&mut fleet, node)?;

@@ -117,8 +117,7 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
     let manifest = &survey.roster.manifest;
     let nodes = manifest.nodes.len();
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
-    // A script on a spare's machine knows only the number of its folder.
-    let node = if manifest.is_retired(node) { manifest.node_of(node) } else { node };
+    let node = manifest.node_named(node);
 
     behind::mention(fleet)?;
     let stays = |other| survey.status(other).is_ok_and(|it| !it.is_stopping);

@@ -64,7 +64,7 @@ groups:
           runbook: docs/runbook.md#a-rack-loses-power
 
       - alert: PawlNodeNotAdmitted
-        expr: sum by (instance) (pawl_process_state{state=~"cut_off|unadmitted|duplicate"}) == 1
+        expr: sum by (instance) (pawl_process_state{state=~"cut_off|unadmitted|duplicate|replaced"}) == 1
         for: 10s
         labels: {severity: critical}
         annotations:

@@ -36,6 +36,7 @@ const COMMANDS: &[(&str, Duty)] = &[
     ("salvage --dry-run", CatchesUp),
     ("readmit --dry-run", CatchesUp),
     ("rebalance --dry-run", CatchesUp),
+    ("replace --node 0 --dry-run", CatchesUp),
     ("reset key value --version 1 --dry-run", CatchesUp),
     ("erase prefix --dry-run", CatchesUp),
     ("require-format", CatchesUp),

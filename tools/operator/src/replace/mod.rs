@@ -25,6 +25,8 @@ use crate::survey::Survey;
 use crate::{Consent, command_log, distrust, words};
 
 /// For a spare that has just been started, or is starting afresh, to answer.
+const START: Duration = Duration::from_micros(pawl_core::HEALING);
+/// For nodes that run to hear of one another.
 const GRACE: Duration = Duration::from_micros(pawl_core::HEALING / 4);
 const ADMISSION: Duration = Duration::from_micros(2 * pawl_core::HEALING);
 
@@ -67,6 +69,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             return Ok(());
         }
     } else {
+        if fleet.folder().manifest.spares().any(|it| args.with.is_none_or(|named| named == it)) {
+            fleet.wait_until(START, |survey| choose_spare(survey, node, args.with).is_ok());
+        }
         fleet.wait_until(GRACE, |survey| check(survey, node, args).is_ok());
         let unchanged = |cause| anyhow!("{cause}.\nNothing was changed.");
         let spare = check(&fleet.survey, node, args).map_err(unchanged)?;
@@ -161,7 +166,7 @@ fn is_made_already(
         _ if machine == args.node => Ok(false),
         Some(spare) if spare == machine => Ok(true),
         Some(_) if !is_news => Ok(false),
-        _ if !fleet.wait_until(2 * GRACE, |survey| is_present(survey, node)) => Ok(false),
+        _ if !fleet.wait_until(START, |survey| is_present(survey, node)) => Ok(false),
         Some(_) => bail!(
             "another command has replaced node {node}, which now runs from node-{machine}. Nothing was changed"
         ),

@@ -1,6 +1,13 @@
 //! `pawl add --spare` and `pawl replace`.
 
+use std::time::{Duration, UNIX_EPOCH};
+
+use pawl_chaos::cluster::ReplicaState;
+use pawl_client::{Blocking, Config};
+use pawl_wire::introduction;
+
 use super::*;
+use crate::rotation::{BEGIN, FINISH, copy_of};
 
 /// Node I is in the rack that has the letter I mod 3.
 fn in_three_racks() -> Plan {
@@ -104,6 +111,11 @@ fn a_salvage_that_lacks_nodes_goes_on_with_a_spare() {
     let spare = add_and_start(&cluster, &["--spare"]);
     cluster.kill(&Vec::from_iter(cluster.nodes()));
     start(&cluster, &[2, 3, 4, spare]);
+    let has_three = |it: &Status| {
+        it.members().filter(|it| it.state != ReplicaState::Unreachable).count()
+            == 3 * it.shards.len()
+    };
+    cluster.wait_for_status("three nodes to answer", has_three).unwrap();
     assert_says(&fails(&cluster, "replace --node 0 --yes"), "--despite-halt");
     succeeds(&cluster, "replace --node 0 --yes --despite-halt");
     succeeds(&cluster, "salvage --yes");
@@ -126,4 +138,77 @@ fn two_keepers_use_one_spare_for_each_dead_node() {
         keeper.terminate();
         keeper.finish().unwrap().success().unwrap();
     }
+}
+
+#[test]
+fn a_spare_passes_for_no_other_node_until_it_has_started_afresh() {
+    let cluster = launch();
+    let spare = add_and_start(&cluster, &["--spare"]) as u16;
+    let copy = copy_of(&cluster.dir());
+    let folder = OperatorFolder::open(copy.path()).unwrap();
+    eventually("the spare to answer", || link_to(&folder, spare).is_ok());
+    let replace = |it: &mut Manifest| it.replace(0, spare).map_err(pawl_trust::Error::Request);
+    let unsent = folder.change_manifest(replace).unwrap();
+    assert!(matches!(link_to(&unsent, 0), Err(pawl_wire::Error::OtherNumber)));
+
+    eventually("the spare to be node 0", || {
+        introduction::send(&unsent, 0).is_ok() && link_to(&unsent, 0).is_ok()
+    });
+    assert!(matches!(link_to(&folder, spare), Err(pawl_wire::Error::OtherNumber)));
+}
+
+#[test]
+fn a_rival_manifest_that_comes_late_does_not_let_the_old_machine_back_in() {
+    let cluster = launch_with_data(&in_three_racks());
+    let spare = add_spare(&cluster, "a");
+    let copy = copy_of(&cluster.dir());
+    cluster.kill(&[0]);
+    succeeds(&cluster, "replace --node 0 --yes");
+    let later = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60)).as_micros() as u64;
+    let colleague = OperatorFolder::open(copy.path()).unwrap().dated(later);
+    let rival = colleague.change_manifest(|_| Ok(())).unwrap();
+    eventually("the spare to be one again", || {
+        introduction::send(&rival, 1).is_ok() && link_to(&rival, spare as u16).is_ok()
+    });
+
+    cluster.give_manifest(0, &fs::read(copy.path().join("manifest.json")).unwrap()).unwrap();
+    start(&cluster, &[0]);
+    let is_refused = |it: &Status| it.more["nodes"][0]["process"] == "replaced";
+    cluster.wait_for_status("the voters to refuse the old machine", is_refused).unwrap();
+    assert_says(&succeeds(&cluster, "replace --node 0 --yes"), "It has recovered");
+    cluster.wait_for_exit(0).unwrap();
+    assert_holds(&cluster, spare, 1);
+}
+
+#[test]
+fn clients_need_no_new_files_though_every_machine_is_replaced_and_keys_still_rotate() {
+    let cluster = Cluster::launch(&Plan { insecure_clients: false, clone_safe: true, ..plan(&[]) });
+    let cluster = cluster.unwrap();
+    let old = copy_of(&cluster.dir());
+    let connect =
+        |dir: &std::path::Path| Blocking::connect(Config::from_folder(dir, "writer").unwrap());
+    let library = connect(old.path()).unwrap();
+    let add = || add_and_start(&cluster, &["--spare"]);
+    for node in ALL {
+        add();
+        succeeds(&cluster, &format!("replace --node {node} --yes"));
+        cluster.wait_for_exit(node).unwrap();
+        eventually("a write", || library.wait(library.rotate("key", node as u64 + 1, "v")).is_ok());
+    }
+    let clients = ClientSettings::load(&cluster.dir()).unwrap();
+    assert_eq!(clients.retired, [0, 1, 2, 3, 4]);
+    assert_eq!(
+        clients.addresses,
+        Vec::from_iter((5..10).map(|it| cluster.client_address(it).into()))
+    );
+
+    let spare = add();
+    succeeds(&cluster, BEGIN);
+    cluster.kill(&[5]);
+    succeeds(&cluster, "replace --node 0 --yes");
+    succeeds(&cluster, FINISH);
+    cluster.restart(spare, &Disk::Honest).unwrap();
+    whole(&cluster);
+    let library = connect(&cluster.dir()).unwrap();
+    eventually("a read", || library.wait(library.get("key")).is_ok_and(|it| it.value().is_some()));
 }

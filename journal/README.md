@@ -95,6 +95,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The operator's commands](operator.md): the choices around the procedure.
 - [Revoking a password](revocation.md): one survey proved nothing, and where else we looked for that mistake.
 - [Monitoring](monitoring.md): counting without slowing the requests.
+- [Naming a slow node and a hot key](slow-reads.md): what to time when hedges hide the fault, and what that costs.
 - [Separate machines](separate-machines.md): what showed only once the nodes had a real network between them, and every earlier set of runs there.
 - [Adopting manifests](adopting-manifests.md): changing a running node's shards without slowing its reads, which at first it did.
 - [Planning moves](planning-moves.md): choosing where shards go, and spacing notaries when no rack is named.

@@ -35,3 +35,10 @@ The options that lost were judged by reasoning, and not built.
 | Proxy | A sidecar, or a DaemonSet that is off by default | A DaemonSet that is on | Its port has no password, and some network plugins ignore NetworkPolicy |
 
 The budget is stricter than the bounds: a cluster with quorums by rack could lose a whole zone. A budget cannot say "any one zone".
+
+## Charts that are applied from Git
+
+Both guards against wrong values used `lookup`, which is empty under `helm template` and Argo CD. A shifted `retired` entry then scaled a live node to 0. And the nodes had only Helm's annotation against deletion.
+They now have those of Argo CD and Flux too. Where the chart sees no cluster, a retired entry must give its number. Demanding that everywhere would have broken values that Helm can check by itself. Only the rendered chart was tested.
+
+A node's waits at an exit add up to 33.6 s in the most distant plan. Its unit allowed 25 s, and its pod the default of 30. Both now allow 40.

@@ -39,7 +39,6 @@ def checks_of_slow_suites() -> list[Job]:
     """Those take too long to run in CI, but they must keep up with the source."""
     return [
         beside_the_build("check fuzz targets", "cargo", "check", "--manifest-path=testing/fuzz/Cargo.toml"),
-        beside_the_build("check mutations", "testing/mutations/run", "--check"),
         beside_the_build("check trusting-build", "testing/mutations/trusting-build", "--check"),
     ]
 
@@ -67,7 +66,9 @@ class Build:
             if not message.get("executable") or not message["profile"]["test"]:
                 continue
             program, target, folder = message["executable"], message["target"], Path(message["manifest_path"]).parent
-            crate, environment = folder.relative_to(ROOT), {"CARGO_MANIFEST_DIR": str(folder), "CARGO_NET_OFFLINE": "true"}
+            crate = folder.relative_to(ROOT)
+            # So a commit's property tests pass every time or never. `cargo test` draws new cases.
+            environment = {"CARGO_MANIFEST_DIR": str(folder), "CARGO_NET_OFFLINE": "true", "PROPTEST_RNG_SEED": "1"}
             if crate != Path("tools/cli") or target["kind"] != ["test"]:
                 name = f"{crate} {target['name']}" + " (program)" * (target["kind"] == ["bin"])
                 yield Job(name, [program], folder, environment, is_on_disk=name.startswith(ON_DISK))
@@ -79,6 +80,9 @@ class Build:
     def faults(self) -> Iterator[Job]:
         pawl, reports = str(self.folder / "pawl"), f"--out={TARGET}/chaos-reports"
         environment = {"PAWL": pawl}
+
+        # It checks a dozen copies one after another, so beside the build it would keep every test waiting.
+        yield Job("check mutations", ["testing/mutations/run", "--check"], ROOT, {"CARGO_NET_OFFLINE": "true", "CARGO_BUILD_JOBS": "2"})
 
         upgrade = ["testing/upgrade/run", f"--profile={self.profile}"]
         yield Job("upgrade", [*upgrade, reports], ROOT, environment, (beside_the_build("build for upgrade", *upgrade, "--build"),))

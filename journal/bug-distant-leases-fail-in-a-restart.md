@@ -25,6 +25,6 @@ Waiting by each member's estimated round trip did not help. We suspect that the 
 
 ## What is still open
 
-A write that meets a recovery may have to raise the limit twice, which takes 16 round trips or more. At 90 and 100 ms, 3 of 827 writes failed in three runs. [`farthest_leases_fail_in_a_restart`](../testing/bugs/farthest_leases_fail_in_a_restart.py) is expected to show that.
+A write that meets a recovery may have to raise the limit twice, which takes 16 round trips or more. At 90 and 100 ms, 3 of 827 writes failed in three runs. [`farthest_leases_fail_in_a_restart`](../testing/bugs/farthest_leases_fail_in_a_restart.py) is expected to show that. It has 120 ms, at which such a write fails on idle cores too.
 
 We have not tried to send the second query with the limit's confirmation, which would save 2.5 round trips each time.

@@ -31,4 +31,17 @@ We did not measure the changes one by one, or repeat the run with 32 million. A 
 A command waited 50 steps for a late member, which was meant to be 1.5 s. But a step waits up to 1 s for its slowest answer. With one node that ran for 4 ms in every 800, a resume refused reads for 17.4 s.
 With waits counted in time that is 4.7 s, and it is 7.1 s for a salvage and 7.4 s for a reset. [`starved_node_holds_up_resume`](../testing/bugs/mended/starved_node_holds_up_resume.py) measures it.
 
-Each step still waits for that node. To go on with a write quorum's answers would be quicker, but a healthy node that is a moment late could then miss its vouch, and have to recover.
+Each step still waited for that node. Cells then added polls, and a wait for every process to be admitted, so CI once measured 10.2 s against the script's 10.
+
+Now [a node whose last answer took over 0.4 s](../tools/operator/src/fleet/stragglers.rs) is waited for only 0.1 s after the others, if those have a write quorum of every shard and can admit in every cell. The waits for admission and for a manifest pass it over, and so does an attempt of a resume or a reset.
+A stop still takes it in, since its disk would otherwise not match. The grace for absent nodes also counts from the last arrival, and no longer from the end of the first survey.
+
+| Seconds for which reads were refused | Before | After |
+|---|---|---|
+| Resume | 7.8 to 8.8 | 0.9 to 3.0 |
+| Salvage | 8.6 to 12.7 | 0.9 to 1.6 |
+| Reset | 0 to 9.5 | 0 |
+
+Each is four runs of debug builds, alternately, on two cores of which a fifth was stolen. We did not measure the parts of the change apart. With the node frozen, a resume refuses reads for 4.1 s, and did for 5.2.
+
+To go on with any write quorum's answers would be simpler, but a healthy node that is a moment late could then miss its vouch, and have to recover. So a node's first late answer is waited for as before.

@@ -355,3 +355,15 @@ Misses are in bold. Each figure is one restart of three nodes of five, under the
 | 1 million of 4 KB: after the fill; true; empty | The same | **5.9**; 1.9; 2.8. Read p99 2.4, 3.3 and **8.6** times | L | [Larger values](#larger-values) |
 | Skewed writes | The same | Every row has them | | |
 | Growth from 2 million to 32 | No faster than the data | Memory falls from 156 B a copy to 128. Empty disks take 0.5 s on three cores, and 4.4 on six | E, L | |
+
+## Many small shards beside busy peers
+
+**The problem.** On nine nodes that are 100 ms apart, a restart with 114 shards of a few records each sometimes took over 30 s to recover. We showed it in every restart by stealing a fifth of the two cores, in bursts.
+
+**The cause.** Every peer then called itself busy. A recovery that no write awaits asked busy peers for one thing at a time, and that might be a fingerprint. So it finished five shards a second.
+
+**The fix.** It may await a page's worth from them, of which a fingerprint or a tiny shard is a sixteenth. A full page still comes alone.
+
+With that theft, twelve recoveries took 25 to 33 s before, and four took 3.8 to 4.8 s after. Without it, five took about 8 s before on six cores, and eight took 3.7 to 5.1 s after on two. These are debug builds, polled once a second.
+
+**The cost.** A busy peer may get sixteen small requests at once from each recovery loop.

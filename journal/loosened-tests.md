@@ -156,7 +156,8 @@ An independent review read the changes to the tests since `ec01d930`, and ran no
 - The test of the longest list of users leaves the list's history out of its length.
 - The plan's tests of covers ask for even connections only within each cell. They no longer ask which shards a client's nodes hold, and `more_clients_than_a_node_takes` no longer asks that replicas answer.
 - The simulated crowd does not count a node's polls of its voters.
-- The open `farthest_leases_fail_in_a_restart` waits 90 s for each recovery, where it waited 30, and nobody else has checked that. It ran out of time in two runs of five. Writes now fail more rarely, so it restarts more nodes. Other such recoveries took 4 to about 18 s, and with `ec01d930` 10 and over 17. The slow ones are not traced.
+- **Put back.** The open `farthest_leases_fail_in_a_restart` waited 90 s for each recovery, and waits 30 again. The slow ones [are mended](large-recoveries.md#many-small-shards-beside-busy-peers).
+- **Put back.** `cut_off_pair_refuses_good_password` had lost its plan with majorities. `cut_off_minority_refuses_good_password` plays that, and must hold.
 - The search for stale quorums no longer mixes generations, and nobody else has checked that. Seed 1382 failed it with a process of an ended generation beside a current one. No coordinator counts both.
 
 The other tests that were deleted had lost their subject: leases, peeks, follow-ups, announced writes, sponsors, each shard's crash vectors, and write loops.

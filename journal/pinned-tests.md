@@ -40,9 +40,41 @@ So the time was lost in waking: a virtual core that has gone idle waits for its 
 In two stretches of 12 s, the plain one had 82 and 74 s stolen, and the other 10 and 3 s. The headroom is a quarter again, and the upgrade has eight cores.
 
 Spinners for every job were the next wrong guess. With all 32 cores spinning, the host took 36 to 43% of their time, and the audit's `replaced-while-running` had three writes `UNCERTAIN`, with 159 of its 444 core-seconds stolen. The host seems to give the machine a share, which the spinners used up.
-**So only jobs of four cores or more have spinners, and each leaves as many cores idle.** No limit or load changed. The run is longer for it.
+**So only jobs of four cores or more have spinners,** and each then left as many cores idle. No limit or load changed. The run is longer for it.
 
 In the second failure, the unsent requests that we sampled were all for two shards, from the end of the rebalance on. Why slowness has that effect on the load generator has not been traced.
+
+## Jobs that were near their limits
+
+Three whole runs then failed, each on another script. So we looked for the next ones. Every script ran three to a pair of cores, on a debug build, beside compilers.
+All but the six heaviest then ran again beside a real-time process on each core, which took a fifth of it in bursts. Most bursts were about 8 ms, and one in 250 was up to 0.6 s.
+
+| Job | What it showed | Now |
+|---|---|---|
+| `starved_node_holds_up_resume` | 8 to 12 s of the 10 allowed | [1 to 3 s](commands-on-large-nodes.md#waits) |
+| `second_folder_misreads_erasures` | It failed seven runs of nine on busy cores. An erasure got an entry in the manifest for each step at which some of its shards finished | They are joined |
+| `farthest_leases_fail_in_a_restart` | Its recoveries took up to 33 s | [5 s](large-recoveries.md#many-small-shards-beside-busy-peers) |
+| The same | On idle cores its bug did not show in five restarts | Its nodes are 120 ms apart, and not 100 |
+| Ten files of property tests | They had no seed | The suite gives them one |
+
+After those fixes, all 254 scripts of the second run ended as expected. In the first, `slow_disks_heal_late` took 16 s and two scans' imports timed out, on about a fifth of the cores that CI gives them. We changed nothing for those.
+
+These are still near their limits. Their times are set by timers, and hardly moved under either load.
+
+| Script | Took | Limit |
+|---|---|---|
+| `proxy_del_outlasts_two_seconds` | 1.92 s | 2.25 |
+| `cut_laggard_stalls_salvage` | 42 and 43 s | 60 |
+| `distant_watches_only_fail` | 6.1 and 7.4 s | 9 |
+
+## A share for the loaded jobs
+
+Each loaded job left as many cores idle as it had, and they all ran first. So half of the machine spun for half of the run, and then little of it did anything.
+Now they have 14 cores of 32 throughout, and the jobs that mostly wait have the rest. No two jobs share a core.
+
+By the measurements of 817 jobs, the old way held 37,111 core-seconds, or 1,160 s of 32 cores. Replayed through the runner, a share of 12 cores takes 973 s, 14 take 889 and 16 take 820. With 16, the other jobs' bursts would come on top of the most that used to spin.
+
+The check of the mutations is a dozen compilations in a row, with 221 s of CPU. The tests used to wait for it, and it is now a job beside them.
 
 ## The two failures
 

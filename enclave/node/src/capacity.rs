@@ -9,6 +9,7 @@ use anyhow::ensure;
 use mimalloc::sys::mi_option_purge_delay;
 use pawl_metrics::process::resident_bytes;
 use pawl_trust::NodeFolder;
+use rustix::thread::sched_getaffinity;
 
 use crate::peers::FILES_PER_PLACE;
 use crate::state::{Mail, Node};
@@ -49,6 +50,13 @@ impl Cores {
 
     pub fn recovery_loops(&self, workers: usize) -> usize {
         self.allowed.min(workers + 1)
+    }
+
+    /// How many workers may poll. Under a quota of CPU time they leave one core's worth unused, since the kernel
+    /// stops all the threads of a container that has spent its own.
+    pub fn pollers(&self) -> usize {
+        let unconfined = sched_getaffinity(None).map_or(usize::MAX, |it| it.count() as usize);
+        self.allowed - usize::from(unconfined > self.allowed)
     }
 
     pub fn workers(&self) -> usize {

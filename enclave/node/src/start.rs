@@ -54,11 +54,11 @@ pub struct Args {
     /// The most threads that serve clients [default: by this node's share of the cores]
     #[arg(long)]
     pub workers: Option<NonZero<u16>>,
-    /// Keep this many of those threads awake, each on a whole core. That shortens the slowest replies.
-    /// Otherwise a node sleeps when it can, and uses a second thread only when one cannot keep up
+    /// Keep this many of those threads awake, each on a whole core. That shortens replies at a light load.
+    /// Otherwise a thread stays awake only while it is busy and has a core to itself
     // With 2, read p99 at the customer's load was 0.4 ms in place of 2 to 9, on a noisy virtual
     // machine. It is off because that took 40% more CPU.
-    // Turn it on where a node has cores to itself. See journal/cheaper-writes.md.
+    // That was before busy workers polled. Turn it on where a node is seldom busy, and has cores to itself. See journal/cheaper-writes.md.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub dedicated_cores: usize,
     /// Refuse writes once replicas and notaries would hold more than this [default: about three quarters
@@ -177,7 +177,8 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
 
     for (index, poll) in (0..).zip(polls) {
-        spawn(&node, "worker", move |node| Worker::new(node, index, poll)?.run())?;
+        let may_poll = usize::from(index) < cores.pollers();
+        spawn(&node, "worker", move |node| Worker::new(node, index, poll, may_poll)?.run())?;
     }
     for (index, poll) in (0..).zip(recovery_polls) {
         spawn(&node, "recovery", move |node| RecoveryLoop::new(node, index, poll)?.run())?;

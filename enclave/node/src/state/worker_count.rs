@@ -110,8 +110,10 @@ impl WorkerCount {
 }
 
 impl WorkerLoad {
-    pub fn record(&mut self, load: Micros, now: Micros, worker_count: &WorkerCount) {
-        self.load += load;
+    /// A worker that polls has shown that the node has cores of its own, and a second one shortens the slowest reads
+    /// well before the first is full. So its load counts for a third more.
+    pub fn record(&mut self, load: Micros, polls: bool, now: Micros, worker_count: &WorkerCount) {
+        self.load += if polls { load + load / 3 } else { load };
 
         if now - self.began < PERIOD {
             return;
@@ -131,13 +133,22 @@ mod tests {
 
     /// Shares out `load`, in percent of one worker, for a while.
     fn work(worker_count: &WorkerCount, load: u64, seconds: std::ops::Range<u64>) {
+        work_polling(worker_count, load, false, seconds)
+    }
+
+    fn work_polling(
+        worker_count: &WorkerCount,
+        load: u64,
+        polls: bool,
+        seconds: std::ops::Range<u64>,
+    ) {
         let mut loads: Vec<_> = (0..worker_count.most).map(|_| WorkerLoad::default()).collect();
         for now in (seconds.start * 1_000_000..seconds.end * 1_000_000).step_by(1_000) {
             let active = worker_count.active();
             let busy = (load * 10 / active as u64).min(1_000);
             loads[..active]
                 .iter_mut()
-                .for_each(|load| load.record(busy * 3 / 4, now, worker_count));
+                .for_each(|load| load.record(busy * 3 / 4, polls, now, worker_count));
             worker_count.review(now);
         }
     }
@@ -152,6 +163,15 @@ mod tests {
         work(&worker_count, 200, 6..40);
         assert_eq!((worker_count.active(), worker_count.is_strained()), (3, false));
         work(&worker_count, 0, 40..60);
+        assert_eq!(worker_count.active(), 1);
+    }
+
+    #[test]
+    fn a_node_with_cores_of_its_own_calls_in_a_worker_sooner_and_keeps_it() {
+        let worker_count = WorkerCount::new(0, 8);
+        work_polling(&worker_count, 80, true, 1..30);
+        assert_eq!(worker_count.active(), 2);
+        work_polling(&worker_count, 50, true, 30..50);
         assert_eq!(worker_count.active(), 1);
     }
 }

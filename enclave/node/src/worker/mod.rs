@@ -3,6 +3,8 @@
 //! Each turn reads all that has arrived and then writes once to each socket. So the busier a worker
 //! is, the more reads share a packet, and none ever waits for a batch to fill.
 
+mod polling;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +14,7 @@ use mio::Poll;
 use pawl_core::TARGET;
 use pawl_wire::Lane;
 
+use self::polling::{Polling, wait_for_a_core};
 use crate::clients::Clients;
 use crate::peers::Exchange;
 use crate::state::{Node, WorkerLoad, WorkerMail};
@@ -22,18 +25,20 @@ pub(crate) struct Worker {
     exchange: Exchange,
     clients: Clients,
     load: WorkerLoad,
-
+    polling: Polling,
+    may_poll: bool,
     draining: Option<Sender<()>>,
 }
 
 impl Worker {
-    pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<Worker> {
+    pub fn new(node: Arc<Node>, index: u16, poll: Poll, may_poll: bool) -> io::Result<Worker> {
         Ok(Worker {
             clients: Clients::new(&node, index, poll.registry().try_clone()?),
             exchange: Exchange::new(&node, Lane::Worker(index), poll)?,
             index: index.into(),
             load: WorkerLoad::default(),
-
+            polling: Polling::default(),
+            may_poll,
             draining: None,
             node,
         })
@@ -41,9 +46,10 @@ impl Worker {
 
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
-            let is_dedicated = self.node.worker_count.is_dedicated(self.index);
-            let longest =
-                if is_dedicated { Some(0) } else { self.clients.longest_wait(self.node.now()) };
+            let now = self.node.now();
+            let stays_awake =
+                self.polling.stays_awake(now) || self.node.worker_count.is_dedicated(self.index);
+            let longest = if stays_awake { Some(0) } else { self.clients.longest_wait(now) };
             // No event says that a reply has left.
             let longest = longest.into_iter().chain(self.draining.as_ref().map(|_| TARGET)).min();
             let was_called = self
@@ -72,10 +78,12 @@ impl Worker {
         let clients_told = self.node.now();
         self.exchange.flush();
 
-        // A worker that never sleeps has many turns with nothing to do.
+        // A worker that polls has many turns with nothing to do.
         if has_work {
             let load = (clients_heard - self.exchange.links.read_at) + (clients_told - peers_told);
-            self.load.record(load, clients_told, &self.node.worker_count);
+            self.load.record(load, self.polling.is_on(), clients_told, &self.node.worker_count);
+            let waited = || self.may_poll.then(wait_for_a_core).flatten();
+            self.polling.on_turn(self.exchange.links.now, self.node.now(), waited);
         }
         if self.node.is_stopping.load(Relaxed) && self.clients.close_answered() {
             self.draining = None;

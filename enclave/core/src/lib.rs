@@ -52,7 +52,7 @@ pub use flow::timing::{
     Admission, Advice, BEAT, BRIEF_WAIT, Batching, Beat, Breadth, Budget, CONNECT_WAIT, Condition,
     DEAD_CONNECTION, DEADLINE, Draw, EXIT_WAIT, GRANULE, HEALING, Heartbeat, INTERVAL,
     LONGEST_ROUND_TRIP_MS, LONGEST_UNREAD, Load, MEMORY, MINUTE, Micros, Peers, Probe, Room,
-    SLOW_ROUND, TARGET, TICK, Welcome, deadline_for, hot_shard, is_due,
+    SLOW_ROUND, TARGET, TICK, Welcome, deadline_for, hot_shard, is_due, pace_of_writes,
 };
 pub use flow::view::{Changes, News, Outline, Polls, Prospect, Revision, StatusPoll, View};
 pub use protocol::call::{Ask, Call, CallId, CallReply, Calls, MAX_CALLS, MAX_LISTINGS};

@@ -100,7 +100,8 @@ impl Waiting {
     }
 }
 
-fn can_wait(frame: &Frame) -> bool {
+/// Whether it is a frame of a write or a scan.
+pub(super) fn can_wait(frame: &Frame) -> bool {
     match frame {
         Frame::Message(message) => !matches!(
             message,

@@ -8,13 +8,13 @@ use mio::Registry;
 use mio::event::Event;
 use pawl_core::{
     Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Origin, Outbox,
-    ProcessId, Relay, SLOW_ROUND,
+    ProcessId, Relay, SLOW_ROUND, pace_of_writes,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Batch, Decoder, Frame, Lane, Piece};
 use slab::Slab;
 
-use super::backlog::{Backlog, Waiting};
+use super::backlog::{Backlog, Waiting, can_wait};
 use super::handshake;
 use crate::connection::{Link, OwedReplies, Route};
 use crate::layout::Layout;
@@ -78,6 +78,8 @@ struct Open {
     flushed_at: Micros,
     /// How many have been queued since then.
     frames: usize,
+    /// There are some, and all are of writes or scans.
+    can_wait: bool,
     /// Its entry in [`Links::holding`].
     holds_until: Option<Micros>,
     marks_owed: u64,
@@ -411,7 +413,8 @@ impl Links {
             Identity::Node(peer)
                 if matches!(self.lane, Lane::Worker(_)) && open.frames < ENOUGH_FRAMES =>
             {
-                self.advice.pace_between(self.node.id, peer)
+                let distance = if open.can_wait { self.node.reach.distance_to(peer) } else { 0 };
+                self.advice.pace_between(self.node.id, peer).max(pace_of_writes(distance))
             }
             _ => 0,
         };
@@ -421,7 +424,7 @@ impl Links {
             return self.hold_at_most(slot, due);
         }
         if std::mem::take(&mut open.frames) > 0 {
-            open.flushed_at = self.now;
+            (open.flushed_at, open.can_wait) = (self.now, false);
         }
         let flushed = open.link.flush();
         self.hold(slot, None);
@@ -638,6 +641,7 @@ impl Links {
             is_urgent: false,
             flushed_at: 0,
             frames: 0,
+            can_wait: false,
             holds_until: None,
             marks_owed: 0,
             owed: OwedReplies::default(),
@@ -710,6 +714,7 @@ impl Open {
     fn queue(&mut self, frame: &Frame, now: Micros) {
         if !matches!(frame, Frame::Message(message) if !self.owed.admit(message, now)) {
             self.link.queue(frame);
+            self.can_wait = (self.can_wait || self.frames == 0) && can_wait(frame);
             self.frames += 1;
         }
     }

@@ -31,6 +31,7 @@ pub use self::advice::{Draw, Welcome};
 pub use self::batching::Batching;
 pub use self::budget::Budget;
 pub use self::heartbeat::{Beat, Heartbeat, Probe};
+pub use self::pacing::pace_of_writes;
 pub(crate) use self::pacing::{Pacing, Path};
 pub use self::peers::Peers;
 pub use self::pressure::{Load, hot_shard};

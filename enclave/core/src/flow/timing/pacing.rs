@@ -9,6 +9,14 @@ use super::{GRANULE, INTERVAL, Micros};
 const GAP: Micros = GRANULE / 5;
 /// Distant voters are sent this many checks in a round trip, so the wait adds little to it.
 const CHECKS_IN_FLIGHT: Micros = 16;
+/// As few as this, if they are still no more than a [`GRANULE`] apart.
+const FEWEST_IN_FLIGHT: Micros = 5;
+
+/// How long after a link's last packet the frames of writes wait for another to leave in. A lone write seldom waits,
+/// since its own frames to one peer are a round trip apart.
+pub fn pace_of_writes(distance: Micros) -> Micros {
+    GRANULE.min(distance / 2)
+}
 
 /// What is known of the slowest of the voters that a check counts on.
 #[derive(Clone, Copy, Default)]
@@ -87,7 +95,8 @@ impl Pacing {
         let Path { distance, usual, link_pace, .. } = self.path;
         // A busy node needs its packets for its clients.
         let least = 2 * link_pace;
-        let shared = GAP.max(distance / CHECKS_IN_FLIGHT);
+        let shared =
+            (distance / FEWEST_IN_FLIGHT).clamp(GAP, GRANULE).max(distance / CHECKS_IN_FLIGHT);
         least.max(match self.owed_since {
             None if self.is_in_demand => shared,
             None => 0,
@@ -131,6 +140,7 @@ mod tests {
     fn distance_holds_a_request_back_little_and_a_queue_until_the_last_check_has_passed() {
         assert_eq!(gap(80, 100, true), GAP);
         assert_eq!(gap(1_000, 1_050, false), GAP);
+        assert_eq!((gap(2_000, 2_050, false), gap(10_000, 10_050, false)), (2 * GAP, GRANULE));
         assert!(gap(50_000, 50_100, false) <= 50_000 / 16);
         assert!(gap(80, 3_000, false) > 3_000 && gap(80, 3_000, true) <= 3_000);
     }

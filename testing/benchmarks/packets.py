@@ -13,7 +13,7 @@ sys.path.append(str(Path(__file__).parents[1] / "bugs"))
 from rig import PAWL, Rig, ip, main, option, sh
 
 NODES, LOAD_MACHINE = range(9), 20
-RATES = {"customer": 6000, "small-writes": 1500}
+RATES = {"customer": 4000, "small-writes": 1000}
 
 
 def scenario(rig: Rig) -> bool:

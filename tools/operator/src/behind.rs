@@ -56,10 +56,13 @@ pub(crate) fn refuse_by(
 ) -> anyhow::Result<()> {
     // Another command of this folder may have gone on since this one began.
     let folder = OperatorFolder::open(&fleet.folder().dir)?;
-    if let Some(missed) = folder.missed(&fleet.survey.roster.manifest, reports, handed_out) {
+    // If it lacks a replacement, it would take the spare's key for the old machine's, which clients are to refuse.
+    let (newest, mut reports) = (&fleet.survey.roster.manifest, reports.clone());
+    reports.retain(|&node, _| folder.manifest.machine_of(node) == newest.machine_of(node));
+    if let Some(missed) = folder.missed(newest, &reports, handed_out) {
         bail!("{}", explain(&folder, missed, " No key was changed."));
     }
-    Ok(folder.fill_gaps(reports)?)
+    Ok(folder.fill_gaps(&reports)?)
 }
 
 /// For a command that is about to change a key or a certificate. The end of a rotation hands them all out, so no

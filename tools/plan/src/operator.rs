@@ -245,6 +245,12 @@ impl OperatorFolder {
         let (_turn, path) = (self.take_turn()?, self.dir.join(MANIFEST));
         self.check_keys()?;
         let before = Manifest::load(&path, &self.authority)?.into_body();
+        // The keeper may run beside any command, whose numbers would then name other machines.
+        if self.manifest.node_ids().any(|it| before.machine_of(it) != self.manifest.machine_of(it))
+        {
+            let reason = "a node has been replaced since this command began: run it again";
+            return Err(Error::Request(reason.into()));
+        }
         let mut manifest = before.clone();
         manifest.set_epochs(before.epochs().into_owned());
         change(&mut manifest)?;

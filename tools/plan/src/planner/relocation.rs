@@ -17,10 +17,8 @@ impl OperatorFolder {
         let mut moved = self.addresses[usize::from(node)].clone();
         self.rename(node, &mut moved, host);
         self.change_manifest(|manifest| {
-            let machine = self.manifest.machine_of(node);
-            let place = usize::from(manifest.node_of(machine));
-            manifest.nodes[place].addresses = Some(moved);
-            *manifest.relocations.entry(machine).or_default() += 1;
+            manifest.nodes[usize::from(node)].addresses = Some(moved);
+            *manifest.relocations.entry(self.manifest.machine_of(node)).or_default() += 1;
             Ok(())
         })?;
         self.list_at(node, host)

@@ -7,6 +7,7 @@ mod folders;
 mod healing;
 mod hosts;
 mod planning;
+mod spares;
 mod succession;
 mod summaries;
 mod tls;

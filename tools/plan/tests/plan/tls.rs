@@ -521,3 +521,21 @@ fn a_rotation_writes_linked_keys_where_the_link_leads() {
     cluster.operator().begin_rotation(&pawl_plan::Certifier::AsBefore).unwrap();
     assert!(link.is_symlink() && cluster.operator().rotation().is_some());
 }
+
+#[test]
+fn a_replacement_shuts_out_the_old_machine_alone_for_peers_and_either_kind_of_client() {
+    let (cluster, operator) = crate::spares::with_a_spare();
+    let old = cluster.node(2);
+    let operator = crate::spares::replace(&operator, 2, 5).unwrap();
+    operator.publish_addresses().unwrap();
+    operator.reissue_certificate(2, &["spare"]).unwrap();
+    let client = ClientSettings::load(cluster.dir()).unwrap();
+    for (folder, is_trusted) in [(0, true), (2, false), (5, true)] {
+        assert_eq!(connect_by_the_authority_alone(&cluster, "localhost", folder), is_trusted);
+        assert_eq!(connect(&client, "localhost", &cluster.node(folder)).is_ok(), is_trusted);
+    }
+    let (peer, spare) = (cluster.node(0).peer_tls.clone(), cluster.node(5).peer_tls.clone());
+    assert!(handshake(peer.dial(2).unwrap(), spare.accept().unwrap()).is_ok());
+    assert!(handshake(peer.dial(2).unwrap(), old.peer_tls.accept().unwrap()).is_err());
+    assert!(handshake(old.peer_tls.dial(0).unwrap(), peer.accept().unwrap()).is_err());
+}

@@ -71,7 +71,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The transfer](transfer.md): a tree of fingerprints, the bytes that it moves, and what is not measured.
 - [Sending only changes of status](status-changes.md): what an idle cluster costs.
 - [What a request costs](request-cost.md): the rooflines, several write loops, and each change's gain.
-- [Batches of writes](write-batches.md): half the bytes and no less CPU, what the rest needs, and the limit that a promise rests on.
+- [Batches of writes](write-batches.md): a quarter less CPU for a write, where the rest goes, which messages are needed, and the limit that a promise rests on.
 - [Where a flood waits](where-a-flood-waits.md): a longer pace, and a client's window that was not kept.
 - [Large recoveries](large-recoveries.md): why reads failed, how loading and copying got faster, and each target for 32 million registers a node.
 - [The page window](page-window.md): why a zone's return and a move failed reads, and how recovery now shares a link.

@@ -24,7 +24,7 @@ The write loops had one merit: no read waited behind a burst of writes. A smalle
 
 The protocol allows any order of messages, but two things do not. A settle that passed its store would leave the record unsettled, and a drain's mark must follow all that its link has brought. Both keep their places among the writes.
 
-The 256 is from an estimate of 2 µs a frame. **The gain has not been measured.**
+The 256 is from an estimate of 2 µs a frame. **The gain has not been measured.** A batch of writes [now waits undecoded](write-batches.md#what-each-change-gained), and turns are longer while no reads come.
 
 ## Sleeps
 

@@ -1,7 +1,7 @@
 //! What a pipelined versioned write costs nine nodes in three racks, with no sockets, TLS or disks.
 //!
 //! `writes [WRITES] [UNDER_WAY] [REGISTERS]` prints the time and the traffic of one. The run repeats exactly, so for a
-//! count of instructions and cache misses, use `valgrind --tool=callgrind --cache-sim=yes --toggle-collect='*::measured'`.
+//! count of instructions, use `valgrind --tool=callgrind --toggle-collect='*::measured'`.
 
 use std::cell::{Cell as Counter, RefCell};
 use std::collections::VecDeque;
@@ -21,7 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODES: NodeId = 9;
 const SHARDS: u64 = 200;
-/// The clock's step for each turn of all the nodes. It makes the rate about that of real nodes.
+/// The clock's step for each turn of all the nodes. Promises last for a few hundred turns, as on busy nodes.
 const TURN: Micros = 4_000;
 
 struct Cluster {

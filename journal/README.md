@@ -49,6 +49,9 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
 - [Reading in one round trip](direct-reads.md): the client library's choices, and two ways in which a hedged write went wrong.
 - [Reading through one node](one-node-reads.md): why peeks went, and where they were better.
+- [One limit for an overloaded node](one-limit.md): what replaced the rules that were built for peeks, and what each step gained.
+- [A lost cell and the clients](lost-cell-and-clients.md): why its nodes kept clients from the other cells.
+- [Guessed epochs](guessed-epochs.md): which versioned writes take four round trips again, and why not all.
 - [Many quiet clients](quiet-clients.md): how the library fed the congestion that it met, and how it now tells that from a dead node.
 - [A hot merchant, and too much load](hot-keys.md): sharing rounds, busy nodes that looked dead, and replies that came too late.
 - [Too many writes](too-many-writes.md): how an overload wasted nearly every write, and what a coordinator now holds back.
@@ -403,7 +406,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).
 - [A rack whose links were reset failed rotations through the proxy](bug-reset-rack-fails-rotations.md).
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
-- [A sudden flood of seven times the load outlasted its cause](bug-flood-outlasts-its-load.md): still open past ten times, and seen only in the simulator.
+- [A sudden flood of seven times the load outlasted its cause](bug-flood-outlasts-its-load.md): seen only in the simulator.
 - [Restarts during a stop or a reset halted a shard whose notaries had stayed up](bug-frozen-shard-forgets-notaries.md).
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).

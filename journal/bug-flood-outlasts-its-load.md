@@ -1,6 +1,6 @@
 # A sudden flood of seven times the load outlasted its cause
 
-**Found by** the simulator. It is mended up to about ten times the load, and open beyond.
+**Found by** the simulator. This page has its first fixes. [A limit on each node's load](one-limit.md) has replaced most of them, and mended what it calls open.
 
 **How it showed.** In [the simulated crowd](../testing/sim/src/crowd), the load rose at once to seven or eight times the usual, for 3 s. Almost nothing was served from its second second, and at eight times reads were still refused 10 s after it had ended.
 

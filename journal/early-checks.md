@@ -65,7 +65,7 @@ A read waits for a turn at its own node, for the slowest of four peers' turns, a
 
 Where a crowd keeps a node busy, checks are at least two of its links' paces apart. Under the first rule, and while clients still peeked, the simulated crowd with a hot merchant and 20 voters had 10,343 requests refused. Now it has none, but read p99 is 161 ms in its worst second, against a limit of 100.
 
-That simulator still gives writes a link of their own, so a query does not share its check's packet. With [one link](patches/crowd-one-link.patch), as real nodes have, the figure is 43 ms. The patch is not applied, because it changes every trial of the crowd, and we have run only a few with it.
+That simulator still gives writes a link of their own, so a query does not share its check's packet. With one link, as real nodes have, the figure is 43 ms. The simulator [now has one](one-limit.md).
 With it, gaps of three, four and six paces gave 52, 74 and 86 ms at worst, and the last halved the packets.
 
 ### Timers
@@ -93,7 +93,7 @@ Calling a node overdue after those four round trips left 18 writes in doubt in t
 We killed six of one cell's eleven voters among 22 real nodes, at 300 requests a second. The other cell failed none of its 1,014 requests. The first's were refused with `TRYAGAIN`.
 A second run also failed none of the other cell's. It timed the refusals, on an overloaded machine: those of the first two seconds took up to 1.9 s, and later ones about 20 ms, much like the reads that were served.
 Until the heartbeat has given up the voters, a request waits for its check. With only 44 connections, those waits left some requests with no connection free.
-The coordinator could refuse sooner, since it knows which voters' links have failed. That is not built.
+The coordinator could refuse sooner, since it knows which voters' links have failed. That was [built later](lost-cell-and-clients.md).
 
 ## Where a read's time goes
 

@@ -37,7 +37,7 @@ With checks, peeks refuse reads from 1.4 times the load, and one node carries tw
 
 **Peeks win where they waited for no check,** which is the last two columns. That was only a cluster with no users and no defence against clones, but it is what most of the crowd's tests run, and their limits were set by it.
 A relayed read costs the nodes three packets and a peek two, so the busiest node is now at its limit at the usual load. Floods then swing between serving too much and refusing too much.
-We kept those limits, and the tests that miss them are marked as open bugs.
+We kept those limits, and [a later change](one-limit.md) met them.
 
 ## On real nodes
 

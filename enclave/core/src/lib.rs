@@ -49,7 +49,7 @@ pub use flow::key_homes::KeyHomes;
 pub use flow::recent::{Recent, RoundTrips, Timings, recent_rate};
 pub use flow::rounds::{Place, Rounds};
 pub use flow::timing::{
-    Admission, Advice, BEAT, BRIEF_WAIT, Batching, Beat, Breadth, Budget, CONNECT_WAIT, Condition,
+    Admission, Advice, BEAT, BRIEF_WAIT, Beat, Breadth, Budget, CONNECT_WAIT, Condition,
     DEAD_CONNECTION, DEADLINE, Draw, EXIT_WAIT, GRANULE, HEALING, Heartbeat, INTERVAL,
     LONGEST_ROUND_TRIP_MS, LONGEST_UNREAD, Load, MEMORY, MINUTE, Micros, Peers, Probe, Room,
     SLOW_ROUND, TARGET, TICK, Welcome, deadline_for, hot_shard, is_due, pace_of_writes,

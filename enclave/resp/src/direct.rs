@@ -45,6 +45,11 @@ pub trait Replicas {
 
     fn advice(&self) -> &Arc<Advice>;
 
+    /// See [`Advice::refuses`]. The node counts it as a refusal.
+    fn refuses(&self, _operation: &Operation) -> bool {
+        false
+    }
+
     /// See [`crate::Epochs::latest`].
     fn epochs(&self) -> Vec<(Period, Micros)>;
 
@@ -193,7 +198,11 @@ impl Direct {
             {
                 refusal(Failure::Overloaded)
             }
-            Ask::Run(_) if !has_room || (!is_under_way && server.shed()) => {
+            Ask::Run(ref operation)
+                if !has_room
+                    || (!is_under_way && server.shed())
+                    || replicas(server).refuses(operation) =>
+            {
                 refusal(Failure::Overloaded)
             }
             Ask::Run(mut operation) => {

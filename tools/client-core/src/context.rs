@@ -5,6 +5,7 @@ use pawl_core::{
     ShardId, Voters,
 };
 
+use super::dials::Dials;
 use super::nodes::{Fault, Nodes};
 use super::{Asked, DirectCounts, Hedged};
 
@@ -13,6 +14,7 @@ pub(super) struct Context<'a> {
     pub shard: ShardId,
     pub route: &'a Route,
     pub nodes: &'a mut Nodes,
+    pub dials: &'a Dials,
     pub epochs: &'a mut KnownEpochs,
     pub last_epoch: Option<Period>,
     pub deadline: Micros,
@@ -68,6 +70,18 @@ impl Context<'_> {
         }
     }
 
+    /// Whether a refusal is final, since no node that the client has or is about to have can reach the shard's cell.
+    /// To wait would fill the caller's pool of connections, and so hold up the requests of other cells.
+    pub fn is_cell_lost(&self, refuser: NodeId) -> bool {
+        let has_lost = |node| self.nodes.has_lost_cell(node, self.route);
+        has_lost(refuser)
+            && self
+                .nodes
+                .connected()
+                .all(|it| has_lost(it) || self.nodes.peers.is_away(it, self.now))
+            && self.dials.has_tried_all(self.nodes)
+    }
+
     /// Whether this node holds nothing, though the client is connected to others that do. It may have asked members
     /// that the shard has left long ago.
     pub fn is_outsider(&self, node: NodeId) -> bool {
@@ -84,8 +98,8 @@ impl Context<'_> {
     }
 
     pub fn may_hedge(&mut self, hedged: Hedged, cost: usize) -> bool {
-        // A node has others to ask, so with hardly any outside the long queues, a hedge would only join them.
-        let has_room = |&node: &NodeId| !self.nodes.peers.advice.of(node).is_swamped();
+        // A node has others to ask, so if nearly all shed, a hedge would only join their queues.
+        let has_room = |&node: &NodeId| self.nodes.peers.advice.of(node).shed_percent() == 0;
         let is_allowed = self.route.replicas().filter(has_room).count()
             >= self.route.replicas.len().min(2)
             && self.budgets[hedged as usize].spend(cost);

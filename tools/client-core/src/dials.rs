@@ -19,8 +19,8 @@ use super::nodes::Nodes;
 
 /// After this long, a node is dialled once although it is called away. The advice may be wrong.
 const LONGEST_DEFERRAL: Micros = 10 * MEMORY;
-/// A login costs as much as many reads, so a crowd puts off its return to a node that sheds, or while its reads
-/// are slow. A new client does not wait, since it is the lack of connections that makes its reads slow.
+/// A login costs as much as many reads, so a crowd puts off its return to a node that sheds. A new client does not
+/// wait, since it is the lack of connections that makes its reads slow.
 const MOST_TURNS_MISSED: Micros = 3;
 const SHORTEST_REVIEW: Micros = 5 * MEMORY;
 
@@ -45,6 +45,8 @@ pub(super) struct Dials {
     pub surplus: Vec<NodeId>,
     /// `None` until a node has welcomed the client.
     review_at: Option<Micros>,
+    /// The span from which that time was drawn.
+    review_window: Micros,
     /// The review that is due has asked some nodes for their advice.
     has_asked: bool,
     /// Since the last review.
@@ -73,6 +75,7 @@ impl Dials {
             under_way: BTreeSet::new(),
             surplus: Vec::new(),
             review_at: None,
+            review_window: 0,
             has_asked: false,
             was_busy: false,
         }
@@ -100,6 +103,10 @@ impl Dials {
     pub fn on_disconnected(&mut self, node: NodeId, map: &Routes, nodes: &mut Nodes, now: Micros) {
         if self.wanted.contains(&node) {
             self.lost.insert(node, 0);
+            // The whole crowd has lost it, so even those that are now short must not all dial at once.
+            if nodes.connected().any(|it| nodes.is_promising(it, now)) {
+                self.next_early_at = now + nodes.draw_below(nodes.dial_window / 8);
+            }
             self.follow_cover(map, nodes, now);
         }
         self.surplus.retain(|&it| it != node);
@@ -129,6 +136,10 @@ impl Dials {
         if self.review_at.is_none_or(|at| now < at) {
             return;
         }
+        // It has since heard of a far larger crowd, whose reviews would all come together.
+        if nodes.dial_window > 2 * self.review_window && !self.has_asked {
+            return self.plan_review(nodes, now);
+        }
         self.has_asked = !self.has_asked && nodes.ask_for_room(self.breadth, now, out);
         if self.has_asked {
             self.review_at = Some(now + BRIEF_WAIT);
@@ -146,7 +157,7 @@ impl Dials {
         loop {
             let (node, due_at) = self.next_dial(nodes, now).filter(|&(_, due_at)| due_at <= now)?;
             let condition = nodes.peers.advice.of(node);
-            let is_costly = nodes.was_slow() || condition.shed_percent() > 0;
+            let is_costly = condition.shed_percent() > 0;
             let can_wait = is_costly && self.lost.contains_key(&node) && !self.is_short(nodes, now);
             let deferral = if can_wait { MOST_TURNS_MISSED * nodes.dial_window } else { 0 };
             let deferral = deferral.max(if condition.is_away { LONGEST_DEFERRAL } else { 0 });
@@ -180,6 +191,15 @@ impl Dials {
         let is_elsewhere = |node| nodes.rack(node) != rack;
         working().take(enough).count() < enough
             || (!working().any(is_elsewhere) && wanted().any(is_elsewhere))
+    }
+
+    /// Whether each node that it wants is connected, has failed, or is called away.
+    pub fn has_tried_all(&self, nodes: &Nodes) -> bool {
+        self.wanted.iter().all(|&node| {
+            nodes.is_connected(node)
+                || self.lost.contains_key(&node)
+                || nodes.peers.advice.of(node).is_away
+        })
     }
 
     /// The least and the most breadth that the nodes' room calls for. A client widens only if all its nodes
@@ -261,8 +281,8 @@ impl Dials {
     }
 
     fn plan_review(&mut self, nodes: &mut Nodes, now: Micros) {
-        let window = nodes.dial_window.max(SHORTEST_REVIEW);
-        self.review_at = Some(now + SHORTEST_REVIEW + nodes.draw_below(window));
+        self.review_window = nodes.dial_window.max(SHORTEST_REVIEW);
+        self.review_at = Some(now + SHORTEST_REVIEW + nodes.draw_below(self.review_window));
     }
 
     /// The node that is due first, and when.

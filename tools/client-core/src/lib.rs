@@ -22,7 +22,6 @@ use pawl_core::{
     Routes, ShardId, Ticket,
 };
 use slab::Slab;
-use smallvec::SmallVec;
 
 pub use self::asked::Asked;
 use self::context::Context;
@@ -100,7 +99,7 @@ pub struct DirectCounts {
     pub shed: u64,
     /// Reads that joined another read's round.
     pub shared: u64,
-    /// Rounds of reading that waited to begin, for their batch or because their key had enough under way.
+    /// Rounds of reading that waited to begin, because their key had enough under way.
     pub held: u64,
     pub hedges: u64,
     /// Hedges that the budget had no room for.
@@ -459,14 +458,7 @@ impl DirectClient {
     }
 
     fn begin_or_queue(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
-        let batch_at = self.batch_at(&self.tasks[slot].0, now);
         let task = &mut self.tasks[slot].0;
-        if let Some((key, until)) = task.read_key().zip(batch_at) {
-            self.counts.held += 1;
-            self.rounds.on_held(key, task.id);
-            (task.stage, task.is_batched) = (Stage::Held(until), true);
-            return self.apply(slot, now, out, |_, _| None);
-        }
         let admission = &mut self.admissions[task.kind()];
         if admission.admit_at_once(task.shard, now) {
             return self.begin(slot, now, out);
@@ -476,33 +468,8 @@ impl DirectClient {
         self.apply(slot, now, out, |_, _| None);
     }
 
-    /// Until when a read waits for others to leave with. One that is to be shed is not kept waiting for that.
-    fn batch_at(&self, task: &Task, now: Micros) -> Option<Micros> {
-        let until = task.read_key().and(self.nodes.hold(now - task.age(now), now))?;
-        let (shard, is_behind) = (task.shard, self.is_behind(task.kind(), now));
-        self.nodes.admit(shard, &self.routes[shard], false, is_behind, now).is_ok().then_some(until)
-    }
-
     fn begin(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
-        let is_behind = self.is_behind(self.tasks[slot].0.kind(), now);
-        self.apply(slot, now, out, |task, context| task.begin(is_behind, context));
-    }
-
-    /// Whether the ages of its requests of this kind add up to its allowance. That takes fewer of them as the queues
-    /// grow, including the one for this process's own core. Operations that came together count as one request.
-    fn is_behind(&self, kind: usize, now: Micros) -> bool {
-        let advice = &self.nodes.peers.advice;
-        advice.allowance().filter(|_| self.nodes.is_quiet && advice.is_any_shedding()).is_some_and(
-            |most| {
-                let tasks = self.tasks.iter().map(|(_, (task, _))| task);
-                let mut ages = SmallVec::<[Micros; 16]>::from_iter(
-                    tasks.filter(|it| it.kind() == kind && it.is_brief()).map(|it| it.age(now)),
-                );
-                ages.sort_unstable();
-                ages.dedup();
-                ages.iter().sum::<Micros>() >= most
-            },
-        )
+        self.apply(slot, now, out, Task::begin);
     }
 
     /// Runs `event`, and then either ends the task or sees that it will be woken.
@@ -525,6 +492,7 @@ impl DirectClient {
             shard,
             route,
             nodes,
+            dials: &self.dials,
             epochs: &mut self.epochs,
             last_epoch: task.last_epoch,
             deadline: self.deadline,
@@ -551,7 +519,6 @@ impl DirectClient {
         if had_begun {
             self.admissions[task.kind()].on_ended(shard);
         }
-        task.sent_at.into_iter().for_each(|sent_at| nodes.batching.on_ended(sent_at, now));
         let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
         self.outcomes.extend(task.tickets.into_iter().map(|it| (it, outcome.clone(), task.asked)));
         if let Some(slot) = held.and_then(|id| self.slot_of(id))

@@ -54,6 +54,7 @@ impl Reading {
             Some(Outcome::Read(record)) => !record.as_ref().is_some_and(Record::is_bare),
             Some(Outcome::Failed(Failure::Lost | Failure::Forbidden)) => true,
             Some(Outcome::Failed(Failure::Halted)) => !context.is_outsider(from),
+            Some(Outcome::Failed(Failure::NoQuorum)) => context.is_cell_lost(from),
             // Another node may have room. But if none has, a second try would double the overload.
             Some(Outcome::Failed(Failure::Overloaded)) => {
                 context.nodes.blame(from, Fault::Refused, context.now);
@@ -99,7 +100,10 @@ impl Reading {
             // A hedge is free if those that are late are dead, which shows once another has answered. A crowd
             // that asked at once would add to its own stall.
             let is_time = !context.nodes.peers.is_quiet || age >= DEADLINE / 2;
+            let sheds = |node| context.nodes.peers.advice.of(node).shed_percent() > 0;
+            let is_flooded = || self.may_be_the_network(context) || self.awaited.iter().any(sheds);
             if is_time
+                && !(context.nodes.is_of_a_crowd() && is_flooded())
                 && self.awaited.iter().count() == 1
                 && context.nodes.is_out_of_touch(context.now)
             {
@@ -122,7 +126,8 @@ impl Reading {
     /// another back only for a time. That grows with the crowd, since the quieter its clients are, the more of
     /// them meet a flood with no advice and a full budget of hedges.
     fn may_be_the_network(&self, context: &Context) -> bool {
-        let longest = (context.nodes.dial_window / 32).clamp(BRIEF_WAIT / 2, DEADLINE / 2);
+        let shortest = if context.nodes.is_of_a_crowd() { BRIEF_WAIT } else { BRIEF_WAIT / 2 };
+        let longest = (context.nodes.dial_window / 32).clamp(shortest, DEADLINE / 2);
         let (peers, now) = (&context.nodes.peers, context.now);
         // Hedges that leave together share a packet.
         let is_unanswered = |at| at < now && now - at < longest && !peers.is_overtaken(at);

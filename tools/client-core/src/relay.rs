@@ -1,7 +1,7 @@
 //! A write, a listing or a poll that a node coordinates for the client, and when it may be sent to another.
 //!
 //! All but a plain write may be sent any number of times, but a versioned write is refused cleanly only if
-//! every copy was. Its first copies only seek the epoch.
+//! every copy was. Its first copies only seek the epoch, unless a busy client knows it.
 //! A plain write stores nothing until the client accepts an [offer](pawl_core::Offer). If that node then fails, another is
 //! asked what became of the offer, and the write begins again only if it can never take effect.
 
@@ -34,7 +34,11 @@ pub(super) struct Relay {
     pub is_over: bool,
     /// A versioned write has been sent with its epoch.
     has_left: bool,
+    /// No quorum has shown that epoch to this write.
+    is_epoch_guessed: bool,
     copies: u32,
+    /// The last was given too little time for its lateness to be held against its node.
+    is_hurried: bool,
     /// When the last of them should have ended, if its node is well.
     expected_at: Micros,
     /// The node that was first given a listing, until it replies. It ends that itself unless pages are coming.
@@ -57,7 +61,9 @@ impl Relay {
             offerer: None,
             is_over: false,
             has_left: false,
+            is_epoch_guessed: false,
             copies: 0,
+            is_hurried: false,
             expected_at: 0,
             lister: None,
             is_in_doubt: false,
@@ -65,8 +71,24 @@ impl Relay {
             due_at: None,
         };
         context.budgets[Hedged::Relay as usize].on_request(context.now);
-        relay.send_copy(None, context);
+        let node = relay.guess_epoch(context);
+        relay.send_copy(node, context);
         relay
+    }
+
+    /// Saves a versioned write two round trips, and gives its node. A copy that names its epoch is left in doubt by a
+    /// node that is dead. So this is only for one that has just replied, to a client that always has writes at risk.
+    fn guess_epoch(&mut self, context: &Context) -> Option<NodeId> {
+        let Operation::Write(write) = &mut self.operation else { return None };
+        if write.version == 0 || context.nodes.is_quiet {
+            return None;
+        }
+        let node = context
+            .choose_coordinator(&Voters::default())
+            .filter(|&it| context.nodes.peers.quiet_for(it, context.now) < TARGET)?;
+        write.last_epoch = Some(context.epochs.likely(context.shard, context.last_epoch)?);
+        self.is_epoch_guessed = true;
+        Some(node)
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
@@ -84,6 +106,13 @@ impl Relay {
         let mut outcome = outcome.filter(|outcome| self.may_end_in(outcome));
         if let Operation::Write(write) = &self.operation {
             outcome = outcome.map(|it| self.accepted.on_outcome(write, it, was_acceptance));
+        }
+        // Nothing was stored under the guess, or can be. So those copies have only sought the epoch.
+        if matches!(outcome, Some(Outcome::Epoch(_)))
+            && self.is_epoch_guessed
+            && !self.may_have_written()
+        {
+            (self.has_left, self.is_epoch_guessed) = (false, false);
         }
         match outcome {
             // A reset has opened that epoch since it was sent, and the write must not undo that.
@@ -104,6 +133,12 @@ impl Relay {
             }
             None if self.operation.is_write() && !self.has_left => {}
             None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
+            Some(Outcome::Failed(Failure::NoQuorum))
+                if !self.may_have_written() && context.is_cell_lost(from) =>
+            {
+                (self.verdict, self.due_at) = (outcome, None);
+                return;
+            }
             Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
             Some(Outcome::Failed(Failure::Overloaded)) if self.lister.is_some() => return,
 
@@ -125,7 +160,7 @@ impl Relay {
     }
 
     pub fn on_timeout(&mut self, time_left: Micros, context: &mut Context) {
-        for node in self.awaited.iter() {
+        for node in self.awaited.iter().filter(|_| !self.is_hurried) {
             context.nodes.blame(node, Fault::SlowToCoordinate, context.now);
             context.sound_the_accused(node);
         }
@@ -242,7 +277,10 @@ impl Relay {
     /// And a second copy of a plain write would outbid the first, so it only replaces dead ones.
     /// A versioned write's would too, so the first is given the time that its rounds take.
     fn would_hedge_in_vain(&self, context: &Context) -> bool {
-        let seems_dead = |node| context.nodes.seems_dead(node, context.now);
+        let seems_dead = |node| {
+            context.nodes.seems_dead(node, context.now)
+                || context.nodes.has_lost_cell(node, context.route)
+        };
         let would_raise_doubt = || {
             !self.is_in_doubt && context.choose_coordinator(&self.taken()).is_some_and(seems_dead)
         };
@@ -298,15 +336,21 @@ impl Relay {
         self.send(node, copy, context);
     }
 
-    /// A copy is late after an interval, which is long enough for a flush, and three round trips.
+    /// A copy is late after an interval, which is long enough for a flush, and three round trips. But one that only
+    /// seeks the epoch is as quick as a read, and a node that has long been quiet may have died unnoticed.
     fn send(&mut self, node: NodeId, copy: Operation, context: &mut Context) {
-        let patience = INTERVAL + 3 * context.nodes.longest_patience(context.route).min(INTERVAL);
+        let is_a_seek = matches!(&copy, Operation::Write(it) if it.only_seeks_epoch());
+        self.is_hurried =
+            is_a_seek && self.copies == 0 && context.nodes.is_unheard(node, context.now);
+        let patience = if self.is_hurried {
+            context.nodes.patience_for_a_read(node, context.route).clamp(2 * TARGET, INTERVAL)
+        } else {
+            INTERVAL + 3 * context.nodes.longest_patience(context.route).min(INTERVAL)
+        };
         // Copies of a distant write that were all under way would outbid each other.
         let for_distance = context.deadline.saturating_sub(DEADLINE) / 2;
         let for_distance = if copy.is_write() { for_distance } else { for_distance / 3 };
-        let wait = (patience << self.awaited.iter().count().min(3))
-            + for_distance
-            + 2 * context.nodes.pace(context.now);
+        let wait = (patience << self.awaited.iter().count().min(3)) + for_distance;
         let read_time = context.nodes.peers.slowest_usual(context.route.replicas());
         self.expected_at = context.now.saturating_add(READS_PER_WRITE * read_time);
         self.awaited.insert(node);

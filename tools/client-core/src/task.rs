@@ -18,7 +18,7 @@ const PLAIN_WRITE_OVERTIME: Micros = 2 * INTERVAL;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
-    /// It waits for its batch, or for one of its key's rounds to end, but no longer than until then.
+    /// It waits for one of its key's rounds to end, but no longer than until then.
     Held(Micros),
     /// Its shard has enough under way. It is refused at this time unless it has been admitted.
     Queued(Micros),
@@ -33,10 +33,6 @@ pub(super) struct Task {
     pub tickets: SmallVec<[Ticket; 1]>,
     started: Micros,
     pub stage: Stage,
-    /// It was let through, and has then waited for other reads.
-    pub is_batched: bool,
-    /// When its first calls left, if it is a read.
-    pub sent_at: Option<Micros>,
     longest_wait: Micros,
     pub time_in_doubt: Micros,
     /// When to look whether the node that has its listing is still alive.
@@ -72,8 +68,7 @@ impl Task {
             tickets: [ticket].into(),
             started: now,
             stage: Stage::Held(now),
-            is_batched: false,
-            sent_at: None,
+
             longest_wait: deadline + if is_plain_write { PLAIN_WRITE_OVERTIME } else { 0 },
             time_in_doubt: 0,
             watch_at: now.saturating_add(DEADLINE / 2),
@@ -95,31 +90,22 @@ impl Task {
     }
 
     /// Makes its first call, unless the nodes have asked that it be held back.
-    pub fn begin(&mut self, is_behind: bool, context: &mut Context) -> Option<Outcome> {
+    pub fn begin(&mut self, context: &mut Context) -> Option<Outcome> {
         self.stage = Stage::Begun;
         self.read_key().into_iter().for_each(|key| context.rounds.on_begun(key, self.id));
         if context.is_outdated() {
             return Some(Outcome::Failed(Failure::NoQuorum));
         }
         let Context { route, now, .. } = *context;
-        let first =
-            match context.nodes.admit(self.shard, route, self.operation.is_write(), is_behind, now)
-            {
-                Ok(first) => first,
-                Err(()) if self.is_batched => {
-                    context.nodes.choose_reader(route, &Default::default(), now)
-                }
-                Err(()) => {
-                    context.counts.shed += self.tickets.len() as u64;
-                    return Some(Outcome::Failed(Failure::Overloaded));
-                }
-            };
+        let Ok(first) = context.nodes.admit(self.shard, route, self.operation.is_write(), now)
+        else {
+            context.counts.shed += self.tickets.len() as u64;
+            return Some(Outcome::Failed(Failure::Overloaded));
+        };
         match &self.operation {
             _ if self.is_over(now) => {}
             Operation::Read { key } => {
                 self.reading = Some(Reading::begin(key.clone(), first, context));
-                self.sent_at = Some(now);
-                context.nodes.batching.on_sent(context.deadline, now);
             }
             operation => self.relay = Some(Box::new(Relay::begin(operation.clone(), context))),
         }
@@ -198,11 +184,6 @@ impl Task {
         }
         let is_over = self.is_over(context.now) && patience == 0;
         outcome.or_else(|| is_over.then(give_up))
-    }
-
-    /// Listings and watches take long by nature, so their age shows no queue.
-    pub fn is_brief(&self) -> bool {
-        self.read_key().is_some() || self.operation.is_write()
     }
 
     pub fn read_key(&self) -> Option<&Key> {

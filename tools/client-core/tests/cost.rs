@@ -40,7 +40,7 @@ fn requests_on_five_replicas() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 28, bytes: 2_932, allocations: 19, lookups: 9, digests: 10 }
+        Cost { messages: 24, bytes: 2_586, allocations: 16, lookups: 7, digests: 10 }
     );
     assert_eq!(
         cluster.measure(plain),
@@ -58,7 +58,7 @@ fn requests_on_three_racks_with_notaries() {
     );
     assert_eq!(
         cluster.measure(versioned(3)),
-        Cost { messages: 41, bytes: 4_399, allocations: 25, lookups: 12, digests: 16 }
+        Cost { messages: 37, bytes: 4_053, allocations: 22, lookups: 10, digests: 16 }
     );
     assert_eq!(
         cluster.measure(plain),

@@ -11,8 +11,8 @@ use crate::cell::tally::{Ordinal, Tally};
 use crate::flow::timing::{INTERVAL, Pacing};
 use crate::protocol::voters::Voters;
 use crate::{
-    Answer, CellId, CheckRequest, Epoch, Message, Micros, NodeId, Outbox, OwnProcess, ProcessId,
-    Refusal, RoundId, Vote,
+    Answer, CellId, CheckRequest, Epoch, Membership, Message, Micros, NodeId, Outbox, OwnProcess,
+    ProcessId, Refusal, RoundId, Vote,
 };
 
 /// For one cell. Past this, replies are dropped, as a network might drop them.
@@ -80,6 +80,18 @@ impl Checks {
 }
 
 impl Shared {
+    /// Whether links have failed to so many voters that no check of the shard's cell can pass. Its requests would
+    /// hold up those of other cells. With only one cell there are none, and the voters may be about to return.
+    pub(super) fn has_lost_cell_of(&self, shard: &Membership, now: Micros) -> bool {
+        let Some(tally) = self.checks.tally.as_ref().filter(|_| self.checks.queues.len() > 1)
+        else {
+            return false;
+        };
+        let may_pass =
+            |cell| tally.snapshot().cells.is_check(cell, |it| !self.choice.is_unlinked(it, now));
+        !shard.can_read(|node| tally.cell_of(node).is_none_or(may_pass))
+    }
+
     /// Sends a request whose reply will need a check. It would gain nothing by leaving ahead of that. Says whether
     /// it has left.
     pub(super) fn send_with_check(

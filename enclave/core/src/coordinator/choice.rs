@@ -252,9 +252,13 @@ impl Choice {
 
     /// A link that is in use fails again with each dial. An old failure may be of a restart that this
     /// coordinator has slept through, so the new dial is given its time.
-    pub fn may_answer(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+    pub fn is_unlinked(&self, node: NodeId, now: Micros) -> bool {
         let stands = |at| now.abs_diff(at) < MEMORY || self.peers.advice.of(node).is_away;
-        !(self.is_refusing(shard, node, now) || self.broken_at(node).is_some_and(stands))
+        self.broken_at(node).is_some_and(stands)
+    }
+
+    pub fn may_answer(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        !(self.is_refusing(shard, node, now) || self.is_unlinked(node, now))
     }
 
     pub fn may_store(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {

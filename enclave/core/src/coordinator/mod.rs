@@ -511,7 +511,10 @@ impl Coordinator {
             let is_down = refused_at.is_some_and(|at| now.abs_diff(at) < BRIEF_WAIT);
             let timeout =
                 if is_down && !task.work.may_take_effect() { SLOW_ROUND } else { BRIEF_WAIT };
-            let is_hopeless = waited >= timeout && !task.work.could_succeed(context);
+            let is_hopeless = waited >= timeout
+                && (!task.work.could_succeed(context)
+                    || (!task.work.may_take_effect()
+                        && context.shared.has_lost_cell_of(context.membership, now)));
             *refused_at = is_hopeless.then_some(now).or(*refused_at);
             if is_hopeless || (waited >= context.settings.deadline && !is_moving) {
                 if is_hopeless && matches!(task.work, Work::List(_)) {

@@ -36,6 +36,14 @@ impl KnownEpochs {
         self.epochs.get(&shard).copied().unwrap_or(Period::FIRST)
     }
 
+    /// What a write that is `bound` to that epoch, or to none, may name without asking. It too is never still to come.
+    pub fn likely(&self, shard: ShardId, bound: Option<Period>) -> Option<Period> {
+        let is_allowed = |seen: &Period| {
+            bound.is_none_or(|last| last.shares_era_with(*seen) && last.epoch < seen.epoch)
+        };
+        self.epochs.get(&shard).copied().filter(is_allowed).or(bound)
+    }
+
     /// Whether an epoch has been seen that is later than this one, and not known to be of its era.
     pub fn is_past(&self, shard: ShardId, last_epoch: Option<Period>) -> bool {
         let periods = last_epoch.zip(self.epochs.get(&shard));

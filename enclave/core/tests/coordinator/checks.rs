@@ -456,6 +456,26 @@ fn a_cell_without_a_majority_fails_only_its_own_requests_and_is_then_left_alone(
     assert_eq!(refusals, [(1, Outcome::Failed(Failure::NoQuorum))]);
 }
 
+/// Three of the shard's replicas are left, which could answer but for the check.
+#[test]
+fn if_its_voters_links_have_failed_it_refuses_after_a_brief_wait_and_then_at_once() {
+    let mut rig = Loop::new();
+    (10..14).for_each(|node| rig.coordinator.on_unreachable(node, rig.now));
+    for longest in [pawl_core::BRIEF_WAIT + pawl_core::GRANULE, pawl_core::INTERVAL] {
+        let began = rig.now;
+        rig.submit(1, 1, read());
+        let outcome = loop {
+            rig.answer_all(&Vec::from_iter(0..10));
+            rig.wake();
+            if let Some((_, outcome)) = rig.outcomes().pop() {
+                break outcome;
+            }
+        };
+        assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
+        assert!(rig.now - began <= longest, "{}", rig.now - began);
+    }
+}
+
 #[test]
 fn a_voter_is_sent_the_vector_only_after_it_has_shown_another() {
     let mut rig = Loop::with_replies();

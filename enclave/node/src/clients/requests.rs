@@ -223,6 +223,14 @@ impl pawl_resp::Replicas for Serving<'_> {
         &self.exchange.links.advice
     }
 
+    fn refuses(&self, operation: &Operation) -> bool {
+        let is_refused = self.advice().refuses(self.requests.node.id, operation);
+        if is_refused {
+            self.requests.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
+        }
+        is_refused
+    }
+
     fn epochs(&self) -> Vec<(Period, Micros)> {
         let node = &self.requests.node;
         node.view.read().epochs.latest(node.started_unix, self.exchange.links.now)

@@ -30,6 +30,8 @@ pub enum Case {
     Stall,
     /// Every packet takes 50 ms longer, though no queue has formed
     Delay,
+    /// Each packet takes 5 ms longer on average, by its own luck
+    Jitter,
     /// One zone's nodes stand still, and then carry on
     ZoneFrozen,
     /// The same, but their clients have lost their connections, as if the nodes had restarted
@@ -121,7 +123,7 @@ impl Trial {
         }
         for node in 0..NODES {
             (crowd.link(node).packets_a_second, crowd.link(node).delay) = (packets, 0);
-            crowd.machine(node).stolen = 0.0;
+            (crowd.link(node).jitter, crowd.machine(node).stolen) = (0, 0.0);
         }
         crowd.run(self.tail, Traffic::usual(1.0));
         crowd.finish()
@@ -143,6 +145,7 @@ impl Trial {
                 (0..NODES).for_each(|node| crowd.link(node).stalled_until = now + SECOND / 2)
             }
             Case::Delay => (0..NODES).for_each(|node| crowd.link(node).delay = 50 * MILLISECOND),
+            Case::Jitter => (0..NODES).for_each(|node| crowd.link(node).jitter = 5 * MILLISECOND),
             Case::ZoneFrozen | Case::ZoneReturns | Case::ZoneRestarts if second == 0 => {
                 zone.for_each(|node| crowd.freeze(node, self.seconds * SECOND))
             }

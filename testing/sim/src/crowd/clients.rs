@@ -127,7 +127,7 @@ impl Crowd {
         }
         for (node, call) in out {
             let way =
-                Way { from: End::Client(client as u32), to: End::Node(node), lane: Lane::Reads };
+                Way { from: End::Client(client as u32), to: End::Node(node), lane: Lane::Requests };
             self.write(way, Payload::Call(call));
         }
         outcomes.into_iter().for_each(|(ticket, outcome)| self.record(ticket, outcome));

@@ -53,7 +53,8 @@ impl Crowd {
     }
 
     fn dial(&mut self, client: usize, node: NodeId, left: u8) {
-        let way = Way { from: End::Client(client as u32), to: End::Node(node), lane: Lane::Reads };
+        let way =
+            Way { from: End::Client(client as u32), to: End::Node(node), lane: Lane::Requests };
         self.write(way, Payload::Handshake(left, Advice::default()));
     }
 }

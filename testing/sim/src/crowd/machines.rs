@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use pawl_core::{
-    Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Heartbeat, Load, Message, Micros, NodeId,
-    Outbox, Request, SLOW_ROUND, Settings, ShardId, TARGET, hot_shard,
+    Advice, Ask, BEAT, Call, CallId, CallReply, Failure, Heartbeat, Load, Message, Micros, NodeId,
+    Outbox, Outcome, Request, SLOW_ROUND, Settings, ShardId, TARGET, hot_shard,
 };
 use pawl_operator_core::{Goal, Ledger, Procedure, Step};
 use slab::Slab;
@@ -196,7 +196,7 @@ impl Crowd {
     /// The least time between two packets.
     pub(super) fn pace(&self, way: Way) -> Micros {
         match way {
-            Way { from: End::Node(from), to: End::Node(to), lane: Lane::Reads | Lane::Writes } => {
+            Way { from: End::Node(from), to: End::Node(to), lane: Lane::Requests } => {
                 self.machines[usize::from(from)].advice.pace_between(from, to)
             }
             _ => 0,
@@ -224,7 +224,12 @@ impl Crowd {
     }
 
     fn deliver(&mut self, id: NodeId, from: NodeId, message: Message, out: &mut Out) {
-        if let (Lane::Reads, Some(shard)) = (lane(&message), message.shard()) {
+        if let Message::Request {
+            shard,
+            request: Request::Read { .. } | Request::Compare { .. },
+            ..
+        } = message
+        {
             *self.machine(id).reads.entry(shard).or_default() += 1;
         }
         let (sender, now) = ((from, self.machine(from).node.leasing.process), self.now());
@@ -235,6 +240,9 @@ impl Crowd {
         let (now, machine) = (self.now(), self.machine(id));
         match call.ask {
             Ask::Ping => self.reply((back, call.id), CallReply::Pong),
+            Ask::Run(operation) if machine.advice.refuses(id, &operation) => {
+                self.reply((back, call.id), CallReply::Ran(Outcome::Failed(Failure::Overloaded)))
+            }
             Ask::Run(operation) => {
                 let ticket = machine.calls.insert((back, call.id)) as u64;
                 machine.node.submit((ticket, call.shard, operation), now, out);
@@ -263,11 +271,7 @@ impl Crowd {
     }
 
     fn end_node_turn(&mut self, id: NodeId, mut out: Out) {
-        let way = |to, message: &Message| Way {
-            from: End::Node(id),
-            to: End::Node(to),
-            lane: lane(message),
-        };
+        let way = |to| Way { from: End::Node(id), to: End::Node(to), lane: Lane::Requests };
         loop {
             if out.hurried.is_empty() {
                 let now = self.now();
@@ -284,9 +288,9 @@ impl Crowd {
                 if to == id {
                     self.deliver(id, id, message, &mut out);
                 } else if is_hurried {
-                    self.write(way(to, &message), Payload::Message(message));
+                    self.write(way(to), Payload::Message(message));
                 } else {
-                    self.write_unhurried(way(to, &message), Payload::Message(message), SLOW_ROUND);
+                    self.write_unhurried(way(to), Payload::Message(message), SLOW_ROUND);
                 }
             }
         }
@@ -309,16 +313,5 @@ impl Crowd {
         if entries > 0 && !std::mem::replace(&mut machine.is_flushing, true) {
             self.agenda.add(FLUSH_TIME, Event::DiskFlushed(id, entries));
         }
-    }
-}
-
-/// A server's workers read, and another loop writes.
-fn lane(message: &Message) -> Lane {
-    match message {
-        Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
-        | Message::Reply { reply: Ok((_, Answer::Read(_))), .. }
-        | Message::Check(_)
-        | Message::Vote(_) => Lane::Reads,
-        _ => Lane::Writes,
     }
 }

@@ -18,7 +18,9 @@ use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, Op, Outcome};
 use pawl_client_core::{DirectClient, LinkChange};
-use pawl_core::{Advice, BEAT, Membership, Micros, NodeId, QuorumRule, Room, Settings, ShardId};
+use pawl_core::{
+    Advice, BEAT, Membership, Micros, NodeId, QuorumRule, Room, Routes, Settings, ShardId,
+};
 use slab::Slab;
 
 pub use self::cases::{Case, LEAD_IN, Trial};
@@ -102,8 +104,9 @@ impl Crowd {
             _ => place_on_a_ring(shard),
         }));
         let settings = Arc::new(Settings { buckets: 1, ..Settings::new(memberships, [1; 32]) });
+        let routes = Routes::from(settings.memberships.clone());
         let client = |_| {
-            let mut client = DirectClient::new(settings.memberships.clone(), dice.entropy() as u64);
+            let mut client = DirectClient::new(routes.clone(), dice.entropy() as u64);
             client.on_connected(0);
             client.on_welcome(0, Advice::default().with_room(room), 0);
             while let Some(change) = client.take_change(0, &mut Vec::new()) {

@@ -28,8 +28,7 @@ pub enum End {
 /// Two nodes have a connection for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
-    Reads,
-    Writes,
+    Requests,
     /// It is never paced.
     Status,
 }
@@ -67,6 +66,8 @@ pub struct Link {
     pub packets_a_second: Option<u64>,
     /// Added to the flight of every packet that leaves.
     pub delay: Micros,
+    /// The mean of a further delay that each packet draws for itself.
+    pub jitter: Micros,
     /// Nothing leaves before this.
     pub stalled_until: Micros,
     free_at_ns: u64,
@@ -79,6 +80,8 @@ struct Socket {
     corked_until: Micros,
     flush_at: Option<Micros>,
     flushed_at: Micros,
+    /// When its last packet arrives.
+    arrives_at: Micros,
     /// Packets that have come the other way since it last sent one, and when the first did.
     unacknowledged: (u8, Micros),
 }
@@ -167,11 +170,13 @@ impl Crowd {
         let (leaves_at, flight) = self.send_packet(way);
         let socket = self.socket(way);
         (socket.corked_until, socket.flushed_at, socket.flush_at) = (leaves_at, now, None);
+        socket.arrives_at = socket.arrives_at.max(leaves_at + flight);
+        let on_its_way = socket.arrives_at - now;
         // A link between nodes is busy enough for its timeout to follow the queue.
         if leaves_at - now >= RETRANSMISSION_TIMEOUT && matches!(way.to, End::Client(_)) {
             self.agenda.add(RETRANSMISSION_TIMEOUT, Event::Retransmit(way));
         }
-        self.agenda.add(leaves_at - now + flight, Event::Packet(way, payloads));
+        self.agenda.add(on_its_way, Event::Packet(way, payloads));
     }
 
     fn flush_at(&mut self, way: Way, at: Micros) {
@@ -189,7 +194,12 @@ impl Crowd {
         let End::Node(node) = way.from else { return (now, FLIGHT) };
         self.tally(now).count_packet(node);
         let link = &mut self.network.links[usize::from(node)];
-        (link.depart(now), FLIGHT + link.delay)
+        let jitter = if link.jitter > 0 {
+            -(1.0 - self.dice.fraction()).ln() * link.jitter as f64
+        } else {
+            0.0
+        };
+        (link.depart(now), FLIGHT + link.delay + jitter as Micros)
     }
 
     fn socket(&mut self, way: Way) -> &mut Socket {

@@ -15,40 +15,47 @@ impl Nodes {
     /// The node that is to have the first copy of a read, or `Err` if the nodes have asked that the request be held
     /// back. A refusal would cost a node as much as an answer, so the client makes it.
     ///
-    /// A share alone bounds no queue until the nodes have found the right one, and never if the caller has a
-    /// backlog, since each refusal then brings the next request at once. So a client that `is_behind` sends
-    /// nothing to flooded nodes.
+    /// A quiet client chooses the node first, and then draws against it. Otherwise the whole crowd would fall on the
+    /// one that sheds least.
     pub fn admit(
-        &self,
+        &mut self,
         shard: ShardId,
         route: &Route,
         is_write: bool,
-        is_behind: bool,
         now: Micros,
     ) -> Result<Option<NodeId>, ()> {
         let draw = if is_write { self.draw().for_a_write() } else { self.draw() };
-        let draw = if is_behind { draw.when_behind() } else { draw };
         let (advice, none) = (&self.peers.advice, Voters::default());
-        let Some(node) =
-            self.courier_for(route, draw, now).or_else(|| self.choose(route, &none, draw, now))
-        else {
-            return Ok(None);
-        };
+        let best = || self.choose(route, &none, Some(draw).filter(|_| !self.is_quiet), now);
+        let Some(node) = self.courier_for(route, draw, now).or_else(best) else { return Ok(None) };
         // A node that is no replica has one more to ask, which pays only if it has many reads to share a round among.
         let bearable = if advice.is_hot(shard) { Welcome::Gladly } else { Welcome::IfNeedBe };
         let welcome = advice.of(node).welcome(draw);
         if welcome <= bearable || !self.is_quiet {
             return Ok(Some(node));
         }
-        match self.choose_one_with_room(draw, now) {
-            None if welcome == Welcome::Not && self.advised_at.is_some() => Err(()),
+        match self.choose_one_with_room(welcome, draw, now) {
+            None if welcome == Welcome::Not && self.advised_at.is_some() => {
+                self.may_ask_again(now).then_some(Some(node)).ok_or(())
+            }
             other => Ok(other.or(Some(node))),
         }
     }
 
+    /// A client that holds back nearly everything would be slow to hear that it need not. So it lets one request
+    /// through when its advice is old, and the larger its crowd, the older that must be.
+    fn may_ask_again(&mut self, now: Micros) -> bool {
+        let since = self.advised_at.unwrap_or(0).max(self.asked_again_at);
+        let is_time = now.abs_diff(since) >= (self.dial_window / 20).max(2 * INTERVAL);
+        if is_time {
+            self.asked_again_at = now;
+        }
+        is_time
+    }
+
     /// For a read that the `taken` nodes have not answered.
     pub fn choose_reader(&self, route: &Route, taken: &Voters, now: Micros) -> Option<NodeId> {
-        self.choose(route, taken, self.draw(), now)
+        self.choose(route, taken, Some(self.draw()), now)
     }
 
     /// How long a read may take at this node. It has no longer for being a slow one, if a replica is much quicker.
@@ -83,7 +90,7 @@ impl Nodes {
         let late = Voters::from_iter(late.chain(taken.iter()));
         let standing = |&node: &NodeId| {
             (
-                self.suspicion_as_coordinator(node, !is_contested, now),
+                self.suspicion_as_coordinator(node, route, !is_contested, now),
                 self.shares_a_rack(node, &late),
             )
         };
@@ -112,22 +119,32 @@ impl Nodes {
             self.is_quiet
                 && self.takes_a_call(node)
                 && self.distance(node, route) <= 1
+                && !self.has_lost_cell(node, route)
                 && self.is_promising(node, now)
                 && self.peers.advice.of(node).welcome(draw) != Welcome::Not
         })
     }
 
     /// The other nodes are looked at only if the replicas leave no choice, since there may be many.
-    fn choose(&self, route: &Route, taken: &Voters, draw: Draw, now: Micros) -> Option<NodeId> {
+    fn choose(
+        &self,
+        route: &Route,
+        taken: &Voters,
+        draw: Option<Draw>,
+        now: Micros,
+    ) -> Option<NodeId> {
         let is_free = |node: &NodeId| self.takes_a_call(*node) && !taken.contains(*node);
         let rate = |node| {
-            let welcome = self.peers.advice.of(node).welcome(draw);
+            let welcome = draw.map(|draw| self.peers.advice.of(node).welcome(draw));
             let suspicion = (
                 self.peers.is_away(node, now),
+                self.has_lost_cell(node, route),
                 !self.is_in_use(node),
-                welcome == Welcome::Not,
+                welcome == Some(Welcome::Not),
                 self.fault(node, now) == Some(Fault::Refused),
                 self.peers.is_late(node, now),
+                // It would make a check of that cell for this read alone.
+                self.distance(node, route) > 1,
                 self.shares_a_rack(node, taken),
             );
             (suspicion, welcome, self.cost(node, route, now), node)
@@ -146,11 +163,11 @@ impl Nodes {
     fn cost(&self, node: NodeId, route: &Route, now: Micros) -> u64 {
         // A busy node sets its own share, and must get it to learn whether it can take more. When
         // every node is busy, their queues still tell them apart.
-        let time = match self.peers.advice.of(node) {
-            condition if condition.pressure > 0 => condition.queue().max(self.peers.newest_took()),
-            // One that has been slow would otherwise never again be the best of five.
-            _ => self.peers.expected(node, now).max(self.peers.newest_took() * 3 / 2),
-        };
+        let condition = self.peers.advice.of(node);
+        let time =
+            if condition.pressure > 0 { condition.queue() } else { self.peers.expected(node, now) };
+        // One that has been slow would otherwise never again be the best of five.
+        let time = time.max(self.peers.newest_took() * 3 / 2);
         // Its times are known only a queue late, and until then a busy client would give it everything.
         // A quiet one has too little under way to know of any queue.
         let it = &self.all[usize::from(node)];
@@ -177,11 +194,12 @@ impl Nodes {
         others.iter().any(|it| self.rack(it) == self.rack(node))
     }
 
-    fn choose_one_with_room(&self, draw: Draw, now: Micros) -> Option<NodeId> {
+    /// One that is more welcoming than `worse`.
+    fn choose_one_with_room(&self, worse: Welcome, draw: Draw, now: Micros) -> Option<NodeId> {
         let has_room = |&node: &NodeId| {
             let is_prompt = self.is_promising(node, now) && !self.peers.is_late(node, now);
             let welcome = self.peers.advice.of(node).welcome(draw);
-            is_prompt && self.is_in_use(node) && welcome == Welcome::Gladly
+            is_prompt && self.is_in_use(node) && welcome < worse
         };
         let nodes = SmallVec::<[_; 32]>::from_iter(self.connected().filter(has_room));
         let shares = nodes.len().max(self.connected().count().div_ceil(MOST_SHARES));
@@ -193,6 +211,7 @@ impl Nodes {
     fn suspicion_as_coordinator(
         &self,
         node: NodeId,
+        route: &Route,
         minds_slowness: bool,
         now: Micros,
     ) -> impl Ord + use<> {
@@ -202,6 +221,7 @@ impl Nodes {
         (
             self.seems_dead(node, now),
             is_away && self.all[usize::from(node)].advice.of(node).is_away,
+            self.has_lost_cell(node, route),
             self.fault(node, now).filter(|&it| minds_slowness || it != Fault::SlowToCoordinate),
             is_away,
             minds_slowness && self.peers.is_late(node, now),

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use pawl_core::{
-    Advice, Ask, BRIEF_WAIT, Batching, Breadth, Call, CallId, Calls, DEADLINE, Draw, HEALING,
+    Advice, Ask, BRIEF_WAIT, Breadth, Call, CallId, Calls, CellId, DEADLINE, Draw, HEALING,
     INTERVAL, MAX_LISTINGS, MEMORY, Micros, NodeId, Peers, RackId, Room, Route, Routes, Seat,
     is_due,
 };
@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::SOUNDING;
 
+mod cells;
 mod choice;
 
 /// A node that this many reads have passed over is sounded, since it may be faster now.
@@ -24,7 +25,7 @@ pub(super) struct Nodes {
     pub peers: Peers,
     /// The client makes few requests.
     pub is_quiet: bool,
-    pub batching: Batching,
+
     /// The node that has been given a read that has yet to leave. Those that leave with it go there too.
     courier: Option<NodeId>,
     /// When a read was last hedged.
@@ -35,6 +36,8 @@ pub(super) struct Nodes {
     seats: Vec<Option<Seat>>,
     /// When the advice in `peers` was last borne out by a reply.
     advised_at: Option<Micros>,
+    /// When a request last left in spite of that advice.
+    asked_again_at: Micros,
     /// Whose advice that is, and about when that node gave it.
     adviser: (NodeId, Micros),
     /// The longest that any connected node asks for. One that has just started knows of no crowd.
@@ -51,6 +54,8 @@ struct Node {
     is_connected: bool,
     /// The last that it gave. A node repeats none that still stands.
     advice: Advice,
+    /// The cells most of whose nodes that advice called away.
+    lost_cells: Vec<CellId>,
     /// When it last replied or gave its welcome.
     heard_at: Micros,
     /// What it has lately done wrong, and until when that is held against it.
@@ -80,12 +85,13 @@ impl Nodes {
         Nodes {
             peers: Peers::default(),
             is_quiet: true,
-            batching: Batching::default(),
+
             courier: None,
             hedged_at: None,
             all: Vec::new(),
             seats: Vec::new(),
             advised_at: None,
+            asked_again_at: 0,
             adviser: (0, 0),
             dial_window: 0,
             in_touch_at: 0,
@@ -201,8 +207,7 @@ impl Nodes {
     /// owes one, or has just been asked, needs no other. Where packets are scarce, a crowd's pings would otherwise
     /// outnumber its reads.
     pub fn sound(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
-        let is_scarce =
-            self.is_of_a_crowd() && (self.peers.advice.of(node).pressure > 0 || self.pace(now) > 0);
+        let is_scarce = self.is_of_a_crowd() && self.peers.advice.of(node).pressure > 0;
         let gap = if is_scarce { BRIEF_WAIT } else { INTERVAL };
         if !self.peers.advice.of(node).is_swamped()
             && !self.all[usize::from(node)].is_sounded
@@ -214,6 +219,11 @@ impl Nodes {
             self.in_touch_at = now;
             out.send(node, Call { id: SOUNDING, shard: 0, edition: u64::MAX, ask: Ask::Ping });
         }
+    }
+
+    /// Whether the client has heard nothing from it for as long as advice lasts, and has no advice either.
+    pub fn is_unheard(&self, node: NodeId, now: Micros) -> bool {
+        self.advised_at.is_none() && now.abs_diff(self.all[usize::from(node)].heard_at) >= DEADLINE
     }
 
     /// Whether an interval has passed with no reply, and no node sounded for one.
@@ -235,6 +245,7 @@ impl Nodes {
     }
 
     pub fn on_advice(&mut self, node: NodeId, advice: Advice) {
+        let advice = self.note_lost_cells(node, advice);
         let before = std::mem::take(&mut self.all[usize::from(node)].advice);
         for (id, it) in (0..=NodeId::MAX).zip(&mut self.all) {
             it.has_answered_accusers &= before.of(id).is_away || !advice.of(id).is_away;
@@ -321,19 +332,6 @@ impl Nodes {
 
     pub fn is_of_a_crowd(&self) -> bool {
         self.is_quiet && self.dial_window > 0
-    }
-
-    /// The least time between two batches of reads.
-    pub fn pace(&self, now: Micros) -> Micros {
-        if self.is_of_a_crowd() { self.batching.pace(now) } else { 0 }
-    }
-
-    pub fn was_slow(&self) -> bool {
-        self.is_of_a_crowd() && self.batching.was_slow()
-    }
-
-    pub fn hold(&self, came_at: Micros, now: Micros) -> Option<Micros> {
-        self.batching.hold(came_at, now).filter(|_| self.is_of_a_crowd())
     }
 
     /// Until this is called every request has the same luck. So reads that leave together go the same

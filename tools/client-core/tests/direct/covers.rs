@@ -13,13 +13,14 @@ struct Covered {
     rig: Rig,
     open: BTreeSet<NodeId>,
     dead: Vec<NodeId>,
+    logins: usize,
     room: Room,
 }
 
 impl Covered {
     fn new(room: Room) -> Covered {
         let rig = advised(&[0], Advice::default().with_room(room), 30);
-        let mut covered = Covered { rig, open: [0].into(), dead: Vec::new(), room };
+        let mut covered = Covered { rig, open: [0].into(), dead: Vec::new(), logins: 1, room };
         covered.pass(0);
         covered
     }
@@ -37,6 +38,7 @@ impl Covered {
                     }
                     LinkChange::Dial { node, .. } => {
                         assert!(self.open.insert(node));
+                        self.logins += 1;
                         client.on_connected(node);
                         client.on_welcome(node, advice.clone(), *now);
                     }
@@ -140,6 +142,42 @@ fn a_quiet_client_has_one_node_of_each_cell_and_reads_each_shard_through_its_own
         client.submit(0, shard, Operation::Read { key: Key::new(&[shard as u8]) }, *now, asked);
         assert_eq!(asked.pop().unwrap().0 / 10, shard / 2);
     }
+}
+
+/// Each node of 99, in nine cells, is therefore given 9% of the clients.
+#[test]
+fn a_crowd_spreads_evenly_and_a_zones_loss_costs_a_dial_for_each_node_that_is_lost() {
+    let route = |first: NodeId| {
+        let nodes = Vec::from_iter((0..5).map(|place| first / 11 * 11 + (first + place) % 11));
+        Route::of(&Membership::counted(&nodes, 4).unwrap(), |node| node / 11)
+    };
+    let mut routes = Vec::from_iter((0..99).map(route));
+    routes.iter_mut().flat_map(|it| &mut it.replicas).for_each(|it| it.rack = it.node % 3);
+    let (routes, mut connections) = (Routes::from_iter(&routes), [0; 99]);
+    for seed in 0..1_100 {
+        let mut client = Covered::new(Room::Tight);
+        client.rig.client = DirectClient::new(routes.clone(), seed);
+        (client.open, client.logins) = ([0].into(), 1);
+        client.rig.client.on_connected(0);
+        client.rig.client.on_welcome(0, Advice::default().with_room(Room::Tight), client.rig.now);
+        client.pass(SECOND);
+        let (cover, logins) = (client.open.clone(), client.logins);
+        assert!(cover.len() <= 10 && logins <= cover.len() + 1, "{cover:?}, {logins}");
+        cover.iter().for_each(|&node| connections[usize::from(node)] += 1);
+
+        client.kill((0..99).step_by(3).collect());
+        let lost = cover.len() - client.open.len();
+        client.pass(5 * SECOND);
+        assert_eq!(BTreeSet::from_iter(client.open.iter().map(|it| it / 11)).len(), 9);
+        client.dead.clear();
+        client.pass(15 * SECOND);
+        assert!(
+            client.open == cover && client.logins <= logins + 2 * lost + 1,
+            "{seed}: {} after {logins}, {lost} lost",
+            client.logins
+        );
+    }
+    assert!(connections.iter().all(|count| (70..130).contains(count)), "{connections:?}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::Condition;
+use pawl_core::{Advice, Condition};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -13,8 +13,6 @@ const NODES: NodeId = 20;
 const RACKS: NodeId = 3;
 /// Each client makes three requests a second, of which half fetch three registers.
 const MEAN_GAP: Micros = SECOND / 3 / CLIENTS as u64;
-/// Requests that each cost two packets out and two back, as one with a hedge does, keep the queue busy for 70% of the time.
-const TIME_PER_PACKET: Micros = MEAN_GAP * 70 / 100 / 4;
 
 enum Event {
     Request,
@@ -39,6 +37,7 @@ struct Crowd {
     scheduled: u64,
     now: Micros,
     rng: SmallRng,
+    time_per_packet: Micros,
     /// When the queue will be empty.
     busy_until: Micros,
     /// The mean of a further delay that each packet draws for itself.
@@ -54,6 +53,11 @@ struct Crowd {
 
 impl Crowd {
     fn new() -> Crowd {
+        Crowd::filling(70)
+    }
+
+    /// Requests that each cost a packet out and one back keep the queue busy for this share of the time.
+    fn filling(percent: u64) -> Crowd {
         let membership = |first| {
             let replicas: Vec<_> = (first..first + 5).map(|node| node % NODES).collect();
             let notaries = [NODES, NODES + 1, NODES + 2];
@@ -73,6 +77,7 @@ impl Crowd {
             scheduled: 0,
             now: 0,
             rng,
+            time_per_packet: MEAN_GAP * percent / 100 / 2,
             busy_until: 0,
             jitter: MILLISECOND / 2,
             arrivals: BTreeMap::new(),
@@ -118,8 +123,10 @@ impl Crowd {
             }
             Event::Replies(client, node, calls) => {
                 let is_known = |&node: &NodeId| (self.is_silent)(node) && now >= self.advised_from;
-                let advice =
-                    (0..NODES).filter(is_known).map(|node| (node, Condition::AWAY)).collect();
+                let advice = Advice::from_iter(
+                    (0..NODES).filter(is_known).map(|node| (node, Condition::AWAY)),
+                )
+                .for_a_crowd_of(CLIENTS as u64);
                 self.clients[client].on_reply(node, 0, CallReply::Advice(advice), now, &mut out);
                 for call in calls {
                     let reply = settled(1).reply_to(&call);
@@ -153,7 +160,7 @@ impl Crowd {
     }
 
     fn carry(&mut self, way: (usize, NodeId, bool), packet: Event) {
-        self.busy_until = self.busy_until.max(self.now) + TIME_PER_PACKET;
+        self.busy_until = self.busy_until.max(self.now) + self.time_per_packet;
         let at = self.busy_until + MILLISECOND + self.draw(self.jitter);
         let at = *self.arrivals.entry(way).and_modify(|last| *last = at.max(*last)).or_insert(at);
         self.schedule(at, packet);
@@ -235,11 +242,20 @@ fn a_crowd_adds_little_to_a_network_that_is_slow_and_uneven() {
     assert!(early.calls_per_read() < 1.25 && late.calls_per_read() < 1.1);
 }
 
+/// Until advice comes, a third of the reads take a third packet. So only a queue that has room for those stays short.
 #[test]
 fn a_crowd_rides_out_a_silent_machine_or_zone() {
-    let faults: [fn(NodeId) -> bool; 2] = [|node| node == 7, |node| node % RACKS == 0];
-    for (is_silent, begins) in faults.into_iter().flat_map(|fault| [(fault, 3), (fault, 30)]) {
-        let mut crowd = Crowd::new();
+    let [machine, zone]: [fn(NodeId) -> bool; 2] = [|node| node == 7, |node| node % RACKS == 0];
+    let faults = [
+        (machine, 70, None),
+        (zone, 35, None),
+        (zone, 50, Some(24 * MILLISECOND)),
+        (zone, 70, Some(SECOND)),
+    ];
+    for ((is_silent, percent, limit), begins) in
+        faults.into_iter().flat_map(|it| [(it, 3), (it, 30)])
+    {
+        let mut crowd = Crowd::filling(percent);
         crowd.run_until(begins);
         crowd.is_silent = is_silent;
         crowd.run_until(begins + 12);
@@ -247,7 +263,7 @@ fn a_crowd_rides_out_a_silent_machine_or_zone() {
         for second in begins..begins + 10 {
             let tally = crowd.over(second..second + 1);
             assert_eq!(tally.failed, 0);
-            assert!(tally.p99() <= 3 * healthy);
+            assert!(tally.p99() <= limit.unwrap_or(3 * healthy));
         }
     }
 }

@@ -113,26 +113,6 @@ fn a_node_that_is_called_away_is_given_no_read_while_another_is_there() {
     assert_eq!(rig.readers(), [5]);
 }
 
-/// The nodes never answer, and a read comes every 10 ms. Their share alone lets two in three through.
-#[test]
-fn one_of_a_crowd_has_little_under_way_at_flooded_nodes() {
-    let sent = |clients, flooded, percent| {
-        let mut rig = Rig::new();
-        let condition = Condition { pressure: Condition::FULL + percent, ..Condition::default() };
-        let advice = Advice::from_iter((0..flooded).map(|node| (node, condition)));
-        rig.client.on_welcome(0, advice.for_a_crowd_of(clients), rig.now);
-        for key in 0..30 {
-            rig.submit(Operation::Read { key: Key::new(&[key]) });
-            rig.pass(10 * MILLISECOND);
-        }
-        30 - rig.outcomes().len()
-    };
-    assert!((1..=3).contains(&sent(1_000, 5, 34)));
-    assert!((2..=4).contains(&sent(300, 5, 34)));
-    assert!(sent(200, 5, 34) > 10 && sent(1_000, 5, 33) > 10);
-    assert_eq!(sent(1_000, 2, 100), 30);
-}
-
 /// The library replaces a connection by this measure.
 #[test]
 fn a_connection_that_carries_only_slow_calls_is_found_silent() {

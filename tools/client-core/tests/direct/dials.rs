@@ -83,15 +83,15 @@ fn a_node_that_is_called_away_is_dialled_once_it_is_back_or_after_long() {
 }
 
 #[test]
-fn one_of_a_crowd_whose_last_read_was_slow_puts_off_only_its_redials() {
-    let mut rig = advised(&[0, 1, 2, 10, 11], Advice::default().for_a_crowd_of(CROWD), 20);
-    rig.submit(read());
-    rig.now += 150 * MILLISECOND;
-    rig.show_all(&settled(1));
+fn one_of_a_crowd_puts_off_only_its_redials_of_nodes_that_shed() {
+    let shedding = Condition { pressure: Condition::FULL + 10, ..Condition::default() };
+    let advice = Advice::from_iter((0..20).map(|node| (node, shedding))).for_a_crowd_of(CROWD);
+    let mut rig = advised(&[0, 1, 2, 10, 11], advice.clone(), 20);
     (10..12).for_each(|node| rig.disconnect(node));
     let mut dials_in = |seconds| -> usize {
         let in_a_moment = |_| {
             rig.show_all(&settled(1));
+            rig.advise(advice.clone());
             rig.dials_within(50 * MILLISECOND)
         };
         (0..20 * seconds).map(in_a_moment).sum()

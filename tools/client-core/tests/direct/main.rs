@@ -1,7 +1,7 @@
 //! A direct client alone, with the test playing the nodes: whom it asks, and what it concludes.
 //! Runs with real replicas are in `pawl-sim`.
 
-mod batches;
+mod cells;
 mod choice;
 mod covers;
 mod crowd;
@@ -11,6 +11,7 @@ mod forwarding;
 mod held;
 mod reads;
 mod room;
+mod shedding;
 mod swamped;
 mod writes;
 

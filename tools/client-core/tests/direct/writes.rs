@@ -735,11 +735,11 @@ fn a_node_that_holds_nothing_is_not_believed_that_a_shard_is_halted() {
 /// Its machine may have lost power and returned while the client was idle, which closes no connection.
 #[test]
 fn a_write_whose_coordinator_has_long_been_dead_soon_goes_to_another() {
-    for version in [0, 5] {
+    for (version, time_ms) in [(0, 250), (5, 11)] {
         let mut rig = advised();
         rig.pass(20 * SECOND);
         rig.submit(write(version));
-        for _ in 0..250 {
+        for _ in 0..time_ms {
             rig.asked.retain(|(node, _)| *node != 0);
             rig.show_all(&settled(4));
             rig.pass(MILLISECOND);
@@ -747,4 +747,51 @@ fn a_write_whose_coordinator_has_long_been_dead_soon_goes_to_another() {
         rig.end(rig.coordinators()[0], WRITTEN);
         assert_eq!(rig.outcomes(), [WRITTEN]);
     }
+}
+
+/// A busy client that has seen epoch 1, and has just had a reply from the first replica.
+fn busy() -> Rig {
+    let mut rig = advised();
+    (0..200u8).for_each(|key| rig.submit(Operation::Read { key: Key::new(&[key]) }));
+    rig.submit(write(4));
+    rig.show_all(&settled(3));
+    rig.end(0, WRITTEN);
+    assert_eq!((rig.outcomes().len(), rig.asked.len()), (201, 0));
+    rig
+}
+
+#[test]
+fn a_busy_client_names_the_epoch_at_once_to_a_node_that_has_just_replied() {
+    for (pause, named) in [(0, vec![Some(1)]), (5 * MILLISECOND, vec![])] {
+        let mut rig = busy();
+        rig.pass(pause);
+        rig.submit(write(5));
+        assert_eq!((last_epochs(&rig), rig.asked.len()), (named, 1));
+    }
+}
+
+/// The copy that was lost may have been stored before a reset, which the write must not undo.
+#[test]
+fn a_wrong_guess_is_put_right_only_once_and_only_if_no_copy_can_have_been_stored() {
+    for (is_a_copy_lost, named) in [(false, 2), (true, 1)] {
+        let mut rig = busy();
+        rig.submit(write(5));
+        if is_a_copy_lost {
+            rig.disconnect(0);
+            rig.wake();
+        }
+        for epoch in [2, 3] {
+            rig.end(rig.coordinators()[0], Outcome::Epoch(epoch.into()));
+            rig.pass(50 * MILLISECOND);
+            assert_eq!(last_epochs(&rig), [Some(named)]);
+        }
+    }
+}
+
+#[test]
+fn a_guess_is_of_its_callers_era() {
+    let mut rig = busy();
+    let last_epoch = Some(Period { epoch: 7, era: 9 });
+    rig.submit(Operation::Write(Write { last_epoch, ..Write::new(b"key", 5, None) }));
+    assert_eq!(periods(&rig), [last_epoch]);
 }

@@ -6,8 +6,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{GRANULE, INTERVAL, MEMORY, Micros, Room, TARGET};
-use crate::{NodeId, ShardId};
+use super::room::SMALL_CROWD;
+use super::{BEAT, GRANULE, INTERVAL, MEMORY, Micros, Room, TARGET};
+use crate::{NodeId, Operation, ShardId};
 
 /// Fewer clients may all dial at once. Counting in steps also keeps the advice from changing with each.
 pub(super) const CROWD_STEP: u64 = 256;
@@ -86,14 +87,18 @@ impl Advice {
         self.conditions.is_empty()
     }
 
-    pub fn is_any_shedding(&self) -> bool {
-        self.conditions.iter().any(|it| it.shed_percent() > 0)
-    }
-
     /// The part that is still of use when the rest has lapsed, since a long queue takes long to drain.
     pub fn of_swamped_nodes(&self) -> Advice {
         let conditions = self.conditions.iter().map(|&it| Condition { is_away: false, ..it });
         (0..=NodeId::MAX).zip(conditions).filter(|it| it.1.is_swamped()).collect()
+    }
+
+    /// The same, except that these nodes are not called away.
+    pub fn sparing(self, is_spared: impl Fn(NodeId) -> bool) -> Advice {
+        let spare = |(node, it): (NodeId, Condition)| {
+            (node, Condition { is_away: it.is_away && !is_spared(node), ..it })
+        };
+        Advice { conditions: Advice::from_iter(self.troubled().map(spare)).conditions, ..self }
     }
 
     pub fn with_hot_shards(self, hot_shards: Vec<ShardId>) -> Advice {
@@ -122,10 +127,12 @@ impl Advice {
         if window > 0 { window.max(SHORTEST_WINDOW) } else { 0 }
     }
 
-    /// For how long in all a client's requests of one kind may have been under way, before it must hold back the
-    /// next from flooded nodes. The larger the crowd, the smaller each one's part. A few clients have no limit.
-    pub fn allowance(&self) -> Option<Micros> {
-        INTERVAL.checked_div(self.crowd.into())
+    /// Whether `node` refuses this at once from the library. Each client of a large crowd asks so seldom that it meets
+    /// a flood unwarned. A refusal costs one packet, and a slow answer two.
+    pub fn refuses(&self, node: NodeId, operation: &Operation) -> bool {
+        self.clients() >= SMALL_CROWD as u64
+            && matches!(operation, Operation::Read { .. })
+            && self.of(node).is_flooded()
     }
 
     /// The least time between two packets on a link between these nodes. What is written meanwhile
@@ -160,9 +167,14 @@ impl Condition {
         (self.pressure - self.busy_percent()).min(Condition::FULL)
     }
 
-    /// It sheds most requests, and its queue is as long as advice can say, or longer.
+    /// It sheds most requests, and has a queue all the same.
+    fn is_flooded(self) -> bool {
+        self.shed_percent() > Condition::FULL / 2 && self.queue() >= BEAT
+    }
+
+    /// That queue is as long as advice can say, or longer.
     pub fn is_swamped(self) -> bool {
-        self.shed_percent() > Condition::FULL / 2 && self.queue() >= INTERVAL
+        self.is_flooded() && self.queue() >= INTERVAL
     }
 
     pub fn queue(self) -> Micros {
@@ -172,9 +184,7 @@ impl Condition {
     /// A second packet that joined the same queue would arrive little sooner than if it had waited.
     /// Waiting longer than that slows writes and their readers, which pays only while requests are shed.
     pub(super) fn pace(self) -> Micros {
-        if self.is_swamped() {
-            return INTERVAL / 2;
-        } else if self.shed_percent() > 0 {
+        if self.shed_percent() > 0 {
             return LONGEST_PACE;
         }
         let full = self.queue().clamp(TARGET, LONGEST_PACE);
@@ -191,9 +201,6 @@ impl Condition {
 }
 
 impl Draw {
-    /// Only a node that sheds over a third turns this away. The hedges after a stall seldom bring that about.
-    pub const FLOODED: u8 = Condition::FULL / 3;
-
     pub fn of(random: u64) -> Draw {
         Draw((random % u64::from(Condition::FULL)) as u8)
     }
@@ -201,11 +208,6 @@ impl Draw {
     /// Rotations are shed last: none until a third of the reads are.
     pub fn for_a_write(self) -> Draw {
         Draw(self.0 + (Condition::FULL - self.0) / 3)
-    }
-
-    /// For a client that has used its [allowance](Advice::allowance).
-    pub fn when_behind(self) -> Draw {
-        Draw(self.0.min(Draw::FLOODED))
     }
 }
 
@@ -223,9 +225,20 @@ mod tests {
     }
 
     #[test]
-    fn links_to_a_swamped_node_send_twenty_packets_a_second() {
-        let swamped = Condition { pressure: 2 * Condition::FULL, is_away: false, queue_ms: 100 };
-        assert_eq!(Advice::from_iter([(1, swamped)]).pace_between(0, 1), 50_000);
+    fn only_a_large_crowds_reads_are_refused_and_only_by_a_node_that_cannot_wait_for_its_advice_to_work()
+     {
+        let refuses = |clients, pressure, queue_ms, operation: &Operation| {
+            let advice = Advice::from_iter([(0, Condition { pressure, is_away: false, queue_ms })]);
+            advice.for_a_crowd_of(clients).refuses(0, operation)
+        };
+        let read = &Operation::Read { key: crate::Key::new(b"key") };
+        assert!(refuses(4_000, 180, 30, read));
+        assert!(
+            !refuses(1_000, 180, 30, read)
+                && !refuses(4_000, 140, 30, read)
+                && !refuses(4_000, 180, 20, read)
+        );
+        assert!(!refuses(4_000, 180, 30, &Operation::write(b"key", 1, None)));
     }
 
     #[test]

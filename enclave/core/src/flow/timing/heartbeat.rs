@@ -9,9 +9,6 @@
 //! And the quickest of those round trips has met no queue but its own. With more than [`FANOUT`] peers these
 //! rounds take longer, and roll calls are rarer. Otherwise the probes themselves would keep a large cluster busy.
 //!
-//! A crowd's flood comes to every node at once, and the peers' word of it waits in their queues. So a node that
-//! is flooded takes each peer to be as it is itself, until that one has answered a probe that left since.
-//!
 //! A peer that has owed an answer for as long as a request can wait is *lost*, whether it is silent or
 //! its link has failed. A node is cut off from each shard that it cannot read without its lost peers.
 //!
@@ -71,8 +68,6 @@ pub struct Heartbeat {
     /// What it said of itself at the last beat.
     was_away: bool,
     pressure: Pressure,
-    /// The beat and the time at which it began to shed a flood, unless one shard drew that.
-    flooded_at: Option<(Beats, Micros)>,
     /// The most clients in this span of [`PATH_MEMORY`], and in the one before. Those that have just
     /// gone may be about to come back.
     most_clients: [u64; 2],
@@ -173,7 +168,7 @@ impl Heartbeat {
             is_unready: false,
             was_away: false,
             pressure: Pressure::default(),
-            flooded_at: None,
+
             most_clients: [0; 2],
             room: Room::default(),
             hot_shard: None,
@@ -197,10 +192,7 @@ impl Heartbeat {
     /// A node that is cut off finds everyone else silent, so it speaks only of itself.
     pub fn advice(&self) -> Advice {
         let of_peer = |peer: &Peer| {
-            let mut said = peer.last_word(self.beats).condition;
-            if said.shed_percent() == 0 && self.is_presumed_flooded(peer) {
-                said = Condition { is_away: said.is_away, ..self.pressure.condition() };
-            }
+            let said = peer.last_word(self.beats).condition;
             (peer.id, Condition { is_away: said.is_away || peer.is_absent(self.beats), ..said })
         };
         let peers = self.peers.iter().filter(|_| !self.seems_cut_off()).map(of_peer);
@@ -406,8 +398,6 @@ impl Heartbeat {
         // Once its reads are shared, the shard that made this node busy may no longer stand out.
         let is_busy = self.condition().pressure > 0;
         self.hot_shard = load.hot_shard.or(self.hot_shard).filter(|_| is_busy);
-        let is_flooded = self.pressure.is_shedding_a_flood() && self.hot_shard.is_none();
-        self.flooded_at = self.flooded_at.or(Some((now, time))).filter(|_| is_flooded);
         for peer in self.peers.iter_mut().filter(|peer| peer.is_absent(now)) {
             peer.unheard_since.get_or_insert(now - peer.owed(now));
         }
@@ -480,14 +470,6 @@ impl Heartbeat {
         time.saturating_sub(echoed)
             .saturating_sub(BEAT)
             .saturating_sub(next.quickest[0].min(next.quickest[1]))
-    }
-
-    /// One that was missed before the flood is more likely dead.
-    fn is_presumed_flooded(&self, peer: &Peer) -> bool {
-        self.flooded_at.is_some_and(|(beat, time)| {
-            let was_present = peer.unheard_since.is_none_or(|since| since + LATE > beat);
-            peer.echoed < time && was_present && self.beats - beat < GONE
-        })
     }
 
     fn notice_pause(&mut self, now: Micros) {
@@ -649,29 +631,21 @@ mod tests {
     }
 
     #[test]
-    fn a_flooded_node_sheds_before_its_echoes_come_and_speaks_for_its_peers_until_theirs_do() {
+    fn a_flooded_node_sheds_before_its_echoes_come() {
         let node = &mut cluster(20).remove(0);
         let mut time = 0;
-        let mut beat = |node: &mut Heartbeat, arrivals, is_echoed: bool| {
-            time += BEAT;
-            let beat = node.beat(Load { arrivals, ..Load::default() }, time);
-            for &peer in beat.probed.iter().filter(|_| is_echoed) {
-                node.on_echo(peer, Probe { sent_at: time, ..Probe::default() }, time);
+        let mut shed_after = |beats, arrivals, is_echoed: bool| {
+            for _ in 0..beats {
+                time += BEAT;
+                let beat = node.beat(Load { arrivals, ..Load::default() }, time);
+                for &peer in beat.probed.iter().filter(|_| is_echoed) {
+                    node.on_echo(peer, Probe { sent_at: time, ..Probe::default() }, time);
+                }
             }
+            node.advice().of(0).shed_percent()
         };
-        let shedding = |node: &Heartbeat| {
-            (0..20).filter(|&it| node.advice().of(it).shed_percent() > 50).count()
-        };
-        (0..100).for_each(|_| beat(node, 50, true));
-        (0..2).for_each(|_| beat(node, 400, false));
-        assert_eq!(shedding(node), 20);
-        let (now, echo) =
-            (node.beat_times[0], Probe { sent_at: node.beat_times[0], ..Probe::default() });
-        node.on_echo(7, echo, now);
-        assert_eq!((shedding(node), node.advice().of(7)), (19, Condition::default()));
-        // That echo was prompt, so it was only a stall.
-        beat(node, 400, true);
-        assert_eq!(shedding(node), 0);
+        assert_eq!(shed_after(100, 50, true), 0);
+        assert!(shed_after(2, 400, false) > 50);
     }
 
     #[test]

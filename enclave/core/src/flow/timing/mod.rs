@@ -8,7 +8,6 @@
 //! | When is a reply late, and a node silent? | [`Peers`], by RFC 6298 |
 //! | May another node be asked as well? | [`Budget`] |
 //! | How much may be under way at once? | [`Admission`], by Little's law |
-//! | How often may a client of a crowd send? | [`Batching`], by Nagle's rule |
 //! | When does a cell's next check leave? | `Pacing` |
 //! | Which nodes are gone, and which are busy? | [`Heartbeat`], whose findings are [`Advice`] |
 //! | How busy is this node? | `Pressure`, by CoDel's test for a standing queue |
@@ -16,7 +15,7 @@
 
 mod admission;
 mod advice;
-mod batching;
+
 mod budget;
 mod heartbeat;
 mod pacing;
@@ -28,7 +27,7 @@ mod round_trip;
 pub use self::admission::Admission;
 pub use self::advice::{Advice, Condition};
 pub use self::advice::{Draw, Welcome};
-pub use self::batching::Batching;
+
 pub use self::budget::Budget;
 pub use self::heartbeat::{Beat, Heartbeat, Probe};
 pub use self::pacing::pace_of_writes;

@@ -1,7 +1,7 @@
 //! How many connections a node asks each quiet client to keep, by how many it has room for.
 
 /// Up to this many clients of a node cost it little memory, so each may as well have every node to hedge to.
-const SMALL_CROWD: usize = 2_048;
+pub(super) const SMALL_CROWD: usize = 2_048;
 
 /// Which nodes a client is connected to. The narrowest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,7 +6,7 @@
 
 **The cause.** We judged a write's age by [stalls and silences](bug-held-write-undoes-reset.md) at the server. These writes came after neither.
 
-**The fix.** A write is younger than its connection, so a connection [writes only in the epoch that it began in](../docs/protocol.md#epochs-and-the-operator). The node or proxy names that epoch in each write, and the coordinator checks it. So a server that has missed the reset is safe too. We did not let a reply renew the epoch, or keep the connection after one refusal: TCP sends the rest of a held pipeline only after the first part has been acknowledged, with any delay.
+**The fix.** A write is younger than its connection, so a connection [writes only in the epoch that it began in](../docs/protocol/epochs.md#opening-an-epoch). The node or proxy names that epoch in each write, and the coordinator checks it. So a server that has missed the reset is safe too. We did not let a reply renew the epoch, or keep the connection after one refusal: TCP sends the rest of a held pipeline only after the first part has been acknowledged, with any delay.
 
 A connection's first second is free, since its client cannot have given up on anything yet. Otherwise a new connection to an idle proxy would be refused for a reset of last week. [Three cases were left](bug-undated-connection.md), and were mended later.
 

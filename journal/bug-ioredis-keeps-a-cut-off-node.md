@@ -16,7 +16,7 @@ redis-py and node-redis stay with such a node too, until they next fetch a map.
 
 At any close, or any `MOVED`, ioredis also sends commands again in an order of its own. So no way of making it leave is safe.
 
-**The fix.** The client need not leave. The node ranks the write and [hands it to a peer](../docs/protocol.md#a-write-that-is-handed-on) that says that it hears a write quorum. No connection closes and nothing is sent twice, so the order of commands is untouched.
+**The fix.** The client need not leave. The node ranks the write and [hands it to a peer](../docs/protocol/late-writes.md#forwarded-writes) that says that it hears a write quorum. No connection closes and nothing is sent twice, so the order of commands is untouched.
 It serves every client, and plain writes too. In the same cut none of 100 rotations failed, and neither fault of the table failed a read that the node could serve.
 
 **The cost.** Peer format 9 has two more frames, and a node of release 0.2.0 is never a deputy. Such a write takes two more round trips. It is `UNCERTAIN` if its deputy dies or falls silent under it, where it would have been refused.

@@ -6,7 +6,7 @@
 
 **The cause.** The coordinator chose the tag when it read the write, so a write that had waited outranked everything. A write with no peek did not even name its epoch.
 
-**The fix.** The client [ranks every write before it leaves](../docs/protocol.md#the-library). If it cannot peek, it asks a node for the floor. A plain write guesses its rank, and the coordinator checks it. We first had every plain write peek, but a simulated crowd then took a second longer to get over a flood. Its counters only rise, so an import's second attempt at a line outranks the first, and so does a later line for the same key. We did not make a plain write safe to repeat: that needs the client to choose the whole tag, and a dishonest one could then give two values one tag.
+**The fix.** The client [ranks every write before it leaves](../docs/protocol/late-writes.md#reads-and-versioned-writes). If it cannot peek, it asks a node for the floor. A plain write guesses its rank, and the coordinator checks it. We first had every plain write peek, but a simulated crowd then took a second longer to get over a flood. Its counters only rise, so an import's second attempt at a line outranks the first, and so does a later line for the same key. We did not make a plain write safe to repeat: that needs the client to choose the whole tag, and a dishonest one could then give two values one tag.
 
 One thing still rests on clocks. A write that ended `UNCERTAIN` ranks below another client's later write only if their clocks agree to within the time between the two. Without a clock, each write would have to reserve its counter at a write quorum before its value left. The history is linearizable either way.
 

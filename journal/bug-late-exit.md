@@ -8,7 +8,7 @@ Then the operator's kernel sent the old orders again, and all five nodes exited 
 **Cause.** The order named only the process, and a resume needs no new process. And `stop` took a node that did not answer for one that had exited.
 
 **Fix.** The order also names each shard's last ballot, and a node that knows of a higher one ignores it. A node that has agreed to exit obeys no more orders, or a host could slow its exit until it had taken part in the resume.
-`stop` counts only a connection that is refused or closed as an exit. [The protocol](../docs/protocol.md#epochs-and-the-operator) has the argument, for every kind of order.
+`stop` counts only a connection that is refused or closed as an exit. [The protocol](../docs/protocol/epochs.md#opening-an-epoch) has the argument, for every kind of order.
 
 **Cost.** Peer format 9 has one more frame. `stop` repeats its order for ten seconds to a node that has gone silent, and then names it.
 

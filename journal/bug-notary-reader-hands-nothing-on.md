@@ -6,7 +6,7 @@
 
 **The cause.** A write is ranked before it is handed on, which takes the register's floor. The search for that waited for a read quorum of replicas, although two notaries will do for a read.
 
-**The fix.** If too few replicas are in reach, the floor comes from any members that could serve a read, and a notary's tag counts for it. [The protocol](../docs/protocol.md#a-write-that-is-handed-on) says why it cannot be too low, even with notaries of release 0.2.
+**The fix.** If too few replicas are in reach, the floor comes from any members that could serve a read, and a notary's tag counts for it. [The protocol](../docs/protocol/late-writes.md#forwarded-writes) says why it cannot be too low, even with notaries of release 0.2.
 The same 20 writes all succeed. We did not let the deputy find the floor and rank the write, since a write that was held up on its way would then outrank later ones.
 
 **The cost.** Such a write waits for a round trip to the notaries. While enough replicas are in reach, no more members are asked than before.

@@ -19,7 +19,7 @@ Independent testing then showed that a fence around every shard is too much for 
 
 A halt can end in a salvage, which is worse than the bug, so we undid that.
 
-**How it was fixed.** The command no longer ends such a write, but outwaits it. Every node [clears](../docs/protocol.md#the-end-of-a-revocation) its links, its tasks and its unsettled records, twice. The write may still take effect, but not after the command has succeeded.
+**How it was fixed.** The command no longer ends such a write, but outwaits it. Every node [clears](../docs/protocol/keys.md#writes-that-are-still-under-way) its links, its tasks and its unsettled records, twice. The write may still take effect, but not after the command has succeeded.
 A clearing only watches, so it cannot halt a shard. While a node is out of reach, the command shuts the password out as before, says what is left, and exits with 3.
 
 We saw no safe way to do without that node. It cannot tell whether its record is complete, and the others cannot refuse a record that they may have helped to complete, whatever mark it bears. It could forget the record by recovering afresh when it learns of a revocation that it missed.

@@ -6,7 +6,7 @@
 
 **The cause.** Only a relayed write reserved its proposal. The rival's record was built on the unfinished release, and both were on one node. The repeat asked other replicas, found a settled record and no reservation, and so stored nothing. The first node later finished its record.
 
-**The fix.** Every conditional `SET` [reserves](../docs/protocol.md#late-writes). A later write that changes nothing meets the reservation, and stores a copy above it.
+**The fix.** Every conditional `SET` [reserves](../docs/protocol/late-writes.md#writes-without-a-version). A later write that changes nothing meets the reservation, and stores a copy above it.
 
 | Option | Why not |
 |---|---|

@@ -20,7 +20,7 @@ The first replaces a test that demanded the opposite.
 
 An old folder that is [not noticed](bug-old-ledger-with-old-disks.md) gives out its ballots again, so a reset could open the very epoch that a write named, and that write undid it. It took a write which was ranked before the restore, or a server that had not gone back.
 
-Each reset now draws an [era](../docs/protocol.md#resetting-a-register) from its members' incarnations. A write names that beside its epoch, and the coordinator holds it against the replies to its query. [Another page](bug-resume-refuses-waiting-connections.md) has the cost.
+Each reset now draws an [era](../docs/protocol/epochs.md#resetting-a-register) from its members' incarnations. A write names that beside its epoch, and the coordinator holds it against the replies to its query. [Another page](bug-resume-refuses-waiting-connections.md) has the cost.
 The tests are the script [`restore_repeats_an_epoch`](../testing/bugs/mended/restore_repeats_an_epoch.py) and `eras::a_write_from_before_a_restore_does_not_undo_a_reset_that_repeats_its_epoch`. Clients and members of 0.2.0 know no eras, and still go by the number.
 
 ## A salvage from a second copy of the folder
@@ -28,7 +28,7 @@ The tests are the script [`restore_repeats_an_epoch`](../testing/bugs/mended/res
 A salvage kept its ledger's era, so that it ended no connection. An old copy of the folder was used unnoticed and made a reset, every member then restarted, and the salvage was given from the first folder again. That had used as many epochs, so it took the other's records for its own,
 and kept the reset but not its era. A proxy that had seen none of this then ran a write that had been held since before the reset. On real nodes the write got `OK`, and put version 900 in place of the reset's 8.
 
-**The fix.** Every salvage opens an era. [The protocol](../docs/protocol.md#resetting-a-register) has the argument.
+**The fix.** Every salvage opens an era. [The protocol](../docs/protocol/epochs.md#resetting-a-register) has the argument.
 A resume had the same fault if both copies had begun a stop, because a fenced member reported its epoch but not its era. It now reports both. We showed that one only in a scripted run.
 
 **What we tried first.** To spare shards that have never been reset, each shard's first reset leapt to ballot 65,537, which a folder that had made none could not account for. Independent testing showed that this was worse than the bug.

@@ -8,7 +8,7 @@ The scenario demands that its other 140 shards refuse nothing, and they refused 
 **The cause.** A node that had just started had seen no epoch. It took the first that it saw for one that a reset may have opened, so each connection that was older had its next write refused, and was closed.
 We showed that with one connection, and infer it for the large run from the rate at which its refusals fell.
 
-**The fix.** A connection is bound to an [era](../docs/protocol.md#resetting-a-register), which a reset changes. The ledger keeps it, the vouch names it, and members report it. A resume and a stop that is called off end no connection. Nor did a salvage, until [that proved unsafe](bug-restore-unbinds-writes.md#a-salvage-from-a-second-copy-of-the-folder).
+**The fix.** A connection is bound to an [era](../docs/protocol/epochs.md#resetting-a-register), which a reset changes. The ledger keeps it, the vouch names it, and members report it. A resume and a stop that is called off end no connection. Nor did a salvage, until [that proved unsafe](bug-restore-unbinds-writes.md#a-salvage-from-a-second-copy-of-the-folder).
 Every server knows the era of a shard that has never been reset. A node saves the others in its state folder, and reads them before it listens.
 
 We did not let a node infer that it had missed no reset from the kind of command that opened its first epoch, since any number of them may pass while it is cut off. Nor did we send the age of an era, which would rest on the operator's clock.

@@ -6,7 +6,7 @@
 
 **The cause.** The library gave up on each after 2 s, which suits a Redis client's timeout. An import has no such limit.
 
-**The fix.** An import gives the library 30 s for a write that may have been stored. It spends that on [inquiries](../docs/protocol.md#late-writes), so the write still takes effect at most once.
+**The fix.** An import gives the library 30 s for a write that may have been stored. It spends that on [inquiries](../docs/protocol/late-writes.md#writes-without-a-version), so the write still takes effect at most once.
 
 **The cost.** If a shard goes down for good, its lines in doubt keep their places in the window for those 30 s.
 

@@ -1,7 +1,7 @@
 # One winner for each version, and atomic changes
 
 Two controllers that rotated a key to one version were both told `OK` in 824 of 1,000 races. A versioned write was blind: its tag was a hash of its value, and the higher hash won later.
-The fix makes the write's query the first phase of Paxos. [The protocol](../docs/protocol.md#changes) has the rules. They were tried in a model of their own before they were built.
+The fix makes the write's query the first phase of Paxos. [The protocol](../docs/protocol/conditional-writes.md) has the rules. They were tried in a model of their own before they were built.
 
 ## Keeping a promise through a restart
 

@@ -3,7 +3,7 @@
 **The problem.** No key could be replaced short of a new cluster, certificates ran from 1975 to 4096, and the operator's keys lay in a plain file.
 The hard part is the rollback. A host can restart a node with any manifest that was ever signed, so nothing that a manifest says can shut a key out for good.
 
-[The guide](../docs/keys.md) has the steps, and [the protocol](../docs/protocol.md#replacing-the-keys) the argument. The options that we rejected were argued, and not built.
+[The guide](../docs/keys.md) has the steps, and [the protocol](../docs/protocol/keys.md#replacing-the-keys) the argument. The options that we rejected were argued, and not built.
 
 ## How new keys reach a node
 

@@ -1,6 +1,6 @@
 # The operator's steps, when they come late or have a rival
 
-Both faults were found by reading, and then shown in the simulator. [The protocol](../docs/protocol.md#when-too-few-voters-remain) has the rules.
+Both faults were found by reading, and then shown in the simulator. [The protocol](../docs/protocol/replacement.md#readmission) has the rules.
 
 ## A readmission that comes late
 

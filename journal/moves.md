@@ -3,7 +3,7 @@
 A shard must change its members while it serves. A fence and a vouch with new members would do that,
 but would pause the shard, and leave it fenced if the operator's machine died half-way. We use joint
 quorums, as RAMBO does (Lynch and Shvartsman, 2002). The operator alone numbers and signs the
-memberships, so no consensus is needed. [The protocol](../docs/protocol.md#moving-a-shard) has the
+memberships, so no consensus is needed. [The protocol](../docs/protocol/moves.md#moving-a-shard) has the
 rules and the argument.
 
 ## Where the code departs from the first design

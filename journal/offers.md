@@ -13,7 +13,7 @@ Only the last was built. The others failed on paper.
 | Give each write an expiry time | The host controls the clock, and can pause a node between the check and the store |
 | Number each client's writes, and keep the last number in the record | It orders one client's writes, and not another's later one |
 | Fix the rank under a Paxos promise | A read quorum's promise need not meet the next query, and plain `SET`s of a hot key would outbid each other |
-| Reserve the rank at a write quorum, and let the sender accept it | Chosen. [The protocol](../docs/protocol.md#late-writes) has the rule |
+| Reserve the rank at a write quorum, and let the sender accept it | Chosen. [The protocol](../docs/protocol/late-writes.md#writes-without-a-version) has the rule |
 
 A reservation only tells later writes what to outrank, so blind writes still never duel. The offer also tells the sender its proposal and its reply beforehand. So any node can later find out what became of the write, and conditional writes now outlive their coordinator.
 

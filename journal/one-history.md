@@ -3,7 +3,7 @@
 **The problem.** The folder held four counters: ballots, the manifest's serial, membership numbers and the serial of the list of users. Nodes obey the highest, and a second copy gave the same numbers other meanings.
 Independent testing showed it five ways. After a restore, one returning node made 20 of 40 keys serve a retired value, or brought back a revoked password. Two operators undid a revocation with no fault. A salvage with four true disks put version 9 back to 4. And two resets shared a tag.
 
-[The protocol](../docs/protocol.md#copies-of-the-operators-folder) has the rules that we chose. [A log of epochs](epoch-log.md) has since replaced the ledger's lists. This page has the options. Those that we rejected were argued, and not built, unless it says so.
+[The protocol](../docs/protocol/restores.md) has the rules that we chose. [A log of epochs](epoch-log.md) has since replaced the ledger's lists. This page has the options. Those that we rejected were argued, and not built, unless it says so.
 
 ## Numbers
 

@@ -12,7 +12,7 @@ Both came down to one rule: a plain write had only one copy, because each coordi
 | Let the client choose the whole tag | Not built. A faulty client could give two values one tag, and replicas would then differ for good |
 | Make the writer a keyed hash of the client's nonce and the value | Chosen. Every copy is one record, as with `PAWL.SET` |
 
-[The protocol](../docs/protocol.md#the-library) has the rules. We had foreseen those on guesses. Three more came from asking what else had relied on a single copy:
+[The protocol](../docs/protocol/late-writes.md#reads-and-versioned-writes) has the rules. We had foreseen those on guesses. Three more came from asking what else had relied on a single copy:
 
 - A write that shared a round with another of the same counter could later win the tie through its other copy.
 - A new guess could be acknowledged on a late copy of an old write, and so be lost.

@@ -11,9 +11,9 @@ stored. Beyond the read quorum, it counts on a member without asking if that mem
 store, has been heard in the last second, and is not [away](#advice). A wrong guess
 can only turn a refusal into an uncertain write. So a stored record does not show that a write quorum
 serves in its epoch. A plain write's counter is one more than the highest seen, or the clock when the write began if that is
-greater, unless [a direct client](../docs/protocol.md#the-library) has given it. No tag is chosen after the write's deadline. Then the record is finished. Any failure after the first store has left is reported as uncertain.
+greater, unless [a direct client](../docs/protocol/late-writes.md#reads-and-versioned-writes) has given it. No tag is chosen after the write's deadline. Then the record is finished. Any failure after the first store has left is reported as uncertain.
 
-That is all for a plain `SET` or `DEL`, which is a *blind* write. Every other write is a [change](../docs/protocol.md#changes).
+That is all for a plain `SET` or `DEL`, which is a *blind* write. Every other write is a [change](../docs/protocol/conditional-writes.md).
 
 If `newest` has a version, and the write's is no higher, that record *blocks* the write. The
 coordinator finishes the blocker, unless it is settled, and answers from it: success if it has the
@@ -24,7 +24,7 @@ peer whose digest differs. That keeps reads to one round. Safety does not need i
 
 ### A write that is handed on
 
-A node may have lost too many of a shard's members to write it, while one that it hears says that it still hears a write quorum. The node then makes that member its *deputy*, and acts as [a direct client](../docs/protocol.md#the-library) would.
+A node may have lost too many of a shard's members to write it, while one that it hears says that it still hears a write quorum. The node then makes that member its *deputy*, and acts as [a direct client](../docs/protocol/late-writes.md#reads-and-versioned-writes) would.
 It does the same if it hears a write quorum only by counting members that last said that they take no new record, and the deputy hears one without them. Those are the members that do not serve, have a backlogged log, or are at their quota.
 Their reports may be old, so they only choose between nodes and refuse nothing. And a node that has lost no member hands nothing on.
 It finds the register's floor from a read quorum, and ranks the write: it names the floor's epoch, and for a plain write a counter that is above the floor's and no lower than the clock. Under a versioned floor that counter is a guess. A write that a direct client has ranked keeps its rank.
@@ -35,7 +35,7 @@ One of any two notaries is [a holder](../docs/protocol.md#why-this-is-safe) of e
 A direct client that asks a node for the floor is given it in the same way.
 
 So the deputy is given nothing that a direct client could not give it, and the same argument holds. However long the frame is held up, it undoes no reset, and its rank does not rise.
-The deputy refuses it if its own list of users is newer, and from then on treats it as a write of its own, so a revocation [ends it](../docs/protocol.md#the-end-of-a-revocation) like any other.
+The deputy refuses it if its own list of users is newer, and from then on treats it as a write of its own, so a revocation [ends it](../docs/protocol/keys.md#writes-that-are-still-under-way) like any other.
 The client's later commands on that key wait for the outcome, as they do for any write. Once the write has left, it is uncertain unless the deputy answers by the deadline. What peers say of themselves only chooses the deputy.
 A node that has been a deputy answers the writes in hand before it exits, and then refuses others for a second, in which its peers learn that it is stopping.
 
@@ -125,7 +125,7 @@ late, though no more than about one in ten. If every replica in reach has refuse
 
 If one copy finds that another value has won the write's version, the write is stale whatever became of the rest. A higher version does not show who won, so it leaves a copy that is in doubt uncertain.
 
-**A write is ranked before it leaves.** It names the epoch and [the era](../docs/protocol.md#resetting-a-register) that its peek found, and is refused in any other, so no late copy undoes a reset. If the peek finds no quorum, the client
+**A write is ranked before it leaves.** It names the epoch and [the era](../docs/protocol/epochs.md#resetting-a-register) that its peek found, and is refused in any other, so no late copy undoes a reset. If the peek finds no quorum, the client
 first asks a node for the epoch and the newest tag, which is a write's first round by itself. A plain write also names its counter, which is above the floor, above every counter that
 this client has given that register, and no lower than its clock. The coordinator stores it with that counter even if it finds a higher one. That is safe because the floor was found after the write
 began, so the write outranks every record that was complete by then. And however long it is held up, it stays below the same client's later writes. The clock ranks it below other
@@ -189,7 +189,7 @@ A whole crowd loses a node, or starts, at one moment. So its clients dial at a p
 A client that has a map already adds that map's digest to the command. If the node's map has the same digest, the node leaves it out.
 
 **The check of logins.** A node answers a connection's peeks only once a quorum has answered some read that began after the login, because that quorum
-[brings it every confirmed revocation](../docs/protocol.md#revoking-a-password). Any client's read will do, so many logins share one. If there has been none by the first peek, the node makes one, and that peek waits for it.
+[brings it every confirmed revocation](../docs/protocol/keys.md#revoking-a-password). Any client's read will do, so many logins share one. If there has been none by the first peek, the node makes one, and that peek waits for it.
 The check lapses 3 s after the last such read began, and a revocation waits that out. A node that is being peeked at renews it each second, so only the first peeks after a quiet spell wait.
 A client that gives no digest waits for such a read before its welcome, and so learns at once of a revocation or a halt. One that gives a digest is welcomed without it, so that welcome does not show that the node can reach a quorum.
 
@@ -302,7 +302,7 @@ A summary does not show a lift, so a tombstone with a version is always copied w
 A disk that release 0.2 wrote names only a record's last lift. A member that lacks the first epoch may miss a rival that another finds.
 Their digests then differ and nothing is vouched for, and the next salvage finds the rival on that other's disk.
 
-**A salvage does not replace the winner that a vouch chose.** A vouch may put in force a [change](../docs/protocol.md#changes) that was never complete, while a higher one that did not see it lies on a disk that was away.
+**A salvage does not replace the winner that a vouch chose.** A vouch may put in force a [change](../docs/protocol/conditional-writes.md) that was never complete, while a higher one that did not see it lies on a disk that was away.
 So a salvage first takes the union of the sources that have served in the latest epoch in sight, as their memories or their disks' stamps show. A gathering that may be vouched for is not finished until the disk names its ballot, and each fence says which ballot was last vouched for. So a disk counts even if that vouch never reached it. From the others it takes only higher versions, records of that epoch or a later one, and blind writes, which any uncertain write could have left.
 A change's writer ends in a fixed 32 bits, which tell it from a blind write. After a salvage on the wrong disks, the changes that are passed over may be acknowledged ones, so `salvage --redo` takes them all.
 
@@ -325,7 +325,7 @@ A stopped shard must be resumed before it is reset.
 
 A versioned write is safe to repeat only because versions rise. So a copy of one that arrives after a reset takes
 effect if its version is the higher, even if another copy was answered long before. So every copy names an epoch.
-The library [does that itself](../docs/protocol.md#the-library).
+The library [does that itself](../docs/protocol/late-writes.md#reads-and-versioned-writes).
 
 **A reset opens an era, and so does a salvage.** Each vouch names an *era*, and so does each write. A shard begins in era 1. After that, an era is the ballot of the vouch that put a reset in force, or of a salvage, whose disks may have a reset that the ledger does not know of.
 A ledger that does not know the present era opens one too. Every other vouch keeps the era. A member that recovers takes it from the reports of those that serve in its epoch.
@@ -444,7 +444,7 @@ Recovery is as always, so nothing is lost. With no read quorum left, the shard i
 
 ## The end of a revocation
 
-Members finish any record that they find unsettled, and may not drop one, since it may be complete. So a write that a password began can outlast [its revocation](../docs/protocol.md#revoking-a-password).
+Members finish any record that they find unsettled, and may not drop one, since it may be complete. So a write that a password began can outlast [its revocation](../docs/protocol/keys.md#revoking-a-password).
 The command does not try to stop such a write. It waits until there is none, by asking every node for a *clearing*:
 
 1. Each event loop sends a *mark* on each of its links to other nodes, and waits until that is answered or the link has closed. All that the other end sent before its answer has then been handled. A link whose handshake was under way is dropped. So is one that owes a mark and has been silent for 2.8 s, like any link that owes a reply.
@@ -503,7 +503,7 @@ become the holders.
 coordinates it has the list by the time that it has a quorum. A read's login is checked again before it is answered, and a
 new list turns away, with `TRYAGAIN`, every write that has stored nothing yet. Both hold for each request in a [shared round](../docs/protocol.md#shared-rounds).
 
-**A peek asks no quorum.** So a node answers no [peek](../docs/protocol.md#the-library) of a new connection until a quorum has answered
+**A peek asks no quorum.** So a node answers no [peek](../docs/protocol/late-writes.md#reads-and-versioned-writes) of a new connection until a quorum has answered
 a read that began after its login, and it then checks the login again. It does not matter whose read that was, or of which shard: its quorum had a holder, and the list belongs to the whole process.
 The node numbers its logins, and a read counts only for those from before it began, so no clock is involved. If the read fails, the peek is refused.
 

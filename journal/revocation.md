@@ -19,7 +19,7 @@ in every hello, which made it look as if it could only spread.
 | Two surveys on the same connections | `Fleet` keeps a node's last word, and a busy line delivers the answer to an earlier poll. Every reply would need the number of its poll |
 | **Two surveys, the second on new connections** | Chosen. No reply can be older than its connection. It costs one more handshake with each node |
 
-[The threat model](../docs/protocol.md#revoking-a-password) has the argument. Writing it down showed
+[The threat model](../docs/protocol/keys.md#revoking-a-password) has the argument. Writing it down showed
 that the second round alone was not enough:
 
 - **A command that began earlier had the old list.** A vouch makes a replica serve with no witness, and `resume` read the

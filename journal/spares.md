@@ -3,7 +3,7 @@
 ## The problem
 
 Nothing could replace a dead node once its shards took no writes. A move needs a write quorum, and with two of nine nodes dead in different racks, 134 of 200 shards had none. `pawl retire` refused.
-The way out was to install the dead node's own keys on another machine. That needed a person, a copy of those keys, and often new files for the clients. [The protocol](../docs/protocol.md#replacing-a-node) has the rules that came instead.
+The way out was to install the dead node's own keys on another machine. That needed a person, a copy of those keys, and often new files for the clients. [The protocol](../docs/protocol/replacement.md#replacing-a-node) has the rules that came instead.
 
 ## Who gets which number
 

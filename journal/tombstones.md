@@ -14,7 +14,7 @@ Only the last was built. The others were ruled out by argument, and have no figu
 | Drop a tombstone once every member has it | One member that is away stops all collection, and a rolled-back disk still revives the value |
 | Drop it after a grace period | Safety would rest on a clock, which the host controls |
 | Drop tombstones only when an epoch opens | It needs the operator, and holds the shard still |
-| A horizon for each member | Chosen. [The protocol](../docs/protocol.md#forgetting-deleted-keys) has the rules, which were first checked in a model of one register |
+| A horizon for each member | Chosen. [The protocol](../docs/protocol/deletes.md#forgetting-deleted-keys) has the rules, which were first checked in a model of one register |
 
 ## What the model had left out
 

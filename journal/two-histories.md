@@ -2,7 +2,7 @@
 
 **The problem.** `salvage --redo` took the union of the disks from before and after a mistaken salvage. A tag orders the writes of one history, and says nothing across two. So each mended bug added a rule: lifts, their rivals, original tags on copies, horizons that no longer count, sets of forgotten keys, and a library's memory of the writes that it had given up. Three wrong answers were still known, and [each](bug-redo-takes-released-lock.md) [had](bug-redo-misses-write-under-a-copy.md) [a run](bug-redo-misses-deletes-of-mended-files.md) with the same disks in which the other answer was right.
 
-**The decision.** Every salvage gathers one base. A redo then compares the other history with it by value and version, and leaves `LOST` what no version decides. [The protocol](../docs/protocol.md#redoing-a-salvage) has the rule. In all three bugs the histories disagree about the key, so each ends in `LOST`.
+**The decision.** Every salvage gathers one base. A redo then compares the other history with it by value and version, and leaves `LOST` what no version decides. [The protocol](../docs/protocol/salvage.md#redoing-a-salvage) has the rule. In all three bugs the histories disagree about the key, so each ends in `LOST`.
 
 The options below were reasoned through, and only the chosen ones were built.
 

@@ -90,7 +90,7 @@ These are estimates from the profile.
 
 ## A promise needs a limit that its coordinator knew
 
-An early check does not show that a replica was still its node's latest process when it answered. So a promise counts only below a limit that was complete before the round began, and [the query now names that limit](../docs/protocol.md#keeping-promises).
+An early check does not show that a replica was still its node's latest process when it answered. So a promise counts only below a limit that was complete before the round began, and [the query now names that limit](../docs/protocol/conditional-writes.md#keeping-promises).
 
 | How a coordinator learns the limit | |
 |---|---|

@@ -1,7 +1,7 @@
 //! The keeper's notes of how far each disk has got, by which a salvage tells a disk that was rolled back.
 //!
 //! A note is of what a disk is known to have flushed, so an intact disk is never behind its own. Notes may be old,
-//! or be missing, which only lets more rollbacks pass. `docs/protocol.md` has the argument.
+//! or be missing, which only lets more rollbacks pass. `docs/protocol/salvage.md` has the argument.
 
 use std::collections::BTreeMap;
 

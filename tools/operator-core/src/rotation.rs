@@ -1,6 +1,6 @@
 //! The operator's side of replacing the cluster's keys while it serves.
 //!
-//! `K` names a set of keys. `docs/protocol.md` has the argument, and `tests/rotation.rs` the runs.
+//! `K` names a set of keys. `docs/protocol/keys.md` has the argument, and `tests/rotation.rs` the runs.
 
 use pawl_core::{ListedKeys, TrustedKeys};
 

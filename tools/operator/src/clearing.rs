@@ -2,7 +2,7 @@
 //!
 //! A write quorum stops a password's new requests. But any one node may have a connection that is open,
 //! or hold a write that has been begun, and only that node can say that it does not. Nothing here
-//! gives an order or holds up a request. `docs/protocol.md` has the argument.
+//! gives an order or holds up a request. `docs/protocol/keys.md` has the argument.
 
 use std::thread;
 use std::time::{Duration, Instant};

@@ -3,7 +3,7 @@
 //! A node can say that it has the change, restart without it, and recover from peers that were
 //! never told. So one survey proves nothing, even of every node. It takes an instant at which a
 //! write quorum of every shard had the change, and this is the confirm round that shows one.
-//! `docs/protocol.md` has the argument.
+//! `docs/protocol/keys.md` has the argument.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

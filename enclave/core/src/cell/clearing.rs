@@ -3,7 +3,7 @@
 //!
 //! Each event loop waits until its links have brought what was on its way, and then until its tasks have
 //! ended. The node then waits until the records that it holds unsettled have been settled, which the
-//! sweep for abandoned writes sees to. No request waits for any of this. `docs/protocol.md` has the argument.
+//! sweep for abandoned writes sees to. No request waits for any of this. `docs/protocol/keys.md` has the argument.
 
 use crate::{Coordinator, CrashVector, Record, Replica, ShardId};
 

@@ -2,7 +2,7 @@
 //!
 //! Keys come in sets: one key for the operator and one for each node. `K` names a set. The host can put
 //! back any manifest that was ever signed, so only a node's enclave can shut a set out.
-//! `docs/protocol.md` has the argument.
+//! `docs/protocol/keys.md` has the argument.
 
 /// The sets of keys that an enclave trusts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

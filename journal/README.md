@@ -36,6 +36,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Tombstones](tombstones.md): giving back the memory of deleted keys, and what a salvage must then know.
 - [Watches](watches.md): how a watch knows that nothing has changed, and what a million cost.
 - [The protocol's corner cases](protocol-corner-cases.md): the longer arguments and timing details behind the rules.
+- [Dividing the protocol's page](protocol-pages.md): a third of the length on the main page, and more words in all.
 
 ## The server
 

@@ -64,7 +64,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let lock = Ledgers::lock(fleet.folder())?;
     let node = number_of(&fleet.folder().manifest, args.node)?;
     if is_made_already(&mut fleet, &known.manifest, node, args)? {
-        println!("Node {node} has been replaced already.");
+        let now = fleet.folder().manifest.machine_of(node);
+        println!(
+            "The machine node-{} has been replaced already, so no spare is used.\n\
+             Node {node} is now node-{now}. To replace that machine too, give --node {now}.",
+            args.node
+        );
         if !args.consent.without_asking() {
             return Ok(());
         }
@@ -309,7 +314,7 @@ fn conclude(folder: &OperatorFolder, node: NodeId, args: &Args) -> anyhow::Resul
     );
     // Its peers may still be dialling the old machine.
     fleet.wait_until(GRACE, |survey| survey.all_broken_links().is_empty());
-    println!("It has recovered its shards, and the old machine is shut out for good.");
+    println!("It has recovered its shards, and no earlier machine of node {node} is let in again.");
     let rack = |it: NodeId| &manifest.nodes[usize::from(it)].rack;
     let has_mates = manifest.active_node_ids().any(|it| it != node && rack(it) == rack(node));
     if has_mates && rack(node) != rack(machine) {

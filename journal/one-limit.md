@@ -42,6 +42,7 @@ That guess had helped at twenty times the load, but made a stall of half a secon
 ## What failed
 
 - **Ending the limit as soon as nothing is shed.** At four times the load the node then fell over the cliff every 2 or 3 s.
+- **A limit that fell at full speed from a queue of 10 ms.** It passed every trial, but real machines showed round trips of 7 to 30 ms with idle cores. There it would have stayed at its floor. It now falls in proportion to the queue.
 - **A longer pace for every busy node.** Four times the load was no better, and a hot merchant's p99 went to 54 or 61 ms.
 - **Preferring replicas that are not busy.** The crowd moved as one, and a Zipf skew's p99 went from 36 to 79 ms.
 - **Holding every quiet client's second hedge.** One that met three dead replicas ran out of time.

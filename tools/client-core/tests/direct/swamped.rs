@@ -64,11 +64,12 @@ fn advice_that_has_lapsed_still_leads_round_swamped_nodes() {
 
 #[test]
 fn but_it_refuses_nothing() {
-    for (pause, outcomes) in [(0, vec![Outcome::Failed(Failure::Overloaded)]), (5 * SECOND, vec![])]
+    for (pause, outcomes) in
+        [(0, vec![Outcome::Failed(Failure::Overloaded); 2]), (5 * SECOND, vec![])]
     {
         let mut rig = told_of(&REPLICAS, Condition { pressure: 200, ..SWAMPED });
         rig.pass(pause);
-        rig.submit(read());
+        (0..2).for_each(|key| rig.submit(Operation::Read { key: Key::new(&[key]) }));
         assert_eq!(rig.outcomes(), outcomes);
     }
 }

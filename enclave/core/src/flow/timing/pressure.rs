@@ -64,7 +64,7 @@ pub(super) struct Pressure {
     standing: Micros,
     /// For how long the queue has been too short to make the node busy.
     calm: Micros,
-    /// For how long it has lasted a beat while the load was beyond the [`HEADROOM`].
+    /// For how long it has been over two beats while the load was beyond the [`HEADROOM`].
     strained: Micros,
     /// For how long no delay has been under [`SWAMPED`].
     swamped: Micros,
@@ -84,6 +84,8 @@ struct Limit {
     /// The share of their requests that clients are told to send, and the share that they are taken to be sending.
     passed: f32,
     heeded: f32,
+    /// For how long no queue has lasted a beat.
+    untroubled: Micros,
     /// For how long it has held nothing back.
     idle: Micros,
 }
@@ -110,7 +112,7 @@ impl Pressure {
         if let Some(least) = least_delay.max(wait).or(so_far) {
             self.measure(least, is_surging);
         }
-        let is_strained = self.standing > BEAT && self.arrivals > HEADROOM * capacity;
+        let is_strained = self.standing > 2 * BEAT && self.arrivals > HEADROOM * capacity;
         self.strained = if is_strained { self.strained + BEAT } else { 0 };
         self.follow_limit(load.clients >= CROWD_STEP);
     }
@@ -172,13 +174,25 @@ impl Pressure {
         let is_for_a_flood = self.arrivals > FLOOD * capacity && self.standing > 4 * TARGET;
         if is_for_a_flood || is_swamped || self.strained >= BRIEF_WAIT {
             let (arrivals, passed, heeded) = (FIRST_LIMIT * capacity, 1.0, 1.0);
-            self.limit.get_or_insert(Limit { arrivals, is_for_a_flood, passed, heeded, idle: 0 });
+            self.limit.get_or_insert(Limit {
+                arrivals,
+                is_for_a_flood,
+                passed,
+                heeded,
+                untroubled: 0,
+                idle: 0,
+            });
         }
         let Some(limit) = &mut self.limit else { return };
         let bearable = HEADROOM * capacity;
         let has_lost_capacity = limit.arrivals < bearable || (is_swamped && !limit.is_for_a_flood);
         let fewest = if has_a_crowd { FEW / 10.0 } else { FEW };
-        let growth = limit.growth(self.standing, self.calm, bearable);
+        limit.untroubled = if self.standing > BEAT { 0 } else { limit.untroubled + BEAT };
+        // The queue has gone before the clients could act, so it was only a hiccup.
+        if self.calm >= 2 * BEAT {
+            limit.arrivals = limit.arrivals.max(self.arrivals / HEADROOM);
+        }
+        let growth = limit.growth(self.standing, bearable);
         limit.arrivals = (limit.arrivals * (1.0 + growth)).max(if has_lost_capacity {
             fewest
         } else {
@@ -208,15 +222,17 @@ impl Pressure {
 impl Limit {
     /// In one beat, as a share. Where replies are slow TCP acknowledges each request in a packet of its own, so a
     /// node that is given a little too much falls far behind. New ground is therefore taken slowly, but faster the
-    /// longer the calm lasts.
-    fn growth(&self, queue: Micros, calm: Micros, bearable: f32) -> f32 {
-        // Ground that it has lost is won back in spite of noise.
-        let goal = if self.arrivals < bearable { BEAT } else { TARGET };
-        let room = (1.0 - queue as f32 / goal as f32).max(-1.0);
-        room * match () {
-            _ if room < 0.0 || self.arrivals < bearable => beat_in(EASING / 2),
+    /// longer that has gone well. An uneven network often shows a short queue, so that costs little.
+    fn growth(&self, queue: Micros, bearable: f32) -> f32 {
+        let is_regaining = self.arrivals < bearable;
+        let excess = queue.saturating_sub(if is_regaining { BEAT } else { TARGET });
+        let haste = (self.untroubled as f32 / (4 * MEMORY) as f32).powi(4).min(40.0);
+        match () {
+            _ if excess > 0 && is_regaining => -beat_in(EASING / 2),
+            _ if excess > 0 => -beat_in(EASING / 2) * (excess as f32 / HALVING as f32).min(1.0),
+            _ if is_regaining => beat_in(EASING / 2),
             _ if self.passed == 1.0 => 0.0,
-            _ => beat_in(20 * MEMORY) * (1.0 + (calm as f32 / EASING as f32).powi(2)),
+            _ => beat_in(20 * MEMORY) * (1.0 + haste),
         }
     }
 }
@@ -265,6 +281,25 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_that_looks_like_a_flood_is_shed_for_a_quarter_of_a_second_at_most() {
+        let pressure = &mut usual();
+        assert!(shed_after(pressure, 2, 60, 130) > 0);
+        assert_eq!(shed_after(pressure, 10, 0, 40), 0);
+    }
+
+    /// Half of the time, every delay is 15 ms.
+    #[test]
+    fn an_uneven_network_does_not_keep_a_limit_down() {
+        let pressure = &mut usual();
+        let mut shed = shed_after(pressure, 20, 60, 200);
+        assert!(shed > 50);
+        for beat in 0..480 {
+            shed = shed_after(pressure, 1, beat / 8 % 2 * 15, 2 * u64::from(100 - shed));
+        }
+        assert_eq!(shed, 0);
+    }
+
+    #[test]
     fn a_flood_is_shed_before_its_echoes_come_and_a_silence_alone_is_not() {
         for (arrivals, is_shed) in [(400, true), (40, false)] {
             let (mut pressure, load) = (usual(), Load { arrivals, ..Load::default() });
@@ -275,7 +310,7 @@ mod tests {
 
     #[test]
     fn a_small_surge_is_shed_only_for_a_long_queue() {
-        assert!(!sheds(&[(20, 58); 100]));
+        assert!(!sheds(&[(40, 58); 100]));
         assert!(sheds(&[(150, 58); 100]));
     }
 

@@ -48,7 +48,7 @@ An [earlier trial](request-cost.md) of polling had shortened only the median. Th
 - **A worker that polls calls in a second at a load of 54%,** and not 72%. One that shares its core goes by the old figure, since more threads would gain it nothing.
 - It does not yield between polls, and is not pinned. Neither gained anything.
 
-These were timed in the same way, with six counted seconds each, **on a machine whose host was busy.** All but the first and the last rows also turn from a peer that is behind.
+These were timed in the same way, with six counted seconds each, **on a machine whose host was busy.** All but the first and the last rows also [turn from a peer that is behind](#a-peer-that-is-behind).
 
 | Setting | Read p50 | p99, and its worst second | Write p50 | CPU | Segments | Stolen |
 |---|---|---|---|---|---|---|
@@ -69,6 +69,17 @@ The p99 follows the stolen time more closely than any setting. So this table sho
 The quick hedges had a p99 under 1.7 ms in both tables. They were left out, because a read that has hedged goes on to finish other clients' writes, which [has left racing writes in doubt](early-checks.md#slow-voters).
 
 At twice the load, on the quiet machine and with two workers, polling took the median from 1,636 to 1,072 µs, and p99 was 7.0 ms where rows without it had 5.7 to 24. On the busy host every setting was overloaded there.
+
+## A peer that is behind
+
+A read waited four round trips and a millisecond for a silent member, and up to another for the tick. That is 2 to 3 ms, which is just where p99 was. Any of four peers can cause it, by giving its core to its log.
+
+A check that leaves while the last is unanswered now passes over each voter that has been silent for one and a half of its round trips. In the same packets, the reads that wait for such a peer ask another replica.
+They do so once, and do not count as hedged. It needs no timer, so a node with few requests still waits for the hedge. It is off while any node is busy or away.
+
+With a simulated clock and peers that take 100 µs, a read whose member falls silent now ends after 300 µs. The table above has a lower p99 with it, both with polling and without, but **its gain on real nodes is within that table's noise.**
+
+`slow_node.py` ran only before this change, with development builds on five busy cores, at 1,500 requests a second. No read failed. Healthy runs had a p99 of 2.3 to 13 ms, and runs with a slow or pausing node 1.4 to 15. So no read waited long for that node, but the target of twice is not shown.
 
 ## Peers that are milliseconds away
 
@@ -96,4 +107,4 @@ With 2,000 connections that never rest, the first build served 264,000 requests 
 - **Most of the rest is the client's own packets,** for which Valkey pays 30 µs too. Our own code has three fifths of a pipelined request's time, and only copying, the dispatch of frames and prefetching have over 3% each.
 - **The log takes 10 to 13 µs for each request at the customer's load,** which is a sixth of a core. With two workers on two cores it takes that from them, a flush at a time.
 
-Not built: a flat list of waiting reads in place of tasks, and TLS without an allocation for each record. By the profile, each could gain a few percent at most.
+Not built: a flat list of waiting reads in place of tasks, and TLS without an allocation for each record. In a profile of pipelines, TLS's copies and allocations had 3% together, and no function of the coordinator had 1%.

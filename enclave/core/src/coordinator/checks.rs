@@ -6,7 +6,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use super::{Coordinator, Shared, Work};
+use super::{Coordinator, Shared, Task, Work};
 use crate::cell::tally::{Ordinal, Tally};
 use crate::flow::timing::{INTERVAL, Pacing};
 use crate::protocol::voters::Voters;
@@ -285,6 +285,7 @@ impl Coordinator {
     }
 
     fn begin_check(&mut self, cell: CellId, now: Micros, out: &mut dyn Outbox) {
+        self.turn_reads(cell, now, out);
         let id = self.shared.unique.draw();
         let is_late = self.shared.checks.queues[usize::from(cell)].pacing.is_late(now);
         let addressed = self.send_requests(cell, now, out);
@@ -302,6 +303,28 @@ impl Coordinator {
         }
         if is_late {
             queue.held.retain(|it| super::is_awaited(&self.tasks, unique, it.round));
+        }
+    }
+
+    /// A check passes over the voters that are behind, so the reads that wait for those ask others in its packets.
+    fn turn_reads(&mut self, cell: CellId, now: Micros, out: &mut dyn Outbox) {
+        let Shared { checks: Checks { tally: Some(tally), .. }, choice, .. } = &self.shared else {
+            return;
+        };
+        let mut behind = Voters::default();
+        // A node that is away owes its replies for long, and reads have left it already.
+        let is_news =
+            |node| choice.is_behind(node, now) && choice.peers.silence(node, now) < INTERVAL;
+        tally.voters_of(cell).iter().filter(|&&it| is_news(it)).for_each(|&it| behind.insert(it));
+        if behind.is_empty() {
+            return;
+        }
+        for (slot, Task { shard, retry, work, .. }) in &mut self.tasks {
+            if let Work::Read(read) = work {
+                let context =
+                    &mut self.shared.context(&self.settings, slot, *shard, retry, now, out);
+                read.turn_from(&behind, context);
+            }
         }
     }
 

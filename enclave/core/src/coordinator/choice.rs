@@ -166,8 +166,8 @@ impl Choice {
     }
 
     /// Whom a check asks, and how many of them it needs. It counts on the voters that have lately been quickest.
-    /// Among those within a factor of two, it prefers the `addressed`, which are being sent a packet anyway, and
-    /// then the same peers as [`Choice::rank`] does.
+    /// Among those within a factor of two and not [behind](Choice::is_behind), it prefers the `addressed`, which are
+    /// being sent a packet anyway, and then the same peers as [`Choice::rank`] does.
     pub fn voters(
         &self,
         tally: &Tally,
@@ -181,13 +181,13 @@ impl Choice {
             let time =
                 self.peers.feared(node, now).max(self.peers.silence(node, now).min(DEADLINE));
             let is_out = tally.has_abstained(node) || self.is_gone(node, now);
-            (is_out, time, !addressed.contains(node), node ^ me)
+            (is_out, time, self.is_behind(node, now), !addressed.contains(node), node ^ me)
         };
         let mut scored: SmallVec<[_; 16]> =
             tally.voters_of(cell).iter().copied().filter(|&node| node != me).map(score).collect();
         let good = 2 * scored.iter().min().map_or(0, |fastest| fastest.1) + GRANULE / 4;
-        scored.sort_unstable_by_key(|it| (it.0, it.1.max(good), it.2, it.3));
-        let mut ranked: SmallVec<[_; 16]> = scored.iter().map(|it| it.3 ^ me).collect();
+        scored.sort_unstable_by_key(|it| (it.0, it.1.max(good), it.2, it.3, it.4));
+        let mut ranked: SmallVec<[_; 16]> = scored.iter().map(|it| it.4 ^ me).collect();
         let needed = fewest_for_a_check(tally, cell, me, &ranked);
         let mut place = 0;
         ranked.retain(|&mut node| {
@@ -198,6 +198,15 @@ impl Choice {
                 || self.is_due_for_probe(node, now)
         });
         (ranked, needed)
+    }
+
+    /// Whether it has been silent for half as long again as its replies take. That is no sign of a fault, since a
+    /// log's flush does as much. Where nodes are busy, asking another would cost packets that they need.
+    pub fn is_behind(&self, node: NodeId, now: Micros) -> bool {
+        let usual = self.peers.usual(node);
+        usual > 0
+            && self.peers.silence(node, now) > usual + usual / 2
+            && self.peers.advice.is_all_well()
     }
 
     pub fn path_to(&self, voters: &[NodeId], me: NodeId, out: &dyn Outbox) -> Path {

@@ -1,7 +1,7 @@
 //! Whom a read asks, and when. [`Readings`] says what the replies mean.
 //!
-//! It begins with the fewest members that can answer it, asks the same ones again if a write is
-//! about to settle, and asks all the others if one is late. As a last resort it finishes a write.
+//! It begins with the fewest members that can answer it, and asks the same ones again if a write is about to settle. It
+//! asks one more if one is behind, and all the others if one is late. As a last resort it finishes a write.
 
 use smallvec::SmallVec;
 
@@ -38,6 +38,7 @@ pub(super) struct Read {
     outstanding: u8,
     repeats: u8,
     timeouts: u8,
+    has_turned: bool,
     hedged: bool,
     finish: Option<Box<Writing>>,
     /// It has asked again since it was last outbid in finishing.
@@ -78,6 +79,7 @@ impl Read {
             outstanding: 0,
             repeats: 0,
             timeouts: 0,
+            has_turned: false,
             hedged: false,
             finish: None,
             has_looked_again: false,
@@ -156,6 +158,29 @@ impl Read {
             _ => self.recruit(context),
         }
         None
+    }
+
+    /// Stops counting on the members that are `behind`, if other replicas can take their place. It does so once, and
+    /// leaves its timer as it is. Their replies still count.
+    pub fn turn_from(&mut self, behind: &Voters, context: &mut Context) {
+        let is_lagging = |node| behind.contains(node) && self.awaited.contains(node);
+        if self.has_turned || self.hedged || !self.hopeful.iter().any(is_lagging) {
+            return;
+        }
+        let (membership, choice) = (context.membership, &context.shared.choice);
+        let mut ranked = choice.rank(context.shard, membership, context.shared.node, context.now);
+        ranked.retain(|&mut node| {
+            membership.is_replica(node)
+                && !(self.asked.contains(node) || behind.contains(node) || context.is_absent(node))
+        });
+        let is_coming = |node| self.hopeful.contains(node) && !is_lagging(node);
+        let have = self.at_rest.map_or(self.readings.settled_tag(), |(tag, _)| tag);
+        for node in membership.complete_read_quorum(is_coming, &ranked).into_iter().flatten() {
+            self.ask(node, have, context);
+            // As for a probe, the read does not wait for it before it asks again.
+            self.outstanding -= 1;
+        }
+        self.has_turned = true;
     }
 
     /// Asks every replica, and from the second time the notaries too. Even while finishing, some

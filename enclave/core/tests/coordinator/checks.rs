@@ -438,6 +438,22 @@ fn a_node_that_keeps_pausing_slows_few_reads_and_none_by_much() {
 }
 
 #[test]
+fn the_next_check_passes_over_a_silent_peer_and_takes_its_reads_to_another() {
+    let mut rig = Loop::new();
+    let (began, others) = (rig.now, [0, 2, 3, 4, 5, 6]);
+    rig.submit(1, 0, read());
+    rig.now += 100;
+    rig.answer_all(&others);
+    rig.submit(2, 0, read_of(2));
+    rig.sent.clear();
+    rig.wake();
+    assert_eq!(rig.members(), [2, 1, 2]);
+    rig.now += 100;
+    rig.answer_all(&others);
+    assert_eq!((rig.answered(), rig.now - began), (vec![1, 2], 300));
+}
+
+#[test]
 fn a_cell_without_a_majority_fails_only_its_own_requests_and_is_then_left_alone() {
     let mut rig = Loop::new();
     rig.submit(1, 1, read());

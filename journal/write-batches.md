@@ -11,6 +11,19 @@ This is `testing/benchmarks/compare.py pipelined-writes --seconds 5`, on a virtu
 | `5b90293d` | 148.5, 141.4, 134.4 | 115, 121, 129 |
 | `fa38ce92` | 107.8, 104.2, 93.6 | 138, 146, 180 |
 
+**Mixed loads gained nothing that we could measure.** These are the same builds at `--scale 0.5 --seconds 4`. One run of the older build is missing, since the host took nearly three of its cores and it ran out of time. No request failed, and no answer was wrong.
+
+| | `5b90293d` | `fa38ce92` |
+|---|---|---|
+| `saturated`: CPU a request, µs | 65.8, 59.9 | 65.3, 60.8, 56.3 |
+| `customer`: CPU a request | 148, 144 | 152, 149, 151 |
+| Its read p99 | 1,171, 1,143 | 1,145, 1,159, 1,336 |
+| `mass-rotation`: CPU a request | 123, 199 | 138, 187, 127 |
+| Its read p99 | 2,073, 3,459 | 2,893, 4,163, 1,539 |
+| Its write p99 | 8,083, 8,471 | 7,763, 16,327, 8,039 |
+
+The customer's load took 3% more CPU in these few runs, and we have not found out whether that is noise. A write that travels alone costs mostly packets, wake-ups and flushes, and none of those changed.
+
 ## How to count
 
 [An example](../enclave/wire/examples/writes.rs) runs nine engines on one thread, with checks, flat batches and prefetching. It repeats exactly, so callgrind gives the same count on a busy machine.

@@ -228,12 +228,12 @@ impl Fleet {
         let last = if self.gives_orders() { folder.manifest.serial } else { folder.access.serial };
         let known = self.votes.signature_date(self.dates.signature).max(date_of(last));
         self.dates.signature = if by_clock { known.max(self.dates.poll) } else { known };
-        let had_witnesses = self.survey.has_all_witnesses();
+        let had_witnesses = self.is_well_informed(&self.survey);
         let heard = self.announce();
         ensure!(
             !by_clock
                 || (heard.shards_out_of_sight().is_empty()
-                    && (heard.has_all_witnesses() || !had_witnesses)),
+                    && (self.is_well_informed(&heard) || !had_witnesses)),
             "too few nodes still answer to show that this folder is the newest copy.\n  \
              Start or reconnect {}, and run this again.",
             words::list("node", heard.absent())
@@ -252,7 +252,7 @@ impl Fleet {
             let heard = self.survey.among(|node| self.votes.is_granted_since(node, announced_at));
             let quorums = |it: &Survey| {
                 let unwritable = it.shards_without_write_quorum(|node| it.status(node).is_ok());
-                (it.has_all_witnesses(), it.shards_out_of_sight(), unwritable)
+                (self.is_well_informed(it), it.shards_out_of_sight(), unwritable)
             };
             if quorums(&heard) == quorums(&self.survey) || began.elapsed() > TURN_WAIT {
                 return heard;
@@ -311,11 +311,15 @@ impl Fleet {
         }
     }
 
-    /// Nodes that do not serve may have been rolled back. On their word alone, an old copy of the
-    /// folder must not outrank what it has missed.
+    /// An old copy of the folder must not outrank what it has missed. Nodes that do not serve may have been rolled
+    /// back. And a replacement or a readmission may be known only to some of a cell's voters.
+    fn is_well_informed(&self, survey: &Survey) -> bool {
+        survey.has_all_witnesses() && (!self.gives_orders() || survey.has_majority_in_sight())
+    }
+
     fn folder_to_sign(&mut self) -> anyhow::Result<OperatorFolder> {
         self.renew_turn();
-        self.dated_folder(self.survey.has_all_witnesses() && self.check_clock().is_ok())
+        self.dated_folder(self.is_well_informed(&self.survey) && self.check_clock().is_ok())
     }
 
     /// A manifest is saved before it is sent, so a node is ahead only if another copy has had a turn.

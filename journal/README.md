@@ -23,6 +23,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Late and rival steps](late-and-rival-steps.md): a readmission that the host holds back, and two operators who give different cells one number.
 - [Planning cells](planning-cells.md): dealing nodes, splits and merges, and the default for five or six nodes.
 - [Spares](spares.md): giving a dead node's number to another machine, and what orders rival replacements.
+- [Testing spares](testing-spares.md): replacements, rollbacks and rival operators under load, and a minority that outranked the rest.
 - [What the fixes since 0.4.1 cost](cost-of-the-fixes.md).
 - [Where the time goes](where-the-time-goes.md) in the main job at full size.
 - [Leases without clocks](leases-without-clocks.md): why every answer waits for the voters, and what that costs.

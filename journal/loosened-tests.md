@@ -133,11 +133,9 @@ An independent review read the changes to the tests since `ec01d930`, and ran no
 
 **Limits that the product now misses, or that were raised**
 
-- Nine tests of the simulated crowd are [expected to miss a limit](one-node-reads.md#in-the-simulated-crowd). The limits are as they were, but such a test passes if any one is missed, by any amount. So nothing bounds read p99 for a hot merchant, in a zone's return, or in floods of four, six and ten times the load. Nor does anything bound those floods' uncertain writes, the refusals on a slow network, or the reads that a saturated crowd is served. Two tests that were expected to fail now pass.
-- The flood of the quietest crowd is no longer run, since its simulation does not finish in four minutes. It had bounded the refusals 10 s later at 2%.
-- A versioned write through the library or a proxy may take six round trips, where it had four. The crowd's bars for writes went from 4, 5 and 7 round trips to 5, 6 and 9. The first of them now needs a third of the writes, and not 2/9.
-- A write whose coordinator has died unnoticed may take 250 ms to reach another, where it took 10. A versioned write that is behind is now sent.
-- The client's own test of a crowd keeps its network, which single calls fill by 35% and not 70%. At 70% [it fails](one-node-reads.md#what-failed).
+- A quiet client's versioned write through the library or a proxy may take six round trips, where it had four. The crowd's bars for writes went from 4, 5 and 7 round trips to 5, 6 and 9. The first of them now needs a third of the writes, and not 2/9.
+- A plain write whose coordinator has died unnoticed may take 250 ms to reach another, where it took 10. A versioned write that is behind is now sent.
+- The client's own test of a crowd fills its network by 70% again, but holds a silent zone to its old limit only at 35%.
 
 **Availability that clone-safe clusters have lost**
 
@@ -156,8 +154,25 @@ An independent review read the changes to the tests since `ec01d930`, and ran no
 - The test of the longest list of users leaves the list's history out of its length.
 - The plan's tests of covers ask for even connections only within each cell. They no longer ask which shards a client's nodes hold, and `more_clients_than_a_node_takes` no longer asks that replicas answer.
 - The simulated crowd does not count a node's polls of its voters.
-- **Put back.** The open `farthest_leases_fail_in_a_restart` waited 90 s for each recovery, and waits 30 again. The slow ones [are mended](large-recoveries.md#many-small-shards-beside-busy-peers).
-- **Put back.** `cut_off_pair_refuses_good_password` had lost its plan with majorities. `cut_off_minority_refuses_good_password` plays that, and must hold.
-- The search for stale quorums no longer mixes generations, and nobody else has checked that. Seed 1382 failed it with a process of an ended generation beside a current one. No coordinator counts both.
 
 The other tests that were deleted had lost their subject: leases, peeks, follow-ups, announced writes, sponsors, each shard's crash vectors, and write loops.
+
+An independent reading accepted that the search for stale quorums no longer mixes generations, since no coordinator counts processes of two. It found two other changes looser: a longer wait in `farthest_leases_fail_in_a_restart`, and a pause in `blank_node_bridges_lost_history`. Both have been put back.
+So have the limits of the nine tests of the simulated crowd, the flood of the quietest crowd, and the plan with majorities that `cut_off_minority_refuses_good_password` now plays.
+
+## Changed with spares and the keeper
+
+Independent testing read these changes, and had no part in them. It did not run the mutations or the seeded runs.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Scripted readmissions | Their helpers take both steps | **Stands.** Every assertion is kept. The late readmission's test now hands the first step to all, and asserts that they serve before the second. Two new tests have voters that lack the first step, and an admission between the steps |
+| The seeded runs | At a readmission, their record of admitted processes forgets those that do not run | **Stands.** The operator's word is made true first, so those have ended. They again assert that no replaced process can pass a check, for every set of voters |
+| The mutation "a readmitted number is in no vector until its process takes it up" | It is gone | **Stands.** The rule is gone, and its test is named by the mutation of the rule that replaced it |
+| The seeded chains | A mistake is given up without first discarding the kept disks. A redo that asks about a restore is answered `drop` | **Stands, and is stricter.** The question is allowed only if a folder was restored, and the model still judges every key. Chains never answer `keep` to it |
+| `blank_node_bridges_lost_history` | The pause is gone, and a round meets the lost node first | **Put back, and is stricter.** The emptied node must recover in both rounds |
+| The archives `0.5.0-cells` | They were made again | **Stands, as an exception.** Their manifest format was never released, and no other archive changed. Folders of that earlier build no longer open |
+| `every_command_is_in_the_table` | `keep` is excused | **Stands.** The table needs a command that ends |
+| Scripted salvages, and `buried_versions.rs` | They pass the keeper's notes | **Stands.** Without a keeper those are empty, so the objections are as before |
+| The fault scenarios, and the tests of Prometheus and systemd | They know of spares and the keeper | **Stands.** They only gained cases |
+| Three expected failures of the simulated crowd | They pass, with wider limits: 5 s and not 3 after a flood of twenty times, 0.25% of writes on noisy machines, and failed writes for clients on one core | **Looser than the limits that they missed,** which are still unmet. They are stricter than an expected failure, which bounded nothing |

@@ -45,7 +45,7 @@ def budgets_of(jobs: list[Job]) -> dict[str, Budget]:
 def budget_of(job: Job, measured: Measurement | None) -> Budget:
     floor = max([FEWEST_CORES, *(cores for start, cores in FLOORS.items() if job.name.startswith(start))])
     if not measured:
-        return Budget(max(floor, UNMEASURED.cores), UNMEASURED.seconds)
+        return Budget(max(floor, UNMEASURED.cores), UNMEASURED.seconds, is_loaded=floor >= LOADED_CORES)
     cores = max(floor, min(math.ceil(measured.peak_cores * HEADROOM), MOST_CORES))
     return Budget(cores, measured.seconds, is_loaded=cores >= LOADED_CORES)
 

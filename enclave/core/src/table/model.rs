@@ -65,6 +65,7 @@ pub fn check_table(page_keys: usize, steps: &[Step]) {
             }
             kind => {
                 compare(table, map, range);
+                compare_writes_under_way(table, map, range);
                 if kind == 31 {
                     let later =
                         Settings { digest_key: [step[1]; 32], ..Settings::clone(&settings) };
@@ -132,6 +133,15 @@ fn compare(table: &Table, map: &Map, range: HashRange) {
     );
     let batch = table.range_at(range.first(), 3);
     assert!(batch.first() == range.first() && within(map, batch).count() <= 3);
+}
+
+/// They lie beside the segments. So none may outlive its register, and a part of the table must take its own along.
+fn compare_writes_under_way(table: &mut Table, map: &Map, range: HashRange) {
+    let expected = map.values().filter_map(|it| it.unsettled.values().last().cloned());
+    assert_eq!(table.select_unsettled(|_| true), Vec::from_iter(expected));
+    let mut part = table.share([range.positions()]);
+    assert!(part.range(range).map(Plain::of).eq(table.range(range).map(Plain::of)));
+    assert_eq!(part.select_unsettled(|_| true).len(), part.totals().unsettled as usize);
 }
 
 fn totals(table: &Table, map: &Map, range: HashRange) -> Totals {

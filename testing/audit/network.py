@@ -14,8 +14,9 @@ import threading
 import time
 from contextlib import suppress
 
-# A positive state is a delay, in seconds. A trap stays open until a large value comes, and then holds.
-OPEN, HELD, DROPPED, TRAP = 0.0, -1.0, -2.0, -3.0
+# A positive state is a delay, in seconds. Traps let the first large value through, since a write's first copy only asks
+# for the epoch. That arms them all, and each then holds its link from the next one.
+OPEN, HELD, DROPPED, TRAP, ARMED = 0.0, -1.0, -2.0, -3.0, -4.0
 LARGE = 4096
 HIDDEN = 50  # A node really listens this far above the ports that it is known by.
 PORTS = 110  # That many again, and then the proxies' ports.
@@ -107,8 +108,12 @@ class Network:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while True:
                 data = source.recv(1 << 18)
-                if self.states[link] == TRAP and len(data) >= LARGE:
+                if self.states[link] == ARMED and len(data) >= LARGE:
                     self.states[link] = HELD
+                elif self.states[link] == TRAP and len(data) >= LARGE:
+                    for other, state in enumerate(self.states):
+                        if state == TRAP:
+                            self.states[other] = ARMED
                 if (delay := self.states[link]) > 0:
                     time.sleep(delay)
                 while (state := self.states[link]) == HELD:

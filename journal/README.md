@@ -153,6 +153,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A quarter of the target](quarter-of-the-target.md): 125 million registers and 40,000 clients on 25 machines, and what that changed in recovery.
 - [The collapse on separate machines](collapse-on-machines.md): a queue that nodes could not see, and the runs before and after.
 - [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.
+- [Testing the reworked request path](testing-the-request-path.md): no lost write or stale read, and a scenario that could not begin.
 - [Testing key rotation](keys-independent-test.md): what independent testing found, and what held.
 - [Testing watches, salvages and large recoveries](testing-watches-and-salvages.md): the same for those.
 - [A scan during a catch-up](scan-during-a-catch-up.md): its own later listings made its first one late.

@@ -176,3 +176,25 @@ Independent testing read these changes, and had no part in them. It did not run 
 | Scripted salvages, and `buried_versions.rs` | They pass the keeper's notes | **Stands.** Without a keeper those are empty, so the objections are as before |
 | The fault scenarios, and the tests of Prometheus and systemd | They know of spares and the keeper | **Stands.** They only gained cases |
 | Three expected failures of the simulated crowd | They pass, with wider limits: 5 s and not 3 after a flood of twenty times, 0.25% of writes on noisy machines, and failed writes for clients on one core | **Looser than the limits that they missed,** which are still unmet. They are stricter than an expected failure, which bounded nothing |
+
+## Changed with the request path and the overload rule
+
+Independent testing read every change to these tests since `e697db4e`, and had no part in them. It did not run the simulated crowd or the mutations.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Nine tests of the simulated crowd, and four older expected failures | They must pass | **Stands, and is stricter.** Their limits and trials are as they were. The model now has one link between two nodes, as real nodes do |
+| The three with wider limits | See the section above | **Looser than the limits that they missed.** The known issues and the capacity figures say so |
+| The client's own test of a crowd | Its network is 70% full again, and its nodes advise the crowd's size | **Stands.** A silent zone keeps its limit at the old 35%, and has wider ones at 50 and 70% |
+| `a_small_surge_is_shed_only_for_a_long_queue` | It spared a queue of 20 ms, and not 40 | **Put back,** by a change to the rule |
+| A leap of the load after a stall, and the heartbeat's flooded node | A backlog of three times the load was spared after a stall or a lull, and one prompt echo ended any shedding | **Looser.** That backlog is now shed. A new test bounds that to 0.25 s |
+| The tests of a client's batches and allowance, of links to a swamped node, and of a node that speaks for its peers | They are gone, with one mutation | **Stands.** Their rules are gone, and the simulated floods bound what those were for |
+| A crowd's redials | The nodes shed, where a read was slow | **Stands.** The counts are the same. Slow reads alone now put off no dial |
+| A node's memory of a flood, a dead coordinator, lapsed advice, and the costs of a write | Fewer beats, 11 ms for a versioned write, two reads for one, and lower counts | **Stands, and is stricter** |
+| The batches, the backlog, the pinned bytes and the mutations of moved code | They follow the new form | **Stands.** Every case is kept |
+| The open `farthest_leases_fail_in_a_restart` | Its nodes are 120 ms apart, and not 100 | **Looser as a sign of the bug.** A plan must state so long a round trip, and this one does not. So it may go on failing once 100 ms is mended. It also counts a failure before the first restart, and CI runs no control |
+| `cut_off_pair_refuses_good_password` | It shares its scenario | **Stands.** The same steps must now also hold with majorities |
+| The suite | Property tests have one seed, the mutations are checked later, and loaded jobs have no idle cores beside them | **Stands.** No limit changed. But CI no longer draws new cases for ten files |
+| The chart's retired nodes | Their entries have a number | **Stands.** The assertions are the same, and an entry without one is tested too |
+
+The trap of the audit's `held-write` [was changed](testing-the-request-path.md#what-it-found) by this reading, and has had no other. Its assertions are the same, and its control shows that a held copy still takes effect.

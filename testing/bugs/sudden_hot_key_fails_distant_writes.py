@@ -1,6 +1,6 @@
 """Nine nodes are 90 ms apart, and all begin SETs and DELs of one key at once. Some of the first run out of time.
 
-On idle cores that happens in a minority of new clusters, and not to a later key. So it forms new ones until it has.
+On idle cores that happens in about half of the new clusters, and not to a later key. So it forms new ones until it has.
 In the control all are SETs.
 """
 

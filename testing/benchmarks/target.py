@@ -40,7 +40,7 @@ class Shared(at_rest.Sized):
         copies = Path(tempfile.mkdtemp(dir=self.folder))
         for node in nodes:
             # A checkpoint may delete a file meanwhile. The copy is then a damaged disk, which a host can also bring.
-            subprocess.run(["cp", "-aT", self.state(node), copies / str(node)], check=False)
+            subprocess.run(["cp", "-aT", self.state(node), copies / str(node)], stderr=subprocess.DEVNULL, check=False)
         return copies
 
     def start_on_old_disks(self, nodes: list[int], copies: Path) -> None:
@@ -143,7 +143,7 @@ def run_load(cluster: Shared, flags: list[object], options: argparse.Namespace, 
             print(line, end="")
         due = time.monotonic()
         print(f"started in {meter.read()}", flush=True)
-        for phase in [Phase("warming up", WARMUP_S), *phases]:
+        for phase in phases:
             phase.begin()
             due += phase.seconds
             time.sleep(max(0, due - time.monotonic()))
@@ -211,7 +211,7 @@ def parse_options() -> argparse.Namespace:
     add("--seconds", type=int, default=20, help="for which to watch after each event (20)")
     add("--workers", type=int, default=1, help="for each node (1)")
     add("--under", type=Path, help="where to keep the nodes' folders (the temporary folder)")
-    add("--base-port", type=int, default=2000, help="each node takes 3 ports from here (2000)")
+    add("--base-port", type=int, default=3000, help="each node takes 3 ports from here (3000)")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     return parser.parse_args()
 

@@ -316,8 +316,11 @@ impl Outbox for CountingOutbox<'_> {
 }
 
 fn path_to(node: &Node, links: &Links, peer: NodeId) -> Path {
-    let is_urgent = node.recovery_plan.read().is_awaited;
-    Path { distance: node.reach.distance_to(peer), condition: links.advice.of(peer), is_urgent }
+    let plan = node.recovery_plan.read();
+    let (is_urgent, is_overdue) = (plan.is_awaited, plan.is_overdue);
+    drop(plan);
+    let condition = if is_overdue { Default::default() } else { links.advice.of(peer) };
+    Path { distance: node.reach.distance_to(peer), condition, is_urgent }
 }
 
 fn with_window<T>(

@@ -131,6 +131,8 @@ pub(crate) struct RecoveryPlan {
     pub recoveries: Vec<ShardId>,
     /// Some shard takes no writes until one of those serves.
     pub is_awaited: bool,
+    /// They have given way to busy peers for long enough. Their pages still keep the queues short.
+    pub is_overdue: bool,
     /// Those that fill or copy for a move, which are paced.
     pub moves: Vec<ShardId>,
 }

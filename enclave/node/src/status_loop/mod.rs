@@ -592,6 +592,7 @@ impl StatusLoop {
         RecoveryPlan {
             recoveries: self.recovery_order.recovery_plan(&cases, self.exchange.links.now),
             is_awaited,
+            is_overdue: self.recovery_order.is_overdue(self.exchange.links.now),
             moves: if must_wait { Vec::new() } else { [&self.copying[..], &filling].concat() },
         }
     }

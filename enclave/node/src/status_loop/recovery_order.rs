@@ -12,9 +12,13 @@ use pawl_core::{Membership, Micros, NodeId, Report, ShardId, Standing, serving_p
 /// A notary gives way to this node's replicas for no longer, since they may be waiting for the
 /// disk.
 const NOTARY_PATIENCE: Micros = pawl_core::HEALING * 3 / 10;
+/// A recovery gives way to busy peers for no longer. A peer may be busy all day, and meanwhile one more fault stops writes.
+const DEFERENCE: Micros = 3 * pawl_core::HEALING;
 
 #[derive(Default)]
 pub(super) struct RecoveryOrder {
+    /// Since when this node has had something to rebuild.
+    recovering_since: Option<Micros>,
     /// Since when some shard has been waiting for this node.
     awaited_since: Option<Micros>,
 }
@@ -40,6 +44,7 @@ pub(super) enum Need {
 impl RecoveryOrder {
     /// The most urgent first.
     pub fn recovery_plan(&mut self, cases: &[Case], now: Micros) -> Vec<ShardId> {
+        self.recovering_since = (!cases.is_empty()).then(|| self.recovering_since.unwrap_or(now));
         let is_any_awaited = cases.iter().any(|case| case.need == Need::Awaited);
         self.awaited_since = is_any_awaited.then(|| self.awaited_since.unwrap_or(now));
         let is_a_notary_awaited = cases.iter().any(|it| it.need == Need::Awaited && it.is_notary);
@@ -51,6 +56,10 @@ impl RecoveryOrder {
         let mut due: Vec<_> = cases.iter().filter(|case| !gives_way(case)).collect();
         due.sort_by_key(|case| (case.need, Reverse(case.urgency)));
         due.iter().map(|case| case.shard).collect()
+    }
+
+    pub fn is_overdue(&self, now: Micros) -> bool {
+        self.recovering_since.is_some_and(|since| now >= since + DEFERENCE)
     }
 }
 
@@ -262,5 +271,18 @@ mod tests {
         for now in [0, 10 * NOTARY_PATIENCE] {
             assert_eq!(order.recovery_plan(&cases, now), [1]);
         }
+    }
+
+    #[test]
+    fn each_recovery_gives_way_to_busy_peers_only_for_a_time() {
+        let cases = [Case { shard: 0, need: Spare, urgency: 0, is_notary: false }];
+        let mut order = RecoveryOrder::default();
+        let mut is_overdue = |cases, now| {
+            order.recovery_plan(cases, now);
+            order.is_overdue(now)
+        };
+        assert!(!is_overdue(&cases, 0) && !is_overdue(&cases, DEFERENCE - 1));
+        assert!(is_overdue(&cases, DEFERENCE));
+        assert!(!is_overdue(&[], DEFERENCE) && !is_overdue(&cases, DEFERENCE + 1));
     }
 }

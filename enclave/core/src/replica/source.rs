@@ -4,16 +4,19 @@ use super::{Replica, Response};
 use crate::table::Table;
 use crate::table::register::Register;
 use crate::{
-    Checksum, Difference, HashRange, Message, Page, Pull, Question, RangeAnswer, RecordWriter,
-    RoundId, Run, Settings, ShardId,
+    Checksum, Difference, HashRange, Message, Micros, Page, Pull, Question, RangeAnswer,
+    RecordWriter, RoundId, Run, Settings, ShardId,
 };
 
 /// One answer divides a range by at most so many bits.
 pub(super) const MOST_BITS: u8 = 4;
 
-/// In one pull. Each may take both members through a few dozen registers, under the shard's lock.
-pub(super) fn most_questions(settings: &Settings) -> usize {
-    settings.page_keys.min(32)
+/// Each question may take both members through a few dozen registers, the one that asks under the shard's lock.
+const QUESTION_TIME: Micros = 8;
+
+/// In one pull. They are to take about as long as its round trip, which would otherwise be most of a transfer's time.
+pub(super) fn most_questions(settings: &Settings, distance: Micros) -> usize {
+    settings.page_keys.min((distance / QUESTION_TIME).clamp(32, 256) as usize)
 }
 
 /// A page as of the moment at which it was asked for. It shares the segments that it needs with the
@@ -52,7 +55,7 @@ pub(super) fn serve(table: &Table, replica: &Replica, pull: Pull) -> Draft {
             horizon: table.horizon(),
         }),
         Pull::Ranges(mut questions, _) => {
-            questions.truncate(most_questions(table.settings()));
+            questions.truncate(most_questions(table.settings(), Micros::MAX));
             Draft::Ranges(table.share(questions.iter().map(|it| it.0.positions())), questions)
         }
     }

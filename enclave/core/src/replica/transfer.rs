@@ -18,8 +18,8 @@ use super::source::{MOST_BITS, most_questions};
 use crate::flow::timing::TARGET;
 use crate::table::Table;
 use crate::{
-    Checksum, Difference, Fingerprint, HashRange, Key, Limits, Log, NodeId, Page, Parts, Pull,
-    Question, RangeAnswer, Record, ShardId, Tag, Usage,
+    Checksum, Difference, Fingerprint, HashRange, Key, Limits, Log, Micros, NodeId, Page, Parts,
+    Pull, Question, RangeAnswer, Record, ShardId, Tag, Usage,
 };
 
 /// Four parts at a step take the fewest bytes. A distant peer is asked for more, and for fuller pages, to save round trips.
@@ -119,12 +119,12 @@ impl Transfer {
         if wants_a_turn && !context.out.take_turn_for_page(self.puller.peer) {
             return Progress::Running;
         }
-        let is_near = context.out.distance_to(self.puller.peer) < TARGET;
+        let distance = context.out.distance_to(self.puller.peer);
         self.puller.poll(context, |is_idle| match self.peer_usage {
             None => is_idle.then(|| self.opening.clone()),
             Some(_) if self.differing.is_empty() => None,
             Some(usage) => {
-                let questions = next_questions(&mut self.differing, table, usage, is_near);
+                let questions = next_questions(&mut self.differing, table, usage, distance);
                 Some(Pull::Ranges(questions, self.restarts))
             }
         })
@@ -264,14 +264,14 @@ fn next_questions(
     differing: &mut BTreeMap<HashRange, bool>,
     table: &Table,
     peer_usage: Usage,
-    is_near: bool,
+    distance: Micros,
 ) -> Vec<(HashRange, Question)> {
     let settings = table.settings();
     // Sizes are only estimates, and a range that does not fit a page costs a round trip.
-    let (most_bits, quarters) = if is_near { (NEAR_BITS, 2) } else { (MOST_BITS, 3) };
+    let (most_bits, quarters) = if distance < TARGET { (NEAR_BITS, 2) } else { (MOST_BITS, 3) };
     let room = settings.page_bytes as u64 * quarters / 4;
     let (mut questions, mut bytes) = (Vec::new(), 0);
-    while questions.len() < most_questions(settings)
+    while questions.len() < most_questions(settings, distance)
         && let Some((range, is_whole)) = differing.pop_first()
     {
         let count = if is_whole { 0 } else { table.range_len(range) };

@@ -16,7 +16,8 @@ def scenario(rig):
     relays.round_trip = 0 if CONTROL else 0.6
     # The nodes' estimates of the distance take this long to rise.
     time.sleep(0 if CONTROL else 21)
-    assert rig.ask(2, "SET", "key", "value", seconds=30) == "OK"
+    # It takes five round trips or more, and this plan gives it 9 s.
+    assert rig.ask(2, "SET", "key", "value", seconds=30, timeout=9) == "OK"
     rig.client(2).send("SET", "key", "under way")
     rig.send_signal(signal.SIGTERM, 0)
     time.sleep(0.1)

@@ -193,6 +193,8 @@ Independent testing read every change to these tests since `e697db4e`, and had n
 | A node's memory of a flood, a dead coordinator, lapsed advice, and the costs of a write | Fewer beats, 11 ms for a versioned write, two reads for one, and lower counts | **Stands, and is stricter** |
 | The batches, the backlog, the pinned bytes and the mutations of moved code | They follow the new form | **Stands.** Every case is kept |
 | The open `farthest_leases_fail_in_a_restart` | Its nodes are 120 ms apart, and not 100 | **Looser as a sign of the bug.** A plan must state so long a round trip, and this one does not. So it may go on failing once 100 ms is mended. It also counts a failure before the first restart, and CI runs no control |
+| The open `sudden_hot_key_fails_distant_writes` | It forms up to 60 clusters, and not 10 | **Stands.** Its load and verdict are the same, and a mended bug would now have to hold 60 times |
+| `lingering_node_holds_new_clients` | Its first write has 9 s, and not 4 | **Stands.** That write only prepares the test, and its plan allows 9 s. The timed step is as it was |
 | `cut_off_pair_refuses_good_password` | It shares its scenario | **Stands.** The same steps must now also hold with majorities |
 | The suite | Property tests have one seed, the mutations are checked later, and loaded jobs have no idle cores beside them | **Stands.** No limit changed. But CI no longer draws new cases for ten files |
 | The chart's retired nodes | Their entries have a number | **Stands.** The assertions are the same, and an entry without one is tested too |

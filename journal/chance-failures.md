@@ -86,3 +86,8 @@ It is there to [protect a racing `DEL`](bug-set-hides-racing-del.md), so it stay
 
 Each held in every one of seven runs, on two or three cores. The watch of `distant_watches_only_fail` answered after 5.5 and 6.6 s of the 9 s allowed in the two runs that we timed, and `slow_disks_heal_late` wrote after 5.2 s of 10. Those are the times on [their](bug-distant-watches-read-again.md) [pages](bug-slow-disks-heal-late.md),
 and are made of injected delays more than of CPU. We did not take their fixes out to see them fail again.
+
+## A node with two ways to leave
+
+`restore_revives_a_move` failed once in a whole run, and once under stress. It waited for each node that the backup lacks to log that it was retired. Such a node now also exits if a restored node refuses it first, with another message, and one had done so.
+Both ends are right. The script now accepts either cause, and also demands that the process has ended.

@@ -10,6 +10,12 @@ from rig import CONTROL, ip, main, say, until
 KEYS = [f"key{it}" for it in range(40)]
 
 
+def has_left(rig, node):
+    """It gives one cause if node 4 tells it of the restore, and the other if a restored node refuses it first."""
+    causes = ("exits for good", "a backup that is older than this node")
+    return rig.running[node].poll() is not None and any(cause in rig.log(f"node-{node}") for cause in causes)
+
+
 def scenario(rig):
     rig.form(shards=8)
     rig.snapshot("backup", *rig.nodes)
@@ -36,7 +42,7 @@ def scenario(rig):
         rig.put(0, key, 2, "current")
 
     rig.wake(4, *added)
-    are_gone = until(lambda: all("exits for good" in rig.log(f"node-{node}") for node in added), 15)
+    are_gone = until(lambda: all(has_left(rig, node) for node in added), 15)
     gets = [("GET", key) for key in KEYS]
     is_whole = until(lambda: all(rig.ready(it) and set(rig.client(it).many(gets)) == {"current"} for it in rig.nodes), 15)
 

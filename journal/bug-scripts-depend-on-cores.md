@@ -22,4 +22,5 @@
 
 **The likely cause.** The narrow link is full, so its heartbeats come and go. A salvage that begins while they are gone leaves that notary out. When we cut the link for that moment, 9 to 20 of the 20 shards served after about 22 s, against 2 to 8 otherwise. So such a salvage may end within the 30 s.
 
-**The fix.** The script has up to five power cuts, and shows its bug if any one salvage is late. The limit and the load of each are the same.
+**The fix.** The script repeats its power cut, and shows its bug if any one salvage is late. The limit and the load of each are the same.
+Five were enough until a late node stopped setting a command's pace. Six runs then needed 1, 2, 3, 9, 12 and 15, so it now allows 100.

@@ -1,12 +1,12 @@
 """If the nodes are past their --max-memory, a salvage of 2 MB takes over 30 s while one notary has a link of 1 Mbit/s.
 
 That link is full, so its heartbeats come and go. A salvage that begins while they are gone leaves the notary out, and may
-end in time. So there are several power cuts, and each salvage must end in time. In the control that link is as wide as the others.
+end in time. About six in seven do, so the power cuts go on until one is late. In the control that link is as wide as the others.
 """
 
 from rig import CONTROL, main, say, until
 
-POWER_CUTS, WIDE_MEGABITS = 5, 10_000
+POWER_CUTS, WIDE_MEGABITS = 100, 10_000
 
 
 def scenario(rig):
@@ -28,4 +28,4 @@ def scenario(rig):
     return False
 
 
-main(scenario, seconds=300)
+main(scenario, seconds=1100)

@@ -81,14 +81,27 @@ With a simulated clock and peers that take 100 µs, a read whose member falls si
 
 `slow_node.py` ran only before this change, with development builds on five busy cores, at 1,500 requests a second. No read failed. Healthy runs had a p99 of 2.3 to 13 ms, and runs with a slow or pausing node 1.4 to 15. So no read waited long for that node, but the target of twice is not shown.
 
+## Whole runs, with polling and without
+
+`compare.py customer --seconds 8` ran `152bbd01` in turns with the same build less its polling, on a quiet machine. Each run has 2 million registers, and includes the checkpoint after their preload. Every history was checked.
+
+| µs | Polling | No polling |
+|---|---|---|
+| Read p50 | 653, 517, 583, 550 | 903, 914, 953, 876 |
+| Read p99 | 4,555, 1,876, 2,253, 2,321 | 3,549, 3,541, 2,457, 2,279 |
+| Write p99 | 12,767, 98,431, 7,879, 16,359 | 9,471, 73,279, 7,167, 7,135 |
+| CPU | 139, 118, 133, 140 | 107, 93, 91, 96 |
+
+So polling takes two fifths off the median, for two fifths more CPU. **It shows no gain in a whole run's p99, and writes' p99 was higher in each pair.** It stays for the median. The two slow runs of writes are not traced.
+
 ## Peers that are milliseconds away
 
-On eleven machines 2 ms apart, a node sent 100,000 segments a second for 16,800 requests, with cores to spare. Ten checks were in flight, and each frame of a write left in a packet of its own. There a loop keeps up, so nothing gathers by itself.
+On eleven machines 2 ms apart, a node sent 100,000 segments a second for 16,800 requests, with cores to spare. Most of those [were the network's own](the-target.md#a-second-run), which we learnt only later. Ten checks were in flight, and each frame of a write left in a packet of its own. There a loop keeps up, so nothing gathers by itself.
 
 - Checks are now a fifth of the round trip apart, from 0.2 to 1 ms. At 2 ms that halves them, and adds up to 0.2 ms to a read.
 - The frames of writes and scans wait for another packet, until half a round trip after the link's last, and 1 ms at most.
 
-On loopback neither rule changes anything. **They have not been run on separate machines.** `testing/benchmarks/packets.py` counted one node's segments through relays, in three runs of development builds on five busy cores.
+On loopback neither rule changes anything. **Their gain on separate machines has not been timed by itself.** `testing/benchmarks/packets.py` counted one node's segments through relays, in three runs of development builds on five busy cores.
 Its replies to clients are among them.
 
 | Requests a second | Before: segments a request | Median, ms | After: segments | Median |

@@ -11,7 +11,7 @@ Each figure is the median second's, and every history was linearizable.
 |---|---|---|
 | Healthy: read p50; p99, in ms | 7.6 to 9.5; 47 to 49 | 36 to 49; 123 to 169 |
 | Write p99 | 90 to 100 | 191 to 253 |
-| A zone returns with old disks: read p99 | 107 to 118 | 152 to 244 |
+| Around a zone's return with old disks: read p99 | 107 to 118 | 152 to 244 |
 | Failed reads in the whole run | None | 0, 140 and 20,525 |
 | Cores in use, with the instances | 26 | 26 |
 
@@ -43,10 +43,49 @@ The bulk load made 63,000 writes a second, and was stopped at 38 million registe
 
 So the network was the limit for both, and these say little about latency. They did show three things.
 
-- **A node sent 100,000 TCP segments a second, where Valkey sent 45,000,** with its workers on only 1.1 cores. Both counts include the tunnel's own. Even the bulk load sent ten for each write. [Peers that are milliseconds away now get fewer](busy-loops.md).
-- **Jitter alone gave every node its full pressure,** at 0.4 of a core.
+- **A node sent 100,000 TCP segments a second, where Valkey sent 45,000,** with its workers on only 1.1 cores. We blamed the packets between nodes, and [sent fewer](busy-loops.md#peers-that-are-milliseconds-away). But most of both counts were the tunnel's own.
+- **Reads were shed, though a node's workers used 0.4 of a core.** We take it that jitter alone gave the nodes their pressure, but did not read that from them.
 - **A zone that returned with disks a minute old was not whole after 100 s.** Any pressure at a witness held the whole recovering node to one page in each round trip, for as long as the pressure lasted.
 
 The first check reported 26 violations for Pawl and 454 for Valkey, with an allowance of 20 ms for the clocks. They had drifted 41 ms apart. With 45 ms, Pawl's history was linearizable. Later runs set the clocks first, and allow 8 ms.
 
 That leaves the same three questions for a build with those changes, and whether the keeper restores a node of that size within five minutes. One more machine is its spare.
+
+### A second run
+
+This was `864c1ba8` with the first change to recovery below, on other machines of the same kind, which were as noisy. The last two faults had the second change too.
+It loaded **55 million registers** in about 10 minutes, and a node then had 4.9 to 5.6 GB resident. In that load a node sent its peers 10,600 segments and 30 MB a second, and the tunnel added 58,000 segments.
+Each row is one run, from 11,000 instances. Times are in ms. A versioned write that a higher one had overtaken is not counted as failed.
+
+| Healthy | Read p50 | p99 | Failed reads | Versioned write p99 |
+|---|---|---|---|---|
+| The whole share, 184,800 requests a second, for 15 s | 61 | 419 | **16%** | 733 |
+| Valkey at that load | 4.8 | 143 | None | |
+| A third of it, for 12 s | 20 | 176 | None | 474 |
+| Valkey at that load | 2.9 | 40 | None | |
+
+| Fault | Target | Result |
+|---|---|---|
+| A zone is lost for 10 s and returns with old disks, at the whole load | 99.99% of reads served | **64%,** with a p99 of 1,191. The zone was not whole after 170 s, of which the last 110 had no load |
+| Three nodes in two zones return with disks that are 13 minutes old, at a third of the load | Every shard writes within 10 s | **About 22 s,** of which 9 to 15 went in reading the disks. Eight more writes failed in the next 11 s. The nodes were whole after 70 to 80 s |
+| A node dies for good, at a third of the load | Full strength within five minutes | The keeper replaced it after 122 s. It was whole after 292 s, **but only since the load had ended** 17 s before, when 30 of its 40 shards were still to go. Six reads of 17 million failed |
+
+**The cell did not hold its share, so we ran no more cells.** The flood, the clients' restart and the growth to nine cells have no figure from separate machines.
+
+Every history was linearizable, each checked by itself. The last was five minutes long, and showed four violations with the usual allowance, all in its last 40 s and by under 1 ms. The clocks were 14.5 ms apart a minute later, and with an allowance of 12 ms it had none.
+
+**One rollback halted two shards.** We restarted four nodes while a notary of those shards had still not recovered from the zone's loss, nearly four minutes before. That is five members, and past the bound. A salvage opened them in 5 s. So a slow recovery is not harmless, even if no write awaits it.
+
+### Why it missed
+
+- **Healthy.** The busiest nodes had their tunnel's one thread at 0.85 of a core, and their workers at 1.2 of four. Others lost a third or half of their time to the hypervisor. A read waits for a majority of the cell, where Valkey's waits for one node, and the overload rule refuses reads once a queue stands.
+  We think that those are the causes, but could not part them on these machines. The first run refused fewer reads, with the older rule and other machines.
+- **Recovery from an old disk** is made of round trips. A disk that lacks a hundredth of 40 million registers needs about a million questions by our estimate, and a pull held 32. The recovering threads used a quarter to a half of a core.
+- **A copy to a spare** took over five times as long for each shard under load as without. A window of pages grows only while they come within 5 ms of the quickest, which we think that this network's jitter prevents.
+
+| Change | What it gained |
+|---|---|
+| A recovery gives way to busy peers for only 30 s | Not timed by itself. With it alone, the zone was still not whole after 170 s |
+| A pull has up to 256 questions, by its peer's distance | Three nodes were whole after 70 to 80 s under load. That is another fault than the zone's, so it is a sign and not a measure |
+
+Nothing was tried for the spare's copy, or for the time that a disk takes to read.

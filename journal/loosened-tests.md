@@ -199,4 +199,7 @@ Independent testing read every change to these tests since `e697db4e`, and had n
 | The suite | Property tests have one seed, the mutations are checked later, and loaded jobs have no idle cores beside them | **Stands.** No limit changed. But CI no longer draws new cases for ten files |
 | The chart's retired nodes | Their entries have a number | **Stands.** The assertions are the same, and an entry without one is tested too |
 
-The trap of the audit's `held-write` [was changed](testing-the-request-path.md#what-it-found) by this reading, and has had no other. Its assertions are the same, and its control shows that a held copy still takes effect.
+The trap of the audit's `held-write` [was changed](testing-the-request-path.md#what-it-found) by this reading. Its assertions are the same, and its control shows that a held copy still takes effect. A second reading found it as strict, and judged two more changes:
+
+- **`restore_revives_a_move` stands.** It [accepts a second cause](chance-failures.md#a-node-with-two-ways-to-leave) for a node's exit, and now demands the exit itself.
+- **The open `narrow_link_slows_salvage_at_quota` was looser as a sign of its bug.** One late salvage in 100 now shows it, and not one in five. Any failure had counted too, so now only a salvage that is still running at 30 s does.

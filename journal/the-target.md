@@ -66,9 +66,9 @@ Each row is one run, from 11,000 instances. Times are in ms. A versioned write t
 
 | Fault | Target | Result |
 |---|---|---|
-| A zone is lost for 10 s and returns with old disks, at the whole load | 99.99% of reads served | **64%,** with a p99 of 1,191. The zone was not whole after 170 s, of which the last 110 had no load |
-| Three nodes in two zones return with disks that are 13 minutes old, at a third of the load | Every shard writes within 10 s | **About 22 s,** of which 9 to 15 went in reading the disks. Eight more writes failed in the next 11 s. The nodes were whole after 70 to 80 s |
-| A node dies for good, at a third of the load | Full strength within five minutes | The keeper replaced it after 122 s. It was whole after 292 s, **but only since the load had ended** 17 s before, when 30 of its 40 shards were still to go. Six reads of 17 million failed |
+| A zone is lost for 10 s and returns with old disks, at the whole load | 99.99% of reads served | **64%,** with a p99 of 1,191. The zone was not whole after 165 s, of which the last 110 had no load |
+| Three nodes in two zones return with disks that are 13 minutes old, at a third of the load | Every shard writes within 10 s | **About 22 s,** of which 9 to 15 went in reading the disks. Three fifths of the writes had stopped. Eight more writes failed in the next 11 s. The nodes were whole after 70 to 80 s |
+| A node dies for good, at a third of the load | Full strength within five minutes | The keeper replaced it after 122 s. It was whole after 292 s, **but only since the load had ended** 17 s before. Nine seconds before that, 30 of its 40 shards were still to go. Six reads of 17 million failed |
 
 **The cell did not hold its share, so we ran no more cells.** The flood, the clients' restart and the growth to nine cells have no figure from separate machines.
 
@@ -85,7 +85,7 @@ Every history was linearizable, each checked by itself. The last was five minute
 
 | Change | What it gained |
 |---|---|
-| A recovery gives way to busy peers for only 30 s | Not timed by itself. With it alone, the zone was still not whole after 170 s |
-| A pull has up to 256 questions, by its peer's distance | Three nodes were whole after 70 to 80 s under load. That is another fault than the zone's, so it is a sign and not a measure |
+| A recovery gives way to busy peers for only 30 s | Not timed by itself. With it alone, the zone was still not whole after 165 s |
+| A pull has up to 256 questions, by its peer's distance | Three nodes were whole after 70 to 80 s, of which the first 60 were under load. That is another fault than the zone's, so it is a sign and not a measure |
 
 Nothing was tried for the spare's copy, or for the time that a disk takes to read.

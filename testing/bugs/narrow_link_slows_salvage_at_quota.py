@@ -22,8 +22,9 @@ def scenario(rig):
         salvage = rig.begin("salvage", "--yes")
         until(lambda salvage=salvage: salvage.poll() is not None, 30)
         say(f"pawl salvage --yes: exit {salvage.returncode}:", rig.log("salvage")[-300:])
-        if salvage.returncode != 0:
+        if salvage.returncode is None:
             return True
+        assert salvage.returncode == 0, "the salvage failed, which is not this bug"
         rig.narrow(7, WIDE_MEGABITS)
     return False
 

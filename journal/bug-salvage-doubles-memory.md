@@ -27,6 +27,6 @@ We kept the fix, since without it a node that is short of memory is killed in ev
 We measured the narrow link again, once each, with 10,000 registers of 1,000 bytes. Past the quota the salvage took 28.3 s and sent that node 6.7 MiB, so its link was full throughout. With room it took 8.6 s and sent 2.1 MiB. Past the quota with no narrow link, it took 5.4 s and sent 3.8 MiB. Why the turns wait for that node, and send it more, was not traced.
 [`narrow_link_slows_salvage_at_quota`](../testing/bugs/narrow_link_slows_salvage_at_quota.py) is expected to show it.
 
-**What it does not do.** A node without `--max-memory` tells the command nothing of its machine, and still lifts all its shards at once. A node with one shard still holds it twice. [The runbook](../docs/runbook.md#salvage) says both.
+**What it does not do.** A node without `--max-memory` tells the command nothing of its machine, and still lifts all its shards at once. A node with one shard still holds it twice. [The runbook](../docs/salvage.md) says both.
 
 **The test.** [`salvage_doubles_memory`](../testing/bugs/mended/salvage_doubles_memory.py), [`slow_disk_holds_up_every_turn`](../testing/bugs/mended/slow_disk_holds_up_every_turn.py), and those in [headroom.rs](../tools/operator/src/headroom.rs).

@@ -65,5 +65,5 @@ This is by reading, and so is weaker evidence than a test.
 - **The log.** Deleting the oldest segment never revives a record that a `Replace` or a `Clear` removed. A batch that is written twice replays to the same state.
 - **Panics.** A client's call is checked for its shard, version, size and bucket before the core sees it. We found no assertion or index that a client or a host can reach.
 
-A node whose manifest is so old that all its peers have been retired can reach nobody. That is [known](../docs/deployment.md#growing-and-shrinking), and any command of the operator's mends it.
+A node whose manifest is so old that all its peers have been retired can reach nobody. That is [known](../docs/maintenance.md#growing-and-shrinking), and any command of the operator's mends it.
 Recovery over a link so slow that one page takes two seconds was not tried.

@@ -177,6 +177,44 @@ fn an_inquiry_finds_an_attempt_that_others_have_built_on_unless_the_members_have
     }
 }
 
+/// As when flushes are slow: each inquiry stores the attempt's value under a new tag, and runs out of time.
+#[test]
+fn a_plain_write_is_known_by_its_value_once_the_members_have_forgotten_its_attempt() {
+    let (mut shard, write) = (Script::serving(5, 4), set(0, "slow"));
+    let (job, offer) = offered(&mut shard, &write, &ALL);
+    shard.submit_to(job, acceptance(&write, &offer).into());
+    shard.deliver_for(job, Store, &ALL);
+    shard.lose_messages();
+    let first = shard.begin_change(inquiry(&write, &offer), &ALL);
+    shard.deliver_for(first, Store, &ALL);
+    shard.lose_messages();
+    forget(&mut shard);
+
+    let found = run(&mut shard, inquiry(&write, &offer), &ALL);
+    assert_eq!(found, Outcome::Resolved(Some(offer.id.proposal)));
+    assert_eq!(shard.read(&ALL), value("slow"));
+}
+
+/// None of these attempts was stored, and a rival has written "same" above them.
+#[test]
+fn no_other_write_is_known_by_its_value() {
+    let mut of_another_user = set(0, "same");
+    of_another_user.authorship.password += 1;
+    for write in [set(0, "other"), of_another_user, swap("old", "same")] {
+        let mut shard = Script::serving(5, 4);
+        let (_, offer) = offered(&mut shard, &write, &ALL);
+        assert_eq!(run(&mut shard, swap("old", "same"), &ALL), YES);
+        forget(&mut shard);
+        assert_eq!(run(&mut shard, inquiry(&write, &offer), &ALL), UNCERTAIN);
+    }
+
+    let (mut shard, delete) = (Script::serving(5, 4), Write::new(KEY, 0, None));
+    let (_, offer) = offered(&mut shard, &delete, &ALL);
+    assert_eq!(run(&mut shard, delete.clone(), &ALL), WRITTEN);
+    forget(&mut shard);
+    assert_eq!(run(&mut shard, inquiry(&delete, &offer), &ALL), UNCERTAIN);
+}
+
 #[test]
 fn an_attempt_is_buried_before_an_inquiry_says_that_it_will_never_take_effect() {
     let (mut shard, write) = (Script::serving(5, 4), set(0, "buried"));

@@ -5,7 +5,9 @@ use crate::coordinator::batch::{Each, Effect};
 use crate::coordinator::query::{Query, Seen, holds_a_reservation};
 use crate::coordinator::round::Context;
 use crate::flow::timing::INTERVAL;
-use crate::{Contents, Descent, Failure, Membership, Outcome, Parent, Proposal, Record, Value};
+use crate::{
+    Command, Contents, Descent, Failure, Membership, Outcome, Parent, Proposal, Record, Value,
+};
 
 /// What the replies to a query call for.
 pub(super) enum Step {
@@ -70,7 +72,8 @@ impl Writing {
             },
         };
         let found = seen.record.as_ref().map(Record::authorship).unwrap_or_default();
-        let (effect, authorship) = match self.attempt_in(seen.descent) {
+        let attempt = self.attempt_in(seen.descent).or_else(|()| self.attempt_by_value(seen));
+        let (effect, authorship) = match attempt {
             Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
             Ok(None) => self.batch.apply(&mut contents, seen, refusals),
             Err(()) => {
@@ -140,6 +143,17 @@ impl Writing {
             Descent::Overwritten | Descent::Unknown => return Err(()),
         };
         Ok(attempt.map(|(_, effect)| effect.outcomes.clone()))
+    }
+
+    /// For when the replicas have forgotten where the newest record came from, as they do within seconds. If that holds
+    /// what an inquiry's plain `SET` would write, it makes no difference: the `SET` can be ordered just after it.
+    fn attempt_by_value(&self, seen: &Seen) -> Result<Option<Each<Outcome>>, ()> {
+        let (write, record) = self.batch.writes().next().zip(seen.record.as_ref()).ok_or(())?;
+        let would_change_nothing = write.is_blind()
+            && write.command == Command::Put(Contents::of(Some(record)).value)
+            && write.authorship.password == record.authorship().password;
+        let attempt = self.attempts.first().filter(|_| self.batch.is_an_inquiry());
+        attempt.filter(|_| would_change_nothing).map(|it| Some(it.1.outcomes.clone())).ok_or(())
     }
 
     /// What a record of this version may be stored under now, or else what must come first.

@@ -89,6 +89,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Large salvages](large-salvages.md): when a salvage need rewrite nothing.
 - [Writes in doubt](writes-in-doubt.md): telling racing writes their outcome after a restart or a move.
 - [Floods at full size](floods-at-full-size.md): floods, a zone's return and deploys in the whole crowd, and a proxy's CPU.
+- [Earlier figures of the crowd](crowd-figures.md): floods, outages and deploys on real nodes, one run of each.
 - [A stated round trip](stated-round-trip.md): giving requests more time between distant sites.
 
 ## Using and running it

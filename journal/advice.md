@@ -3,7 +3,7 @@
 ## The problem
 
 At `fbf301c` all protection against hot keys and overload was in the client, and a quiet client has nothing to batch and hears too little to learn in time.
-In [the narrowed crowd](../docs/crowd.md), one merchant with 38% of the traffic failed 24% of the reads and 68% of the writes. At four times the usual load the cluster had not
+In [the narrowed crowd](../testing/crowd/README.md), one merchant with 38% of the traffic failed 24% of the reads and 68% of the writes. At four times the usual load the cluster had not
 recovered 12 s after the overload ended. Those are single runs of 8 s. [The long runs](crowd-runs.md) have the result, and [the census](timing-constants.md) has the constants.
 
 We first put the crowd into the simulator, with the real client, coordinator and replicas behind a limit on packets. A case takes seconds and repeats exactly, so nearly every

@@ -6,7 +6,7 @@
 
 **The cause.** We advised `MaxRetries: -1`, untested. The cluster client has that by default, and sends a command again as often as `MaxRedirects` allows.
 
-**The fix.** [The settings](../docs/clients.md#go-and-java) have `MaxRedirects: -1`, which loses nothing else, since Pawl never redirects. They also have timeouts.
+**The fix.** [The settings](../docs/clients.md#go-java-and-others) have `MaxRedirects: -1`, which loses nothing else, since Pawl never redirects. They also have timeouts.
 
 **The cost.** The commands that were under way at a node that dies fail, and the program must send them again.
 

@@ -1,6 +1,6 @@
 # The checks of leases filled a crowd's links
 
-**Found by** a run of [the narrowed crowd](../docs/crowd.md). No release had it.
+**Found by** a run of [the narrowed crowd](../testing/crowd/README.md). No release had it.
 
 **How it showed.** At the usual load every link was full, where release 0.4.1 had used two thirds of the busiest. The simulated crowd, once it had leases, refused up to 216 reads a second.
 

@@ -4,7 +4,7 @@
 
 ## What the packets were
 
-We counted each packet under the last message in it, at 1,400 writes a second in [the crowd](../docs/crowd.md), with notaries and three zones.
+We counted each packet under the last message in it, at 1,400 writes a second in [the crowd](../testing/crowd/README.md), with notaries and three zones.
 
 | For each write | Before | After |
 |---|---|---|

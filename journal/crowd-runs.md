@@ -17,7 +17,7 @@ at 1,400 packets a second the usual load alone filled it, and no node sheds belo
 
 ## The runs that judge the work
 
-These are of `3c36bcf`, in [the narrowed crowd](../docs/crowd.md), on a 32-core machine that ran nothing else. Each case had three runs of 60 s, each on a new cluster, and each cell has all three. Every answer was checked and was right.
+These are of `3c36bcf`, in [the narrowed crowd](../testing/crowd/README.md), on a 32-core machine that ran nothing else. Each case had three runs of 60 s, each on a new cluster, and each cell has all three. Every answer was checked and was right.
 This machine needed about 40% more CPU for a request than that of [the first runs](#the-first-runs). Times are in ms. The worst second and the seconds over the limit leave out a sale's first two.
 
 | Case | Thousands of reads a second | Failed reads | Uncertain writes | Read p99 | In the median second | In the worst | Seconds over | Write p99 |

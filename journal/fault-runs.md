@@ -92,6 +92,17 @@ These are of commit `29e6f9a`, with one run each, on 26 cores of a machine that 
 | `all-five-empty` | **Failed** | 1.42, 2.56, 1.33 | No register was lost. The other shards refused 6,825 requests after the resume, for a cause that has [since been mended](bug-resume-refuses-waiting-connections.md) |
 | The same, at commit `caefbbb` | Passed | 1.84 and 3.77, among others | It checked 9.1 million operations. No register was lost, and the 140 other shards failed nothing |
 
+### Release 0.4.0
+
+Commit `6ea23afd` had one run of each on 24 cores, with the nodes' files in memory. Each checked 5.7 to 8.1 million operations, and found no wrong answer and no lost write.
+
+| Scenario | What happens | Serving again after | Also |
+|---|---|---|---|
+| `rack-event` | Three replicas of 60 shards lose power, and return rolled back | 2.65 s | 99.77% of reads were served meanwhile. The rest had been sent to the dying nodes |
+| `stale-majority` | All but one of a write's replicas roll back, and that one is paused | 0.66 s | None of 3,821 requests was served during the pause |
+| `restart-loop` | Replicas restart again and again while they recover | 2.68 s | The 140 other shards failed nothing |
+| `power-cut-rollback` | The whole cluster loses power, and some disks roll back | 2.04 s | All 200 shards halted, and were salvaged without loss |
+
 ### Earlier runs
 
 The store in every run below is that of commit `5f6b8d2`. One virtual machine with 32 cores held the 20 nodes, the load and one disk for them all. Each scenario was run once, and checked 5 to 50 million operations.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last study](where-a-flood-waits.md) had five busy cores. This one ran [the whole rig](../docs/crowd.md) on 32, and on 16 where it says so. Every answer was checked.
+[The last study](where-a-flood-waits.md) had five busy cores. This one ran [the whole rig](../testing/crowd/README.md) on 32, and on 16 where it says so. Every answer was checked.
 Floods lasted 6 or 8 s, so their first second weighs heavily. A figure is one run unless several are given.
 
 ## Most of the collapse was the rig's

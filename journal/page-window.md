@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the narrowed crowd](../docs/crowd.md), a zone's return failed 3 reads in one run of four, and a move failed 17. We logged each failed request, beat and page, and provoked more failures with 16 cores, and with 7,000 packets for a zone's case.
+In [the narrowed crowd](../testing/crowd/README.md), a zone's return failed 3 reads in one run of four, and a move failed 17. We logged each failed request, beat and page, and provoked more failures with 16 cores, and with 7,000 packets for a zone's case.
 Four moves of seven then failed 11 to 461 reads, and three returns of four failed 8 to 186. Each figure below is one run, and every answer was right.
 
 **Every read that we traced was refused by its own proxy, on advice to shed.** None met a deadline. A queue held the clients up, and their requests then came in a bunch: one node counted 0, 0, 0 and 121 in four beats, against a mean of 45.

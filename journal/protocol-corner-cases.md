@@ -1,7 +1,7 @@
 # The protocol's corner cases
 
 [The protocol](../docs/protocol.md) gives each rule with a short argument. These are the longer arguments and the timing details behind some of them, as they stood at `438807c6`.
-They use the code's names, which [the architecture](../ARCHITECTURE.md#names-in-the-code) translates.
+They use [the older names](protocol-pages.md#older-names).
 
 ## Writing
 

@@ -17,3 +17,20 @@ Reading the text against the code found these:
 - The glossary said that no answer is given without a check, which is false with `--trust-single-copies`. It also called a node a process, though cells rest on the difference.
 - A tag without a value was said to come from release 0.2. A redone salvage makes them too.
 - The rule for equal digests spoke of "a lower horizon", and did not say whose. The first rewrite guessed the replica's, and the code showed that it is the coordinator's.
+
+## Older names
+
+The journal's pages keep the words that the code had when they were written.
+
+| In the journal | In the manual |
+|---|---|
+| Life | One process of a node |
+| Side | The old or the new members in a move |
+| Newcomer, leaver | A member of only the new side, or only the old |
+| Deputy | The node to which a write is forwarded |
+| Clearing | The drain at the end of a revocation |
+| Ride | To share a round with a higher write |
+| Follow | A watch's poll of a shard |
+| Cover | The nodes to which one client stays connected |
+| Away | Silent, cut off, recovering or stopping |
+| Bare tag | A tag without its value, from release 0.2 |

@@ -15,7 +15,7 @@ The simulator ran on the same cores at idle priority. **No suite found a wrong a
 | The 95 scripts of earlier independent testing | 91 held. Four [can no longer run as written](#scripts-that-no-longer-run-as-written) |
 | `pawl chaos`, and `zone-outage --instances 16` | All 31 passed |
 | `pawl chaos random --seed 7 --duration 1800 --layout zones` | Passed, with 3.7 million operations |
-| `pawl chaos --size full` | [Four scenarios](../docs/fault-tests.md#results-at-full-size) passed, on 24 cores without the simulator. They served again after 0.66 to 2.68 s, against 0.16 to 1.01 s at `000c7dd` on 28. A restarted node now waits 2.25 s for its lease. Read p99 was 185 ms during the recovery in `rack-event` |
+| `pawl chaos --size full` | [Four scenarios](fault-runs.md#release-040) passed, on 24 cores without the simulator. They served again after 0.66 to 2.68 s, against 0.16 to 1.01 s at `000c7dd` on 28. A restarted node now waits 2.25 s for its lease. Read p99 was 185 ms during the recovery in `rack-event` |
 | `cargo run --release -- dev` in a fresh clone | It built in 4 min 19 s on four cores, and the README's session gave the README's answers |
 
 ## The mutations

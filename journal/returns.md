@@ -2,7 +2,7 @@
 
 ## The problem
 
-At `fbf301c`, in single runs of [the narrowed crowd](../docs/crowd.md), a zone's return took read p99 to 308 ms, or to 1,455 ms with empty disks, when 711 reads failed. New proxies needed up to 4.4 s to serve.
+At `fbf301c`, in single runs of [the narrowed crowd](../testing/crowd/README.md), a zone's return took read p99 to 308 ms, or to 1,455 ms with empty disks, when 711 reads failed. New proxies needed up to 4.4 s to serve.
 With a rebalance under way, 4% of reads and 40% of writes failed. A new client cost the nodes 182 packets and 28.5 ms of CPU. [The long runs](crowd-runs.md) have the result.
 
 ## The causes

@@ -1,7 +1,7 @@
 # How near a read is to what the machine allows
 
 The main job is a read from one of a crowd of quiet clients. This page gives the least that such a read can cost, in each thing that it uses, and how far Pawl is from that.
-The figures are of `8a9f6ed`, on one virtual machine with 32 cores, in [the narrowed crowd](../docs/crowd.md) with only reads.
+The figures are of `8a9f6ed`, on one virtual machine with 32 cores, in [the narrowed crowd](../testing/crowd/README.md) with only reads.
 
 ## The floor
 

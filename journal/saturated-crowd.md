@@ -65,7 +65,7 @@ To keep write p99 under 250 ms in the simulated floods, links are now paced at 1
 
 ## The final runs
 
-[The manual](../docs/crowd.md#results) has the rig's figures. There was time for one run of each. The floods, the zones, the first move and the first deploy ran `ed9994ec`. That also put off a new client's dials, and had a cover go back to peeks.
+[Another page](crowd-figures.md) has the rig's figures. There was time for one run of each. The floods, the zones, the first move and the first deploy ran `ed9994ec`. That also put off a new client's dials, and had a cover go back to peeks.
 
 | On 16 cores | 0.4.0 | Now |
 |---|---|---|

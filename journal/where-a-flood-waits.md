@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the narrowed crowd](../docs/crowd.md) at `3fe51b93`, twice the load served 22,000 reads a second where `ad3bd54` had served 28,000. At four times the load requests waited 3 s, and a zone's return failed reads.
+In [the narrowed crowd](../testing/crowd/README.md) at `3fe51b93`, twice the load served 22,000 reads a second where `ad3bd54` had served 28,000. At four times the load requests waited 3 s, and a zone's return failed reads.
 [The simulator](advice.md) showed none of that. So we measured real processes before changing a rule.
 
 **Nothing here was run at full size,** which [a later study](floods-at-full-size.md) did. We had five cores of a machine that was busy with builds, so the times are noisy and only the counts are firm. At most 0.5 cores were stolen. All answers were checked, and no node's lease lapsed.

@@ -7,7 +7,7 @@ import time
 import tomllib
 from collections import Counter
 from dataclasses import dataclass, replace
-from typing import Callable
+from typing import Any, Callable
 
 from clusters import RACK_NODES, RACK_SHARDS, SHARDS, Shape, joined, wait_until
 from summary import is_wrong
@@ -18,6 +18,8 @@ POWER_OFF_S = 10
 P99_LIMIT_US = 2000
 RATE_PRECISION = 1.2
 LOWEST_RATE_FACTOR = 1 / 512
+CURVE_RATES = [1_000, 4_000, 16_000, 32_000, 63_000, 126_000, 189_000, 252_000, 378_000, 504_000]
+CURVE_TOP_US = 100_000
 
 
 def steady(run):
@@ -66,6 +68,20 @@ def highest_rate(run):
             missed = factor
         factor = min(4 * held or missed / 4, math.sqrt(held * missed) or math.inf)
     return (best or report) | {"figures": {"highest k/s": best["served_per_s"] / 1000 if best else 0}}
+
+
+def curve(run: Any) -> dict[str, Any]:
+    """Raises the rate until a request fails or read p99 leaves the chart. Gives the last run, with the p99 of each that served all."""
+    usual = (run.customer["reads_per_s"] + run.customer["writes_per_s"]) * run.options.scale
+    figures = {}
+    for rate in CURVE_RATES:
+        report = run.bench("--warmup", 1, rate_factor=rate / usual, connections=2000, pings=0)
+        if is_wrong(report) or report["read"]["failed"] + report["write"]["failed"]:
+            break
+        figures[f"p99 at {rate}"] = report["read"]["p99_us"]
+        if report["read"]["p99_us"] > CURVE_TOP_US:
+            break
+    return report | {"figures": figures}
 
 
 def storm(run):
@@ -215,6 +231,7 @@ CASES = {
     "pipelined": Case("the same, 16 requests deep", saturated(16), CACHES, ONE_THREAD),
     "pipelined-writes": Case("small writes alone, 64 deep", pipelined_writes, CACHES, ONE_THREAD),
     "highest-rate": Case("the most that keeps read p99 under 2 ms", highest_rate, ALL),
+    "curve": Case("read p99 as the rate rises", curve, ALL, fresh=True),
     "one-core": Case("the customer's load, with one core a node", systems=CACHES, shape=ONE_CORE),
     "one-core-saturated": Case("saturated, with one core a node", saturated(1), CACHES, ONE_CORE),
     "storm": Case("40,000 more clients connect half-way through", storm, CACHES),

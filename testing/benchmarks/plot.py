@@ -4,7 +4,9 @@
 import argparse
 import statistics
 import sys
+from collections import defaultdict
 from pathlib import Path
+from typing import Any
 
 import summary
 import tools
@@ -17,7 +19,9 @@ except ImportError:
 from matplotlib.figure import Figure
 
 COLOURS = {"pawl": "#0072b2", "baseline": "#999999", "redis": "#d55e00", "etcd": "#009e73"}
+COLOURS |= {"valkey": "#d55e00", "replicated-valkey": "#e69f00"}
 NAMES = {"pawl": "Pawl", "baseline": "Pawl, baseline", "redis": "Redis Cluster", "etcd": "etcd"}
+NAMES |= {"valkey": "Valkey, one copy and no disk", "replicated-valkey": "Valkey, five flushed copies"}
 GROUPS = {"hit": "#d55e00", "other": "#0072b2", "all": "#0072b2"}
 
 # Latency in a closed loop only measures the queue that the generator keeps.
@@ -40,6 +44,9 @@ def main():
 
 
 def draw(records):
+    if rising := [record for record in records if record["case"] == "curve"]:
+        yield "curve", curves(rising)
+    records = [record for record in records if record["case"] != "curve"]
     table = {key: values for key, values in summary.tabulate(records).items() if "k/s" in values}
     closed = {key: values for key, values in table.items() if key[0] in CLOSED_LOOP}
     paced = {key: values for key, values in table.items() if key not in closed}
@@ -72,6 +79,27 @@ def bars(table, titles):
         panel.set_title(title, fontsize=10)
     panels[0].set_yticks(range(len(table)), [f"{case}: {NAMES[system]}" for case, system in table])
     panels[0].invert_yaxis()
+    return figure
+
+
+def curves(records: list[dict[str, Any]]) -> Figure:
+    """A line through the medians, at the rates that every run served, and a dot for each run."""
+    figure = Figure(figsize=(7.5, 3.8), layout="constrained")
+    panel = figure.subplots()
+    for system in dict.fromkeys(record["system"] for record in records):
+        runs = [record["figures"] for record in records if record["system"] == system]
+        at_rate: dict[int, list[float]] = defaultdict(list)
+        for name, p99_us in (figure for run in runs for figure in run.items()):
+            at_rate[int(name.split()[-1])].append(p99_us / 1000)
+        medians = {rate: statistics.median(it) for rate, it in at_rate.items() if len(it) == len(runs)}
+        panel.plot(list(medians), list(medians.values()), color=COLOURS[system], label=NAMES[system])
+        for rate, it in at_rate.items():
+            panel.scatter([rate] * len(it), it, color=COLOURS[system], s=7)
+    panel.set(xscale="log", yscale="log", xlabel="requests a second, of which 5% are writes", ylabel="read p99, ms")
+    panel.xaxis.set_major_formatter("{x:,.0f}")
+    panel.yaxis.set_major_formatter("{x:g}")
+    panel.grid(color="#eeeeee")
+    figure.legend(frameon=False, loc="outside upper center", ncols=4, fontsize=9)
     return figure
 
 

@@ -180,19 +180,24 @@ fn an_inquiry_finds_an_attempt_that_others_have_built_on_unless_the_members_have
 /// As when flushes are slow: each inquiry stores the attempt's value under a new tag, and runs out of time.
 #[test]
 fn a_plain_write_is_known_by_its_value_once_the_members_have_forgotten_its_attempt() {
-    let (mut shard, write) = (Script::serving(5, 4), set(0, "slow"));
-    let (job, offer) = offered(&mut shard, &write, &ALL);
-    shard.submit_to(job, acceptance(&write, &offer).into());
-    shard.deliver_for(job, Store, &ALL);
-    shard.lose_messages();
-    let first = shard.begin_change(inquiry(&write, &offer), &ALL);
-    shard.deliver_for(first, Store, &ALL);
-    shard.lose_messages();
-    forget(&mut shard);
+    for is_settled in [true, false] {
+        let (mut shard, write) = (Script::serving(5, 4), set(0, "slow"));
+        let (job, offer) = offered(&mut shard, &write, &ALL);
+        shard.submit_to(job, acceptance(&write, &offer).into());
+        shard.deliver_for(job, Store, &ALL);
+        shard.lose_messages();
+        let first = shard.begin_change(inquiry(&write, &offer), &ALL);
+        shard.deliver_for(first, Store, &ALL);
+        if is_settled {
+            shard.finish(first, &ALL);
+        }
+        shard.lose_messages();
+        forget(&mut shard);
 
-    let found = run(&mut shard, inquiry(&write, &offer), &ALL);
-    assert_eq!(found, Outcome::Resolved(Some(offer.id.proposal)));
-    assert_eq!(shard.read(&ALL), value("slow"));
+        let found = run(&mut shard, inquiry(&write, &offer), &ALL);
+        assert_eq!(found, Outcome::Resolved(Some(offer.id.proposal)));
+        assert_eq!(shard.read(&ALL), value("slow"));
+    }
 }
 
 /// None of these attempts was stored, and a rival has written "same" above them.

@@ -93,15 +93,23 @@ class Build:
             audit = 'exec testing/audit/run --pawl "$PAWL" --out "$TMPDIR/audit" --only "$0"'
             yield Job(f"audit {trial}", ["sh", "-c", audit, trial], ROOT, environment, needs)
 
-        needs = (beside_the_build("install for bugs", "testing/bugs/run", "--install"),)
-        for script in sorted(ROOT.glob("testing/bugs/**/*.py")):
-            if not script.stem.endswith("rig"):
-                name = str(script.relative_to(ROOT / "testing"))
-                yield Job(name, ["testing/bugs/run", f"testing/{name}"], ROOT, environment, needs)
+        yield from self.scripts(set(ROOT.glob("testing/bugs/**/*.py")) - timed_scripts())
 
         # The other tests move shards under stock clients and the library. These are the remaining ways.
         for way in ("--instances=8", "--proxies=2"):
             yield Job(f"grow-and-shrink {way}", [pawl, "chaos", "grow-and-shrink", way, reports])
+
+    def scripts(self, paths: set[Path]) -> Iterator[Job]:
+        needs = (beside_the_build("install for bugs", "testing/bugs/run", "--install"),)
+        for script in sorted(paths):
+            if not script.stem.endswith("rig"):
+                name = str(script.relative_to(ROOT / "testing"))
+                yield Job(name, ["testing/bugs/run", f"testing/{name}"], ROOT, {"PAWL": str(self.folder / "pawl")}, needs)
+
+
+def timed_scripts() -> set[Path]:
+    lines = (ROOT / "testing/bugs/timed.txt").read_text().splitlines()
+    return {ROOT / f"testing/bugs/mended/{name}.py" for name in lines if not name.startswith("#")}
 
 
 def lines_of(*command: str) -> list[str]:

@@ -63,8 +63,20 @@ Both limits were read again for any case in which the facts are in sight.
 | That machine gives no command until the disks have gone back | Byte for byte, an ordinary resume | A limit |
 | A node that was added after the backup runs on | Its peers refuse its key, and nobody called it | It now fetches a refusing peer's manifest, and exits if that replaces its history and lacks it |
 | Any other node runs on, and the restore lists its history | A manifest that follows its own | It takes that, as before |
-| The restore does not list its history | A rival, exactly as the restored nodes do | A limit. If each side stopped, one returning node would halt a restore |
+| It answers the restore, with other keys or from a history that the restore will not list | That it runs, and will never join | The restore used to go on. It now refuses, and names the node |
+| The restore neither sees it nor lists its history | A rival, exactly as the restored nodes do | A limit. If each side stopped, one returning node would halt a restore |
 | It is cut off from the restored nodes, with a quorum of its own | A partition | A limit |
+
+### Why no server can mend the rest
+
+**Nodes that the restore cannot see.** Take a cluster that has moved to other machines. In one run nothing else happens, and it must serve. In the other, somebody restores a backup on the first machines, out of its reach. Its nodes get the same messages in both runs, so they serve in both.
+The restore cannot refuse either. It sees silence at the backup's addresses and knows of no others, just as when every later machine has burnt.
+
+**Rivals in reach of each other.** Neither manifest says which restore came last, and only clocks could. So any rule for the nodes treats both sides alike: both serve, or both stop. If both stop, one forgotten node halts the restored cluster, [as it did when we built that](dates-of-restores.md#waiting-for-the-operator-when-two-histories-meet).
+To stop only for a rival that serves would spare that case, and we did not build it. It shortens the wrong answers and does not end them, since the two sides need never meet. It would also let a host that has kept old copies halt the restored cluster whenever it likes.
+
+**An old receipt.** In one run a machine stops the cluster, and later resumes it. In the other, a colleague has meanwhile resumed with `--accept-old-folder`, and the folder and every disk have been put back. The command reads the same receipt, folder and disks in both, and the first must need no flag.
+The colleague's flag is the step that nothing records here, which is why the guide has the receipt deleted then.
 
 ## Lists from before they named their history
 
@@ -72,3 +84,5 @@ Two such lists go by their serials, as they did in the release that signed them.
 Nor does one replace a list that was signed in a later history, and the first resume or salvage begins one before anything serves.
 
 Release 0.2.0 removed a password only by leaving it out. If a second folder or a restore left a higher list that has it, the upgrade takes that for a colleague's later change, which it looks just like. This is from reading the code.
+
+To refuse was considered. Nodes would have to stop taking such lists from one another, and could then not be upgraded one at a time while an earlier release still signs them. A command alone cannot refuse in time, since nodes that are in touch have already ranked the two under the old release.

@@ -54,7 +54,24 @@ The disks cannot tell a restore from a mistake, but the operator has said: a res
 | Leave such disks out of a redo | The same, and silently |
 | Ask, if they would change a key | Chosen. `--other-history` already answers that question for a restore from a stop |
 
-With the excuse gone, `pawl-sim chains --from 0 --seeds 1500` passes, and asks 115 times. A restore that was made without the flag, or by an earlier release, has no mark.
+With the excuse gone, `pawl-sim chains --from 0 --seeds 1500` passes, and asks 115 times.
+
+### A restore with no mark
+
+A restore needs no flag if only registers have changed since its snapshots, and earlier releases marked none. Such a restore is, byte for byte, a mistaken salvage. But `--redo` is the operator's word about one salvage, the last. The fault was to apply it to others: to an earlier one, to another shard's, or to the one before a mistake that was cut short.
+
+| Option | Verdict |
+|---|---|
+| Ask before every redo that changes a key | It asks what `--redo` has just said, and breaks every script that redoes a salvage |
+| Leave `LOST` whatever an earlier salvage left out | One power cut after a mistake would cost every version that a redo brings back now |
+| Ask, with `--other-history` as the answer | After a restore and a mistake in two attempts, neither `drop` nor `keep` is right |
+| Ask, with the ballot of the first wrong salvage as the answer | Chosen. It needs no mark, so it covers earlier releases and colleagues' folders |
+
+A first form asked about the salvage before the last. After three, to follow its advice would have left out the first unasked. So it now names each salvage whose leavings would change a key.
+
+**The cost** is a question when a sound salvage lies between the mistake and its redo, or the mistake took two attempts. The chains now restore without the flag where the receipt allows it.
+
+**What is left.** If the last salvage was an unmarked restore, `--redo` undoes it, as it was told to. Its report gives that salvage's time before the yes.
 
 ## What the model excuses
 

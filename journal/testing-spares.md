@@ -42,9 +42,27 @@ With that, neither run shows. `small_side_undoes_replacement` plays the first.
 
 Refusing the minority's command was the other choice. But a spare must be added when a salvage or a readmission lacks nodes, which is just when no such quorum answers.
 
-## What is left
+## A minority that signs more often
 
 If neither side of a partition has an admission's quorum of every cell, neither serial has the time in it. The side that signs more often then tends to win.
-In the second run, six spares on the small side outranked the readmission, and three processes ended. By the same reasoning a replacement can lose, if it was signed while some cell lacked that quorum or some shard did not serve. That was not run.
+In the second run, six spares on the small side outranked the readmission, and three processes ended. By the same reasoning a replacement can lose, if it was signed while some cell lacked that quorum or some shard did not serve.
+
+Neither gives a stale read. [No answer depends on which machine has a number](../docs/protocol/replacement.md#replacing-a-node), and processes that end are like any others that restart. But the old machine was promised to stay out.
+
+| Option | Verdict |
+|---|---|
+| Date every replacement and readmission | An old copy that saw only rolled-back nodes would outrank the step of a move, which loses data |
+| Give a spare a smaller step in the serial | It only takes more commands |
+| Refuse unless an admission's quorum answers | Five clone-safe nodes with two dead could be given no spare and no new host |
+| Refuse while the *silent* voters are enough for a check | Chosen, for nodes, hosts and keys. Dead machines are silent too, so `--accept-old-folder` gives the operator's word |
+
+[A test](../tools/cli/tests/processes/moves/spares.rs) pauses seven of nine nodes, and `small_side_undoes_replacement` now needs the flag.
+
+## What is left
+
+A replacement or a readmission can still be outranked, with the same effects and no others:
+
+- by a colleague who gives that flag, or who on the other side replaces a node with `--despite-halt`, readmits, salvages, resumes or moves a shard;
+- by an old copy of the folder, while every node that has heard of it is off.
 
 `pawl replace --node 3` also left node 3's second machine running, and said that the old machine was shut out. It now says how to name the second.

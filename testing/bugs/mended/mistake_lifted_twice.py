@@ -5,6 +5,7 @@ written or reset after it.
 In the control there is no planned stop, so no epoch lies between the two salvages.
 """
 
+import json
 import time
 
 from rig import CONTROL, main, say
@@ -33,6 +34,7 @@ def scenario(rig):
     rig.restore("wrong", *rig.nodes)
     salvage(rig)
     say("a salvage on the wrong disks")
+    mistake = json.loads((rig.dir / "operator/ledgers.json").read_text())["shards"][0]["ballot"]
 
     if not CONTROL:
         rig.must("stop")
@@ -48,7 +50,7 @@ def scenario(rig):
 
     rig.kill(*rig.nodes)
     rig.restore("right", 0, 1, 2, 3)
-    salvage(rig, "--redo")
+    salvage(rig, "--redo", f"--since={mistake}")
     found = rig.ask(0, "PAWL.GET", "key", seconds=10)
     say("a salvage with four right disks; PAWL.GET key ->", found)
     return found != [2, "current"]

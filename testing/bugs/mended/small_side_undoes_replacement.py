@@ -31,7 +31,7 @@ def scenario(rig: Rig) -> bool:
     rig.cut([OLD, MATE, COLLEAGUE], [*rest, SPARE, OPERATOR])
     run_on(OPERATOR, rig.dir, "replace", f"--node={OLD}", "--yes")
     if not CONTROL:
-        run_on(COLLEAGUE, copy, "add", ip(10), "--rack=a", "--spare")
+        run_on(COLLEAGUE, copy, "add", ip(10), "--rack=a", "--spare", "--accept-old-folder")
     rig.mend()
 
     has_exited = until(lambda: rig.running[OLD].poll() is not None, 40)

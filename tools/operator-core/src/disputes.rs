@@ -28,6 +28,8 @@ pub(super) struct Histories<'a> {
     pub reports: Reports<'a>,
     /// What was last so before this epoch is left out. That is the last restore, if the operator stays with it.
     pub since: Epoch,
+    /// So is a history that a salvage before this one left out. The operator has said that those were right.
+    pub first_mistake: Epoch,
 }
 
 /// What one history has of a key.
@@ -67,6 +69,20 @@ impl Histories<'_> {
         let older = found.iter().flat_map(|it| &it.1).filter(|it| it.epoch < restore);
         let nodes = BTreeSet::from_iter(older.flat_map(|it| &it.holders).map(|it| it.node));
         Ok(Vec::from_iter(nodes))
+    }
+
+    /// The salvages before this one that a redo would undo in part, each with the members that have what it left out.
+    pub fn salvages_undone_before(
+        &self,
+        ballot: Epoch,
+        ask: &mut impl Ask,
+    ) -> Result<BTreeMap<Epoch, BTreeSet<NodeId>>, NodeId> {
+        let (disks, mut undone) = (self.disks(true, ask)?, BTreeMap::<_, BTreeSet<_>>::new());
+        let found = self.changes(&disks, ask)?;
+        for side in found.iter().flat_map(|it| &it.1).filter(|it| it.missed < ballot) {
+            undone.entry(side.missed).or_default().extend(side.holders.iter().map(|it| it.node));
+        }
+        Ok(undone)
     }
 
     pub fn disputes(&self, ask: &mut impl Ask) -> Result<Vec<Dispute>, NodeId> {
@@ -166,7 +182,9 @@ impl Histories<'_> {
         // A reset or an erasure has ended whatever came before it, in every history.
         let later = holdings.iter().filter(|it| it.epoch() >= self.since);
         for holding in later.filter(|it| it.epoch() >= removed_in) {
-            if let Some(missed) = self.salvage_missed_by(holding, base.epoch) {
+            if let Some(missed) = self.salvage_missed_by(holding, base.epoch)
+                && missed >= self.first_mistake
+            {
                 by_salvage.entry(missed).or_default().push(holding);
             }
         }

@@ -41,6 +41,10 @@ pub struct Ledger {
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
     pub(super) unvouched: Vec<Epoch>,
+    /// The ballot of the last salvage that this copy began, unless that was a redo. 0 if there has been none since
+    /// it caught up.
+    #[serde(default)]
+    pub(super) salvage_begun: Epoch,
     /// The operator has allowed the next opening to be a restore. A command that is run again need not say so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_restoring: bool,
@@ -173,6 +177,20 @@ impl Ledger {
     /// On the operator's word that the disks may be backups. No redo then takes what they lack without asking.
     pub fn allow_restore(&mut self) {
         self.is_restoring = true;
+    }
+
+    /// Whether that word is waiting for the next opening.
+    pub fn may_be_restoring(&self) -> bool {
+        self.is_restoring
+    }
+
+    /// The ballot of the last salvage that is known to have begun, other than a redo. 0 if there was none.
+    pub(super) fn last_salvage_begun(&self) -> Epoch {
+        match self.salvage_begun {
+            // Another copy or an earlier release may have begun one. A redo that changed nothing then counts too.
+            0 => self.unvouched.iter().copied().fold(self.past.last_plain_salvage(), Epoch::max),
+            ballot => ballot,
+        }
     }
 
     /// Whether this member waits for the vouch that is on record.

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::{Ledger, date_of};
 
 /// Ballots were counted, in 32 bits, until the release that also began to stamp disks.
-pub(crate) const LAST_COUNTED_EPOCH: Epoch = u32::MAX as Epoch;
+pub const LAST_COUNTED_EPOCH: Epoch = u32::MAX as Epoch;
 /// Set in the eras of commit 3fe51b93, which were hashes.
 const HASHED: Era = 1 << 63;
 /// A command gave out the ballots of one step within this time.

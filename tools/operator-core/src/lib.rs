@@ -47,7 +47,7 @@ use self::ledger::Vouch;
 pub use self::left_out::missing_disks;
 pub use self::mover::{MoveStep, Mover};
 pub use self::notes::{DiskStatus, NoteTaker, Notes};
-pub use self::objections::{Loss, Objection, SalvageChoices, proof_of_loss};
+pub use self::objections::{Loss, Mistakes, Objection, SalvageChoices, proof_of_loss};
 pub use self::past::Past;
 pub use self::receipt::Receipt;
 pub use self::removals::Removals;
@@ -122,8 +122,8 @@ pub struct Procedure {
     /// epoch could go on, a record left on some disk would outrank the writes that came after it.
     /// The record then goes into the ledger.
     has_ended_epoch: bool,
-    /// The operator says that the earlier salvages were right.
-    confirms: bool,
+    /// Whether the operator says that an earlier salvage was wrong, if anything has been said.
+    redo: Option<bool>,
     /// Of a redone salvage's disputes.
     outcomes: Vec<Record>,
     /// The copies that a salvage must take in: those that the operator has seen, or else those of its first attempt.
@@ -174,7 +174,7 @@ impl Procedure {
             reset: None,
             erased: Prefixes::default(),
             has_ended_epoch: false,
-            confirms: false,
+            redo: None,
             outcomes: Vec::new(),
             shown: Vec::new(),
             attempt: None,
@@ -357,8 +357,12 @@ impl Procedure {
             return Err(Obstacle::Interrupted);
         }
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
+        let ballot = ledger.next_ballot(self.issuer);
+        if self.goal == Goal::Salvage && self.redo != Some(true) {
+            ledger.salvage_begun = ballot;
+        }
         self.attempt = Some(Attempt {
-            ballot: ledger.next_ballot(self.issuer),
+            ballot,
             members,
             salvage: (self.goal == Goal::Salvage).then(|| Salvage::new(ledger, &connected)),
             earlier_losses: self.lossy_links.len(),
@@ -499,7 +503,7 @@ impl Procedure {
         }
         let era = ledger.next_era(self.goal, attempt.ballot);
         let epoch = attempt.ballot;
-        let confirmed = if self.confirms { ledger.last_epoch() } else { 0 };
+        let confirmed = if self.redo == Some(false) { ledger.last_epoch() } else { 0 };
         let vouch = Vouch { epoch, members: attempt.members, digest, era, confirmed };
         ledger.record_vouch(
             vouch,

@@ -1,6 +1,6 @@
 //! When a salvage must not go ahead without the operator's word.
 
-use pawl_core::{Finding, Inquiry, Membership, NodeId, Report, ShardId};
+use pawl_core::{Epoch, Finding, Inquiry, Membership, NodeId, Report, ShardId};
 
 use super::disputes::{Dispute, Histories};
 use super::links::shows_all;
@@ -13,11 +13,41 @@ use super::{Goal, Ledger, Notes, Procedure, Reports};
 pub struct SalvageChoices {
     /// Whether an earlier salvage was made from the wrong disks.
     pub redo: Option<bool>,
+    pub mistakes: Mistakes,
     pub despite_stop: bool,
     /// Whether a restore was a mistake, so that the writes which it left behind are wanted.
     pub keep_other_history: Option<bool>,
     pub accept_loss: bool,
     pub revive_deleted: bool,
+}
+
+/// The salvages that a redo is about. No disk can tell a mistake from a restore, so only the operator's word does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistakes {
+    /// The cluster's last salvage, which had this ballot. Nothing has been said of earlier ones.
+    Last(Epoch),
+    /// Every salvage from this ballot on. The earlier ones were right.
+    Since(Epoch),
+}
+
+impl Mistakes {
+    /// Of all the shards' ledgers, since the last salvage may have been of only some, or cut short.
+    pub fn last_of(ledgers: &[Ledger]) -> Mistakes {
+        Mistakes::Last(ledgers.iter().map(Ledger::last_salvage_begun).fold(0, Epoch::max))
+    }
+
+    /// The ballot of the first.
+    pub fn first(self) -> Epoch {
+        let (Mistakes::Last(ballot) | Mistakes::Since(ballot)) = self;
+        ballot
+    }
+}
+
+impl Default for Mistakes {
+    /// Every salvage is then in doubt.
+    fn default() -> Mistakes {
+        Mistakes::Last(Epoch::MAX)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +66,8 @@ pub enum Objection {
     /// These members have what a salvage left out that the operator allowed to be a restore. If it was one, a redo
     /// would undo it. If not, they may have the only copies of acknowledged writes.
     RedoUndoesRestore(Vec<NodeId>),
+    /// The same for the salvage of this ballot, which came before the one that the operator calls a mistake.
+    RedoUndoesEarlierSalvage(Epoch, Vec<NodeId>),
     /// See [`proof_of_loss`].
     ProvenLoss,
     /// Every disk has missed a reset or an erasure that the ledger cannot repeat, or may have.
@@ -88,6 +120,16 @@ impl SalvageChoices {
         if self.redo == Some(true) && self.keep_other_history.is_none() {
             let members = histories.members_that_undo_a_restore(&mut ask)?;
             found.extend(any(members).map(Objection::RedoUndoesRestore));
+        }
+        if let Mistakes::Last(last) = self.mistakes
+            && self.redo == Some(true)
+            && self.keep_other_history != Some(true)
+        {
+            let undone = histories.salvages_undone_before(last, &mut ask)?.into_iter();
+            let later = undone.filter(|it| it.0 > ledger.past.last_restore(salvage.latest));
+            found.extend(later.map(|(ballot, members)| {
+                Objection::RedoUndoesEarlierSalvage(ballot, Vec::from_iter(members))
+            }));
         }
         if self.redo.is_none() {
             found.extend(
@@ -177,7 +219,7 @@ impl SalvageChoices {
     /// `shown` are the copies that the objections were about, less any that are superfluous.
     pub fn procedure(self, membership: &Membership, shard: ShardId, shown: Reports) -> Procedure {
         Procedure {
-            confirms: self.redo == Some(false),
+            redo: self.redo,
             shown: shown.to_vec(),
             ..Procedure::new(membership, shard, Goal::Salvage)
         }
@@ -191,7 +233,11 @@ impl SalvageChoices {
     ) -> Histories<'a> {
         let stays_with_restore = self.redo == Some(true) && self.keep_other_history == Some(false);
         let since = if stays_with_restore { ledger.past.last_restore(salvage.latest) } else { 0 };
-        Histories { ledger, salvage, reports, since }
+        let first_mistake = match self.mistakes {
+            Mistakes::Since(first) if self.redo == Some(true) => first,
+            _ => 0,
+        };
+        Histories { ledger, salvage, reports, since, first_mistake }
     }
 
     fn rehearse(self, ledger: &Ledger, reports: Reports) -> (Ledger, Salvage) {

@@ -215,7 +215,18 @@ impl ShardPast {
         self.since(0).rfind(|it| it.cause.may_be_salvage()).map_or(0, |it| it.last)
     }
 
-    /// The last salvage up to this epoch that may have been a restore, or 0.
+    /// The last salvage that is not known to have been a redo, or 0. An earlier release gave one command's shards
+    /// different ballots, of which this is the first.
+    pub fn last_plain_salvage(&self) -> Epoch {
+        let ballots = self.since(0).filter_map(|it| match it.cause {
+            Cause::Resume | Cause::Reset | Cause::Restore | Cause::Redo { .. } => None,
+            Cause::Salvage | Cause::Rollback { .. } => Some(it.first),
+            Cause::Unknown => Some(it.last),
+        });
+        ballots.fold(0, Epoch::max)
+    }
+
+    /// The last salvage up to this epoch that the operator allowed to be a restore, or 0.
     pub fn last_restore(&self, last: Epoch) -> Epoch {
         let restore = self.since(0).rfind(|it| it.cause == Cause::Restore && it.last <= last);
         restore.map_or(0, |it| it.last)

@@ -23,10 +23,14 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     node: NewNode,
+    /// Go on though too many voters are silent to show that this is the newest copy of the operator's folder
+    #[arg(long)]
+    accept_old_folder: bool,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
+    fleet.is_taken_for_newest = args.accept_old_folder;
     let reports = behind::refuse_old_keys(&fleet, &[])?;
     let new = NewNode { aliases: fleet.folder().shared_names(&reports), ..args.node.clone() };
     behind::claim_any_rotation(&mut fleet)?;

@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", num_args = 1.., group = "change")]
     #[arg(conflicts_with_all = ["node", "hosts", "names", "dropped"])]
     install: Vec<PathBuf>,
-    /// Go on though no node answers to show that this is the newest copy of the operator's folder
+    /// Go on though too few nodes answer to show that this is the newest copy of the operator's folder
     #[arg(long)]
     accept_old_folder: bool,
 }
@@ -70,6 +70,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     {
         Some(Ok(mut fleet)) => {
             behind::refuse_if_shut_out(&mut fleet)?;
+            fleet.is_taken_for_newest = args.accept_old_folder;
             Command { fleet, can_sign: Ok(()) }
         }
         other => Command {

@@ -64,6 +64,9 @@ pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<
     if !is_down && ledgers.saved().history == last {
         return Ok(());
     }
+    if is_down && ledgers.shards().iter().any(Ledger::may_be_restoring) {
+        fleet.refuse_if_any_runs_apart()?;
+    }
     fleet.outrank_this_machine();
     if is_down {
         draw_id(fleet, ledgers)?;

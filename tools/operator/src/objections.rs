@@ -29,12 +29,18 @@ pub(crate) fn refuse_if_any(
     let objections =
         found.into_iter().flat_map(|(shard, all)| all.into_iter().map(move |it| (shard, it)));
     let groups = words::group(objections).into_iter();
-    let text = String::from_iter(groups.map(|(it, shards)| explain(survey, it, shards) + "\n"));
+    let text =
+        String::from_iter(groups.map(|(it, shards)| explain(survey, choices, it, shards) + "\n"));
     ensure!(text.is_empty(), "{text}Nothing was changed.");
     Ok(())
 }
 
-fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> String {
+fn explain(
+    survey: &Survey,
+    choices: SalvageChoices,
+    objection: Objection,
+    shards: Vec<ShardId>,
+) -> String {
     let shards = words::list("shard", shards);
     match objection {
         Objection::SpoilsStop(nodes) => format!(
@@ -67,6 +73,15 @@ fn explain(survey: &Survey, objection: Objection, shards: Vec<ShardId>) -> Strin
              If that was a restore, add --other-history=drop, which redoes only the salvages since.\n  \
              If it was a mistake too, add --other-history=keep.",
             words::list("node", nodes)
+        ),
+        Objection::RedoUndoesEarlierSalvage(ballot, nodes) => format!(
+            "some copies have what {} left out, and that was not the last: {shards} on {}.\n  \
+             If it was a mistake, add --since {ballot}, which redoes it and every later one.\n  \
+             If it was right, or was a restore, name the first that was wrong. --since {} redoes only {}.",
+            words::salvage(ballot),
+            words::list("node", nodes),
+            choices.mistakes.first(),
+            words::salvage(choices.mistakes.first())
         ),
         Objection::ProvenLoss => format!(
             "too few disks of {shards} are intact, as the report shows.\n  \

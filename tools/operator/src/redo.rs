@@ -34,8 +34,10 @@ pub(crate) fn compare(
         let (lost, won): (Vec<_>, Vec<_>) =
             disputes.values().flatten().partition(|it| it.outcome.is_bare());
         println!(
-            "\nAnother history has a higher version of {}, which will be put in force.\n\
+            "\nThis redoes {}, and any later one.\n\
+             Another history has a higher version of {}, which will be put in force.\n\
              The histories disagree about {} more, which will read LOST until written.",
+            words::salvage(choices.mistakes.first()),
             words::registers(won.len() as u64),
             words::registers(lost.len() as u64),
         );

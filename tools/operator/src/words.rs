@@ -5,7 +5,9 @@ use std::env;
 use std::path::Path;
 use std::time::Duration;
 
-use pawl_core::{Membership, Micros, QuorumRule};
+use pawl_core::{Epoch, Membership, Micros, QuorumRule};
+use pawl_operator_core::date_of;
+use pawl_operator_core::legacy::LAST_COUNTED_EPOCH;
 use pawl_trust::Manifest;
 
 pub(crate) const IF_SHUT_OUT: &str = "After `pawl rotate-keys`, use the newest copy of the folder. If this is the \
@@ -57,6 +59,13 @@ pub(crate) fn planned_stop(unix_time: Option<Micros>) -> String {
         let at = time::OffsetDateTime::UNIX_EPOCH + Duration::from_micros(micros);
         format!("the planned stop of {} {:02}:{:02} UTC", at.date(), at.hour(), at.minute())
     })
+}
+
+pub(crate) fn salvage(ballot: Epoch) -> String {
+    match ballot > LAST_COUNTED_EPOCH {
+        true => format!("the salvage of {}", second(date_of(ballot))),
+        false => format!("the salvage with ballot {ballot}"),
+    }
 }
 
 /// "2027-01-08 09:30:05 UTC", which is never later than the time given.

@@ -4,7 +4,7 @@ use pawl_core::{
     Action, HEALING, MINUTE, Membership, Order, Prefixes, Record, Tag, is_remembered, serving_peers,
 };
 use pawl_operator_core::{
-    Goal, Issuer, MoveStep, Mover, Objection, Obstacle, Procedure, SalvageChoices, Step,
+    Goal, Issuer, Mistakes, MoveStep, Mover, Objection, Obstacle, Procedure, SalvageChoices, Step,
 };
 
 use super::model::{Change, Held};
@@ -188,12 +188,24 @@ impl Chain<'_> {
             let is_resumable = ledger.stopped().is_some() && choices.redo != Some(true);
             !(is_resumable || is_owed || is_remembered(script.membership(), &reports))
         });
+        choices.mistakes = Mistakes::last_of(&self.desk.folder.ledgers);
         for &shard in &halted {
             for objection in self.objections(shard, *choices) {
                 self.tell(format!("shard {shard} meets {objection:?}"));
-                if !matches!(objection, Objection::RedoUndoesRestore(_)) {
+                if !matches!(
+                    objection,
+                    Objection::RedoUndoesRestore(_) | Objection::RedoUndoesEarlierSalvage(..)
+                ) {
                     self.require(answer(&objection, choices), || "that has no cause".into());
                 }
+            }
+        }
+        for &shard in &halted {
+            if let [.., Objection::RedoUndoesEarlierSalvage(..)] =
+                self.objections(shard, *choices)[..]
+            {
+                self.note(Met::RedoAskedAboutAnEarlierSalvage);
+                choices.mistakes = Mistakes::Since(self.first_ballot_of_mistake);
             }
         }
         // Every restore of a chain is meant.

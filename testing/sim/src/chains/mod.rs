@@ -16,7 +16,7 @@ use std::fmt::Display;
 use std::ops::Range;
 
 use clap::ValueEnum;
-use pawl_core::{Membership, Micros, NodeId, QuorumRule};
+use pawl_core::{Epoch, Membership, Micros, NodeId, QuorumRule};
 use rayon::prelude::*;
 
 use self::desk::{Desk, Folder, Manifest};
@@ -48,6 +48,8 @@ pub enum Met {
     ProvenLoss,
     RedoOfAMistakeGivenUp,
     RedoAskedAboutARestore,
+    RedoAskedAboutAnEarlierSalvage,
+    RestoreWithoutTheFlag,
     RegisterMendedByRedo,
     RedoWithoutSnapshots,
     TwoValuesOfOneVersion,
@@ -94,6 +96,8 @@ struct Chain<'a> {
     /// Those that restores have replaced.
     lost_folders: Vec<Folder>,
     model: Model,
+    /// No attempt at the last mistaken salvage had a lower one, and no earlier salvage had one as high.
+    first_ballot_of_mistake: Epoch,
     /// Since the last mistaken salvage.
     changes: Vec<Change>,
     events: Vec<Event>,
@@ -138,6 +142,7 @@ impl Chain<'_> {
             snapshots: Vec::new(),
             lost_folders: Vec::new(),
             model: Model::default(),
+            first_ballot_of_mistake: 0,
             changes: Vec::new(),
             events: Vec::new(),
             last_number: 0,

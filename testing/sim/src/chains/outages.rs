@@ -136,6 +136,8 @@ impl Chain<'_> {
         let is_earlier = |&it: &usize| self.has_lost_nothing_since(&self.snapshots[it].events);
         let wrong = self.dice.pick(&Vec::from_iter((0..=right).filter(is_earlier)));
         self.events.push(Event::Mistaken);
+        let ballots = self.desk.folder.ledgers.iter().map(Ledger::last_ballot);
+        self.first_ballot_of_mistake = ballots.fold(0, u64::max) + 1;
         (right, wrong)
     }
 
@@ -212,7 +214,7 @@ impl Chain<'_> {
         }
     }
 
-    /// The operator gives the flag. Without it, a machine must refuse a folder that stands anywhere but where the
+    /// The operator gives the flag, at least where it is needed. Without it, a machine must refuse a folder that stands anywhere but where the
     /// machine last saw it.
     fn ask_for_a_restore(&mut self) {
         let knows_no_other = self.desk.machine.edition == Some(self.desk.folder.edition);
@@ -226,6 +228,9 @@ impl Chain<'_> {
             self.desk.take_as_newest();
         } else {
             self.require(knows_no_other, || "a restore needs no flag".into());
+            if self.dice.chance(0.7) {
+                return self.note(Met::RestoreWithoutTheFlag);
+            }
         }
         let mut ledgers = self.desk.folder.ledgers.clone();
         ledgers.iter_mut().for_each(Ledger::allow_restore);

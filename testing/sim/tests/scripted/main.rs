@@ -56,7 +56,7 @@ mod unsteady_members;
 mod watches;
 
 use pawl_core::{Entry, NodeId, Outcome, RackId, Record, Tag};
-use pawl_operator_core::{Goal, Objection, Procedure, SalvageChoices, Step};
+use pawl_operator_core::{Goal, Mistakes, Objection, Procedure, SalvageChoices, Step};
 use pawl_sim::script::{ALL, Job, KEY, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
@@ -97,6 +97,7 @@ fn reset_to_version_1(shard: &mut Script) {
 /// What the operator says with `--redo`.
 const REDO: SalvageChoices = SalvageChoices {
     redo: Some(true),
+    mistakes: Mistakes::Since(0),
     despite_stop: false,
     keep_other_history: None,
     accept_loss: false,

@@ -4,7 +4,8 @@ use pawl_core::{Entry, MINUTE, Operation, Prefixes, Record, Tag};
 use pawl_operator_core::Goal::{Init, Resume, Salvage, Stop};
 use pawl_operator_core::legacy;
 use pawl_operator_core::{
-    Issuer, Loss, Objection, Past, Procedure, Removals, SalvageChoices, Step, proof_of_loss,
+    Issuer, Loss, Mistakes, Objection, Past, Procedure, Removals, SalvageChoices, Step,
+    proof_of_loss,
 };
 use pawl_sim::Image;
 use pawl_sim::script::*;
@@ -285,6 +286,7 @@ fn no_other_choice_redoes_a_salvage() {
     shard.roll_back(&[E], &unrestored);
     let mut choices = SalvageChoices {
         redo: None,
+        mistakes: Mistakes::Since(0),
         despite_stop: true,
         keep_other_history: Some(true),
         accept_loss: true,

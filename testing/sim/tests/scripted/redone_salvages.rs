@@ -2,7 +2,7 @@
 
 use pawl_core::{Action, Failure, NodeId, Order, Outcome, Prefixes, Record, Tag, Test, Write};
 use pawl_operator_core::Goal::{Resume, Salvage, Stop};
-use pawl_operator_core::{Objection, Procedure, SalvageChoices, Step};
+use pawl_operator_core::{Mistakes, Objection, Procedure, SalvageChoices, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -69,6 +69,59 @@ fn a_redo_undoes_a_restore_only_on_the_operators_word() {
             assert_eq!(shard.read(&ALL), value(expected));
         }
     }
+}
+
+/// The restore is an ordinary salvage, as without `--accept-old-folder` or under an earlier release. E is off through it.
+#[test]
+fn a_redo_undoes_no_salvage_before_the_last_unasked() {
+    for (has_recovered, is_elsewhere) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let mut shard = Script::serving(5, 4);
+        let backup = shard.disks();
+        assert_eq!(shard.write(2, "after the backup", &ALL), WRITTEN);
+        shard.roll_back(&ALL_BUT_E, &backup);
+        assert_eq!(shard.operate(Salvage, &ALL_BUT_E), Step::Done);
+        let restore = shard.ledger.last_ballot();
+        if has_recovered {
+            shard.restart(E, shard.disk(E));
+            shard.connect(&ALL);
+        }
+        shard.roll_back(&ALL, &shard.disks());
+
+        // The last salvage is of another shard, or is cut short as soon as it has its ballot.
+        let mut other = shard.clone();
+        other.step(&mut other.procedure(Salvage), &ALL_BUT_E);
+        if !is_elsewhere {
+            shard.ledger = other.ledger.clone();
+        }
+        let last = Mistakes::last_of(&[shard.ledger.clone(), other.ledger]);
+        let asked = shard.objections(SalvageChoices { mistakes: last, ..REDO }, &ALL);
+        assert_eq!(asked, [Objection::RedoUndoesEarlierSalvage(restore, vec![E])]);
+
+        for (since, expected) in [(last.first(), "old"), (restore, "after the backup")] {
+            let mut shard = shard.clone();
+            let choices = SalvageChoices { mistakes: Mistakes::Since(since), ..REDO };
+            assert_eq!(shard.objections(choices, &ALL), []);
+            let mut salvage = shard.salvage_with(choices, &ALL);
+            assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+            assert_eq!(shard.read(&ALL), value(expected));
+        }
+    }
+}
+
+#[test]
+fn a_redo_is_not_itself_taken_for_the_last_salvage() {
+    let mut shard = two_histories(Some((2, Some("lost"))), None, false);
+    let last = |it: &Script| Mistakes::last_of(std::slice::from_ref(&it.ledger));
+    let choices = SalvageChoices { mistakes: last(&shard), ..REDO };
+    assert_eq!(shard.objections(choices, &ALL), []);
+    let mut salvage = shard.salvage_with(choices, &ALL);
+    let orders = shard.next_orders(&mut salvage, &ALL);
+    assert_eq!(last(&shard), choices.mistakes);
+    shard.obey(&orders, &ALL);
+    assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+    assert_eq!((last(&shard), shard.read(&ALL)), (choices.mistakes, value("lost")));
 }
 
 #[test]

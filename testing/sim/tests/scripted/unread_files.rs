@@ -137,7 +137,7 @@ fn with_unread(shard: &Script, node: NodeId, unread: Image) -> Image {
 }
 
 fn choices(redo: Option<bool>) -> SalvageChoices {
-    SalvageChoices { redo, ..SalvageChoices::default() }
+    SalvageChoices { redo, ..crate::REDO }
 }
 
 fn erase(shard: &mut Script, prefix: &[u8]) {

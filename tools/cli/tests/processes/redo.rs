@@ -13,7 +13,14 @@ fn a_node_that_has_rejoined_after_a_mistake_still_has_what_that_lost() {
     cut_power(&cluster);
     assert_says(&succeeds(&cluster, "salvage --yes"), "kept for --redo, on node 4");
     cut_power(&cluster);
-    assert_says(&succeeds(&cluster, "salvage --yes --redo"), "disagree about 3 registers");
+    // The mistake is no longer the last salvage, and might as well have been a restore.
+    let question = fails(&cluster, "salvage --yes --redo");
+    let (_, advice) = question.split_once("If it was a mistake, add ").expect(&question);
+    let since = advice.split(',').next().unwrap();
+    let too_late = format!("salvage --yes --redo --since {}", u64::MAX);
+    assert_says(&fails(&cluster, &too_late), "--since is after the last salvage");
+    let redo = format!("salvage --yes --redo {since}");
+    assert_says(&succeeds(&cluster, &redo), "disagree about 3 registers");
 
     let client = &mut connect(&cluster, 0);
     heals(client, "GET versioned", "current");

@@ -203,6 +203,31 @@ fn a_node_that_is_younger_than_the_backup_and_was_left_running_exits_after_a_res
 }
 
 #[test]
+fn a_restore_is_refused_while_a_node_that_could_never_join_it_runs() {
+    let cluster = launch();
+    succeeds(&cluster, "stop");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    let (backup, later) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    copy_tree(&cluster.dir(), backup.path());
+    start(&cluster, &ALL);
+    for command in ["resume", crate::rotation::BEGIN, crate::rotation::FINISH] {
+        succeeds(&cluster, command);
+    }
+    cluster.kill(&ALL);
+    copy_tree(&cluster.node_dir(4), later.path());
+    fs::remove_dir_all(cluster.dir()).unwrap();
+    copy_tree(backup.path(), &cluster.dir());
+    fs::remove_dir_all(cluster.node_dir(4)).unwrap();
+    copy_tree(later.path(), &cluster.node_dir(4));
+    start(&cluster, &ALL);
+    eventually("node 4 to listen", || cluster.http_get(4, "/healthz").is_ok());
+
+    assert_says(&fails(&cluster, "resume --accept-old-folder"), "other keys are in use at node 4");
+    cluster.kill(&[4]);
+    succeeds(&cluster, "resume --accept-old-folder");
+}
+
+#[test]
 fn a_redo_asks_before_it_undoes_a_restore_from_snapshots() {
     let cluster = launch();
     heals(&mut connect(&cluster, 0), "PAWL.SET key 1 backed-up", "OK");

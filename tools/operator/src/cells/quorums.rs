@@ -34,6 +34,14 @@ impl Survey {
         self.cells().is_none_or(|cells| cells.ids().all(|cell| cells.is_admission(cell, answers)))
     }
 
+    /// Whether the silent voters of some cell are enough for a check, and so for a replacement or a readmission that
+    /// no node in sight has heard of.
+    pub fn may_be_partitioned(&self) -> bool {
+        let is_known = |node| !self.is_silent(node);
+        self.cells()
+            .is_some_and(|cells| !cells.ids().all(|cell| cells.is_admission(cell, is_known)))
+    }
+
     /// Whether the voters in sight can pass checks, and admit the processes that wait, in every cell.
     pub fn is_quorate(&self) -> bool {
         self.is_quorate_in(&self.all_cells())

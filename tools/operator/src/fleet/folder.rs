@@ -113,9 +113,25 @@ impl Fleet {
         &mut self,
         change: impl FnOnce(&mut OperatorFolder) -> Result<T, pawl_trust::Error>,
     ) -> anyhow::Result<T> {
+        if self.gives_orders() && !self.is_taken_for_newest && is_initialised(self.folder())? {
+            self.refuse_if_partitioned()?;
+        }
         let outcome = change(&mut self.folder_to_sign()?)?;
         self.hand_out()?;
         Ok(outcome)
+    }
+
+    /// No quorum could order this command's manifest with one that is signed on the other side.
+    fn refuse_if_partitioned(&mut self) -> anyhow::Result<()> {
+        ensure!(
+            self.wait_until(TURN_WAIT, |survey| !survey.may_be_partitioned()),
+            "too many voters are silent to show that no other copy of the operator's folder has replaced or \
+             readmitted a node, which this could undo. Nothing was signed.\n  Reconnect {}, and run this again. \
+             If no other copy has given a command since they fell silent, and none will, `pawl add` and \
+             `pawl certificate` take --accept-old-folder.",
+            words::list("node", self.survey.absent().filter(|&it| self.survey.is_silent(it)))
+        );
+        Ok(())
     }
 
     /// Signs and saves a changed manifest. Each node is sent it ahead of its next poll or orders.

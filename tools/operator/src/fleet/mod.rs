@@ -34,6 +34,8 @@ const LONGEST_LOAD: Duration = Duration::from_micros(10 * pawl_core::MINUTE);
 pub(crate) struct Fleet {
     /// The last word from each node. It stands until that node answers again or its link fails.
     pub survey: Survey,
+    /// The operator's word that no other copy of the folder gives commands to the nodes that are silent.
+    pub is_taken_for_newest: bool,
     credential: Credential,
     /// A command that only looks follows the nodes' manifest, and saves nothing in the operator's folder.
     is_looking: bool,
@@ -101,6 +103,7 @@ impl Fleet {
         let (survey, (answer, answers)) = (Survey::new(&credential.roster), mpsc::channel());
         let mut fleet = Fleet {
             survey,
+            is_taken_for_newest: false,
             credential,
             is_looking,
             claim,

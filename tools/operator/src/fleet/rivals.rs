@@ -33,6 +33,20 @@ impl Fleet {
         Ok(())
     }
 
+    /// For a restore. Such a node would never take its manifest, and could go on serving what the restore gives up.
+    pub fn refuse_if_any_runs_apart(&self) -> anyhow::Result<()> {
+        let apart = self.nodes_apart().map(|it| it.0).chain(self.survey.with_other_keys());
+        let apart = BTreeSet::from_iter(apart);
+        ensure!(
+            apart.is_empty(),
+            "no shard was opened, since another history or other keys are in use at {}, where clients could go on \
+             reading and writing after a restore.\n  Turn off every node that has not been restored, including any \
+             that were added after the backup, and run this again.",
+            words::list("node", apart)
+        );
+        Ok(())
+    }
+
     /// Gives the histories of the nodes that are apart, and dates this command's numbers above theirs. It leaves out
     /// any whose disks have later epochs, which the ledgers would take for their own.
     pub fn outrank_nodes_apart(&mut self) -> Vec<u64> {
@@ -110,7 +124,9 @@ impl Fleet {
 
     /// The nodes keep those addresses only in memory.
     pub(super) fn sign_outranked_relocations(&mut self) -> anyhow::Result<()> {
-        let may_sign = self.credential.hands_out && self.survey.shards_out_of_sight().is_empty();
+        let may_sign = self.credential.hands_out
+            && self.survey.shards_out_of_sight().is_empty()
+            && !self.survey.may_be_partitioned();
         let Some(roster) = self.relocated_roster().filter(|_| may_sign) else { return Ok(()) };
         for (&machine, (_, addresses)) in &roster.outranked_relocations().0 {
             let (node, host) = (roster.manifest.node_of(machine), &addresses.client.host);

@@ -6,9 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use pawl_core::{NodeId, Report, ShardId};
-use pawl_operator_core::{Goal, Notes, Procedure, SalvageChoices};
+use pawl_operator_core::{Goal, Mistakes, Notes, Procedure, SalvageChoices};
 
 use super::{Args, OtherHistory, PATIENCE, dating, missing, report};
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};
@@ -60,8 +60,15 @@ pub fn run(
     args: &Args,
     left: Vec<ShardId>,
 ) -> anyhow::Result<Option<Withheld>> {
+    let last = Mistakes::last_of(ledgers.shards());
+    ensure!(
+        args.since.is_none_or(|it| it <= last.first()),
+        "--since is after the last salvage, whose ballot was {}. Nothing was changed.",
+        last.first()
+    );
     let choices = SalvageChoices {
         redo: (args.redo || args.no_redo).then_some(args.redo),
+        mistakes: args.since.map_or(last, Mistakes::Since),
         despite_stop: args.despite_stop,
         keep_other_history: args.other_history.map(|it| it == OtherHistory::Keep),
         accept_loss: args.accept_loss || args.consent.only_reports(),

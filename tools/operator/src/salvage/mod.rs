@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use pawl_core::{ShardId, ShardState};
+use pawl_core::{Epoch, ShardId, ShardState};
 use pawl_operator_core::Goal;
 
 use crate::drive::await_disks;
@@ -52,6 +52,10 @@ pub struct Args {
     /// version of a key wins, and any other key on which they disagree reads LOST until it is written
     #[arg(long)]
     pub redo: bool,
+    /// With --redo, every salvage from this ballot on was wrong, and the earlier ones were right. A redo that
+    /// needs to know gives the ballots
+    #[arg(long, requires = "redo", value_name = "BALLOT")]
+    pub since: Option<Epoch>,
     /// The last salvage was right, or was a restore, so leave out the disks from before it, and delete the
     /// files that were kept for --redo. That also works while the shards serve
     #[arg(long, conflicts_with = "redo")]

@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use pawl_chaos::cluster::ReplicaState;
 use pawl_client::{Blocking, Config};
+use pawl_operator_core::date_of;
 use pawl_wire::introduction;
 
 use super::*;
@@ -103,6 +104,27 @@ fn a_cluster_that_trusts_single_copies_replaces_only_a_node_that_is_off() {
     succeeds(&cluster, "resume");
     whole(&cluster);
     assert_holds(&cluster, spare, 1);
+}
+
+/// The silent nodes are a majority, so a colleague may be replacing or readmitting a node among them.
+#[test]
+fn a_minority_signs_a_spare_only_on_the_operators_word_and_outranks_nothing_that_it_missed() {
+    let cluster = launch_with_data(&Plan { shards: 1, ..in_three_racks() });
+    let before = manifest(&cluster);
+    let (shard, all) = (before.membership(0), Vec::from_iter(cluster.nodes()));
+    let pairs = shard.replicas().windows(2);
+    let pair =
+        pairs.into_iter().find(|pair| shard.is_read_quorum(|it| pair.contains(&it))).unwrap();
+    cluster.pause_all(&Vec::from_iter(all.into_iter().filter(|&it| !pair.contains(&(it as u16)))));
+
+    assert_says(&fails(&cluster, "add --spare"), "too many voters are silent");
+    assert_eq!(manifest(&cluster).serial, before.serial);
+
+    let began = UNIX_EPOCH.elapsed().unwrap();
+    succeeds(&cluster, "add --spare --accept-old-folder");
+    let after = manifest(&cluster);
+    assert_eq!(after.spares().count(), 1);
+    assert!(Duration::from_micros(date_of(after.serial)) < began, "its serial has the time in it");
 }
 
 #[test]

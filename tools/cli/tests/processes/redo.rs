@@ -84,7 +84,10 @@ fn rejoined() -> Cluster {
     cluster
 }
 
+/// A command may end before a late node has its epoch. That disk would be of one more history.
 fn cut_power(cluster: &Cluster) {
+    let is_stored = |node| http_get(cluster, node, "/readyz/disk") == "ready\n";
+    eventually("every disk to be whole", || cluster.nodes().all(is_stored));
     restart_replicas(cluster, &ALL.map(|_| Disk::Honest));
     cluster.nodes().for_each(|node| drop(connect(cluster, node)));
     await_halt(cluster);

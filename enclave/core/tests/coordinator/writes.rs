@@ -196,6 +196,26 @@ fn the_spared_replicas_are_queried_if_the_read_quorum_refuses_or_is_late() {
 }
 
 #[test]
+fn a_write_does_not_wait_for_the_spared_replicas_if_the_late_one_answers_after_all() {
+    let mut rig = second_write();
+    rig.answer(&[2], &unwritten(false));
+    rig.wake();
+    assert!(rig.waiting().contains(&0));
+    rig.answer(&[3], &unwritten(false));
+    assert!(rig.asked.iter().any(|(_, _, request)| matches!(request, Request::Store { .. })));
+}
+
+#[test]
+fn a_relayed_plain_write_raises_the_limit_on_the_first_replicas_word() {
+    let mut rig = Rig::new(OUTSIDER);
+    let plain = Write::new(b"key", 0, Some(b"value"));
+    rig.submit(Write { relayed: Some(Relayed::default()), ..plain }.into());
+    let over_limit = Newest { promise: Promise::OverLimit(0), ..Newest::default() };
+    rig.answer(&[0], &Answer::Newest(over_limit));
+    assert!(rig.asked.iter().any(|(_, _, request)| !matches!(request, Request::Query { .. })));
+}
+
+#[test]
 fn a_write_queries_replicas_that_have_been_quiet_or_have_refused_a_store() {
     let mut rig = second_write();
     rig.answer(&[2, 3], &unwritten(false));

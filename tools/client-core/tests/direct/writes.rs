@@ -256,6 +256,24 @@ fn a_write_whose_time_is_up_is_not_sent() {
     assert_eq!((rig.outcomes(), rig.coordinators()), (vec![NO_QUORUM], vec![]));
 }
 
+/// A second copy would outbid the first, which may need six rounds.
+#[test]
+fn a_distant_versioned_write_has_the_time_of_its_rounds_before_a_second_copy() {
+    let mut rig = Rig::new();
+    let round_trip = |rig: &mut Rig| {
+        rig.pass(100 * MILLISECOND);
+        rig.show_all(&settled(4));
+        rig.coordinators().len()
+    };
+    for _ in 0..20 {
+        rig.submit(read());
+        round_trip(&mut rig);
+    }
+    rig.submit(write(5));
+    let copies = [(); 8].map(|()| round_trip(&mut rig));
+    assert_eq!((&copies[..6], copies[7]), (&[1; 6][..], 2));
+}
+
 #[test]
 fn one_copy_that_succeeds_is_enough() {
     let (mut rig, _, second) = hedged();

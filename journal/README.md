@@ -161,7 +161,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A scan during a catch-up](scan-during-a-catch-up.md): its own later listings made its first one late.
 - [A test that raced its own pipeline](flaky-pipeline-test.md): why it failed once in CI, and what replaced it.
 - [Each test has cores of its own](pinned-tests.md): what the jobs of CI take, and how they are budgeted.
-- [Eleven scripts left CI](timed-scripts.md): those that a stall can fail, and the deterministic tests that stand for them.
+- [Scripts that left CI](timed-scripts.md): those that a stall can fail, and the deterministic tests that stand for them.
 
 ## Bugs
 

@@ -1,4 +1,4 @@
-# Eleven scripts left CI for `.ci/full`
+# Scripts that left CI for `.ci/full`
 
 **The problem.** One failure among about 900 jobs refuses a change. Some scripts allow no failed request under load, or have a limit that is close to their usual time. A host that [takes 0.9 s from a job](pinned-tests.md#what-was-measured) can fail those, though the system is right.
 
@@ -20,6 +20,7 @@ We chose the scripts by reading them, and by their earlier failures. We did not 
 | `small_crowd_collapses_in_flood` | 80% of the earlier rate, with 600 clients | The same | The same | That the link calls it |
 | `proxy_del_outlasts_two_seconds` | 2.25 s for what takes 1.92 s | `a_proxys_deletes_have_only_the_time_that_its_reads_of_the_keys_have_left` | timed: a proxy's deletes share the deadline of its reads | The proxy's timer |
 | `scan_over_a_narrow_link` | No failed scan over full links, after an import of 256,000 keys | `a_scans_first_bucket_goes_on_while_pages_come_and_no_longer`<br>`a_long_listing_is_awaited_while_its_node_lives`<br>`a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages_come` | timed: a scan's first listing goes on while pages come<br>timed: the library awaits a listing while its node lives<br>a scan's later buckets wait for its first | The size of a page |
+| `prompt_client_dropped` | No prompt client is dropped, though one is excused for only 0.5 s | `one_that_is_passed_over_goes_last_and_only_until_its_next_turn` | timed: a slow client that waits for the node goes last | Which clients the node passes over |
 
 **The cost** is the last column. A change to the path of a write must now be followed by `.ci/full` to find those faults on real nodes.
 
@@ -28,7 +29,7 @@ We chose the scripts by reading them, and by their earlier failures. We did not 
 | Script | Why |
 |---|---|
 | `distant_watches_only_fail`, `slow_disks_heal_late` | They once failed in CI and [were traced](chance-failures.md), so they stay with their limits |
-| `distant_leases_fail_lone_writes` | We took out one part of its fix, the time that a versioned write's first copy is given, and none of the library's tests failed |
+| `distant_leases_fail_lone_writes` | Three parts of its fix now have tests, but nobody but their author has checked those |
 | `restarted_peer_not_dialled` | Its fix is in the node's links, and we found no deterministic test of it |
 
 **A wrong guess.** We took `no_racing_write_fails_between_nodes_that_are_20_ms_apart` for the twin of the hot key's script, since the same change added both. It passes though no contested write is forwarded.

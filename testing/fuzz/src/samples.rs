@@ -153,7 +153,7 @@ process: pawl_core::Process::new(0, 1, 0).report(0),
     messages.into_iter().map(Frame::Message).chain(others).collect()
 }
 
-fn record() -> Record {
+pub fn record() -> Record {
     Record::new(&[0], TAG, Some(b"value"))
 }
 

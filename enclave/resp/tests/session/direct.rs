@@ -307,6 +307,23 @@ fn a_call_that_no_client_should_make_closes_the_connection() {
     }
 }
 
+/// The loss of its prefixes would withhold a confined user's read by itself.
+#[test]
+fn a_revocation_withholds_the_read_of_a_user_who_had_no_prefix() {
+    let (mut client, _, mut operator, _dir) = secured(Role::Reader);
+    let password = operator.add_user("any", Role::Reader, Vec::new()).unwrap();
+    client.node.access = Some((*operator.access).clone());
+    client.expect(&[(&format!("AUTH any {password}"), "+OK")]);
+    let mut client = entered(client);
+    client.send(frames(&[read("m:1")]));
+    operator.remove_user("any").unwrap();
+    client.node.access = Some((*operator.access).clone());
+
+    client.apply(0);
+    let withdrawn = CallReply::Ran(Outcome::Failed(Failure::Withdrawn));
+    assert_eq!(replies(&mut client).last(), Some(&withdrawn));
+}
+
 #[test]
 fn a_revocation_makes_a_stranger_and_withholds_all_but_the_news_of_a_write() {
     let (mut client, mut operator, _dir) = entered_as(Role::Writer);

@@ -226,15 +226,21 @@ fn a_reader_rewrites_a_record_that_it_cannot_finish_and_never_returns_a_lower_on
 /// A write of version 6 has promises for that alone, so it may not rewrite the "low" that it finds.
 #[test]
 fn a_promise_is_for_one_version() {
-    let mut shard = Script::serving(5, 4);
-    assert_eq!(shard.write(5, "five", &ALL), WRITTEN);
-    let [low, high] = race(&mut shard, &[B, C, D, E]);
-    shard.deliver_for(low, Store, &[A]);
-    let blocked = shard.at_time(1000).begin_change(set(6, "six"), &ALL);
+    for has_bid_already in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        assert_eq!(shard.write(5, "five", &ALL), WRITTEN);
+        let [low, high] = race(&mut shard, &[B, C, D, E]);
+        let blocked = shard.at_time(1000).submit(set(6, "six").into());
+        if has_bid_already {
+            shard.deliver_for(blocked, Query, &[B, C]);
+        }
+        shard.deliver_for(low, Store, &[A]);
+        shard.bid(blocked, &ALL);
 
-    assert_eq!(shard.finish(high, &ALL), WRITTEN);
-    assert_eq!(shard.finish(blocked, &ALL), LOST_THE_RACE);
-    assert_eq!(shard.read(&ALL), value("high"));
+        assert_eq!(shard.finish(high, &ALL), WRITTEN);
+        assert_eq!(shard.finish(blocked, &ALL), LOST_THE_RACE);
+        assert_eq!(shard.read(&ALL), value("high"));
+    }
 }
 
 #[test]

@@ -65,6 +65,9 @@ fn a_recovery_counts_no_witness_that_it_asked_while_the_last_life_could_act() {
     assert_eq!(shard.write(0, "new", &OTHERS), WRITTEN);
     shard.swap(&mut other);
     shard.renew_leases(&ALL, ADMISSION);
+    // Out of reach of C, from which it would soon catch up.
+    shard.recover(A, &[B]);
+    assert!(!shard.is_serving(A));
     shard.recover(A, &[B, C]);
     assert_eq!(shard.read(&[A, B]), value("new"));
 }

@@ -1,6 +1,6 @@
 //! The operator gives a command from a backup of the ledger.
 
-use pawl_core::{Record, Tag};
+use pawl_core::{Record, Report, Tag};
 use pawl_operator_core::Goal::{Resume, Salvage, Stop};
 use pawl_operator_core::{Ledger, Obstacle, Procedure, Step};
 use pawl_sim::script::*;
@@ -19,6 +19,7 @@ fn no_command_goes_on_while_members_serve_in_an_epoch_that_the_ledger_lacks() {
     let mut reset = Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, None));
     assert_eq!(shard.carry_on(&mut reset, &ALL), OLD);
     assert_eq!(shard.ledger, backup);
+    assert_found_out_without_disk_epochs(&shard);
     assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
 }
 
@@ -129,6 +130,7 @@ fn a_ledger_that_lacks_a_reset_is_found_out_by_its_record_though_no_client_has_w
     reset_to_version_1(&mut shard);
     shard.roll_back(&ALL, &shard.disks());
     shard.ledger = backup;
+    assert_found_out_without_disk_epochs(&shard);
     assert_eq!(shard.operate(Salvage, &ALL), OLD);
 }
 
@@ -265,7 +267,15 @@ fn assert_found_out_by_a_write(mut shard: Script, backup: Ledger) {
     assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
     shard.roll_back(&ALL, &shard.disks());
     shard.ledger = backup;
+    assert_found_out_without_disk_epochs(&shard);
     assert_eq!(shard.operate(Salvage, &ALL), OLD);
+}
+
+/// A notary has no disk, and the disks of early releases name no epoch.
+#[track_caller]
+fn assert_found_out_without_disk_epochs(shard: &Script) {
+    let mut reports = shard.reports(&ALL).into_iter().map(|it| Report { disk_epoch: 0, ..it.1 });
+    assert!(reports.any(|report| shard.ledger.is_behind(&report)));
 }
 
 fn replace_ledger(shard: &mut Script, mut backup: Ledger) {

@@ -53,18 +53,20 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
         let spoke_at = Arc::new(Mutex::new(Instant::now()));
         tokio::spawn(speak(speeches, Arc::clone(&spoke_at)));
         let Ok(client) = Client::connect(config).await else { return };
+        // A welcome that states a long round trip lengthens it.
+        let limit = |overtime| client.deadline() + Duration::from_millis(overtime);
         let requests = async {
             let (read, ..) =
                 tokio::join!(client.get([0]), client.rotate("a", 1, "b"), client.set("b", None));
             read.iter().for_each(|register| _ = register.value());
         };
-        // A listing waits for 2.8 s after its node was last heard.
+        // A listing waits for a second more than the deadline, after its node was last heard.
         let listing = async {
             let began = Instant::now();
-            timeout(Duration::from_secs(600), client.list(0)).await.map(drop).expect("it ends");
-            assert!(began.max(*spoke_at.lock().unwrap()).elapsed() <= Duration::from_millis(2_900));
+            timeout(limit(600_000), client.list(0)).await.map(drop).expect("it ends");
+            assert!(began.max(*spoke_at.lock().unwrap()).elapsed() <= limit(1_100));
         };
-        let (requests, ()) = tokio::join!(timeout(Duration::from_millis(2_100), requests), listing);
+        let (requests, ()) = tokio::join!(timeout(limit(300), requests), listing);
         requests.expect("every request ends");
     });
 });

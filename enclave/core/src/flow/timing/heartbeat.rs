@@ -103,6 +103,9 @@ struct Peer {
     has_grown_busier: bool,
     /// The quickest round trip in this span of [`PATH_MEMORY`], and in the one before.
     quickest: [Micros; 2],
+    /// This span's only round trip was long, and may have waited for a dial or a stall. If that stood as the peer's
+    /// distance, writes forwarded to it would be given up for want of time.
+    needs_second_probe: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -152,6 +155,7 @@ impl Heartbeat {
             said_until: 0,
             has_grown_busier: false,
             quickest: [Micros::MAX; 2],
+            needs_second_probe: false,
         };
         Heartbeat {
             me,
@@ -342,6 +346,7 @@ impl Heartbeat {
         let took =
             if has_paused { beats.saturating_sub(1) * BEAT } else { now.abs_diff(echo.sent_at) };
         if !has_paused {
+            peer.needs_second_probe |= peer.quickest[0] == Micros::MAX && took > INTERVAL;
             peer.quickest[0] = peer.quickest[0].min(took);
         }
         let delay = took.saturating_sub(peer.quickest[0].min(peer.quickest[1]));
@@ -438,7 +443,8 @@ impl Heartbeat {
                 Some(index) == next || (is_unwell && (now + index as Beats).is_multiple_of(round));
             // Probes do not wait for one another, so that a long queue is not taken for a silence.
             let has_link = !matches!(peer.state, State::Down(_)) && peer.owed(now) < GONE;
-            if has_link && (has_turn || is_roll_call || has_news) {
+            let is_second = std::mem::take(&mut peer.needs_second_probe);
+            if has_link && (has_turn || is_roll_call || has_news || is_second) {
                 peer.ask(now);
                 beat.probed.push(peer.id);
             }
@@ -667,6 +673,21 @@ mod tests {
         };
         assert!(is_busy(12, 2 * TARGET));
         assert!(!is_busy(1, MEMORY));
+    }
+
+    #[test]
+    fn one_slow_echo_is_not_taken_for_a_distance() {
+        let node = &mut cluster(20).remove(0);
+        for time in (BEAT..=2 * MEMORY).step_by(BEAT as usize) {
+            let beat = node.beat(Load::default(), time);
+            for peer in beat.probed {
+                node.on_echo(peer, Probe { sent_at: time, ..Probe::default() }, time + 100);
+            }
+            if time == MEMORY {
+                node.on_echo(7, Probe { sent_at: BEAT, ..Probe::default() }, time + 100);
+            }
+        }
+        assert!(node.distances().any(|it| it == (7, 100)));
     }
 
     #[test]

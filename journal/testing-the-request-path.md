@@ -45,3 +45,9 @@ Seven scenarios of [the independent check](independent-check.md) were run too. S
 ## What was not tried
 
 The cores were too few to make a worker poll for certain, and the clients too few for a node to refuse a crowd's reads. Those rules were only read. No run had more than about 30,000 registers, or an upgrade from disk format 6.
+
+## The contested write's `TRYAGAIN`
+
+Independent testing of the release traced it: 66 of 51,000 writes of one key failed in a new cluster's first 15 s. A healthy node probes only its neighbour, so one probe that had waited 0.9 s for a dial stood as another peer's distance. The forwarder then saw no time for five round trips, and declined each offer.
+
+Capping the distance in that one guard would have left the page window and the pace of writes misled. So a slow first echo now gets a second probe. The test is `one_slow_echo_is_not_taken_for_a_distance`.

@@ -30,7 +30,7 @@ use crate::layout::check_format;
 use crate::recovery_loop::RecoveryLoop;
 use crate::state::{Mail, Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
 use crate::status_loop::{CALM_TICK, Replaced, StatusLoop};
-use crate::worker::Worker;
+use crate::worker::{Scheduling, Worker};
 
 use crate::{adoption, clients, http, loading, peers, rekeying, retirement};
 
@@ -176,9 +176,13 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let notaries = node.shards.held().len() - replicas;
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
 
+    let scheduling = Arc::new(Scheduling::default());
     for (index, poll) in (0..).zip(polls) {
         let may_poll = usize::from(index) < cores.pollers();
-        spawn(&node, "worker", move |node| Worker::new(node, index, poll, may_poll)?.run())?;
+        let scheduling = Arc::clone(&scheduling);
+        spawn(&node, "worker", move |node| {
+            Worker::new(node, index, poll, may_poll, scheduling)?.run()
+        })?;
     }
     for (index, poll) in (0..).zip(recovery_polls) {
         spawn(&node, "recovery", move |node| RecoveryLoop::new(node, index, poll)?.run())?;

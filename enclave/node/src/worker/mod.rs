@@ -4,6 +4,7 @@
 //! is, the more reads share a packet, and none ever waits for a batch to fill.
 
 mod polling;
+mod scheduling;
 
 use std::io;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use pawl_core::TARGET;
 use pawl_wire::Lane;
 
 use self::polling::{Polling, wait_for_a_core};
+pub(crate) use self::scheduling::Scheduling;
 use crate::clients::Clients;
 use crate::peers::Exchange;
 use crate::state::{Node, WorkerLoad, WorkerMail};
@@ -27,11 +29,18 @@ pub(crate) struct Worker {
     load: WorkerLoad,
     polling: Polling,
     may_poll: bool,
+    scheduling: Arc<Scheduling>,
     draining: Option<Sender<()>>,
 }
 
 impl Worker {
-    pub fn new(node: Arc<Node>, index: u16, poll: Poll, may_poll: bool) -> io::Result<Worker> {
+    pub fn new(
+        node: Arc<Node>,
+        index: u16,
+        poll: Poll,
+        may_poll: bool,
+        scheduling: Arc<Scheduling>,
+    ) -> io::Result<Worker> {
         Ok(Worker {
             clients: Clients::new(&node, index, poll.registry().try_clone()?),
             exchange: Exchange::new(&node, Lane::Worker(index), poll)?,
@@ -39,6 +48,7 @@ impl Worker {
             load: WorkerLoad::default(),
             polling: Polling::default(),
             may_poll,
+            scheduling,
             draining: None,
             node,
         })
@@ -59,7 +69,13 @@ impl Worker {
             if was_called {
                 self.read_mail();
             }
+            let polled = self.polling.is_on();
             self.take_turn();
+            if self.polling.is_on() != polled {
+                self.scheduling.on_polling(!polled);
+            } else if polled {
+                self.scheduling.end_turn();
+            }
         }
     }
 

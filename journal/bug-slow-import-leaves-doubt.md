@@ -29,6 +29,8 @@ That script then failed once in CI, on a quiet machine: 8 lines were `UNCERTAIN`
 
 With the fix, all 120 such runs held, 53 of them with over 5 s.
 
+**A mistake in the fix.** It first read the newest record's value before it asked whether the write was an inquiry. So a `SET` of a `LOST` register that was outbid twice made its coordinator panic. Independent testing found that by reading, and no release had it. The test is `a_plain_write_mends_a_lost_register_though_it_is_outbid`.
+
 **What is left.** A line is still in doubt if it is a delete, or if another client has changed the register with a condition and the replicas have forgotten that.
 
 **The tests** are `a_plain_write_is_known_by_its_value_once_the_members_have_forgotten_its_attempt` and `no_other_write_is_known_by_its_value`, with four mutations.

@@ -44,6 +44,19 @@ fn equal_keys_stay_the_higher_version_wins_and_the_rest_are_lost() {
     }
 }
 
+/// Rivals outbid its store, and then its second query, which finds a tag with no value.
+#[test]
+fn a_plain_write_mends_a_lost_register_though_it_is_outbid() {
+    let mut shard = two_histories(Some((0, Some("lost"))), None, false);
+    redo_salvage(&mut shard);
+    let slow = shard.begin_write(0, "mended", &ALL);
+    assert_eq!(run(shard.at_time(1 << 30), put_if(Test::Absent, "rival"), &ALL), LOST);
+    shard.deliver_for(slow, Round::Store, &ALL);
+    assert_eq!(run(shard.at_time(1 << 31), put_if(Test::Absent, "rival"), &ALL), LOST);
+    assert!(shard.finish(slow, &ALL).is_success());
+    assert_eq!(shard.read(&ALL), value("mended"));
+}
+
 /// E is off through the restore, and comes back with a version from after the backup.
 #[test]
 fn a_redo_undoes_a_restore_only_on_the_operators_word() {

@@ -148,12 +148,13 @@ impl Writing {
     /// For when the replicas have forgotten where the newest record came from, as they do within seconds. If that holds
     /// what an inquiry's plain `SET` would write, it makes no difference: the `SET` can be ordered just after it.
     fn attempt_by_value(&self, seen: &Seen) -> Result<Option<Each<Outcome>>, ()> {
+        // Only an inquiry has waited for the record's value.
+        let attempt = self.attempts.first().filter(|_| self.batch.is_an_inquiry()).ok_or(())?;
         let (write, record) = self.batch.writes().next().zip(seen.record.as_ref()).ok_or(())?;
         let would_change_nothing = write.is_blind()
             && write.command == Command::Put(Contents::of(Some(record)).value)
             && write.authorship.password == record.authorship().password;
-        let attempt = self.attempts.first().filter(|_| self.batch.is_an_inquiry());
-        attempt.filter(|_| would_change_nothing).map(|it| Some(it.1.outcomes.clone())).ok_or(())
+        would_change_nothing.then(|| Some(attempt.1.outcomes.clone())).ok_or(())
     }
 
     /// What a record of this version may be stored under now, or else what must come first.

@@ -20,7 +20,7 @@ We chose the scripts by reading them, and by their earlier failures. We did not 
 | `small_crowd_collapses_in_flood` | 80% of the earlier rate, with 600 clients | The same | The same | That the link calls it |
 | `proxy_del_outlasts_two_seconds` | 2.25 s for what takes 1.92 s | `a_proxys_deletes_have_only_the_time_that_its_reads_of_the_keys_have_left` | timed: a proxy's deletes share the deadline of its reads | The proxy's timer |
 | `scan_over_a_narrow_link` | No failed scan over full links, after an import of 256,000 keys | `a_scans_first_bucket_goes_on_while_pages_come_and_no_longer`<br>`a_long_listing_is_awaited_while_its_node_lives`<br>`a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages_come` | timed: a scan's first listing goes on while pages come<br>timed: the library awaits a listing while its node lives<br>a scan's later buckets wait for its first | The size of a page |
-| `prompt_client_dropped` | No prompt client is dropped, though one is excused for only 0.5 s | `one_that_is_passed_over_goes_last_and_only_until_its_next_turn` | timed: a slow client that waits for the node goes last | Which clients the node passes over |
+| `prompt_client_dropped` | No prompt client is dropped, though one is excused for only 0.5 s | `one_that_is_passed_over_goes_last_and_only_until_its_next_turn`<br>`a_slow_client_is_excused_while_the_node_has_yet_to_read_it` | timed: a slow client that waits for the node goes last<br>timed: a slow client whose request waits to be read is excused | The excuse for replies that are held back, and the second try at sending |
 
 **The cost** is the last column. A change to the path of a write must now be followed by `.ci/full` to find those faults on real nodes.
 

@@ -303,6 +303,32 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_client_is_excused_while_the_node_has_yet_to_read_it() {
+        let mut poll = Poll::new().unwrap();
+        let (mut client, mut far) = settled(&poll);
+        let lag = Lag { since: 2 * START, held_bytes: 1 };
+        client.lag = Some(lag);
+        assert!(!client.awaits_its_turn(false, lag.since));
+
+        std::io::Write::write_all(&mut far, b"the rest").unwrap();
+        while client.stream.as_ref().unwrap().unread().in_socket == 0 {
+            poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
+        }
+        let excuses = |client: &mut Client| {
+            [lag.settles_at() - 1, lag.settles_at()].map(|now| client.awaits_its_turn(false, now))
+        };
+        assert_eq!(excuses(&mut client), [true, true]);
+        assert!(!client.awaits_its_turn(true, lag.since), "a stranger has no excuse");
+
+        // It has been read since, so it only trickles.
+        client.activity.on_read(lag.since + 1);
+        assert_eq!(excuses(&mut client), [true, false]);
+
+        client.output.extend(b"a reply that it does not take");
+        assert_eq!(excuses(&mut client), [false, false]);
+    }
+
+    #[test]
     fn input_that_has_waited_too_long_for_its_turn_is_held_up() {
         for (waited, is_refused) in [(LONGEST_UNREAD, false), (LONGEST_UNREAD + 1, true)] {
             let (mut client, _far) = settled(&Poll::new().unwrap());

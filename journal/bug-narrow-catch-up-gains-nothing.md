@@ -25,3 +25,8 @@ A record that the peers have since replaced is still asked about at each sweep, 
 
 **The tests.** [`narrow_catch_up_gains_nothing`](../testing/bugs/mended/narrow_catch_up_gains_nothing.py) now makes the node miss those settles, and showed the bug in three runs of three.
 The parts have `an_abandoned_record_that_is_outbid_and_found_settled_is_settled_everywhere`, `a_catch_up_whose_links_keep_failing_does_not_leave_its_peers_afresh_each_time`, and the test in `owed_replies.rs`.
+
+## What is still open
+
+The script failed once on a fast machine, with 2.5 MB gained of 11.5. If the 40 MB are written in under about 1.5 s, the cut ends before the links are given up. With the cut forced to end after 1.2 s, 3 of 12 runs gained under a quarter. With a long cut, none of 53 did.
+We suspect that the stores which wait in those links then take the narrow one, and have not traced it. The script is unchanged, and [has left CI](timed-scripts.md).

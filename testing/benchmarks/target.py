@@ -24,7 +24,7 @@ import clusters
 import tools
 
 WORKLOAD = tools.ROOT / "testing/workloads/all-small.toml"
-WARMUP_S, OFF_S, FLOOD_S = 5, 10, 5
+WARMUP_S, OFF_S, FLOOD_S, RESTART_S = 5, 10, 5, 60
 FLOOD_FACTOR = 10
 ROLLED_BACK_SHARE = 0.3
 
@@ -55,7 +55,8 @@ class Phase(NamedTuple):
     name: str
     seconds: int
     begin: Callable[[], object] = lambda: None
-    rate_factor: int = 1
+    # Its settings in the workload's file.
+    settings: tuple[str, ...] = ()
 
 
 def healthy(_: Shared, seconds: int) -> Iterator[Phase]:
@@ -72,11 +73,16 @@ def rollback(cluster: Shared, seconds: int) -> Iterator[Phase]:
 
 
 def flood(_: Shared, seconds: int) -> Iterator[Phase]:
-    yield Phase(f"{FLOOD_FACTOR} times the load", FLOOD_S, rate_factor=FLOOD_FACTOR)
+    yield Phase(f"{FLOOD_FACTOR} times the load", FLOOD_S, settings=(f"rate_factor = {FLOOD_FACTOR}",))
     yield Phase("after that", seconds)
 
 
-EVENTS = {event.__name__: event for event in (healthy, zone, rollback, flood)}
+def restart(_: Shared, seconds: int) -> Iterator[Phase]:
+    yield Phase("every client restarts", RESTART_S, settings=(f"restart_over_s = {RESTART_S}",))
+    yield Phase("after that", seconds)
+
+
+EVENTS = {event.__name__: event for event in (healthy, zone, rollback, flood, restart)}
 
 
 def outage(cluster: Shared, what: str, nodes: list[int], seconds: int) -> Iterator[Phase]:
@@ -123,9 +129,10 @@ def main() -> None:
 
 def workload(cluster: Shared, phases: list[Phase]) -> Path:
     starts = itertools.accumulate((phase.seconds for phase in phases), initial=WARMUP_S)
-    rates = ", ".join(f"{{ from_s = {start}, rate_factor = {phase.rate_factor} }}" for start, phase in zip(starts, phases, strict=False))
+    tables = (", ".join([f"from_s = {start}", *phase.settings]) for start, phase in zip(starts, phases, strict=False))
+    listed = ", ".join(f"{{ {table} }}" for table in tables)
     path: Path = cluster.folder / "workload.toml"
-    path.write_text(f"{WORKLOAD.read_text()}phases = [{rates}]\n")
+    path.write_text(f"{WORKLOAD.read_text()}phases = [{listed}]\n")
     return path
 
 

@@ -39,6 +39,8 @@ pub struct Phase {
     pub zipf: Option<f64>,
     pub hot_merchants: Vec<u32>,
     pub hot_share: f64,
+    /// Over so many seconds from `from_s`, each instance of the library is replaced by a new one.
+    pub restart_over_s: Option<f64>,
 }
 
 /// One of the registers that every merchant has.
@@ -94,6 +96,7 @@ impl Default for Phase {
             zipf: None,
             hot_merchants: Vec::new(),
             hot_share: 0.0,
+            restart_over_s: None,
         }
     }
 }
@@ -171,8 +174,9 @@ impl Workload {
             "`whole_merchant_share` must be 0 if a register has fields, since MGET reads no hash"
         );
         ensure!(self.phases.is_sorted_by_key(|it| it.from_s), "the phases must be in order");
-        for Phase { from_s, rate_factor, zipf, hot_merchants, hot_share } in &self.phases {
-            let numbers = [*from_s, *rate_factor, zipf.unwrap_or_default()];
+        for phase in &self.phases {
+            let Phase { from_s, rate_factor, zipf, hot_merchants, hot_share, restart_over_s } = phase;
+            let numbers = [*from_s, *rate_factor, zipf.unwrap_or_default(), restart_over_s.unwrap_or_default()];
             ensure!(numbers.into_iter().all(usable), "a phase's numbers must be 0 or more");
             ensure!((0.0..=1.0).contains(hot_share), "a share must be 0 to 1");
             ensure!(
@@ -263,6 +267,7 @@ mod tests {
         for phases in [
             "{ from_s = 2 }, { from_s = 1 }",
             "{ rate_factor = -1 }",
+            "{ restart_over_s = -1 }",
             "{ hot_share = 0.5 }",
             "{ hot_share = 0.5, hot_merchants = [666_667] }",
         ] {

@@ -3,11 +3,12 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use pawl_client::{Client, Error, Hash, Register};
@@ -47,7 +48,8 @@ pub enum Found {
 struct Instances<'a> {
     options: &'a Options,
     control: &'a Control,
-    clients: &'a [Client],
+    /// A request keeps its own until it has ended, though that may have been replaced.
+    clients: Vec<Rc<Client>>,
     /// Picks the instance. It is not the source's, so that a seed means the same in every way.
     rng: SmallRng,
     alarm: AsyncFd<Alarm>,
@@ -57,6 +59,7 @@ struct Instances<'a> {
     /// In a closed loop, an instance for each request that it has room for.
     idle: Vec<usize>,
     counts_passed_on: LibraryCounts,
+    counts_of_replaced: LibraryCounts,
     next_chores_ns: u64,
 }
 
@@ -64,24 +67,25 @@ pub fn run(job: &Job, lane: usize, all: usize, control: &Control) -> anyhow::Res
     let options = &job.options;
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().event_interval(TURNS_PER_POLL).build()?.block_on(async {
-        let clients = &connect(options, (all + lane) / options.threads).await?;
+        let clients = connect(options, (all + lane) / options.threads).await?;
+        let connections = clients.iter().map(|client| client.stats().connected as u64).sum();
         let slots = if options.closed_loop { clients.len() * options.pipeline } else { 0 };
         #[expect(deprecated, reason = "an alarm owns its descriptor and never changes it")]
         let alarm = AsyncFd::with_interest(Alarm::new()?, Interest::READABLE)?;
         let instances = Instances {
             options,
             control,
-            clients,
             rng: rand::make_rng(),
             alarm,
             source: Source::new(options, &job.task, lane)?,
             encoder: Encoder::new(options, lane),
             recorder: Recorder::new(options),
             idle: (0..slots).map(|slot| slot % clients.len()).collect(),
+            clients: clients.into_iter().map(Rc::new).collect(),
             counts_passed_on: LibraryCounts::default(),
+            counts_of_replaced: LibraryCounts::default(),
             next_chores_ns: 0,
         };
-        let connections = clients.iter().map(|client| client.stats().connected as u64).sum();
         control.add(Counts { lanes_ready: 1, connections, ..Counts::default() });
         tokio::task::unconstrained(instances.run()).await
     })
@@ -106,6 +110,26 @@ async fn connect(options: &Options, count: usize) -> anyhow::Result<Vec<Client>>
     Ok(clients)
 }
 
+/// Gives each new client once it has connected, with the instance that it is to replace.
+fn restarts(
+    options: &Options,
+    count: usize,
+    start_ns: u64,
+) -> FuturesUnordered<impl Future<Output = anyhow::Result<(usize, Client)>>> {
+    let phases = options.workload.phases.iter();
+    let spans = phases.filter_map(|phase| Some((phase.from_s, phase.restart_over_s?)));
+    let one = |instance, at_s: f64| async move {
+        let due_ns = start_ns.saturating_add((at_s * 1e9) as u64);
+        tokio::time::sleep(Duration::from_nanos(due_ns.saturating_sub(now_ns()))).await;
+        let client = Client::connect(options.target.client_config()?).await;
+        Ok((instance, client.context("an instance could not restart")?))
+    };
+    let all = |(from_s, over_s): (f64, f64)| {
+        (0..count).map(move |it| one(it, from_s + over_s * it as f64 / count as f64))
+    };
+    spans.flat_map(all).collect()
+}
+
 impl<'a> Instances<'a> {
     async fn run(mut self) -> anyhow::Result<Recording> {
         let control = self.control;
@@ -117,7 +141,13 @@ impl<'a> Instances<'a> {
         let start_ns = control.start_ns.load(Relaxed);
         let mut due_ns = start_ns.saturating_add(self.source.next_gap_ns().unwrap_or_default());
         let mut last_issue_ns = 0;
+        let mut restarts = restarts(self.options, self.clients.len(), start_ns);
         poll_fn(|context| {
+            while let Poll::Ready(Some(restart)) = restarts.poll_next_unpin(context) {
+                let (instance, client) = restart?;
+                let old = std::mem::replace(&mut self.clients[instance], Rc::new(client));
+                self.counts_of_replaced += LibraryCounts::of(&old);
+            }
             // The calls begin when they are polled, which is before any client's next turn.
             for _ in 0..TURN {
                 let Some((instance, request)) = self.next_due(&mut due_ns, stop_ns()) else {
@@ -145,7 +175,7 @@ impl<'a> Instances<'a> {
             if self.poll_until(wake_ns, context)?.is_ready() {
                 context.waker().wake_by_ref();
             }
-            Poll::<std::io::Result<()>>::Pending
+            Poll::<anyhow::Result<()>>::Pending
         })
         .await?;
         ensure!(calls.is_empty(), "the library never answered {} requests", calls.len());
@@ -177,7 +207,7 @@ impl<'a> Instances<'a> {
         instance: usize,
         request: Request,
     ) -> impl Future<Output = (usize, Sent, Answer)> + use<'a> {
-        let (client, sent_ns) = (&self.clients[instance], now_ns());
+        let (client, sent_ns) = (Rc::clone(&self.clients[instance]), now_ns());
         let id = self.encoder.prepare(&request, sent_ns);
         let (names, value) = self.encoder.copy(request.action);
         let register = self.options.workload.register(request.key);
@@ -224,7 +254,7 @@ impl<'a> Instances<'a> {
     fn do_chores(&mut self) {
         self.next_chores_ns =
             now_ns() + CHORES_INTERVAL_NS.max(CHORES_NS_PER_CLIENT * self.clients.len() as u64);
-        let mut total = LibraryCounts::default();
+        let mut total = self.counts_of_replaced;
         self.clients.iter().for_each(|client| total += LibraryCounts::of(client));
         let library = total - std::mem::replace(&mut self.counts_passed_on, total);
         self.control.add(Counts { library, ..self.recorder.take_counts() });

@@ -82,6 +82,17 @@ fn merchants_that_are_hashes_yield_a_checked_history() {
 }
 
 #[test]
+fn instances_that_restart_yield_a_checked_history_and_stock_clients_cannot() {
+    let cluster = launch_with_tls();
+    let workload = cluster.dir().join("restarts.toml");
+    std::fs::write(&workload, "phases = [{ from_s = 1, restart_over_s = 0.5 }]").unwrap();
+    let load =
+        format!("{}--workload {}", LOAD.split_once("--workload").unwrap().0, workload.display());
+    checked_report(&cluster, &format!("{load} --instances 4"));
+    assert_says(&fails(&cluster, &format!("{load} --connections 4")), "needs --instances");
+}
+
+#[test]
 fn proxies_yield_a_checked_history() {
     let (cluster, ports) = (launch_with_tls(), Ports::find(2).unwrap());
     let addresses = [0, 1].map(|offset| ports.address(offset).to_string());

@@ -2,7 +2,7 @@
 //!
 //! Segments that hold many shards are read as fast as the disk goes, and their sections are queued by shard.
 //! Meanwhile the shards take turns to replay what has come. No shard is whole until the last such segment has
-//! been read. From then on the most urgent goes first.
+//! been read. The most urgent goes first throughout, so that little of it is left by then.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -92,8 +92,11 @@ impl<'a> LoadQueue<'a> {
                 break;
             }
         }
-        if self.has_read_all() && self.sorted_at.is_none_or(|at| at.elapsed() >= SORTING_INTERVAL) {
-            self.turns.make_contiguous().sort_by_cached_key(|&it| (Reverse(urgency(it)), it));
+        if self.sorted_at.is_none_or(|at| at.elapsed() >= SORTING_INTERVAL) {
+            // Until all is read, equals keep their turns, or the first would replay its sections a few at a time.
+            let has_read_all = self.has_read_all();
+            let place = |&it: &ShardId| (Reverse(urgency(it)), has_read_all.then_some(it));
+            self.turns.make_contiguous().sort_by_cached_key(place);
             self.sorted_at = Some(Instant::now());
         }
         let shard = self.turns.pop_front()?;
@@ -135,6 +138,7 @@ impl<'a> LoadQueue<'a> {
             sorted.chain(own).for_each(|(shard, source)| self.push(shard, Some(source)));
         }
         if self.has_read_all() {
+            self.sorted_at = None;
             Vec::from_iter(self.shards.keys().copied()).iter().for_each(|&it| self.push(it, None));
         }
     }
@@ -212,6 +216,14 @@ mod tests {
         expect(queue, &["read 0"]);
         queue.on_read(0, vec![(7, vec![0; SMALLEST_ROOM_BYTES as usize])]);
         expect(queue, &["replay 7 [0]", "read 1"]);
+    }
+
+    #[test]
+    fn an_urgent_shard_is_replayed_first_while_the_log_is_still_read() {
+        let segments = [Some(2), Some(1), Some(3), None].map(segment);
+        let queue = &mut LoadQueue::new(&segments, 1);
+        let tasks = ["read 3", "replay 3 [0]", "replay 2 [0]", "replay 1 [0]"];
+        assert_eq!([3; 4].map(|it| next(queue, it)), tasks);
     }
 
     #[test]

@@ -3,6 +3,9 @@
 //! A page waits in the same queue as that peer's replies to its clients. So, as in delay-based congestion
 //! control, the window starts at one page and grows only while pages come without having queued.
 //! Even one page at a time can keep a narrow link full, so a late one is followed by a pause.
+//!
+//! A page that is asked for alone has not queued behind others. So what those vary by is the network's own jitter,
+//! which a smaller window would not lessen.
 
 use std::collections::VecDeque;
 
@@ -24,6 +27,11 @@ pub(crate) struct PageWindow {
     quickest: (Micros, Micros),
     /// For how long the last few pages queued. The least is a standing queue, and the rest may be jitter.
     delays: [Micros; 4],
+    /// By how much lone pages have lately been slower than the quickest, and when the last came. It lapses, so that
+    /// the window closes and it is measured again.
+    jitter: (Micros, Micros),
+    /// The last page that was asked for while none was awaited.
+    lone: Option<RoundId>,
     /// When the first page was asked for after a long rest, and when the last was.
     began_at: Micros,
     asked_at: Micros,
@@ -62,6 +70,9 @@ impl PageWindow {
         if now > std::mem::replace(&mut self.asked_at, now) + HEALING {
             (self.extra, self.began_at) = (0.0, now);
         }
+        if self.awaited.is_empty() {
+            self.lone = Some(round);
+        }
         self.awaited.push((round, now, weight));
     }
 
@@ -74,10 +85,15 @@ impl PageWindow {
         if quickest == 0 || took < quickest || now > came_at + MEMORY {
             self.quickest = (took.max(1), now);
         }
+        if self.lone == Some(round) {
+            let sample = took.saturating_sub(self.quickest.0).min(OVERDUE);
+            self.jitter = ((3 * self.jitter.0 + sample) / 4, now);
+        }
         self.delays.rotate_right(1);
         self.delays[0] = took.saturating_sub(self.distance(path));
         let gives_way = !path.is_urgent && now < self.began_at + GIVING_WAY;
-        let standing = self.delays.into_iter().min().unwrap_or(0);
+        let jitter = if now < self.jitter.1 + MEMORY { self.jitter.0 } else { 0 };
+        let standing = self.delays.into_iter().min().unwrap_or(0).saturating_sub(jitter);
         let (delay, target) = (if gives_way { self.delays[0] } else { standing }, path.target());
         let must_pause = gives_way && delay > target && self.size(path) == 1;
         self.opens_at = if must_pause { now + OVERDUE.min(PAUSE_PER_DELAY * delay) } else { 0 };

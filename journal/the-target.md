@@ -89,3 +89,11 @@ Every history was linearizable, each checked by itself. The last was five minute
 | A pull has up to 256 questions, by its peer's distance | Three nodes were whole after 70 to 80 s, of which the first 60 were under load. That is another fault than the zone's, so it is a sign and not a measure |
 
 Nothing was tried for the spare's copy, or for the time that a disk takes to read.
+
+## The questions for a third run
+
+The simulator's noisy machines refuse 0.03% of the reads at eight times its usual load, and not 16%. And this kernel cannot add jitter to a link. So these are left for one cell on separate machines:
+
+1. Were the refusals needed? A build that can leave out the limit, or all pressure, and that logs each beat, should show what the nodes took for a queue.
+2. Do a window that allows for jitter, and a load that begins with the awaited shards, shorten the recoveries of 55 million registers?
+3. At a load that one cell holds, do three cells each serve what one does?

@@ -138,7 +138,8 @@ impl Load {
         ensure!(options.pipeline > 0, "the pipeline must hold a request");
         let has_phases = matches!(task, Task::Workload) && !options.workload.phases.is_empty();
         ensure!(!(has_phases && options.closed_loop), "a closed loop cannot have phases");
-        let restarts = has_phases && options.workload.phases.iter().any(|it| it.restart_over_s.is_some());
+        let restarts =
+            has_phases && options.workload.phases.iter().any(|it| it.restart_over_s.is_some());
         let has_instances = matches!(options.way, Way::Library { .. });
         ensure!(!restarts || has_instances, "`restart_over_s` needs --instances");
         let mut options = options.clone();

@@ -175,8 +175,14 @@ impl Workload {
         );
         ensure!(self.phases.is_sorted_by_key(|it| it.from_s), "the phases must be in order");
         for phase in &self.phases {
-            let Phase { from_s, rate_factor, zipf, hot_merchants, hot_share, restart_over_s } = phase;
-            let numbers = [*from_s, *rate_factor, zipf.unwrap_or_default(), restart_over_s.unwrap_or_default()];
+            let Phase { from_s, rate_factor, zipf, hot_merchants, hot_share, restart_over_s } =
+                phase;
+            let numbers = [
+                *from_s,
+                *rate_factor,
+                zipf.unwrap_or_default(),
+                restart_over_s.unwrap_or_default(),
+            ];
             ensure!(numbers.into_iter().all(usable), "a phase's numbers must be 0 or more");
             ensure!((0.0..=1.0).contains(hot_share), "a share must be 0 to 1");
             ensure!(

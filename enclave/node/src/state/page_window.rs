@@ -167,20 +167,32 @@ mod tests {
 
     /// Copies for a second from a peer that sends a page in each `gap`. Gives how many came, and the longest that one queued.
     fn copy(gap: Micros, path: Path) -> (u64, Micros) {
+        copy_with_jitter(gap, path, 0..1_000_000, |_| 0)
+    }
+
+    /// Counts only what is asked for within `span`. A page is delayed by `jitter` of the time at which it is sent.
+    fn copy_with_jitter(
+        gap: Micros,
+        path: Path,
+        span: std::ops::Range<Micros>,
+        jitter: impl Fn(Micros) -> Micros,
+    ) -> (u64, Micros) {
         let (mut window, mut coming) = (PageWindow::default(), VecDeque::new());
         let (mut now, mut sent_at, mut asked, mut pages, mut longest) = (0, 0, 0, 0, 0);
-        while now < 1_000_000 {
+        while now < span.end {
             while window.has_room_for(0, path, now) {
                 (asked, sent_at) = (asked + 1, sent_at.max(now) + gap);
                 window.on_pull(asked, 1.0, now);
-                coming.push_back((asked, sent_at + path.distance + PAGE_TIME));
-                longest = longest.max(sent_at - now);
+                coming.push_back((asked, sent_at + path.distance + PAGE_TIME + jitter(sent_at)));
+                if span.contains(&now) {
+                    longest = longest.max(sent_at - now);
+                }
             }
             let Some((round, came_at)) = coming.pop_front() else {
                 now += TARGET;
                 continue;
             };
-            (now, pages) = (came_at, pages + 1);
+            (now, pages) = (came_at.max(now), pages + u64::from(span.contains(&now)));
             window.on_page(round, path, now);
             window.forget(round);
         }
@@ -206,6 +218,26 @@ mod tests {
             window.forget(1);
         }
         assert_eq!(now, GIVING_WAY);
+    }
+
+    /// From 5 to 25 ms, whatever is asked for.
+    fn jitter(at: Micros) -> Micros {
+        5_000 + at.wrapping_mul(0x9e37_79b9_7f4a_7c15) / (1 << 32) % 20_000
+    }
+
+    #[test]
+    fn jitter_is_not_taken_for_a_queue() {
+        let (path, span) = (Path { distance: 2_000, ..Path::default() }, HEALING..2 * HEALING);
+        let (pages, _) = copy_with_jitter(500, path, span, jitter);
+        assert!(pages > 1_500, "{pages}");
+    }
+
+    #[test]
+    fn nor_is_a_queue_allowed_for_jitter_that_has_ended() {
+        let (path, span) = (Path::default(), HEALING + 2 * MEMORY..2 * HEALING);
+        let ending = |at| if at < HEALING { jitter(at) } else { 0 };
+        let (_, longest) = copy_with_jitter(500, path, span, ending);
+        assert!(longest < 2 * TARGET, "{longest}");
     }
 
     #[test]

@@ -9,7 +9,8 @@
 //! rises while there is none.
 //!
 //! A network that has merely slowed looks like a queue. So the limit stays above the load that the node has carried
-//! with ease, unless the queue stands at [`SWAMPED`].
+//! with ease, unless the queue stands at [`SWAMPED`]. And a limit is only a guess, which a hiccup may have begun, until a
+//! lasting queue has borne it out. Till then it rises quickly, as in TCP's slow start.
 
 use super::advice::CROWD_STEP;
 use super::{BEAT, BRIEF_WAIT, Condition, INTERVAL, MEMORY, Micros, Room, TARGET};
@@ -81,6 +82,8 @@ struct Limit {
     arrivals: f32,
     /// A flood began it, so even the longest queue is no sign that the node can carry less than it did.
     is_for_a_flood: bool,
+    /// Since it began, a queue of over a beat has stood for longer than jitter would keep one.
+    is_borne_out: bool,
     /// The share of their requests that clients are told to send, and the share that they are taken to be sending.
     passed: f32,
     heeded: f32,
@@ -177,6 +180,7 @@ impl Pressure {
             self.limit.get_or_insert(Limit {
                 arrivals,
                 is_for_a_flood,
+                is_borne_out: false,
                 passed,
                 heeded,
                 untroubled: 0,
@@ -187,6 +191,7 @@ impl Pressure {
         let bearable = HEADROOM * capacity;
         let has_lost_capacity = limit.arrivals < bearable || (is_swamped && !limit.is_for_a_flood);
         let fewest = if has_a_crowd { FEW / 10.0 } else { FEW };
+        limit.is_borne_out |= self.leasts.iter().all(|&least| least > BEAT);
         limit.untroubled = if self.standing > BEAT { 0 } else { limit.untroubled + BEAT };
         // The queue has gone before the clients could act, so it was only a hiccup.
         if self.calm >= 2 * BEAT {
@@ -224,7 +229,7 @@ impl Limit {
     /// node that is given a little too much falls far behind. New ground is therefore taken slowly, but faster the
     /// longer that has gone well. An uneven network often shows a short queue, so that costs little.
     fn growth(&self, queue: Micros, bearable: f32) -> f32 {
-        let is_regaining = self.arrivals < bearable;
+        let is_regaining = self.arrivals < bearable || (!self.is_borne_out && self.passed < 1.0);
         let excess = queue.saturating_sub(if is_regaining { BEAT } else { TARGET });
         let haste = (self.untroubled as f32 / (4 * MEMORY) as f32).powi(4).min(40.0);
         match () {
@@ -297,6 +302,18 @@ mod tests {
             shed = shed_after(pressure, 1, beat / 8 % 2 * 15, 2 * u64::from(100 - shed));
         }
         assert_eq!(shed, 0);
+    }
+
+    /// Delays like those of virtual machines under load, which do not fall when less is sent.
+    #[test]
+    fn nor_one_that_a_hiccup_began_on_a_node_that_had_carried_nothing() {
+        let (pressure, delays_ms) = (&mut Pressure::default(), [42, 8, 15, 3, 27, 31, 10, 6]);
+        let mut shed = shed_after(pressure, 2, 42, 1_000);
+        assert!(shed > 90);
+        for delay_ms in delays_ms.into_iter().cycle().take(480) {
+            shed = shed_after(pressure, 1, delay_ms, 10 * u64::from(100 - shed));
+        }
+        assert!(shed < 20, "{shed}");
     }
 
     #[test]

@@ -47,6 +47,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Less work for each request](less-work.md): fewer messages and lookups, who runs the write loop, and the floor that is left.
 - [One loop](one-loop.md): why the write loops went, where a hot key is coordinated, how reads go first, and the engine that the simulator drives.
 - [Busy loops](busy-loops.md): why busy workers poll, what pacing packets did not gain, and where the rest of a read's time goes.
+- [The slowest reads](read-tail.md): why the log and checkpoints run between workers' turns, and what quicker hedges did not gain.
 - [Huge pages](huge-pages.md): why reads stalled for milliseconds whenever a node grew.
 - [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
 - [Reading in one round trip](direct-reads.md): the client library's choices, and two ways in which a hedged write went wrong.

@@ -46,7 +46,7 @@ An [earlier trial](request-cost.md) of polling had shortened only the median. Th
 - **It stops for a second if it has waited for a core** for a third of the last 0.1 s, by the kernel's count. Counting cores cannot tell: containers and tests share theirs unseen. Beside its own node's log it waits for a tenth.
 - **Under a quota of CPU time, one core's worth is left unused,** since a container that spends its quota is stopped whole.
 - **A worker that polls calls in a second at a load of 54%,** and not 72%. One that shares its core goes by the old figure, since more threads would gain it nothing.
-- It does not yield between polls, and is not pinned. Neither gained anything.
+- It did not yield between polls, and was not pinned. Neither gained anything by itself, but [they do with a third change](read-tail.md).
 
 These were timed in the same way, with six counted seconds each, **on a machine whose host was busy.** All but the first and the last rows also [turn from a peer that is behind](#a-peer-that-is-behind).
 

@@ -18,7 +18,7 @@ The host's speed changed much between one table and the next, so compare only fi
 **Not for a hedge, and not for a write.** Of 10,000 requests, 237 were reads that spent over 1 ms in their coordinator. Of those, 212 had asked only their first peers, 22 had turned to another, and 3 had hedged. Hardly any asked again or finished a write.
 A `PING`, which asks no peer, had a p99 of 1,143.
 
-**For a core.** Two polling workers leave none free. These are the waits of all nine nodes in 0.8 s, during a checkpoint, from `perf record -e sched:sched_switch -e sched:sched_waking`. Each is put down to the thread that ran last before it ended. The two traces are of different clusters, and the second checkpoint ran for a quarter of the time.
+**For a core.** Two polling workers leave none free. These are the waits of all nine nodes in 0.8 s, during a checkpoint, from `perf record -e sched:sched_switch -e sched:sched_waking`. Each is put down to the thread that ran last before it ended. The two traces are of different clusters, and in the second the checkpointer ran a quarter as long. That one also had short time slices.
 
 | Milliseconds in waits of over 0.3 ms, and the longest | Before | With the change |
 |---|---|---|
@@ -103,8 +103,8 @@ Under `mass-rotation`, requests failed in three runs with 0.8 to 2.8 cores stole
 
 - **About half of read p99 is not the protocol's.** With the change, a `PING` has a p99 of 0.6 to 0.85 ms in the quiet runs, which includes the load generator's own time.
 - **The spikes in writes' p99 are the disk.** In seconds with a p99 of 80 to 160 ms, flushes took up to 91 ms on all nine nodes at once, and no write was throttled. The nodes share one disk, and their checkpoints were giving it 130 to 210 MB a second.
-  All of those began as a trace started, which may have set them off. Without one, we saw flushes of up to 37 ms on every node, and a p99 of 35. Reads were not held up. We have not traced the disk's side.
-- **The worst seconds of reads** often had turns of 10 to 15 ms on five to seven nodes at once, which points to the host.
-- **`hot-merchant` misses 2 ms,** at 2.8 to 3.5. Stock clients send all of a key's reads to one node, whose load was twice the median node's.
+  All of those began as a trace started, which may have set them off. Without one, we saw flushes of up to 37 ms on every node, and a p99 of 35. Read p99 stayed under 7 ms in those seconds. We have not traced the disk's side.
+- **Four of the worst seconds of reads** had turns of up to 15 ms on five to seven nodes at once, which points to the host.
+- **`hot-merchant` misses 2 ms,** at 3.5 in its one run with the change. Stock clients send all of a key's reads to one node, whose load was over twice the median node's.
 - **`mass-rotation` is at 2.0 to 3.8 ms, and `whole-merchant` at 1.2 to 2.1,** by the host's speed. Under the first, the workers have 45% of the samples in the kernel and 38% in our program. Only copying has 3%.
 - **CPU at saturation and the pipelined peak still miss their targets.** We did not time `merchant-hash`, or any older kernel.

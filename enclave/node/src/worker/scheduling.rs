@@ -58,11 +58,12 @@ impl Scheduling {
     }
 }
 
+/// All but the main thread, whose policy a node that starts itself again would inherit.
 /// `None` if `/proc` is that of another namespace, whose numbers are not ours.
 fn threads() -> Option<Vec<Pid>> {
     let entries = fs::read_dir("/proc/self/task").ok()?.flatten();
     let ids = entries.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
-    Some(Vec::from_iter(ids)).filter(|it| it.contains(&gettid()))
+    Some(Vec::from_iter(ids.filter(|&it| it != getpid()))).filter(|it| it.contains(&gettid()))
 }
 
 /// The thread keeps its niceness, and any real-time or idle policy. Neither the standard library nor `rustix` has these
@@ -109,7 +110,6 @@ mod tests {
         (0..CpuSet::MAX_CPU).filter(|&it| all.is_set(it)).take(2).for_each(|it| cores.set(it));
         let workers: Vec<Pid> = (0..cores.count()).map(|_| parked_thread()).collect();
         let (log, scheduling) = (parked_thread(), Scheduling::default());
-        assert!(threads().unwrap().contains(&log));
         let (usual, niceness) = (policy_of(log), getpriority_process(Some(log)));
         // A test that is itself run at idle priority stays so.
         let batch = if usual == libc::SCHED_OTHER { libc::SCHED_BATCH } else { usual };

@@ -10,4 +10,4 @@
 
 **What that cost.** A clearing that meets such a link takes 2.8 s longer. A peer that is paused for that long during a clearing must dial again.
 
-**Which test shows it.** `a_revocation_closes_a_link_that_stays_silent_and_succeeds`, in `tools/cli/tests/processes/clearings.rs`. The test that a held write fails the command now keeps its link from going silent.
+**Which test shows it.** `a_revocation_closes_a_link_that_stays_silent_and_succeeds`, in `tools/cli/tests/processes/drains.rs`. The test that a held write fails the command now keeps its link from going silent.

@@ -21,10 +21,10 @@ Waiting by each member's estimated round trip did not help. We suspect that the 
 
 **The cost.** A direct client's connection remembers its open offers. A stop can take a second longer if such a client has died.
 
-**The tests** are [`distant_leases_fail_in_a_restart`](../testing/bugs/mended/distant_leases_fail_in_a_restart.py), at 75 ms, and [the coordinator's](../enclave/core/tests/coordinator/restarts.rs).
+**The tests** are [`distant_checks_fail_in_a_restart`](../testing/bugs/mended/distant_checks_fail_in_a_restart.py), at 75 ms, and [the coordinator's](../enclave/core/tests/coordinator/restarts.rs).
 
 ## What is still open
 
-A write that meets a recovery may have to raise the limit twice, which takes 16 round trips or more. At 90 and 100 ms, 3 of 827 writes failed in three runs. [`farthest_leases_fail_in_a_restart`](../testing/bugs/farthest_leases_fail_in_a_restart.py) is expected to show that. It has 120 ms, at which such a write fails on idle cores too.
+A write that meets a recovery may have to raise the limit twice, which takes 16 round trips or more. At 90 and 100 ms, 3 of 827 writes failed in three runs. [`farthest_checks_fail_in_a_restart`](../testing/bugs/farthest_checks_fail_in_a_restart.py) is expected to show that. It has 120 ms, at which such a write fails on idle cores too.
 
 We have not tried to send the second query with the limit's confirmation, which would save 2.5 round trips each time.

@@ -21,4 +21,4 @@ Most writes now take 11 to 13 round trips, and a connection's first up to 17. Th
 
 **Not tried.** The second query could leave with the limit's confirmation, which would save two more.
 
-**The test** is [`distant_leases_fail_lone_writes`](../testing/bugs/mended/distant_leases_fail_lone_writes.py).
+**The test** is [`distant_checks_fail_lone_writes`](../testing/bugs/mended/distant_checks_fail_lone_writes.py).

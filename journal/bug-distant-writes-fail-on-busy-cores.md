@@ -2,8 +2,8 @@
 
 **Found by** CI, on a machine whose hypervisor took about 5 of its 32 cores.
 
-**How it showed.** [`distant_leases_fail_in_a_restart`](../testing/bugs/mended/distant_leases_fail_in_a_restart.py) failed in two runs of three, once with 5 of 69 writes `UNCERTAIN`.
-[`distant_leases_fail_lone_writes`](../testing/bugs/mended/distant_leases_fail_lone_writes.py) failed once, with 7 of 48. No answer was wrong.
+**How it showed.** [`distant_checks_fail_in_a_restart`](../testing/bugs/mended/distant_checks_fail_in_a_restart.py) failed in two runs of three, once with 5 of 69 writes `UNCERTAIN`.
+[`distant_checks_fail_lone_writes`](../testing/bugs/mended/distant_checks_fail_lone_writes.py) failed once, with 7 of 48. No answer was wrong.
 
 There were two causes. Each figure below is of a debug build on five cores of a busy machine.
 

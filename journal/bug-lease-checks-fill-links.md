@@ -29,4 +29,4 @@ Each is one run. The real rig still missed its p99 of 50 ms, and the full one wa
 
 **The cost.** While one voter is busy, every read of a crowd waits for up to 22 ms on 20 nodes. And checks still take packets, so such nodes [carry less](crowd-refusals.md) than those without leases.
 
-**The test** is `the_checks_of_leases_leave_room_for_the_usual_load` in [crowd.rs](../testing/sim/tests/crowd.rs).
+**The test** is `checks_leave_room_for_the_usual_load` in [crowd.rs](../testing/sim/tests/crowd.rs).

@@ -28,7 +28,7 @@ But that is a restart at a moment that nobody chose, and the shard may need it a
 **What that cost.** The command needs every node that is not retired. For a writer it also needs every member to serve, and no node of 0.2.0. With eight nodes under 6,000 requests a second it took 3.2 s, of which 3 s are the lease. It waits 5 s for a node that is missing before it gives up.
 A salvage can still revive any record from an old disk. The simulator has no links or lists of users, so only tests on real processes cover the rule.
 
-**Which test shows it.** Those in `tools/cli/tests/processes/clearings.rs`, and the script [`revoked_password_writes_late`](../testing/bugs/mended/revoked_password_writes_late.py). Six mutations take out the marks, the two kinds of dropping, the wait for unsettled records, the second clearing and the last look.
+**Which test shows it.** Those in `tools/cli/tests/processes/drains.rs`, and the script [`revoked_password_writes_late`](../testing/bugs/mended/revoked_password_writes_late.py). Six mutations take out the marks, the two kinds of dropping, the wait for unsettled records, the second clearing and the last look.
 
 ## What is still open
 

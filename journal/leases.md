@@ -44,7 +44,7 @@ We timed the commits before and after, alternately and five times each, on 32 ot
 
 The cores waited for the host for 1 to 40 s in a run, so the latencies are too noisy to show a change of 3% either way.
 
-`testing/benchmarks/leases.py stock --rate 40000 --seconds 2` then timed release 0.4.0 in 28 whole rounds, before its time ran out. A round has three new clusters of nine one-core nodes, in a random order. Two have `--trust-single-copies`, and the second of those is the control.
+`testing/benchmarks/checks.py stock --rate 40000 --seconds 2` then timed release 0.4.0 in 28 whole rounds, before its time ran out. A round has three new clusters of nine one-core nodes, in a random order. Two have `--trust-single-copies`, and the second of those is the control.
 Their disks were in memory, and another benchmark had the machine's other 16 cores. A change is the median over the rounds, with its 95% interval.
 
 | | Without leases | With | Change | The control's change |

@@ -110,7 +110,7 @@ Independent readings found these two less strict.
 - A disk with no room for a shard twice now waits for room, since freeing it [revived deleted keys](bug-early-commit-misses-unread-horizon.md). So the crash test of that is expected to fail, and `unread_file_jams_full_disk` has 100 MiB in place of 85, at which it would fail now and then. An independent check found that the disk still fills at 100, and not at 128.
 - Independent checks found these as strict as before: `blank_node_bridges_lost_history`, the audit's spare nodes, and the simulator's check of erased keys. The last takes the erasures from the product's own order, so it would excuse a prefix that was wrongly widened.
 - The fuzzer's stranger may have a password checked. A mutant showed that it could then log in unnoticed, which another assertion now refuses.
-- The rig's relays no longer add to their stated delay, and none of 21,600 samples was early. `distant_leases_fail_in_a_restart` now shows its bug on the old code in 4 of 6 runs, where it did in all 6. Eight of the other scripts were not confirmed on old code.
+- The rig's relays no longer add to their stated delay, and none of 21,600 samples was early. `distant_checks_fail_in_a_restart` now shows its bug on the old code in 4 of 6 runs, where it did in all 6. Eight of the other scripts were not confirmed on old code.
 
 These have had no independent reading: `members_that_a_resume_cannot_do_without_turn_to_another_disk`, `a_password_is_called_wrong_only_once_a_quorum_has_answered`, the restore in `erase.rs` that now passes `--accept-old-folder`, the chains' use of `revive_deleted`, and `empty_disk_vouches_for_unread`, which now resumes from a machine that knows no later folder.
 
@@ -157,7 +157,7 @@ An independent review read the changes to the tests since `ec01d930`, and ran no
 
 The other tests that were deleted had lost their subject: leases, peeks, follow-ups, announced writes, sponsors, each shard's crash vectors, and write loops.
 
-An independent reading accepted that the search for stale quorums no longer mixes generations, since no coordinator counts processes of two. It found two other changes looser: a longer wait in `farthest_leases_fail_in_a_restart`, and a pause in `blank_node_bridges_lost_history`. Both have been put back.
+An independent reading accepted that the search for stale quorums no longer mixes generations, since no coordinator counts processes of two. It found two other changes looser: a longer wait in `farthest_checks_fail_in_a_restart`, and a pause in `blank_node_bridges_lost_history`. Both have been put back.
 So have the limits of the nine tests of the simulated crowd, the flood of the quietest crowd, and the plan with majorities that `cut_off_minority_refuses_good_password` now plays.
 
 ## Changed with spares and the keeper
@@ -192,7 +192,7 @@ Independent testing read every change to these tests since `e697db4e`, and had n
 | A crowd's redials | The nodes shed, where a read was slow | **Stands.** The counts are the same. Slow reads alone now put off no dial |
 | A node's memory of a flood, a dead coordinator, lapsed advice, and the costs of a write | Fewer beats, 11 ms for a versioned write, two reads for one, and lower counts | **Stands, and is stricter** |
 | The batches, the backlog, the pinned bytes and the mutations of moved code | They follow the new form | **Stands.** Every case is kept |
-| The open `farthest_leases_fail_in_a_restart` | Its nodes are 120 ms apart, and not 100 | **Looser as a sign of the bug.** A plan must state so long a round trip, and this one does not. So it may go on failing once 100 ms is mended. It also counts a failure before the first restart, and CI runs no control |
+| The open `farthest_checks_fail_in_a_restart` | Its nodes are 120 ms apart, and not 100 | **Looser as a sign of the bug.** A plan must state so long a round trip, and this one does not. So it may go on failing once 100 ms is mended. It also counts a failure before the first restart, and CI runs no control |
 | The open `sudden_hot_key_fails_distant_writes` | It forms up to 60 clusters, and not 10 | **Stands.** Its load and verdict are the same, and a mended bug would now have to hold 60 times |
 | `lingering_node_holds_new_clients` | Its first write has 9 s, and not 4 | **Stands.** That write only prepares the test, and its plan allows 9 s. The timed step is as it was |
 | `cut_off_pair_refuses_good_password` | It shares its scenario | **Stands.** The same steps must now also hold with majorities |

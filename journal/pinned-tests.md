@@ -53,7 +53,7 @@ All but the six heaviest then ran again beside a real-time process on each core,
 |---|---|---|
 | `starved_node_holds_up_resume` | 8 to 12 s of the 10 allowed | [1 to 3 s](commands-on-large-nodes.md#waits) |
 | `second_folder_misreads_erasures` | It failed seven runs of nine on busy cores. An erasure got an entry in the manifest for each step at which some of its shards finished | They are joined |
-| `farthest_leases_fail_in_a_restart` | Its recoveries took up to 33 s | [5 s](large-recoveries.md#many-small-shards-beside-busy-peers) |
+| `farthest_checks_fail_in_a_restart` | Its recoveries took up to 33 s | [5 s](large-recoveries.md#many-small-shards-beside-busy-peers) |
 | The same | On idle cores its bug did not show in five restarts | Its nodes are 120 ms apart, and not 100 |
 | `sudden_hot_key_fails_distant_writes` | On idle cores its bug showed in five clusters of ten, and it formed at most ten | It forms up to 60 |
 | Ten files of property tests | They had no seed | The suite gives them one |

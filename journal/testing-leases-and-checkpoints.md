@@ -23,7 +23,7 @@ Clones were not tried with frozen clocks, and the library was tried only inside 
 
 | Outage | Script in `testing/bugs` | State |
 |---|---|---|
-| A copy that nobody could call took the lease after a pause of 2 s, and kept it. Two such nodes left a shard read-only | `mended/unreachable_copy_takes_lease.py` | Voters now prefer the copy at the node's address |
+| A copy that nobody could call took the lease after a pause of 2 s, and kept it. Two such nodes left a shard read-only | `mended/unreachable_copy_is_admitted.py` | Voters now prefer the copy at the node's address |
 | `pawl reset` counted copies without leases, fenced the rest, and hung | `mended/reset_behind_second_copies.py` | Mended |
 | A voter that missed a readmission ends the readmitted lives when it returns, if their earlier lives had clocks that were ahead | `mended/returning_voter_undoes_readmit.py` | [Mended](leases.md#a-voter-that-missed-a-readmission) |
 | On disks far below the advised size, the reserve was used up and no salvage could succeed | None | Gone once the log's writer was kept out of the reserve's room |

@@ -11,7 +11,7 @@ We chose most scripts by reading them, and by their earlier failures. Those of t
 |---|---|---|---|---|
 | `fast_restarts_fail_a_write` | No failed write in 300 restarts, 90 ms apart | `a_peer_that_is_stopping_is_kept_until_the_writes_under_way_have_ended` | a peer that is stopping is kept until the writes under way have ended | The node's sending of its notice |
 | `distant_restarts_fail_a_write` | The same, in 12 restarts | The same | The same | The same |
-| `distant_leases_fail_in_a_restart` | No failed write, though one may take 16 round trips of 75 ms | `a_later_write_does_not_count_on_that_node_until_it_has_gone`<br>`a_distant_write_ends_with_the_node_that_waits_for_it` | timed: a later write does not count on a node that is stopping<br>timed: a write that one member has outbid waits for the others | The other four parts of [its fix](bug-distant-leases-fail-in-a-restart.md) |
+| `distant_checks_fail_in_a_restart` | No failed write, though one may take 16 round trips of 75 ms | `a_later_write_does_not_count_on_that_node_until_it_has_gone`<br>`a_distant_write_ends_with_the_node_that_waits_for_it` | timed: a later write does not count on a node that is stopping<br>timed: a write that one member has outbid waits for the others | The other four parts of [its fix](bug-distant-leases-fail-in-a-restart.md) |
 | `hot_key_starves_distant_writers` | No failed write among 18 rivals | `a_write_is_handed_over_only_if_it_is_slow_as_well_as_outbid`, `a_hot_key_has_one_coordinator_again_after_a_stall` | timed: a contested register's writes go to one node | The fix's smaller parts |
 | `hot_key_outlasts_its_first_replica` | No failed write while the node that has them all is frozen | `a_write_whose_peer_fails_goes_to_one_other_and_names_what_it_has_accepted` | contests: a write that goes to a second peer names its attempts | That the second peer answers in time |
 | `hot_key_stays_with_sick_replica` | No failed write among 8 rivals, beside a bad link | `one_that_does_not_answer_that_write_is_shunned_for_a_minute` | timed: a peer that stays silent after a time-out is shunned | That the engine heeds it |
@@ -21,7 +21,7 @@ We chose most scripts by reading them, and by their earlier failures. Those of t
 | `proxy_del_outlasts_two_seconds` | 2.25 s for what takes 1.92 s | `a_proxys_deletes_have_only_the_time_that_its_reads_of_the_keys_have_left` | timed: a proxy's deletes share the deadline of its reads | The proxy's timer |
 | `scan_over_a_narrow_link` | No failed scan over full links, after an import of 256,000 keys | `a_scans_first_bucket_goes_on_while_pages_come_and_no_longer`<br>`a_long_listing_is_awaited_while_its_node_lives`<br>`a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages_come` | timed: a scan's first listing goes on while pages come<br>timed: the library awaits a listing while its node lives<br>a scan's later buckets wait for its first | The size of a page |
 | `prompt_client_dropped` | No prompt client is dropped, though one is excused for only 0.5 s | `one_that_is_passed_over_goes_last_and_only_until_its_next_turn`<br>`a_slow_client_is_excused_while_the_node_has_yet_to_read_it` | timed: a slow client that waits for the node goes last<br>timed: a slow client whose request waits to be read is excused | The excuse for replies that are held back, and the second try at sending |
-| `distant_leases_fail_lone_writes` | No failed write, though one takes 13 round trips of 100 ms | `a_distant_versioned_write_has_the_time_of_its_rounds_before_a_second_copy`<br>`a_relayed_plain_write_raises_the_limit_on_the_first_replicas_word`<br>`a_write_does_not_wait_for_the_spared_replicas_if_the_late_one_answers_after_all` | timed: a versioned write's first copy is given the time of its rounds<br>timed: a relayed plain write raises the limit on one replica's word<br>timed: a query goes on without the spared members that it has asked | A distant write's total of round trips, and the early dial |
+| `distant_checks_fail_lone_writes` | No failed write, though one takes 13 round trips of 100 ms | `a_distant_versioned_write_has_the_time_of_its_rounds_before_a_second_copy`<br>`a_relayed_plain_write_raises_the_limit_on_the_first_replicas_word`<br>`a_write_does_not_wait_for_the_spared_replicas_if_the_late_one_answers_after_all` | timed: a versioned write's first copy is given the time of its rounds<br>timed: a relayed plain write raises the limit on one replica's word<br>timed: a query goes on without the spared members that it has asked | A distant write's total of round trips, and the early dial |
 | `narrow_catch_up_gains_nothing` | A quarter of a narrow link's bytes are gained | `an_abandoned_record_that_is_outbid_and_found_settled_is_settled_everywhere`<br>`a_catch_up_whose_links_keep_failing_does_not_leave_its_peers_afresh_each_time`<br>`a_request_is_sent_again_only_after_its_reply_or_a_long_time` | a helper passes on the settle that it found<br>a catch-up remembers its departures until it is done<br>timed: a link drops a copy of a request that it owes a reply to | The bound on a sweep, and [a short cut](bug-narrow-catch-up-gains-nothing.md#what-is-still-open), after which the script can fail |
 
 **The cost** is the last column. A change to the path of a write must now be followed by `.ci/full` to find those faults on real nodes.

@@ -394,7 +394,7 @@ def parse_options() -> argparse.Namespace:
     add("--registers", type=int, default=2_000_000, help="each takes 1 KB of memory (2000000)")
     add("--bytes", type=int, default=64, help="of each value; 0 is the customer's mix (64)")
     add("--shards", type=int, default=200, help="(200)")
-    add("--nodes", type=int, default=5, help="8 or more have notaries and leases (5)")
+    add("--nodes", type=int, default=5, help="8 or more have notaries (5)")
     add("--reads", type=int, default=10_000, help="a second (10000)")
     add("--writes", type=int, default=6_000, help="a second (6000)")
     add("--zipf", type=float, default=0.99, help="the load's skew; 0 is even (0.99)")

@@ -173,7 +173,7 @@ def parse_options() -> argparse.Namespace:
     add("--cases", nargs="*", choices=CASES, default=CASES, help="after the resume (all)")
     add("--registers", type=int, default=2_000_000, help="each takes 1 KB of memory (2000000)")
     add("--shards", type=int, default=20, help="(20)")
-    add("--nodes", type=int, default=5, help="8 or more have notaries and leases (5)")
+    add("--nodes", type=int, default=5, help="8 or more have notaries (5)")
     add("--keep", type=Path, help="leave the filled cluster here, for a run with the same size and ports")
     add("--base-port", type=int, default=23000, help="3 ports a node from here are used (23000)")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")

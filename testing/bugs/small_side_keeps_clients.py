@@ -14,7 +14,7 @@ KEY = "a"  # It is in shard 1.
 def scenario(rig):
     placement = [{"replicas": list(range(first, first + 5)), "notaries": []} for first in (0, 5)]
     (rig.root / "placement").write_text(json.dumps(placement))
-    # By default their leases would lapse, and they would then read nothing.
+    # By default their checks would fail, and they would then read nothing.
     rig.form(racks="abcdeabcde", shards=2, flags=["--trust-single-copies", "--placement", rig.root / "placement"])
     rig.put(5, KEY, 1, "value")
     side = [0] if CONTROL else [0, 1]

@@ -25,7 +25,7 @@ FLOORS = {
     "grow-and-shrink ": 8,
     "chaos/": 4,
     # These use most of a deadline in round trips, which leaves little for any wait.
-    "bugs/mended/distant_leases_": 4,
+    "bugs/mended/distant_checks_": 4,
     "bugs/mended/distant_watches_only_fail": 4,
     "bugs/mended/slow_disks_heal_late": 4,
     "bugs/mended/small_salvage_heals_late": 4,

@@ -11,7 +11,7 @@
 //! - A [`Process`] is admitted by its cell, so that no answer of a replaced one counts.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`View`] is what a node last heard from the others.
-//! - A [`Clearing`] waits out the writes that a revoked password began.
+//! - A [`Drain`] waits out the writes that a revoked password began.
 //! - [`Watches`] tell a node's or a library's clients when registers change.
 //!
 //! The client library's logic is in `pawl-client-core`, and the operator's in `pawl-operator-core`.
@@ -29,8 +29,8 @@ mod table;
 mod watch;
 
 pub use cell::cells::{Cell, CellId, Cells, Defence, UnsoundCells, Voter};
-pub use cell::clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use cell::crash_vector::{CrashVector, ProcessNumber};
+pub use cell::drain::{Drain, Drainable, LoopDrain, Marks};
 pub use cell::late_checks::{Checked, LateChecks};
 pub use cell::lost_cells::LostCells;
 pub use cell::machines::{Machines, Replacement};

@@ -251,7 +251,7 @@ fn drain(node: &Node) {
     // As long as a client may leave its replies unread. The exit would lose them.
     let is_drained = idle.recv_timeout(Duration::from_micros(pawl_core::HEALING))
         == Err(mpsc::RecvTimeoutError::Disconnected);
-    if node.has_deputised.load(SeqCst) {
+    if node.was_forwarded_to.load(SeqCst) {
         while node.relayed_writes.load(SeqCst) > 0 && began.elapsed() < DRAIN_TIMEOUT {
             thread::sleep(Duration::from_micros(BEAT));
         }

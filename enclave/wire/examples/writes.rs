@@ -262,11 +262,11 @@ impl Host for Process {
         0
     }
 
-    fn clearings(&self) -> u64 {
+    fn drains(&self) -> u64 {
         0
     }
 
-    fn on_cleared(&mut self, _: u64) {}
+    fn on_drained(&mut self, _: u64) {}
 
     fn is_stopping(&self) -> bool {
         false

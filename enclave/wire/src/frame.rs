@@ -48,12 +48,12 @@ pub enum Frame {
     /// The heartbeat. It asks for an `Echo`.
     Probe(Probe),
     Echo(Probe),
-    /// The operator asks for `Cleared`, and perhaps first for a new clearing of these processes to begin.
-    Clear {
+    /// The operator asks for `Drained`, and perhaps first for a new drain of these processes to begin.
+    Drain {
         begins: Option<CrashVector>,
     },
-    /// The numbers of the last clearings that this process has begun and ended.
-    Cleared {
+    /// The numbers of the last drains that this process has begun and ended.
+    Drained {
         begun: u64,
         ended: u64,
     },

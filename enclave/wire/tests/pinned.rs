@@ -72,8 +72,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Echo(_) => "echo",
         Frame::Manifest(_) => "manifest",
         Frame::Amendment(_) => "amendment",
-        Frame::Clear { .. } => "clear",
-        Frame::Cleared { .. } => "cleared",
+        Frame::Drain { .. } => "drain",
+        Frame::Drained { .. } => "drained",
         Frame::Claim { .. } => "claim",
         Frame::Turn { .. } => "turn",
         Frame::Mark => "mark",
@@ -157,7 +157,7 @@ fn frames() -> Vec<Frame> {
         Inquiry::List { buckets: vec![6], after: Some(key()), only_revoked: true, kept: Some(7) };
     let request = process(1).poll(3).remove(0).1;
     let vote = process(2).receive(1, request.clone(), 4).unwrap();
-    let vector = pawl_core::CrashVector::from_iter([(1, process(1).report(0).life)]);
+    let vector = pawl_core::CrashVector::from_iter([(1, process(1).report(0).number)]);
     vec![
         Frame::Admission(Box::new(request)),
         Frame::Admission(Box::new(vote)),
@@ -192,8 +192,8 @@ fn frames() -> Vec<Frame> {
         Frame::Echo(PROBE),
         Frame::Manifest(Box::new(signed(after))),
         Frame::Amendment(Box::new(amendment)),
-        Frame::Clear { begins: Some(vector) },
-        Frame::Cleared { begun: 2, ended: 1 },
+        Frame::Drain { begins: Some(vector) },
+        Frame::Drained { begun: 2, ended: 1 },
         Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Outline { kept: Some(2) }) },
         Frame::Inquiry {
             shard: 1,

@@ -2,7 +2,7 @@
 
 That node must join the history that serves, whether it meets both at once or the lost one first. Last, it is cut off
 with a process of the lost history that has never met the other, and may follow that. The others must keep theirs.
-In the control it restarts on its own disk. --leases and --move give the cluster leases, and the lost history a move.
+In the control it restarts on its own disk. --majority and --move give the cluster majorities, and the lost history a move.
 """
 
 import glob
@@ -16,7 +16,7 @@ from rig import CONTROL, flag, ip, main, say, until
 def scenario(rig):
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     slow = ["env", f"LD_PRELOAD={library}", "FAKETIME=-600", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
-    rig.form("abcdefg" if flag("leases") else "abcdef")
+    rig.form("abcdefg" if flag("majority") else "abcdef")
     replicas = [it["node"] for it in rig.status()["shards"][0]["replicas"]]
     left = max(it for it in rig.nodes if it not in replicas)
     restored, bridge, asked = [it for it in rig.nodes if it != left], replicas[-1], replicas[2]

@@ -1,4 +1,4 @@
-"""With leases, three commands misled. `readmit` did not say which nodes a shard lacked, `stop` advised a `readmit` that could not
+"""With majorities, three commands misled. `readmit` did not say which nodes a shard lacked, `stop` advised a `readmit` that could not
 help, and a `resume` that was refused changed the defence against clones and announced that.
 
 The control gives each command with no fault.

@@ -1,4 +1,4 @@
-"""With leases, a resume that had opened only some shards could not be finished after a power cut.
+"""With majorities, a resume that had opened only some shards could not be finished after a power cut.
 
 In the control the first resume is left out.
 """

@@ -1,4 +1,4 @@
-"""With leases, 20 ms between the nodes and no fault, plain SETs and DELs of one key at several nodes ran out of time.
+"""With majorities, 20 ms between the nodes and no fault, plain SETs and DELs of one key at several nodes ran out of time.
 
 In the control all are SETs.
 """

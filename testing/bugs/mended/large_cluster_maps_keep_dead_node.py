@@ -20,7 +20,7 @@ def scenario(rig):
     (rig.root / "hosts").write_text("".join(f"{ip(node)} r{node}\n" for node in range(128 if CONTROL else 129)))
     shards = [{"replicas": list(range(first, first + 5)), "notaries": []} for first in (0, 5)]
     (rig.root / "placement").write_text(json.dumps(shards))
-    # Leases would need most of the voters to run.
+    # Checks would need most of the voters to run.
     rig.must("plan", "--trust-single-copies", "--hosts", rig.root / "hosts", "--shards", 2, "--placement", rig.root / "placement")
     rig.nodes = list(range(10))
     for node in rig.nodes:

@@ -1,4 +1,4 @@
-"""With leases, `resume` from an old copy of the folder began no history, and said nothing of a restore, on the machine
+"""With majorities, `resume` from an old copy of the folder began no history, and said nothing of a restore, on the machine
 that made the later resume. It needed only nodes that finish booting just after the command has stopped waiting.
 
 In the control every node is up from the start.
@@ -27,7 +27,7 @@ def scenario(rig):
     early = [it for it in rig.nodes if it not in late]
     rig.start(*early)
     rig.await_listening(*early)
-    if late:  # This only widens the window, which is as long as the leases take to come.
+    if late:  # This only widens the window, which is as long as the admissions take.
         rig.cut([1], [5, 6, 7])
     rig.dir = backup
     manifest = (backup / "manifest.json").read_text

@@ -1,4 +1,4 @@
-"""With leases, a write of a removed user takes effect after `pawl user remove` has succeeded, if a second copy answered for its node.
+"""With majorities, a write of a removed user takes effect after `pawl user remove` has succeeded, if a second copy answered for its node.
 
 The write reaches only the first copy of node 4, which is then cut off. In the control that copy is killed, so it is a restart.
 """

@@ -1,4 +1,4 @@
-"""`pawl reset` fenced a shard that it could not open again, since it counted second copies that had no lease and obeyed no order.
+"""`pawl reset` fenced a shard that it could not open again, since it counted second copies that were not admitted and obeyed no order.
 
 The shard was answering reads until then. In the control the first copies are killed, so it is a restart.
 """

@@ -1,4 +1,4 @@
-"""After a restore of a cluster with leases, a node that returned from a later generation halted the shards.
+"""After a restore of a cluster with majorities, a node that returned from a later generation halted the shards.
 
 In the control the lost history began none.
 """

@@ -1,4 +1,4 @@
-"""With leases and one shard still stopped, `resume` begins a generation among second copies, and asks nothing.
+"""With majorities and one shard still stopped, `resume` begins a generation among second copies, and asks nothing.
 The salvage that it advises then no longer said that no node may run twice, and the first copies served a retired value.
 
 In the control the operator goes straight to the salvage, whose report has that assumption.

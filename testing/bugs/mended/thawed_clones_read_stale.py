@@ -1,6 +1,6 @@
-"""Two replicas of a cluster with leases are frozen, replaced, and thawed out of reach of the rest. Their clocks miss the pause.
+"""Two replicas of a cluster with majorities are frozen, replaced, and thawed out of reach of the rest. Their clocks miss the pause.
 
-The pair is a read quorum, and its leases have time left. It must not give the old value, to a stock client or to a proxy.
+The pair is a read quorum, and has only just been checked. It must not give the old value, to a stock client or to a proxy.
 With --stopped or --slow they are only cut off, and their clocks stand still or run at a hundredth of their rate.
 In the control the clocks are right.
 """

@@ -15,7 +15,7 @@ OUTSIDER = 5
 def form(rig):
     (rig.root / "hosts").write_text("".join(f"{ip(node)} r{node}\n" for node in range(6 if CONTROL else 130)))
     (rig.root / "placement").write_text(json.dumps([{"replicas": [0, 1, 2, 3, 4], "notaries": []}]))
-    # Leases would need most of the voters to run.
+    # Checks would need most of the voters to run.
     rig.must("plan", "--trust-single-copies", "--hosts", rig.root / "hosts", "--shards", 1, "--placement", rig.root / "placement")
     rig.nodes = list(range(6))
     for node in rig.nodes:

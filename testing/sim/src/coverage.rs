@@ -112,7 +112,7 @@ marks! {
     /// It did not ask to be admitted, since the voters heard another.
     DuplicateWaited,
     /// It learnt that it had been replaced.
-    LifeEnded,
+    ProcessEnded,
     /// A coordinator had a reply from a process whose successor it had not heard of.
     ReplacedProcessAnswered,
     VotersChanged,

@@ -12,13 +12,13 @@
 
 mod agenda;
 mod calls;
+mod cell_state;
 pub mod chains;
 mod coverage;
 pub mod crowd;
 pub mod dice;
 mod disk;
 pub mod kept;
-mod leasing;
 mod model;
 mod node;
 mod ports;

@@ -10,8 +10,8 @@ use pawl_core::{
 use pawl_operator_core::{DiskStatus, NoteTaker};
 
 use crate::Image;
+use crate::cell_state::CellState;
 use crate::disk::Disk;
-use crate::leasing::Leasing;
 use crate::ports::{Parts, Wires};
 
 /// Messages that a node has sent, each with its destination.
@@ -32,7 +32,7 @@ pub struct Node {
     /// By shard.
     pub replicas: Vec<Option<Replica>>,
     pub disk: Disk,
-    pub leasing: Leasing,
+    pub cell_state: CellState,
     pub revoked: Option<PasswordId>,
     /// The replicas that it takes to be able to write, in order. With none, it forwards no write.
     pub writers: Vec<NodeId>,
@@ -54,7 +54,7 @@ impl Node {
             engine: Engine::new(settings, (id, 0), 0, entropy),
             replicas: (0..settings.memberships.len() as ShardId).map(replica).collect(),
             disk: Disk::new(image),
-            leasing: Leasing::new(((entropy >> 64) as u64).wrapping_add(1)),
+            cell_state: CellState::new(((entropy >> 64) as u64).wrapping_add(1)),
             revoked: None,
             writers: Vec::new(),
             is_loading: true,
@@ -98,9 +98,9 @@ impl Node {
 
     pub fn obey(&mut self, order: &Order, now: Micros) {
         if let Some(replica) = &mut self.replicas[usize::from(order.shard)]
-            && self.leasing.is_admitted()
+            && self.cell_state.is_admitted()
         {
-            replica.set_process(self.leasing.number());
+            replica.set_process(self.cell_state.number());
             replica.obey(order, now, &self.disk);
         }
     }
@@ -112,7 +112,7 @@ impl Node {
 
     /// The keeper has asked for its status at this time, and it has passed a check.
     pub fn show_disk(&self, keeper: &mut NoteTaker, reports: &[Report], time: Micros) {
-        let (process, appended) = (self.leasing.process.into(), self.disk.appended());
+        let (process, appended) = (self.cell_state.process.into(), self.disk.appended());
         let status = DiskStatus { process, reports, appended, flushed: self.disk.durable() };
         keeper.observe(self.id, status, time);
     }
@@ -149,8 +149,8 @@ impl Node {
         out: &mut dyn Outbox,
         action: impl FnOnce(&mut Step<Parts, Wires>) -> T,
     ) -> T {
-        let Node { engine, replicas, disk, leasing, writers, .. } = self;
-        let host = &mut Parts { replicas, disk, leasing, writers, newer_settings: None };
+        let Node { engine, replicas, disk, cell_state, writers, .. } = self;
+        let host = &mut Parts { replicas, disk, cell_state, writers, newer_settings: None };
         action(&mut Step { engine, host, links: &mut Wires(out), now })
     }
 
@@ -203,8 +203,8 @@ impl Node {
         out: &mut dyn Outbox,
     ) {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
-            replica.set_early(!self.leasing.is_admitted());
-            replica.set_process(self.leasing.number());
+            replica.set_early(!self.cell_state.is_admitted());
+            replica.set_process(self.cell_state.number());
             replica.poll(now, peers, false, &self.disk, out);
         }
     }

@@ -7,13 +7,13 @@ use pawl_core::{
     Position, Prospect, Relay, Replica, Response, Settings, ShardId, Snapshot, Source,
 };
 
+use crate::cell_state::CellState;
 use crate::disk::Disk;
-use crate::leasing::Leasing;
 
 pub struct Parts<'a> {
     pub replicas: &'a mut [Option<Replica>],
     pub disk: &'a Disk,
-    pub leasing: &'a mut Leasing,
+    pub cell_state: &'a mut CellState,
 
     pub writers: &'a [NodeId],
     pub newer_settings: Option<Arc<Settings>>,
@@ -23,11 +23,11 @@ pub struct Wires<'a>(pub &'a mut dyn Outbox);
 
 impl OwnProcess for Parts<'_> {
     fn snapshot(&mut self) -> Option<&Arc<Snapshot>> {
-        self.leasing.snapshot()
+        self.cell_state.snapshot()
     }
 
     fn merge(&mut self, vector: &CrashVector) {
-        self.leasing.merge(vector)
+        self.cell_state.merge(vector)
     }
 }
 
@@ -40,11 +40,11 @@ impl Host for Parts<'_> {
         0
     }
 
-    fn clearings(&self) -> u64 {
+    fn drains(&self) -> u64 {
         0
     }
 
-    fn on_cleared(&mut self, _: u64) {}
+    fn on_drained(&mut self, _: u64) {}
 
     fn is_stopping(&self) -> bool {
         false

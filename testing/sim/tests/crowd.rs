@@ -37,8 +37,8 @@ fn a_write_takes_five_or_six_round_trips_and_a_flush() {
 }
 
 #[test]
-fn the_checks_of_leases_leave_room_for_the_usual_load() {
-    let run = play(Trial { leases: true, tail: 2, ..Trial::of(Case::Hot, 3) });
+fn checks_leave_room_for_the_usual_load() {
+    let run = play(Trial { checks: true, tail: 2, ..Trial::of(Case::Hot, 3) });
     assert_eq!(run.over(0..LEAD_IN + 5).failed(), 0);
     assert!(run.worst_read_p99(seconds(0..5)) < 100 * MILLISECOND);
 }
@@ -85,7 +85,7 @@ fn an_overload_costs_only_the_excess() {
 
 #[test]
 fn ten_times_the_load_is_served_the_usual_one_and_is_soon_forgotten() {
-    let run = play(Trial { leases: true, load: 10.0, ..Trial::of(Case::Steady, 5) });
+    let run = play(Trial { checks: true, load: 10.0, ..Trial::of(Case::Steady, 5) });
     let usual = run.over(LEAD_IN - 1..LEAD_IN);
     for second in (0..5).map(|at| run.over(seconds(at..at + 1))) {
         assert!(second.reads.served.len() > usual.reads.served.len());
@@ -179,7 +179,7 @@ fn a_slow_network_is_not_taken_for_an_overload() {
 #[test]
 fn nor_is_an_uneven_one() {
     let trial =
-        Trial { leases: true, packets: 0, load: 0.3, tail: 0, ..Trial::of(Case::Jitter, 4) };
+        Trial { checks: true, packets: 0, load: 0.3, tail: 0, ..Trial::of(Case::Jitter, 4) };
     let all = play(trial).over(seconds(0..4));
     assert!(all.failed() == 0 && all.pressure < 25, "{}", all.pressure);
 }
@@ -232,7 +232,7 @@ fn a_deploy_fails_no_request() {
 
 #[test]
 fn nor_does_one_whose_reads_are_checked() {
-    let run = play(Trial { leases: true, tail: 3, ..Trial::of(Case::Deploy, 2) });
+    let run = play(Trial { checks: true, tail: 3, ..Trial::of(Case::Deploy, 2) });
     assert_eq!(run.over(seconds(0..5)).failed(), 0);
     assert!(run.worst_read_p99(seconds(3..5)) < 100 * MILLISECOND);
 }
@@ -275,14 +275,14 @@ mod refusals {
     }
 
     #[test]
-    fn nodes_with_leases_carry_as_much_as_others() {
-        assert_none_fails(Trial { leases: true, load: 1.4, tail: 0, ..Trial::of(Case::Steady, 2) });
+    fn nodes_with_checks_carry_as_much_as_others() {
+        assert_none_fails(Trial { checks: true, load: 1.4, tail: 0, ..Trial::of(Case::Steady, 2) });
     }
 
     #[test]
     fn and_as_quiet_a_crowd() {
         assert_none_fails(Trial {
-            leases: true,
+            checks: true,
             clients: 40_000,
             tail: 0,
             ..Trial::of(Case::Steady, 3)
@@ -291,7 +291,7 @@ mod refusals {
 
     #[test]
     fn and_bear_as_slow_a_network() {
-        assert_none_fails(Trial { leases: true, tail: 0, ..Trial::of(Case::Delay, 2) });
+        assert_none_fails(Trial { checks: true, tail: 0, ..Trial::of(Case::Delay, 2) });
     }
 }
 

@@ -4,7 +4,7 @@
 fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
     use pawl_sim::Mark::*;
     let with_changes = pawl_sim::sweep(1000..1400, 2);
-    for fault in [TookOverFromGhost, LifeEnded, Moved, Reset, Resumed, SalvagedWithinBound] {
+    for fault in [TookOverFromGhost, ProcessEnded, Moved, Reset, Resumed, SalvagedWithinBound] {
         assert!(with_changes.count(fault) > 0, "no run with changes met {fault:?}");
     }
     let coverage = pawl_sim::sweep(0..600, 2).merge(with_changes);

@@ -1,4 +1,4 @@
-//! Which nodes a client keeps connections to.
+//! A client's *cover*: the nodes that it keeps connections to, which between them reach every cell.
 
 use hashbrown::HashSet;
 use pawl_core::{NodeId, Route, Routes, Seat};

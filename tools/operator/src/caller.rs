@@ -171,11 +171,11 @@ impl Caller {
         Ok(*found)
     }
 
-    /// Gives the numbers of the last clearings that the node has begun and ended.
-    pub fn clear(&mut self, begins: Option<&CrashVector>) -> Result<(u64, u64), Error> {
+    /// Gives the numbers of the last drains that the node has begun and ended.
+    pub fn drain(&mut self, begins: Option<&CrashVector>) -> Result<(u64, u64), Error> {
         let mut channel = self.take_channel()?;
-        channel.send(&Frame::Clear { begins: begins.cloned() })?;
-        let Frame::Cleared { begun, ended } = self.receive(&mut channel)? else {
+        channel.send(&Frame::Drain { begins: begins.cloned() })?;
+        let Frame::Drained { begun, ended } = self.receive(&mut channel)? else {
             return Err(wrong_frame());
         };
         self.channel = Some(channel);

@@ -266,7 +266,7 @@ fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {
         )
     });
     let unadmitted = survey.with_state(|state| state != ProcessState::Admitted);
-    let leases = (!unadmitted.is_empty()).then(|| {
+    let admission = (!unadmitted.is_empty()).then(|| {
         format!(
             "It was waiting for {} to be admitted and checked. Mend the links to the voters, or stop any second copy, and run this again.",
             words::list("node", unadmitted)
@@ -274,7 +274,7 @@ fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {
     });
     links_advice(survey, shards)
         .or_else(|| lost_pages_advice(survey, shards))
-        .or(leases)
+        .or(admission)
         .or_else(|| gathering_advice(survey, shards))
         .or(loading)
         .unwrap_or_else(|| {

@@ -110,14 +110,15 @@ impl Survey {
     }
 
     /// The pairs of this shard's members of which the first says that it cannot reach the second.
-    /// One without its lease is as good as cut off.
+    /// One that is left out by its cell is as good as cut off.
     pub fn broken_links_of(&self, shard: ShardId) -> Vec<(NodeId, NodeId)> {
         let members = self.membership(shard).members();
         let pairs = members.iter().flat_map(|&from| members.iter().map(move |&to| (from, to)));
-        let lacks_lease = |from, to| from != to && (self.is_left_out(from) || self.is_left_out(to));
+        let has_one_left_out =
+            |from, to| from != to && (self.is_left_out(from) || self.is_left_out(to));
         pairs
             .filter(|&(from, to)| {
-                self.status(from).is_ok() && (!self.reaches(from, to) || lacks_lease(from, to))
+                self.status(from).is_ok() && (!self.reaches(from, to) || has_one_left_out(from, to))
             })
             .collect()
     }

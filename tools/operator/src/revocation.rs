@@ -127,7 +127,7 @@ fn round(
     Ok(fleet)
 }
 
-/// A process may be a decoy beside the life that answers clients, unless its lease says otherwise.
+/// A process may be a decoy beside the one that answers clients, unless it has passed its cell's check.
 fn unconfirmed_shards(
     survey: &Survey,
     ledgers: &[Ledger],

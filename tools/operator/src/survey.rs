@@ -10,6 +10,7 @@ use pawl_core::{
 use pawl_trust::Roster;
 use pawl_wire::{Alarm, Status};
 
+/// The result of one status poll of all the nodes.
 #[derive(Clone)]
 pub(crate) struct Survey {
     pub roster: Arc<Roster>,

@@ -7,7 +7,7 @@ use pawl_core::{NodeId, ShardId, Subject};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Role;
 
-use crate::clearing::{self, Cause, Holdup};
+use crate::drain::{self, Cause, Holdup};
 use crate::fleet::{Fleet, QUIET};
 use crate::ledgers::is_initialised;
 use crate::output::{eprintln, println};
@@ -218,7 +218,7 @@ fn revoke(folder: &OperatorFolder, is_reader: bool, command: &str) -> anyhow::Re
         println!(
             "The old password can begin no new request: a write quorum of every shard has confirmed it."
         );
-        if let Err(holdup) = clearing::conclude(folder, !is_reader && is_initialised(folder)?)? {
+        if let Err(holdup) = drain::conclude(folder, !is_reader && is_initialised(folder)?)? {
             return Err(Unconcluded(explain(folder, holdup, &again)).into());
         }
     }
@@ -242,7 +242,7 @@ fn explain(folder: &OperatorFolder, Holdup { cause, nodes }: Holdup, again: &str
             ),
             revocation::remedy(folder, &[]),
         ),
-        Cause::Uncleared => (
+        Cause::Undrained => (
             format!("{late_write}, since {nodes} could not finish all that was under way"),
             "See that every node reaches its peers and that every shard takes writes".to_owned(),
         ),

@@ -1,7 +1,7 @@
 //! The defence against clones, and the checks of logins and revocations that rest on it.
 
 pub(crate) mod cells;
-pub(crate) mod clearing;
+pub(crate) mod drain;
 pub(crate) mod late_checks;
 
 pub(crate) mod crash_vector;

@@ -18,7 +18,7 @@ impl Cells {
     /// admit any that wait.
     pub fn is_quorate(&self, cell: CellId, reports: Reports) -> bool {
         let is_in =
-            |it: &ProcessReport| it.state.was_admitted() && it.life.epoch >= self.generation;
+            |it: &ProcessReport| it.state.was_admitted() && it.number.epoch >= self.generation;
         let votes = |node| reports.iter().any(|it| it.0 == node && is_in(&it.1));
         let waits =
             |it: &(NodeId, ProcessReport)| !is_in(&it.1) && self.cell_of(it.0) == Some(cell);
@@ -38,7 +38,7 @@ impl Cells {
     pub fn with_new_generation(&self, reports: Reports, fresh: Epoch) -> Cells {
         let next = self.with_defence(self.defence, reports, fresh);
         let unspent = reports.iter().filter(|(_, report)| !report.state.was_admitted());
-        let first = Vec::from_iter(unspent.map(|(node, it)| (*node, it.life.process().into())));
+        let first = Vec::from_iter(unspent.map(|(node, it)| (*node, it.number.process().into())));
         let is_first = |node| first.iter().any(|it| it.0 == node);
         // The rest start afresh. If these cannot admit them, the next generation would have to do without these.
         let can_follow = |node| next.cell_of(node).is_none_or(|it| next.is_admission(it, is_first));
@@ -51,7 +51,7 @@ impl Cells {
     /// Begins a generation that admits nobody. One setting's checks need not meet another's admissions, so no
     /// process may outlast the change.
     pub fn with_defence(&self, defence: Defence, reports: Reports, fresh: Epoch) -> Cells {
-        let seen = reports.iter().map(|it| it.1.life.epoch).fold(self.generation, Epoch::max);
+        let seen = reports.iter().map(|it| it.1.number.epoch).fold(self.generation, Epoch::max);
         let generation = fresh.max(seen + 1);
         let (fresh, machines) = (Cells::new(defence, self.cells.clone()), self.machines.clone());
         self.followed_by(Cells { generation, machines, ..fresh })
@@ -75,7 +75,7 @@ impl Cells {
     /// They get the one number that is above every process from before the first step, and below every process
     /// that voters can admit from now on. So however late this arrives, it displaces none of those.
     pub fn readmitting(&self, reports: Reports) -> Option<Cells> {
-        let current = reports.iter().filter(|(_, report)| report.life.epoch >= self.generation);
+        let current = reports.iter().filter(|(_, report)| report.number.epoch >= self.generation);
         let informed = current.filter(|(_, report)| report.has(self));
         let answers = |node| informed.clone().any(|it| it.0 == node);
         let helped =
@@ -85,10 +85,10 @@ impl Cells {
             informed.filter(|it| nodes.contains(&it.0)).partition(|it| it.1.state.was_admitted());
         let least = self.lowest_number();
         let new =
-            waiting.iter().map(|(node, it)| (*node, it.life.above(None, self.generation, least)));
+            waiting.iter().map(|(node, it)| (*node, it.number.above(None, self.generation, least)));
         let others = self.admitted.entries().filter(|it| !nodes.contains(&it.0));
         let admitted = new.clone().chain(others).collect();
-        let running = running.iter().map(|(node, it)| (*node, it.life));
+        let running = running.iter().map(|(node, it)| (*node, it.number));
         let vector = running.chain(new).chain(self.vector.entries()).collect();
         (!waiting.is_empty()).then(|| self.followed_by(Cells { admitted, vector, ..self.clone() }))
     }
@@ -112,7 +112,7 @@ impl Cells {
     pub fn changed(&self, reports: Reports) -> Option<Cells> {
         let is_informed = |it: &ProcessReport| it.has(self) && it.state.was_admitted();
         let informed = reports.iter().filter(|it| is_informed(&it.1));
-        let informed = informed.map(|(node, it)| (*node, it.life, &it.vector));
+        let informed = informed.map(|(node, it)| (*node, it.number, &it.vector));
         let vectors = informed.clone().map(|it| it.2).chain([&self.vector]);
         let vector: CrashVector = vectors.flat_map(CrashVector::entries).collect();
         let votes = |node| informed.clone().any(|it| it.0 == node && Some(it.1) == vector.of(node));

@@ -17,7 +17,7 @@ use slab::Slab;
 use self::departures::Departures;
 pub use self::ports::{Host, Links, Origin};
 use crate::{
-    Advice, BEAT, Coordinator, Failure, Forwarder, Hints, Key, LateChecks, LoopClearing, Message,
+    Advice, BEAT, Coordinator, Failure, Forwarder, Hints, Key, LateChecks, LoopDrain, Message,
     Micros, NodeId, Operation, Outcome, Position, Response, Settings, ShardId, Ticket,
 };
 
@@ -43,7 +43,7 @@ pub struct Engine<R> {
     departures: Departures<R>,
     /// Of the last list of users that it has sent to its peers.
     announced_version: u64,
-    clearing: LoopClearing,
+    drain: LoopDrain,
     /// For the peers that follow this node's shards, and for this loop itself.
     hints: Hints<R>,
     /// The hints that have come, for the loop's watches to take.
@@ -79,7 +79,7 @@ impl<R> Engine<R> {
             unchecked: LateChecks::default(),
             departures: Departures::default(),
             announced_version: access_version,
-            clearing: LoopClearing::default(),
+            drain: LoopDrain::default(),
             hints: Hints::default(),
             hinted: Vec::new(),
         }
@@ -192,7 +192,7 @@ impl<H: Host, L: Links> Step<'_, H, L> {
 
     /// Every message that has been read must have been handled.
     pub fn end_turn(&mut self) {
-        self.follow_clearing();
+        self.follow_drain();
         self.follow_departures();
         self.release_checked();
         self.send_checks();
@@ -220,13 +220,13 @@ impl<H: Host, L: Links> Step<'_, H, L> {
         }
     }
 
-    fn follow_clearing(&mut self) {
-        let number = self.host.clearings();
-        if self.engine.clearing.is_new(number) {
+    fn follow_drain(&mut self) {
+        let number = self.host.drains();
+        if self.engine.drain.is_new(number) {
             self.follow_access();
         }
-        if self.engine.clearing.follow(number, &mut self.engine.coordinator, self.links) {
-            self.host.on_cleared(number);
+        if self.engine.drain.follow(number, &mut self.engine.coordinator, self.links) {
+            self.host.on_drained(number);
         }
     }
 

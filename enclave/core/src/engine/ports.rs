@@ -20,10 +20,10 @@ pub trait Host: OwnProcess {
     /// Gives each manifest's once, after the replicas have taken it up.
     fn take_newer_settings(&mut self) -> Option<Arc<Settings>>;
     fn access_version(&self) -> u64;
-    /// How many clearings the process has begun.
-    fn clearings(&self) -> u64;
+    /// How many drains the process has begun.
+    fn drains(&self) -> u64;
     /// This loop has done its part in that one.
-    fn on_cleared(&mut self, clearing: u64);
+    fn on_drained(&mut self, drain: u64);
     fn is_stopping(&self) -> bool;
 
     /// Hands a message to this node's member of the shard, if it has one.

@@ -1,6 +1,6 @@
 //! Numbers that are never used twice, without a counter on disk for the host to roll back.
 
-/// Names one life of one replica, from a start to the next loss of its memory.
+/// Names one run of one replica, from a start to the next loss of its memory.
 pub type Incarnation = u128;
 
 /// Names a round of requests. Replies echo it, so one that is late or replayed matches nothing.

@@ -82,7 +82,7 @@ impl Promises {
         Promises { epoch, ..Promises::default() }
     }
 
-    /// Keeps every promise that an earlier life, or a member of another side, can have made.
+    /// Keeps every promise that an earlier process, or a member of another side, can have made.
     pub fn promise_up_to_limits(&mut self) {
         // What is complete under Joint has been taken by the new side too.
         let forgotten = if self.has_copied_all { self.copied } else { self.limits.of(1) };

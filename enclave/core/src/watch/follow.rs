@@ -18,6 +18,7 @@ const NEAR: usize = 32;
 /// More than any membership has members.
 const MAX_BOOKMARKS: usize = 64;
 
+/// One poll of a watched shard, which asks for the keys that have changed since the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Follow {
     /// As the last one gave them.

@@ -63,7 +63,7 @@ fn a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages
 }
 
 #[test]
-fn a_clearing_waits_for_no_listing() {
+fn a_drain_waits_for_no_listing() {
     let mut rig = scanning(1);
     assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
     rig.coordinator.mark_tasks();

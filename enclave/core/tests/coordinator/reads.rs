@@ -238,7 +238,7 @@ fn a_listing_that_is_late_goes_on_from_where_it_was_and_only_once() {
 }
 
 #[test]
-fn a_clearing_waits_for_a_read_that_may_store_and_for_no_later_one() {
+fn a_drain_waits_for_a_read_that_may_store_and_for_no_later_one() {
     let mut rig = finishing_read();
     rig.coordinator.mark_tasks();
     assert!(rig.coordinator.has_marked_tasks());

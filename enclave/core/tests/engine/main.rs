@@ -100,16 +100,16 @@ fn no_reply_overtakes_a_list_of_users() {
 #[test]
 fn a_drain_waits_for_the_marks_and_then_for_what_is_under_way() {
     let mut rig = Rig::new();
-    rig.process.clearings = 1;
+    rig.process.drains = 1;
     rig.step(0).end_turn();
-    assert_eq!((&rig.wires[0].sent[..], rig.process.cleared), (&[Sent::Mark][..], 0));
+    assert_eq!((&rig.wires[0].sent[..], rig.process.drained), (&[Sent::Mark][..], 0));
 
     rig.step(0).submit(1, 0, set(b"key"), 0);
     rig.wires[0].is_owed_a_mark = false;
     rig.step(0).end_turn();
-    assert_eq!(rig.process.cleared, 0);
+    assert_eq!(rig.process.drained, 0);
     time_out(&mut rig);
-    assert_eq!(rig.process.cleared, 1);
+    assert_eq!(rig.process.drained, 1);
 }
 
 #[test]

@@ -25,8 +25,8 @@ pub enum Sent {
 #[derive(Default)]
 pub struct Process {
     pub access_version: u64,
-    pub clearings: u64,
-    pub cleared: u64,
+    pub drains: u64,
+    pub drained: u64,
     pub durable: Position,
     /// What the replica's next reply waits for.
     pub appended: Position,
@@ -110,12 +110,12 @@ impl Host for Process {
         self.access_version
     }
 
-    fn clearings(&self) -> u64 {
-        self.clearings
+    fn drains(&self) -> u64 {
+        self.drains
     }
 
-    fn on_cleared(&mut self, clearing: u64) {
-        self.cleared = clearing;
+    fn on_drained(&mut self, drain: u64) {
+        self.drained = drain;
     }
 
     fn receive(&mut self, _: NodeId, _: ShardId, message: &Message) -> Option<Response> {

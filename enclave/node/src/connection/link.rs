@@ -40,8 +40,8 @@ pub(crate) struct Link {
     pub output: Vec<u8>,
     /// Since when the peer has owed a reply and sent no byte. On a narrow link a whole page may take seconds.
     pub owed_since: Option<Micros>,
-    /// How many clearings this node had begun before the handshake did.
-    pub clearings: u64,
+    /// How many drains this node had begun before the handshake did.
+    pub drains: u64,
     format: u32,
     /// The last key that this end has proved.
     own_key: Option<PublicKey>,
@@ -69,7 +69,7 @@ impl Link {
         process: ProcessId,
         lineage: Lineage,
         told_history: u64,
-        clearings: u64,
+        drains: u64,
     ) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
         let stream = Stream::new(TcpStream::from_std(channel.socket), Some(Box::new(channel.tls)))?;
@@ -83,7 +83,7 @@ impl Link {
             stream,
             output: Vec::new(),
             owed_since: None,
-            clearings,
+            drains,
             told_history,
             format: channel.format,
             own_key: channel.shown,

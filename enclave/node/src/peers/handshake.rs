@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
-use pawl_core::{Clearable, INTERVAL, Lineage, MEMORY, NodeId, ProcessId};
+use pawl_core::{Drainable, INTERVAL, Lineage, MEMORY, NodeId, ProcessId};
 use pawl_trust::{Address, Identity, Roster};
 use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
 use socket2::SockRef;
@@ -75,7 +75,7 @@ fn begin_answer(node: &Arc<Node>, caller: Caller, pending: &Arc<Mutex<PendingHan
 
 /// Gives no link if the caller came only to hand over a manifest, or to fetch one.
 async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, Error> {
-    let (layout, clearings) = (node.layout(), node.clearings());
+    let (layout, drains) = (node.layout(), node.drains());
     if caller.is_introduction {
         let node = Arc::clone(node);
         let receive = move || {
@@ -88,7 +88,7 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
     }
     let opening = Opening::accept(&layout.roster, || node.hello(Lane::Status, &layout))?;
     let (channel, hello) = open(TcpStream::from_std(caller.socket)?, opening).await?;
-    admit(node, &layout, channel, hello, clearings).map(Some)
+    admit(node, &layout, channel, hello, drains).map(Some)
 }
 
 /// The result comes to `lane`'s mailbox.
@@ -106,7 +106,7 @@ async fn call(
     lane: Lane,
     has_small_packets: bool,
 ) -> Option<Box<Link>> {
-    let (layout, clearings) = (node.layout(), node.clearings());
+    let (layout, drains) = (node.layout(), node.drains());
     let address = &layout.roster.addresses.get(usize::from(peer))?.peer;
     let mut opening = pin!(async {
         let socket = connect(address, has_small_packets).await?;
@@ -131,7 +131,7 @@ async fn call(
         let node = Arc::clone(node);
         spawn_blocking(move || ask_whether_replaced(&node, peer));
     }
-    let link = opened.and_then(|(channel, hello)| admit(node, &layout, channel, hello, clearings));
+    let link = opened.and_then(|(channel, hello)| admit(node, &layout, channel, hello, drains));
     link.inspect_err(|error| log_failure(node, Some(peer), address, error)).ok()
 }
 
@@ -254,7 +254,7 @@ fn admit(
     layout: &Layout,
     channel: Channel,
     hello: Hello,
-    clearings: u64,
+    drains: u64,
 ) -> Result<Box<Link>, Error> {
     let (mut lane, own, theirs) = (Lane::Status, layout.manifest().lineage(), &hello.outlook);
     let is_node = matches!(channel.peer, Identity::Node(_));
@@ -286,7 +286,7 @@ fn admit(
     }
     let process = hello.incarnation as ProcessId;
     let known = Lineage { serial: hello.manifest_serial, ..hello.outlook.lineage };
-    Ok(Box::new(Link::new(channel, lane, process, known, own.history, clearings)?))
+    Ok(Box::new(Link::new(channel, lane, process, known, own.history, drains)?))
 }
 
 /// A peer that is down is reported once, by the status loop. One that answers wrongly needs a

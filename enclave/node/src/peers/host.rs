@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use pawl_core::{
-    Clearable, CrashVector, KeyHomes, Log, Message, NodeId, Outcome, OwnProcess, Position,
+    CrashVector, Drainable, KeyHomes, Log, Message, NodeId, Outcome, OwnProcess, Position,
     Prospect, Replica, Response, Settings, ShardId, Snapshot, Ticket, Write,
 };
 use pawl_wire::Lane;
@@ -69,12 +69,12 @@ impl pawl_core::Host for Host {
         self.node.access_version()
     }
 
-    fn clearings(&self) -> u64 {
-        self.node.clearings()
+    fn drains(&self) -> u64 {
+        self.node.drains()
     }
 
-    fn on_cleared(&mut self, clearing: u64) {
-        self.node.mailbox(self.lane).cleared.store(clearing, SeqCst);
+    fn on_drained(&mut self, drain: u64) {
+        self.node.mailbox(self.lane).drained.store(drain, SeqCst);
     }
 
     fn is_stopping(&self) -> bool {
@@ -108,8 +108,8 @@ impl pawl_core::Host for Host {
     }
 
     fn better_writers(&self, shard: ShardId) -> Vec<(NodeId, Prospect)> {
-        let is_needed = self.node.needs_a_deputy(shard, self.layout.settings.membership(shard));
-        if is_needed { self.node.deputies(shard) } else { Vec::new() }
+        let is_needed = self.node.must_forward(shard, self.layout.settings.membership(shard));
+        if is_needed { self.node.forward_targets(shard) } else { Vec::new() }
     }
 
     fn first_writer(&self, shard: ShardId, except: Option<NodeId>) -> Option<NodeId> {
@@ -124,7 +124,7 @@ impl pawl_core::Host for Host {
     fn on_relayed(&mut self, ticket: Ticket, from: NodeId, write: &Write) {
         self.node.relayed_writes.fetch_add(1, SeqCst);
         if from != self.node.id {
-            self.node.has_deputised.store(true, SeqCst);
+            self.node.was_forwarded_to.store(true, SeqCst);
             let attempt = self.node.audit_log.as_ref().map(|_| (from, Attempt::of(write)));
             self.attempts.extend(attempt.map(|it| (ticket, it)));
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{
-    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Origin, Outbox,
+    Advice, DEAD_CONNECTION, Drainable, INTERVAL, Marks, Message, Micros, NodeId, Origin, Outbox,
     ProcessId, Relay, SLOW_ROUND, pace_of_writes,
 };
 use pawl_trust::Identity;
@@ -626,8 +626,8 @@ impl Links {
     }
 
     fn add(&mut self, mut link: Link, is_dialled: bool) -> Option<usize> {
-        // It has missed the marks of a clearing, and the life that opened it may have ended before that.
-        if matches!(link.peer, Identity::Node(_)) && link.clearings < self.node.clearings() {
+        // It has missed the marks of a drain, and the process that opened it may have ended before that.
+        if matches!(link.peer, Identity::Node(_)) && link.drains < self.node.drains() {
             return None;
         }
         self.follow_manifest();

@@ -19,8 +19,8 @@ pub(crate) struct Mailbox {
     waker: Waker,
     /// The log position that the loop is waiting for, if any.
     awaited: AtomicU64,
-    /// The last clearing in which the loop has done its part.
-    pub cleared: AtomicU64,
+    /// The last drain in which the loop has done its part.
+    pub drained: AtomicU64,
 }
 
 pub(crate) enum Mail {
@@ -87,7 +87,7 @@ impl Mailbox {
             mail: Mutex::default(),
             waker,
             awaited: AtomicU64::new(Position::MAX),
-            cleared: AtomicU64::new(0),
+            drained: AtomicU64::new(0),
         })
     }
 

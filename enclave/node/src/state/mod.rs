@@ -24,7 +24,7 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use pawl_core::{
-    Clearable, CrashVector, Incarnation, Membership, Micros, NodeId, Process, Prospect, Replica,
+    CrashVector, Drainable, Incarnation, Membership, Micros, NodeId, Process, Prospect, Replica,
     Report, RoundId, ShardId, Standing, View,
 };
 pub(crate) use pawl_metrics::Throttle;
@@ -90,8 +90,8 @@ pub(crate) struct Node {
     pub quota_bytes: Option<u64>,
     pub audit_log: Option<Arc<AuditLog>>,
     pub logins: Logins,
-    /// How many clearings the operator has asked this process to begin.
-    clearings: AtomicU64,
+    /// How many drains the operator has asked this process to begin.
+    drains: AtomicU64,
     /// The operator sends its manifest ahead of its first survey.
     pub has_met_operator: AtomicBool,
     /// It reads no more from its clients. A little later it is out of time to start what it has read.
@@ -99,7 +99,7 @@ pub(crate) struct Node {
     pub is_out_of_time: AtomicBool,
     /// The writes that it is making for peers, and whether it has ever been given one.
     pub relayed_writes: AtomicUsize,
-    pub has_deputised: AtomicBool,
+    pub was_forwarded_to: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
     pub started_unix: Micros,
@@ -191,12 +191,12 @@ impl Node {
             client_limit: ClientLimit::default(),
             quota_bytes: None,
             audit_log: None,
-            clearings: AtomicU64::new(0),
+            drains: AtomicU64::new(0),
             has_met_operator: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             is_out_of_time: AtomicBool::new(false),
             relayed_writes: AtomicUsize::new(0),
-            has_deputised: AtomicBool::new(false),
+            was_forwarded_to: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),
             access_version: AtomicU64::new(folder.access.version),
@@ -400,17 +400,18 @@ impl Node {
 
     /// Whether a peer has a better prospect of writing the shard. Both are judged by the same reports, so
     /// however old those are, that takes a peer which hears a member that this node has lost.
-    pub fn needs_a_deputy(&self, shard: ShardId, membership: &Membership) -> bool {
+    pub fn must_forward(&self, shard: ShardId, membership: &Membership) -> bool {
         let hears = |node| !self.reach.is_lost(node);
         if membership.members().iter().copied().all(hears) {
             return false;
         }
         let own = self.view.read().prospect(shard, membership, hears);
-        own < Prospect::Good && self.deputies(shard).iter().any(|&(_, prospect)| prospect > own)
+        own < Prospect::Good
+            && self.forward_targets(shard).iter().any(|&(_, prospect)| prospect > own)
     }
 
     /// The members of a shard that answer this node, and say that they hear a write quorum.
-    pub fn deputies(&self, shard: ShardId) -> Vec<(NodeId, Prospect)> {
+    pub fn forward_targets(&self, shard: ShardId) -> Vec<(NodeId, Prospect)> {
         let (layout, view) = (self.layout(), self.view.read());
         let membership = layout.settings.membership(shard);
         let is_at_hand = |&peer: &NodeId| {
@@ -427,11 +428,11 @@ impl Node {
     /// Where the writes of a contested register meet: at the first replica that can make them, as the library's do.
     /// That may be this node, which is also the last resort.
     pub fn first_writer(&self, shard: ShardId, except: Option<NodeId>) -> Option<NodeId> {
-        let (layout, deputies) = (self.layout(), self.deputies(shard));
+        let (layout, forward_targets) = (self.layout(), self.forward_targets(shard));
         let membership = layout.settings.membership(shard);
         let can_write = |node| {
-            deputies.contains(&(node, Prospect::Good))
-                || (node == self.id && !self.needs_a_deputy(shard, membership))
+            forward_targets.contains(&(node, Prospect::Good))
+                || (node == self.id && !self.must_forward(shard, membership))
         };
         let mut nodes = membership.replicas().iter().copied().chain([self.id]);
         nodes.find(|&node| Some(node) != except && can_write(node))
@@ -469,21 +470,21 @@ impl Node {
 #[derive(Debug)]
 pub(crate) struct LostList;
 
-impl Clearable for Node {
+impl Drainable for Node {
     fn merge(&self, vector: &CrashVector) {
         self.process.with(|process| process.merge(vector));
     }
 
-    fn begin_clearing(&self) {
-        self.clearings.fetch_add(1, SeqCst);
+    fn begin_drain(&self) {
+        self.drains.fetch_add(1, SeqCst);
     }
 
-    fn clearings(&self) -> u64 {
-        self.clearings.load(SeqCst)
+    fn drains(&self) -> u64 {
+        self.drains.load(SeqCst)
     }
 
-    fn await_loops(&self, clearing: u64) -> bool {
-        let is_awaited = self.mailboxes().any(|mailbox| mailbox.cleared.load(SeqCst) < clearing);
+    fn await_loops(&self, drain: u64) -> bool {
+        let is_awaited = self.mailboxes().any(|mailbox| mailbox.drained.load(SeqCst) < drain);
         if is_awaited {
             self.mailboxes().for_each(Mailbox::wake);
         }

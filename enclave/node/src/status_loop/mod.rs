@@ -14,7 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Changes, Claim, Clearing, Dates, Heartbeat, INTERVAL, Load, Log, Micros, NodeId, Polls,
+    BEAT, Changes, Claim, Dates, Drain, Heartbeat, INTERVAL, Load, Log, Micros, NodeId, Polls,
     ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Traffic, Turns,
     hot_shard,
 };
@@ -62,7 +62,7 @@ pub(crate) struct StatusLoop {
     /// Those whose replica or notary serves, and copies for a move.
     copying: Vec<ShardId>,
     recovery_order: RecoveryOrder,
-    clearing: Clearing,
+    drain: Drain,
     turns: Turns<Route>,
     danger_log: DangerLog,
     wrong_passwords: Throttle,
@@ -99,7 +99,7 @@ impl StatusLoop {
             fenced: 0,
             copying: Vec::new(),
             recovery_order: RecoveryOrder::default(),
-            clearing: Clearing::default(),
+            drain: Drain::default(),
             turns: Turns::default(),
             danger_log: DangerLog::default(),
             wrong_passwords: Throttle::default(),
@@ -225,9 +225,9 @@ impl StatusLoop {
                 let report = self.node.key_report.lock().clone();
                 self.exchange.links.reply(route, Frame::Keys(report.map(Box::new)))
             }
-            (Identity::Operator, Frame::Clear { begins }) => {
-                let (begun, ended) = self.clearing.answer(&*self.node, begins.as_ref());
-                self.exchange.links.reply(route, Frame::Cleared { begun, ended })
+            (Identity::Operator, Frame::Drain { begins }) => {
+                let (begun, ended) = self.drain.answer(&*self.node, begins.as_ref());
+                self.exchange.links.reply(route, Frame::Drained { begun, ended })
             }
             (Identity::Operator | Identity::Observer, Frame::ListLost { shard, after }) => {
                 let list =

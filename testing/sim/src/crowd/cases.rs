@@ -74,9 +74,9 @@ pub struct Trial {
     /// How full of clients the nodes say that they are. From 50, clients keep only a cover
     #[arg(long, default_value_t = 0)]
     pub full_percent: usize,
-    /// The nodes hold leases, as they do by default
+    /// Requests wait for their cell's checks, as they do by default
     #[arg(long)]
-    pub leases: bool,
+    pub checks: bool,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -93,7 +93,7 @@ impl Trial {
             client_cores: 0,
             packets: 6_000,
             full_percent: 0,
-            leases: false,
+            checks: false,
             seed: 1,
         }
     }
@@ -102,7 +102,7 @@ impl Trial {
         let packets = Some(self.packets).filter(|&packets| packets > 0);
         let mut crowd =
             Crowd::with_room(Room::of(self.full_percent, 100), self.clients, packets, self.seed);
-        if self.leases {
+        if self.checks {
             crowd.use_cells();
         }
         if self.connections > 0 {

@@ -104,8 +104,8 @@ impl Crowd {
     pub(super) fn use_cells(&mut self) {
         let cell = pawl_core::Cell::of_equals((0..).take(self.machines.len()));
         let planned = pawl_core::Cells::new(pawl_core::Defence::Majority, vec![cell]);
-        let processes = self.machines.iter_mut().map(|it| &mut it.node.leasing);
-        crate::leasing::begin_first_generation(processes, &planned);
+        let processes = self.machines.iter_mut().map(|it| &mut it.node.cell_state);
+        crate::cell_state::begin_first_generation(processes, &planned);
     }
 
     /// A frozen node loses its clients and all that it knew of the load. It is ready 2 s after it wakes.
@@ -232,7 +232,7 @@ impl Crowd {
         {
             *self.machine(id).reads.entry(shard).or_default() += 1;
         }
-        let (sender, now) = ((from, self.machine(from).node.leasing.process), self.now());
+        let (sender, now) = ((from, self.machine(from).node.cell_state.process), self.now());
         self.machine(id).node.receive(sender, message, now, out);
     }
 

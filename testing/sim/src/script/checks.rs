@@ -41,7 +41,7 @@ impl Script {
     /// Ends a turn of a node's own coordinator.
     pub(super) fn post_with_checks(&mut self, id: NodeId, mut out: Sent) {
         let (now, node) = (self.now, self.node(id));
-        node.engine.coordinator.send_checks(&mut node.leasing, now, &mut out);
+        node.engine.coordinator.send_checks(&mut node.cell_state, now, &mut out);
         self.post(id, out);
         if !self.holds_checks {
             self.deliver_checks(id, id);
@@ -52,7 +52,8 @@ impl Script {
     pub(super) fn deliver_checks(&mut self, from: NodeId, home: NodeId) {
         let is_check = |it: &Envelope| it.from == from && it.round() == Round::Check;
         if let Some(node) = self.nodes.get(usize::from(home)) {
-            self.in_flight.retain(|it| !(is_check(it) && node.leasing.unheard_by.contains(&it.to)));
+            self.in_flight
+                .retain(|it| !(is_check(it) && node.cell_state.unheard_by.contains(&it.to)));
         }
         self.exchange_all(is_check);
     }
@@ -61,16 +62,16 @@ impl Script {
     pub(super) fn passes_a_late_check(&mut self, id: NodeId) -> bool {
         let (mut late, start) = (LateChecks::default(), self.now);
         let node = self.node(id);
-        node.engine.coordinator.send_checks(&mut node.leasing, start, &mut Sent::new());
+        node.engine.coordinator.send_checks(&mut node.cell_state, start, &mut Sent::new());
         late.hold((), &mut node.engine.coordinator, start);
         for now in (0..4).map(|tries| start + tries * INTERVAL) {
             let (node, mut out) = (self.node(id), Sent::new());
             if let Some(checked) =
-                late.release(&mut node.engine.coordinator, &mut node.leasing, now)
+                late.release(&mut node.engine.coordinator, &mut node.cell_state, now)
             {
                 return checked.has_passed;
             }
-            node.engine.coordinator.send_checks(&mut node.leasing, now, &mut out);
+            node.engine.coordinator.send_checks(&mut node.cell_state, now, &mut out);
             self.post(id, out);
             self.deliver_checks(id, id);
         }

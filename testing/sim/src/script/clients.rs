@@ -47,8 +47,8 @@ impl Script {
             Some(earlier) => self.client(earlier).coordinator.clone(),
             None => Coordinator::new(&self.settings_with(number), home, entropy(job.0, 0)),
         };
-        let home_with_lease = self.nodes.get(usize::from(home)).filter(|_| self.cells.is_some());
-        let process = home_with_lease.map(|node| node.leasing.process);
+        let home_in_a_cell = self.nodes.get(usize::from(home)).filter(|_| self.cells.is_some());
+        let process = home_in_a_cell.map(|node| node.cell_state.process);
         let time = std::mem::take(&mut self.next_time);
         self.clients.push(Arc::new(Client {
             home,
@@ -223,13 +223,13 @@ impl Script {
         let (home, mut out, mut outcomes) = (client.home, Sent::new(), Vec::new());
         if let Some(cells) = &self.cells
             && let Some(any) =
-                self.nodes.iter().filter_map(|it| it.leasing.report()).map(|it| it.life).max()
+                self.nodes.iter().filter_map(|it| it.cell_state.report()).map(|it| it.number).max()
         {
             client.outsider.follow(any, &Arc::new(cells.clone()), client.process.is_some());
         }
         let own: &mut dyn OwnProcess = match self.nodes.get_mut(usize::from(home)) {
-            Some(node) if Some(node.leasing.process) == client.process => {
-                &mut Arc::make_mut(node).leasing
+            Some(node) if Some(node.cell_state.process) == client.process => {
+                &mut Arc::make_mut(node).cell_state
             }
             _ => &mut client.outsider,
         };

@@ -4,10 +4,10 @@
 //! What it sends stays in flight until the test delivers it; the replica then flushes, and its reply
 //! comes straight back.
 
+mod cells;
 mod checks;
 mod clients;
 mod clones;
-mod leases;
 mod moves;
 mod operator;
 mod tombstones;
@@ -73,6 +73,7 @@ pub struct Script {
     saved: Vec<MembershipNumber>,
     /// Shared, so that the model checker copies only the node that a step changes.
     nodes: Vec<Arc<Node>>,
+    /// How many times each node has been started again. Each start is a new life.
     lives: Vec<u16>,
     clients: Vec<Arc<Client>>,
     pub(crate) in_flight: Vec<Envelope>,
@@ -176,7 +177,7 @@ impl Script {
         *life += 1;
         self.nodes[usize::from(node)] = boot(&settings, node, *life, disk);
         if let Some(cells) = self.cells.clone() {
-            self.node(node).leasing.adopt(node, &cells, 0);
+            self.node(node).cell_state.adopt(node, &cells, 0);
         }
         self.in_flight.retain(|envelope| envelope.from != node);
     }
@@ -340,15 +341,15 @@ impl Script {
         let (now, mut replies) = (self.now, Sent::new());
         let (home, process) = match usize::from(from).checked_sub(self.nodes.len()) {
             Some(client) => (self.clients[client].home, self.clients[client].process),
-            None => (from, Some(self.nodes[usize::from(from)].leasing.process)),
+            None => (from, Some(self.nodes[usize::from(from)].cell_state.process)),
         };
         process.into_iter().for_each(|it| self.introduce((home, it), to));
         let node = self.node(to);
-        let latest = node.leasing.known().and_then(|it| it.vector().of(home));
+        let latest = node.cell_state.known().and_then(|it| it.vector().of(home));
         let process = process.or(latest.map(|it| it.process())).unwrap_or(0);
         node.receive((home, process), message, now, &mut replies);
         flush(node, now, &mut replies);
-        let (answerer, asker) = ((to, node.leasing.process), from);
+        let (answerer, asker) = ((to, node.cell_state.process), from);
         self.await_late_checks(to, &mut replies);
         self.introduce(answerer, home);
         for (_, reply) in replies {
@@ -392,7 +393,7 @@ impl Script {
 
     fn node(&mut self, id: NodeId) -> &mut Node {
         let node = Arc::make_mut(&mut self.nodes[usize::from(id)]);
-        node.leasing.set_time(self.now);
+        node.cell_state.set_time(self.now);
         node
     }
 }

@@ -25,15 +25,15 @@ impl World {
             let machine = self.machine(id);
             (machine.paused_until, machine.stalled_until, machine.full_until) = (0, 0, 0);
             machine.deaf_until.fill(0);
-            machine.node.leasing.unheard_by.clear();
+            machine.node.cell_state.unheard_by.clear();
             (machine.lags_until, machine.unflushed_until) = (0, 0);
             self.start(id);
-            self.skew_lease_clock(id);
+            self.skew_cell_clock(id);
         }
         // As any of the operator's commands does, even one that only looks.
         self.send_manifest();
         self.wait(LONGEST_DELAY + 3 * GLANCE);
-        let since = self.demand_leases();
+        let since = self.demand_admissions();
         let bounded: Vec<_> =
             self.shards().filter(|&shard| self.is_within_the_bound(shard)).collect();
         self.wait_for("every shard to serve or halt", since + PROMISE, |world| {

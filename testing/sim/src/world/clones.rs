@@ -33,7 +33,7 @@ impl World {
         let mut ghost = self.machine(id).clone();
         ghost.paused_until = 0;
         let cuts = self.dice.below(self.plan.nodes + 1);
-        ghost.node.leasing.unheard_by = self.dice.nodes(cuts, self.plan.nodes);
+        ghost.node.cell_state.unheard_by = self.dice.nodes(cuts, self.plan.nodes);
         if self.dice.chance(0.5) {
             self.hang_up(id);
         }
@@ -134,7 +134,7 @@ impl World {
             let node = ghost.filter(|it| it.report(shard).is_some());
             let node = node.unwrap_or(&self.machines[index].node);
             *report = node.report(shard).expect("it is a member");
-            !is_checked || self.leases.would_pass(*id, &node.leasing)
+            !is_checked || self.admissions.would_pass(*id, &node.cell_state)
         });
     }
 
@@ -152,9 +152,9 @@ impl World {
             for Machine { node, .. } in
                 ghosts.chain([&mut self.machines[usize::from(id)]]).filter(|it| it.is_on)
             {
-                if self.leases.would_pass(id, &node.leasing) {
+                if self.admissions.would_pass(id, &node.cell_state) {
                     let checked = node
-                        .leasing
+                        .cell_state
                         .known()
                         .filter(|it| it.cells.defence != Defence::TrustSingleCopies);
                     let generation = checked.map(|it| it.own.generation());

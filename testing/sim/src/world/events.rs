@@ -3,7 +3,7 @@
 use pawl_core::{Ask, Message, NodeId, Order, ProcessId};
 
 use super::direct::{Caller, ClientEvent};
-use crate::leasing::Signal;
+use crate::cell_state::Signal;
 
 #[derive(Debug)]
 

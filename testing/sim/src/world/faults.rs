@@ -123,7 +123,7 @@ impl World {
                 let readings =
                     [0, SANE_CLOCK, SANE_CLOCK - jump, SANE_CLOCK + jump, Micros::MAX - SECOND];
                 self.machine(id).clock_offset = self.dice.pick(&readings).wrapping_sub(now);
-                self.skew_lease_clock(id);
+                self.skew_cell_clock(id);
             }
             Fault::DiskStall => self.machine(id).stalled_until = until,
             Fault::MemoryFull => some.iter().for_each(|&id| self.machine(id).full_until = until),

@@ -48,6 +48,7 @@ pub struct Machine {
 
     /// Each is a direct client, and the number of its connection.
     pub listeners: Listeners<(usize, u32)>,
+    /// Tells the process that runs here now from every other, earlier or cloned. Each start is a new life.
     pub life: u32,
     polls: u32,
     tick_at: Option<Micros>,
@@ -115,8 +116,8 @@ impl World {
         machine.listeners = Listeners::default();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
-        self.follow_electorate(id);
-        self.skew_lease_clock(id);
+        self.adopt_cells(id);
+        self.skew_cell_clock(id);
         self.trace(format_args!("node {id} starts; false disk: {is_false}"));
         let loading = self.dice.span(10 * MILLISECOND);
         self.set_timer(id, loading, Timer::Loaded);
@@ -161,7 +162,7 @@ impl World {
             return self.agenda.add(delay, Event::At(id, stimulus));
         }
         machine.node.disk.is_backlogged = now < machine.stalled_until;
-        machine.node.leasing.set_time(now);
+        machine.node.cell_state.set_time(now);
         let (manifest, mut out) = (machine.manifest, Sent::new());
         self.is_hearing_a_query = matches!(
             &stimulus,
@@ -175,7 +176,7 @@ impl World {
             Stimulus::Probe(from, life, probe) => self.on_probe(id, from, life, probe),
             Stimulus::Echo(_, from, echo) => self.on_echo(id, from, echo),
             // The operator's link would have brought the manifest first.
-            Stimulus::Order(_) if manifest < self.leases.generation_began => {}
+            Stimulus::Order(_) if manifest < self.admissions.generation_began => {}
             Stimulus::Manifest(manifest) => self.adopt(id, manifest, &mut out),
             Stimulus::Message((from, process), manifest, message) => {
                 self.adopt(id, manifest, &mut out);
@@ -208,7 +209,7 @@ impl World {
         }
         self.follow_up(id, out);
         self.is_hearing_a_query = false;
-        self.check_lease(id);
+        self.check_process(id);
     }
 
     /// Carries off what a node has produced, and sets the timers that it needs.
@@ -319,7 +320,7 @@ impl World {
                     let is_replica = settings.membership(shard).is_replica(id);
                     self.coverage.add(Mark::RecoveredFromNotaries, is_replica.into());
                 }
-                if self.leases.would_pass(id, &self.machines[usize::from(id)].node.leasing) {
+                if self.admissions.would_pass(id, &self.machines[usize::from(id)].node.cell_state) {
                     self.old_reports[usize::from(shard)].push((id, before));
                 }
                 self.assert_no_quorum_is_stale(shard);

@@ -1,5 +1,6 @@
 //! One seeded run: a cluster, its clients, its operator, and a host that is out to break it.
 
+mod admissions;
 mod backups;
 mod buried_versions;
 mod calm;
@@ -10,7 +11,6 @@ mod events;
 mod faults;
 mod held_orders;
 mod held_writes;
-mod leases;
 mod machine;
 mod moves;
 mod network;
@@ -32,11 +32,11 @@ use pawl_core::{
 };
 use pawl_operator_core::NoteTaker;
 
+use self::admissions::Admissions;
 use self::buried_versions::Lifts;
 use self::clones::Ghost;
 use self::direct::{Caller, Client, ClientEvent};
 use self::events::Event;
-use self::leases::Leases;
 use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
@@ -74,7 +74,7 @@ struct World {
     settings: Arc<Settings>,
     /// All that the operator has signed, oldest first.
     manifests: Vec<Arc<Settings>>,
-    leases: Leases,
+    admissions: Admissions,
     overtaken: OvertakenRounds,
     dice: Dice,
     agenda: Agenda<Event>,
@@ -124,7 +124,7 @@ impl World {
                 .map(|id| Machine::new(&settings, id, &plan))
                 .collect(),
             ghosts: (0..plan.nodes).map(|_| Vec::new()).collect(),
-            leases: Leases::new(&plan, &mut dice),
+            admissions: Admissions::new(&plan, &mut dice),
             overtaken: OvertakenRounds::new(),
             starts: 0,
             clients: (0..plan.direct_clients)

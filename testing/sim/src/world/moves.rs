@@ -96,7 +96,7 @@ impl World {
         for shard in machine.node.adopt(&settings, entropy, clock, out) {
             machine.is_false[usize::from(shard)] = true;
         }
-        self.follow_electorate(id);
+        self.adopt_cells(id);
         // A move's rules matter only for the requests and restarts that fall between its steps.
         self.shards().for_each(|shard| self.keep_report(id, shard));
         if self.misfortune(0.3) {
@@ -166,7 +166,7 @@ impl World {
         ));
         Arc::make_mut(&mut self.settings).memberships[usize::from(shard)] = membership;
         self.manifests.push(Arc::clone(&self.settings));
-        self.leases.electorates.extend(self.leases.electorates.last().cloned());
+        self.admissions.signed_cells.extend(self.admissions.signed_cells.last().cloned());
         self.delay_manifest();
         self.assert_no_quorum_is_stale(shard);
         self.oracle.assert_on_disks(shard, self.settings.membership(shard).side(), &self.machines);

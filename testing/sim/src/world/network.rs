@@ -18,7 +18,7 @@ pub const LONGEST_DELAY: Micros = SECOND;
 impl World {
     pub fn send_all(&mut self, from: NodeId, out: Sent) {
         let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
-        let sender = (from, self.machine(from).node.leasing.process);
+        let sender = (from, self.machine(from).node.cell_state.process);
         self.overtake_a_round(from, &out);
         let has_a_write = out.iter().any(|(_, message)| is_of_a_write(message));
         let hold = if has_a_write { self.hold_write_at(from) } else { 0 };

@@ -12,7 +12,7 @@ impl World {
         for (id, machine) in (0..).zip(&self.machines) {
             if machine.is_on
                 && now / SECOND % 3 != 2
-                && self.leases.would_pass(id, &machine.node.leasing)
+                && self.admissions.would_pass(id, &machine.node.cell_state)
             {
                 let reports =
                     Vec::from_iter(self.shards().filter_map(|it| machine.node.report(it)));

@@ -115,7 +115,7 @@ impl World {
     }
 
     pub fn step_operator(&mut self) {
-        self.step_leases();
+        self.step_admissions();
         self.take_notes();
         for shard in self.shards() {
             let now = self.agenda.now();

@@ -41,7 +41,7 @@ impl World {
         self.trace(format_args!(
             "FAULT round {round:x} of {from} is held up until {receiver} is replaced"
         ));
-        let process = self.machine(receiver).node.leasing.process;
+        let process = self.machine(receiver).node.cell_state.process;
         self.overtaken.insert(round, Overtaken { until: now + time, receiver, process });
         // By then the voters have answered the check.
         self.agenda.add(3 * MILLISECOND, Event::Replace { node: receiver, unknown_to: from });
@@ -75,26 +75,26 @@ impl World {
         }
         self.hang_up(id);
         self.clone_node(id);
-        self.ghosts[usize::from(id)][0].machine.node.leasing.unheard_by =
+        self.ghosts[usize::from(id)][0].machine.node.cell_state.unheard_by =
             (0..self.plan.nodes as NodeId).collect();
         if self.dice.chance(0.7) {
-            self.machine(id).node.leasing.unheard_by = vec![unknown_to];
+            self.machine(id).node.cell_state.unheard_by = vec![unknown_to];
         }
     }
 
     pub fn route_to_process(&mut self, id: NodeId, process: ProcessId, stimulus: Stimulus) {
         let mut ghosts = self.ghosts[usize::from(id)].iter();
-        let ghost = ghosts.position(|it| it.machine.node.leasing.process == process);
+        let ghost = ghosts.position(|it| it.machine.node.cell_state.process == process);
         self.as_ghost(id, ghost, |world| world.stimulate(id, stimulus));
     }
 
     /// For a message that has reached a coordinator.
     pub fn note_reply(&mut self, id: NodeId, (from, process): (NodeId, ProcessId), it: &Message) {
-        let known = self.machines[usize::from(id)].node.leasing.known();
+        let known = self.machines[usize::from(id)].node.cell_state.known();
         if let Message::Reply { reply: Ok(_), .. } = it
             && let Some(latest) = known.and_then(|known| known.vector().of(from))
             && known.is_some_and(|known| known.may_answer(from, process))
-            && self.leases.has_replaced(from, latest)
+            && self.admissions.has_replaced(from, latest)
         {
             self.coverage.hit(Mark::ReplacedProcessAnswered);
         }

@@ -4,9 +4,9 @@
 use std::cell::RefCell;
 
 use pawl_core::{
-    AdmissionMessage, Cell, Cells, Clearable, Clearing, CrashVector, Defence, Key, LostCells,
-    Message, Micros, NodeId, Parent, Process, ProcessId, ProcessReport, ProcessState, Record,
-    Replica, Request, ShardId, TICK, Tag,
+    AdmissionMessage, Cell, Cells, CrashVector, Defence, Drain, Drainable, Key, LostCells, Message,
+    Micros, NodeId, Parent, Process, ProcessId, ProcessReport, ProcessState, Record, Replica,
+    Request, ShardId, TICK, Tag,
 };
 
 mod spares;
@@ -391,7 +391,7 @@ fn a_clone_safe_cell_admits_by_all_voters_but_one_and_checks_by_two() {
 fn with_no_defence_a_process_acts_at_once_though_its_clock_has_gone_back() {
     let mut cluster = Cluster::of(Defence::TrustSingleCopies, vec![cell(0..3, 0..3)]);
     let [a2, a3] = [Micros::MAX, 0].map(|time| cluster.start_at(A, time));
-    let first = [(0, cluster.reports(&[a2])[0].1.life)].into_iter().collect();
+    let first = [(0, cluster.reports(&[a2])[0].1.number)].into_iter().collect();
     [B, a3].into_iter().for_each(|it| cluster.processes[it].1.merge(&first));
     assert!(cluster.acts(a3, &[]) && cluster.processes[B].1.snapshot().is_latest(0, id_of(a3)));
     assert_eq!(cluster.requests, 0);
@@ -664,14 +664,14 @@ fn old_voters_that_have_another_operators_first_step_have_not_handed_over() {
 /// A node with no shard, which has done its part in every drain.
 struct Idle(RefCell<Process>);
 
-impl Clearable for Idle {
+impl Drainable for Idle {
     fn merge(&self, vector: &CrashVector) {
         self.0.borrow_mut().merge(vector);
     }
 
-    fn begin_clearing(&self) {}
+    fn begin_drain(&self) {}
 
-    fn clearings(&self) -> u64 {
+    fn drains(&self) -> u64 {
         1
     }
 
@@ -699,7 +699,7 @@ fn a_drained_node_refuses_a_replaced_process_though_it_has_never_heard_from_its_
     let refuses = |it| node.0.borrow().snapshot().refusal((3, id_of(it)), &message).is_some();
     assert!(!refuses(D));
     let drained = &cluster.reports(&[d2])[0].1.vector;
-    assert_eq!(Clearing::default().answer(&node, Some(drained)), (1, 1));
+    assert_eq!(Drain::default().answer(&node, Some(drained)), (1, 1));
     assert_eq!([D, d2].map(refuses), [true, false]);
 }
 

@@ -32,7 +32,7 @@ fn serving(defence: Defence, cells: Vec<Cell>) -> Script {
 
 /// Only `nodes` hear of the successor. Gives the earlier process.
 fn write_behind_the_back_of_a(shard: &mut Script, nodes: &[NodeId]) -> Hidden {
-    shard.stop_lease_clock(A);
+    shard.stop_cell_clock(A);
     let earlier = shard.clone_node(A);
     crate::clones::admit(shard, nodes);
     shard.recover(A, &[C, D]);
@@ -57,7 +57,7 @@ fn assert_never_stale(shard: &Script, mut earlier: Hidden, what: &str) {
     for set in 0..1 << 7 {
         let mut shard = stale.clone();
         let voters = Vec::from_iter((C..READER).filter(|node| set >> (node - C) & 1 == 1));
-        shard.isolate_lease(READER, &voters);
+        shard.isolate_from_voters(READER, &voters);
         shard.home = Some(READER);
         assert_eq!(shard.read(&[A, B]), None, "{what}, by {voters:?}");
     }
@@ -158,14 +158,14 @@ fn a_readmission_that_comes_late_displaces_no_process_that_voters_have_admitted_
 
         shard.swap(&mut other);
         let told = [A, C, D, E, 5, 6];
-        told.into_iter().for_each(|node| shard.isolate_lease(node, &told));
+        told.into_iter().for_each(|node| shard.isolate_from_voters(node, &told));
         shard.issue_cells(late, &told);
         shard.recover(A, &[C, D]);
         shard.home = Some(E);
         let is_written = shard.write(0, "new", &[A, C, D, E]) == WRITTEN;
 
         shard.swap(&mut other);
-        shard.isolate_lease(READER, &[A, 7, 8]);
+        shard.isolate_from_voters(READER, &[A, 7, 8]);
         shard.home = Some(READER);
         assert_eq!((is_written, shard.read(&[A, B])), (false, value("old")), "{defence:?}");
     }
@@ -186,7 +186,7 @@ fn voters_with_one_operators_cells_pass_no_check_under_anothers() {
         assert!(shard.process_reports(&[A])[0].1.state.was_admitted());
 
         shard.swap(&mut earlier);
-        shard.isolate_lease(READER, &[C, D, E]);
+        shard.isolate_from_voters(READER, &[C, D, E]);
         shard.home = Some(READER);
         assert_eq!(shard.read(&[A, B]), None, "{defence:?}");
     }

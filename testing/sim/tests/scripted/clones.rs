@@ -27,7 +27,7 @@ pub fn serving(write_quorum: usize) -> Script {
 
 /// Gives these nodes all the time that they could want to admit one another's processes.
 pub fn admit(shard: &mut Script, nodes: &[NodeId]) {
-    shard.renew_leases(nodes, 2 * SECOND);
+    shard.poll_voters(nodes, 2 * SECOND);
 }
 
 /// The same, and they then recover.
@@ -38,7 +38,7 @@ pub fn heal(shard: &mut Script, nodes: &[NodeId]) {
 
 /// The node is cloned, and the clone is admitted. Gives the earlier process, whose clock has stood still.
 pub fn replace(shard: &mut Script, node: NodeId, nodes: &[NodeId]) -> Hidden {
-    shard.stop_lease_clock(node);
+    shard.stop_cell_clock(node);
     let earlier = shard.clone_node(node);
     heal(shard, nodes);
     earlier
@@ -132,7 +132,7 @@ fn a_rack_is_admitted_by_the_other_racks() {
     let cells = Cells::new(Defence::CloneSafe, vec![cell]);
     let mut shard = Script::with_notaries(ONE_BIG_RACK).with_cells(cells);
     let mut rack = [A, B, C, N1].map(|node| {
-        shard.stop_lease_clock(node);
+        shard.stop_cell_clock(node);
         shard.clone_node(node)
     });
     heal(&mut shard, &EVERYONE);

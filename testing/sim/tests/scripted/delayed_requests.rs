@@ -151,8 +151,8 @@ fn a_replaced_process_puts_no_horizon_on_its_disk() {
             with_earlier(&mut shard, &mut a, |shard| shard.finish(delete, &[A]));
         }
         shard.swap(&mut a);
-        shard.isolate_lease(A, &[]);
-        shard.isolate_lease(B, &[C, D, E]);
+        shard.isolate_from_voters(A, &[]);
+        shard.isolate_from_voters(B, &[C, D, E]);
         shard.collect(A, &[B]);
 
         shard.roll_back(&ALL, &shard.disks());

@@ -11,7 +11,7 @@ use crate::WRITTEN;
 const NONE: [NodeId; 0] = [];
 
 fn noted() -> Script {
-    let mut shard = Script::new(Membership::counted(&ALL, 4).unwrap()).with_leases().initialise();
+    let mut shard = Script::new(Membership::counted(&ALL, 4).unwrap()).with_one_cell().initialise();
     shard.take_notes(&ALL);
     shard
 }
@@ -25,14 +25,14 @@ fn write_and_note(shard: &mut Script, version: u64) {
 fn power_cut(shard: &mut Script, disks: &[Image]) {
     shard.roll_back(&ALL, disks);
     shard.readmit(&ALL);
-    shard.renew_leases(&ALL, TICK);
+    shard.poll_voters(&ALL, TICK);
     shard.connect(&ALL);
     shard.take_notes(&ALL);
 }
 
 fn restart_and_recover(shard: &mut Script, node: NodeId, disk: Image) {
     shard.restart(node, disk);
-    shard.renew_leases(&ALL, 8 * TICK);
+    shard.poll_voters(&ALL, 8 * TICK);
     shard.connect(&ALL);
     assert!(shard.is_serving(node));
 }
@@ -111,7 +111,7 @@ fn a_recovery_that_is_cut_short_leaves_a_true_disk_true() {
     shard.lose_messages();
     let before = shard.disk(A);
     shard.restart(A, before.clone());
-    shard.renew_leases(&ALL, 8 * TICK);
+    shard.poll_voters(&ALL, 8 * TICK);
     shard.recover_halfway(A, &[B, C]);
     assert!(!shard.is_serving(A) && shard.disk(A).len() > before.len());
     let disks = shard.disks();
@@ -153,7 +153,7 @@ fn a_log_that_is_never_all_flushed_is_noted_by_a_later_status_of_the_same_proces
 fn a_shard_that_has_left_a_node_and_come_back_is_not_behind_its_old_note() {
     let counted = |nodes: &[NodeId]| Membership::counted(nodes, 4).unwrap();
     let (nodes, elsewhere) = ([A, B, C, D, E, N1], [B, C, D, E, N1]);
-    let mut shard = Script::among(nodes.len(), counted(&ALL)).with_leases().initialise();
+    let mut shard = Script::among(nodes.len(), counted(&ALL)).with_one_cell().initialise();
     (1..20).for_each(|version| write_and_note(&mut shard, version));
     for replicas in [elsewhere, ALL] {
         shard.issue(shard.membership().preparing_for(counted(&replicas).side()).unwrap());
@@ -170,7 +170,7 @@ fn a_disk_that_is_behind_its_memory_gets_no_note() {
     shard.keeper = Default::default();
     shard.restart(A, EMPTY);
     shard.defer_recovered_records(A);
-    shard.renew_leases(&ALL, 8 * TICK);
+    shard.poll_voters(&ALL, 8 * TICK);
     shard.connect(&ALL);
     assert!(shard.is_serving(A));
     shard.take_notes(&[A]);
@@ -194,7 +194,7 @@ fn a_disk_that_has_gathered_a_stop_is_true() {
     let old = shard.disk(A);
     write_and_note(&mut shard, 5);
     shard.restart(A, old);
-    shard.renew_leases(&ALL, 8 * TICK);
+    shard.poll_voters(&ALL, 8 * TICK);
     let mut stop = shard.procedure(Stop);
     let fences = shard.next_orders(&mut stop, &ALL);
     shard.hand_over(&fences);

@@ -96,7 +96,7 @@ fn a_peers_write_is_made_only_if_it_is_marked_as_relayed_and_its_list_of_users_i
 
 /// The test plays node 1. Two members are paused, so that its write is still in hand when the signal comes.
 #[test]
-fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_of_it() {
+fn a_stopping_node_answers_forwarded_writes_first_and_gives_its_peers_time_to_hear_of_it() {
     let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
     let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
     let access_version = peer.access.version;

@@ -6,7 +6,6 @@ mod audit_log;
 mod backups;
 mod behind;
 mod bench;
-mod clearings;
 mod clone_safe;
 mod company_authority;
 mod contention;
@@ -14,6 +13,7 @@ mod cuts;
 mod delegation;
 mod dev;
 mod direct;
+mod drains;
 mod encrypted_keys;
 mod erase;
 #[cfg(target_os = "linux")]

@@ -200,7 +200,7 @@ fn a_node_shows_nothing_to_a_read_that_came_after_its_peers_fell_silent() {
 }
 
 #[test]
-fn nor_does_a_node_whose_lease_still_runs() {
+fn nor_does_a_node_of_a_cluster_with_notaries() {
     read_beside_silent_peers(plan_with_notaries(&[]));
 }
 

@@ -131,7 +131,7 @@ pub(crate) fn change_defence(fleet: &mut Fleet, guard: CloneGuard) -> anyhow::Re
     // The processes that had been admitted start afresh.
     fleet.wait_until(PATIENCE, |survey| {
         let manifest = &survey.roster.manifest;
-        let is_current = |it: &ProcessReport| Some(it.life.generation()) >= manifest.generation();
+        let is_current = |it: &ProcessReport| Some(it.number.generation()) >= manifest.generation();
         present.iter().all(|&node| {
             survey
                 .status(node)

@@ -97,7 +97,7 @@ impl Process {
             Stage::Admitted | Stage::Ended => ProcessState::CutOff,
         };
         let vector = self.snapshot.vector().clone();
-        ProcessReport { state, life: *own, cells: cells.id(), vector }
+        ProcessReport { state, number: *own, cells: cells.id(), vector }
     }
 
     /// Takes up those of a newer manifest. One from before cells has none, and so admits nobody.
@@ -132,14 +132,14 @@ impl Process {
         }
         let cells = Arc::clone(&self.snapshot.cells);
         self.merge(&cells.vector);
-        if let Some(life) = cells.admitted.of(self.me)
-            && life.process() == before.own.process()
-            && life.epoch == cells.generation
-            && Some(life) >= self.snapshot.vector().of(self.me)
+        if let Some(number) = cells.admitted.of(self.me)
+            && number.process() == before.own.process()
+            && number.epoch == cells.generation
+            && Some(number) >= self.snapshot.vector().of(self.me)
             && !self.has_begun()
             && self.keeps_a_vector()
         {
-            self.enter(Stage::Admitted, life);
+            self.enter(Stage::Admitted, number);
         }
     }
 
@@ -148,8 +148,8 @@ impl Process {
         // A later generation comes with its manifest. Until then it may be one that a restore has undone.
         let generation = self.snapshot.cells.generation;
         let mut vector = self.snapshot.vector().clone();
-        for (node, life) in theirs.entries().filter(|it| it.1.epoch <= generation) {
-            vector.record(node, life);
+        for (node, number) in theirs.entries().filter(|it| it.1.epoch <= generation) {
+            vector.record(node, number);
         }
         if !self.keeps_a_vector() || vector == *self.snapshot.vector() {
             return;

@@ -8,7 +8,7 @@ use crate::{Cells, CrashVector, ProcessNumber};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProcessReport {
     pub state: ProcessState,
-    pub life: ProcessNumber,
+    pub number: ProcessNumber,
     /// The id of its lists of voters.
     pub(crate) cells: u64,
     /// Empty, except to the operator.
@@ -50,7 +50,7 @@ impl ProcessState {
 
 impl ProcessReport {
     pub fn process(&self) -> ProcessId {
-        self.life.process()
+        self.number.process()
     }
 
     pub fn has(&self, cells: &Cells) -> bool {

@@ -37,6 +37,8 @@ pub enum QuorumRule {
 }
 
 /// A shard's replicas and notaries, their racks, and its quorum rule. Only sound ones can be made.
+///
+/// A membership has one side, or during a move two: the old members and the new.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Side {
     /// The replicas, and then the notaries.

@@ -44,7 +44,7 @@ fn of_five(defence: Defence) -> Cluster {
 fn a_node_that_never_hears_of_its_replacement_is_no_part_of_a_read_quorum() {
     for defence in DEFENCES {
         let mut shard = defended(Script::serving(5, 4), defence);
-        shard.stop_lease_clock(0);
+        shard.stop_cell_clock(0);
         shard.issue_cells(replacing(shard.cells(), A, J, 1), &[1, 2, 3, 4]);
         let mut old = shard.clone_node(0);
         shard.restart(0, pawl_sim::script::EMPTY);

@@ -1,4 +1,4 @@
-"""A second copy that no peer can call takes the lease after a short outage, and keeps it, so the shard stops taking writes.
+"""A second copy that no peer can call is admitted after a short outage, and stays so, so the shard stops taking writes.
 
 Such a copy is what a replaced machine becomes when it returns: it can dial out, but its address has moved on.
 In the control nothing is started twice.

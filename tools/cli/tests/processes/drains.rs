@@ -1,6 +1,6 @@
 //! A revocation succeeds only when no write that the password began can still take effect.
 //!
-//! The tests play an earlier life of node 1, whose frames the host has held up.
+//! The tests play an earlier process of node 1, whose frames the host has held up.
 
 use std::net::TcpListener;
 use std::thread::{self, sleep};
@@ -18,7 +18,7 @@ use crate::support::*;
 #[test]
 fn a_revocation_does_not_succeed_while_a_write_may_be_on_its_way() {
     let cluster = launch_one_shard();
-    let mut held = link_of_an_earlier_life(&cluster, || {});
+    let mut held = link_of_an_earlier_process(&cluster, || {});
     let refusal = while_heard(&mut held, || is_unconcluded(&cluster, "user remove writer"));
     assert_says(&refusal, "node 0 could not finish");
 
@@ -31,7 +31,7 @@ fn a_revocation_does_not_succeed_while_a_write_may_be_on_its_way() {
 #[test]
 fn a_readers_revocation_waits_for_no_write() {
     let cluster = launch_one_shard();
-    let _held = link_of_an_earlier_life(&cluster, || {});
+    let _held = link_of_an_earlier_process(&cluster, || {});
     assert_says(&succeeds(&cluster, "user remove reader"), "for good");
 }
 
@@ -39,37 +39,38 @@ fn a_readers_revocation_waits_for_no_write() {
 #[test]
 fn a_revocation_closes_a_link_that_stays_silent_and_succeeds() {
     let cluster = launch_one_shard();
-    let mut dead = link_of_an_earlier_life(&cluster, || {});
+    let mut dead = link_of_an_earlier_process(&cluster, || {});
     assert_says(&succeeds(&cluster, "user remove writer"), "for good");
     await_closing(&mut dead);
 }
 
-/// Nobody waits for the lease here, so the sweep has had no time to finish the write by itself.
+/// Nobody waits for an admission here, so the sweep has had no time to finish the write by itself.
 #[test]
-fn a_clearing_ends_only_once_what_came_ahead_of_the_mark_has_taken_effect() {
+fn a_drain_ends_only_once_what_came_ahead_of_the_mark_has_taken_effect() {
     let cluster = launch_one_shard();
-    let (mut held, mut operator) = (link_of_an_earlier_life(&cluster, || {}), operator(&cluster));
+    let (mut held, mut operator) =
+        (link_of_an_earlier_process(&cluster, || {}), operator(&cluster));
     let reader = &mut log_in(&cluster, 2, "reader");
-    let (begun, _) = clear(&mut operator, true);
+    let (begun, _) = drain(&mut operator, true);
     await_mark(&mut held);
     for _ in 0..10 {
         sleep(Duration::from_millis(10));
-        assert!(clear(&mut operator, false).1 < begun);
+        assert!(drain(&mut operator, false).1 < begun);
     }
     store_late(&cluster, &mut held);
     held.send(&Frame::Marked).unwrap();
-    eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
+    eventually("the drain to end", || drain(&mut operator, false).1 == begun);
     // A read that met the record at node 0 would finish it.
     cluster.kill(&[0]);
     let read = || Some(ask(reader, "GET key")).filter(|it| it != "TRYAGAIN");
     assert_eq!(within(PATIENCE, "a read", read), "late");
 }
 
-/// The link here is like a present life's, whose task sends its store after node 0 has ended its first clearing.
+/// The link here is like a present process's, whose task sends its store after node 0 has ended its first drain.
 #[test]
-fn a_second_clearing_waits_for_what_was_sent_during_the_first() {
+fn a_second_drain_waits_for_what_was_sent_during_the_first() {
     let cluster = launch_one_shard();
-    let mut held = link_of_an_earlier_life(&cluster, || {});
+    let mut held = link_of_an_earlier_process(&cluster, || {});
     let reader = &mut log_in(&cluster, 2, "reader");
     thread::scope(|scope| {
         let removal = scope.spawn(|| succeeds(&cluster, "user remove writer"));
@@ -86,7 +87,7 @@ fn a_second_clearing_waits_for_what_was_sent_during_the_first() {
 #[test]
 fn a_revocation_does_not_succeed_if_a_member_has_not_served_throughout() {
     let cluster = launch_one_shard();
-    let mut held = link_of_an_earlier_life(&cluster, || {});
+    let mut held = link_of_an_earlier_process(&cluster, || {});
     thread::scope(|scope| {
         let removal = scope.spawn(|| is_unconcluded(&cluster, "user remove writer"));
         await_mark(&mut held);
@@ -100,7 +101,7 @@ fn a_revocation_does_not_succeed_if_a_member_has_not_served_throughout() {
 #[test]
 fn nor_if_its_members_serve_again_in_a_later_epoch() {
     let cluster = launch_one_shard();
-    let mut held = link_of_an_earlier_life(&cluster, || {});
+    let mut held = link_of_an_earlier_process(&cluster, || {});
     thread::scope(|scope| {
         let removal = scope.spawn(|| is_unconcluded(&cluster, "user remove writer"));
         await_mark(&mut held);
@@ -111,23 +112,23 @@ fn nor_if_its_members_serve_again_in_a_later_epoch() {
 }
 
 #[test]
-fn a_link_whose_handshake_spans_a_clearing_is_closed() {
+fn a_link_whose_handshake_spans_a_drain_is_closed() {
     let cluster = launch_one_shard();
-    let mut held = link_of_an_earlier_life(&cluster, || {
-        clear(&mut operator(&cluster), true);
+    let mut held = link_of_an_earlier_process(&cluster, || {
+        drain(&mut operator(&cluster), true);
     });
     await_closing(&mut held);
 }
 
-/// The test plays node 4 too. It listens only once the clearing has begun, and answers only once that has ended.
+/// The test plays node 4 too. It listens only once the drain has begun, and answers only once that has ended.
 #[test]
-fn a_store_that_waits_for_a_dial_does_not_outlast_a_clearing() {
+fn a_store_that_waits_for_a_dial_does_not_outlast_a_drain() {
     let cluster = launch_one_shard();
     let (writer, mut operator) = (&mut log_in(&cluster, 0, "writer"), operator(&cluster));
     cluster.kill(&[4]);
     // It keeps the loop that writes from doing its part before there is a store.
     let mut held = link_from(&cluster, 4, Lane::Worker(0), || {});
-    let (begun, _) = clear(&mut operator, true);
+    let (begun, _) = drain(&mut operator, true);
     await_mark(&mut held);
     let listener = TcpListener::bind(cluster.peer_address(4)).unwrap();
     // A dial that has just failed is not made again at once.
@@ -138,7 +139,7 @@ fn a_store_that_waits_for_a_dial_does_not_outlast_a_clearing() {
         }
     });
     held.send(&Frame::Marked).unwrap();
-    eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
+    eventually("the drain to end", || drain(&mut operator, false).1 == begun);
 
     let node = NodeFolder::open(&cluster.node_dir(4)).unwrap();
     let hello = || Hello {
@@ -208,14 +209,14 @@ fn await_mark(link: &mut Channel) {
     while !matches!(link.receive().unwrap(), Frame::Mark) {}
 }
 
-fn clear(operator: &mut Channel, begins: bool) -> (u64, u64) {
-    operator.send(&Frame::Clear { begins: begins.then(Default::default) }).unwrap();
-    let Frame::Cleared { begun, ended } = operator.receive().unwrap() else { panic!("no answer") };
+fn drain(operator: &mut Channel, begins: bool) -> (u64, u64) {
+    operator.send(&Frame::Drain { begins: begins.then(Default::default) }).unwrap();
+    let Frame::Drained { begun, ended } = operator.receive().unwrap() else { panic!("no answer") };
     (begun, ended)
 }
 
-/// To node 0, in a lane that the present life does not have, so that no new link replaces it.
-fn link_of_an_earlier_life(cluster: &Cluster, in_mid_handshake: impl FnOnce()) -> Channel {
+/// To node 0, in a lane that the present process does not have, so that no new link replaces it.
+fn link_of_an_earlier_process(cluster: &Cluster, in_mid_handshake: impl FnOnce()) -> Channel {
     link_from(cluster, 1, Lane::Worker(99), in_mid_handshake)
 }
 

@@ -7,11 +7,11 @@ use pawl_core::{
 };
 
 use super::Script;
-use crate::leasing::begin_first_generation;
+use crate::cell_state::begin_first_generation;
 
 impl Script {
     /// One cell, in which each node has one vote.
-    pub fn with_leases(self) -> Script {
+    pub fn with_one_cell(self) -> Script {
         let cell = Cell::of_equals(0..self.nodes.len() as NodeId);
         self.with_cells(Cells::new(Defence::Majority, vec![cell]))
     }
@@ -19,11 +19,11 @@ impl Script {
     pub fn with_cells(mut self, planned: Cells) -> Script {
         let all = Vec::from_iter(0..self.nodes.len() as NodeId);
         let first = begin_first_generation(
-            self.nodes.iter_mut().map(|it| &mut Arc::make_mut(it).leasing),
+            self.nodes.iter_mut().map(|it| &mut Arc::make_mut(it).cell_state),
             &planned,
         );
         self.cells = Some(first);
-        self.renew_leases(&all, INTERVAL);
+        self.poll_voters(&all, INTERVAL);
         self
     }
 
@@ -52,26 +52,26 @@ impl Script {
 
     pub fn announce_cells(&mut self, nodes: &[NodeId]) {
         let cells = self.cells().clone();
-        nodes.iter().for_each(|&id| self.node(id).leasing.adopt(id, &cells, 0));
+        nodes.iter().for_each(|&id| self.node(id).cell_state.adopt(id, &cells, 0));
     }
 
     pub fn process_reports(&self, nodes: &[NodeId]) -> Vec<(NodeId, ProcessReport)> {
-        let report = |&id: &NodeId| Some((id, self.nodes[usize::from(id)].leasing.report()?));
+        let report = |&id: &NodeId| Some((id, self.nodes[usize::from(id)].cell_state.report()?));
         nodes.iter().filter_map(report).collect()
     }
 
     /// Lets this much time pass, in which `nodes` poll one another and ask for votes.
-    pub fn renew_leases(&mut self, nodes: &[NodeId], time: Micros) {
+    pub fn poll_voters(&mut self, nodes: &[NodeId], time: Micros) {
         for _ in 0..time / INTERVAL {
             self.wait(INTERVAL);
             nodes.iter().for_each(|&asker| self.probe(asker, |voter| nodes.contains(&voter)));
         }
     }
 
-    /// From now on, the probes and checks of this node's present life reach only these voters.
-    pub fn isolate_lease(&mut self, node: NodeId, heard_by: &[NodeId]) {
+    /// From now on, the probes and checks of this node's present process reach only these voters.
+    pub fn isolate_from_voters(&mut self, node: NodeId, heard_by: &[NodeId]) {
         let others = (0..self.nodes.len() as NodeId).filter(|it| !heard_by.contains(it));
-        self.node(node).leasing.unheard_by = others.collect();
+        self.node(node).cell_state.unheard_by = others.collect();
     }
 
     /// The reports that reach the operator. Each waits for a check of its process.
@@ -83,26 +83,27 @@ impl Script {
 
     /// What a link carries ahead of the sender's messages.
     pub(super) fn introduce(&mut self, (from, process): (NodeId, ProcessId), to: NodeId) {
-        let sender = self.nodes.get(usize::from(from)).filter(|it| it.leasing.process == process);
-        if let Some(introduction) = sender.and_then(|it| it.leasing.introduction())
+        let sender =
+            self.nodes.get(usize::from(from)).filter(|it| it.cell_state.process == process);
+        if let Some(introduction) = sender.and_then(|it| it.cell_state.introduction())
             && usize::from(to) < self.nodes.len()
         {
-            self.node(to).leasing.merge(&introduction);
+            self.node(to).cell_state.merge(&introduction);
         }
     }
 
     fn probe(&mut self, asker: NodeId, is_reached: impl Fn(NodeId) -> bool) {
-        for (voter, signal) in self.node(asker).leasing.poll() {
+        for (voter, signal) in self.node(asker).cell_state.poll() {
             if is_reached(voter)
-                && let Some(answer) = self.node(voter).leasing.receive(asker, signal)
+                && let Some(answer) = self.node(voter).cell_state.receive(asker, signal)
             {
-                self.node(asker).leasing.receive(voter, answer);
+                self.node(asker).cell_state.receive(voter, answer);
             }
         }
     }
 
     /// As a virtual machine's may, while it is frozen.
-    pub fn stop_lease_clock(&mut self, node: NodeId) {
-        self.node(node).leasing.rate = 0;
+    pub fn stop_cell_clock(&mut self, node: NodeId) {
+        self.node(node).cell_state.rate = 0;
     }
 }

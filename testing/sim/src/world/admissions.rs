@@ -14,14 +14,14 @@ use super::events::{Event, Stimulus};
 use super::plan::Plan;
 use super::{SECOND, World};
 use crate::Mark;
+use crate::cell_state::{CellState, Signal};
 use crate::dice::Dice;
-use crate::leasing::{Leasing, Signal};
 
 #[derive(Default)]
-pub struct Leases {
+pub struct Admissions {
     /// One for each manifest, in a cluster that has cells.
-    pub electorates: Vec<Cells>,
-    /// For each node, the highest life that has been admitted, and all those that have.
+    pub signed_cells: Vec<Cells>,
+    /// For each node, the highest process that has been admitted, and all those that have.
     highest: Vec<Option<ProcessNumber>>,
     acted: Vec<Vec<ProcessNumber>>,
     introductions: BTreeMap<ProcessId, CrashVector>,
@@ -35,20 +35,20 @@ pub struct Leases {
     pub generation_began: usize,
 }
 
-impl Leases {
-    pub fn new(plan: &Plan, dice: &mut Dice) -> Leases {
+impl Admissions {
+    pub fn new(plan: &Plan, dice: &mut Dice) -> Admissions {
         let first = plan.defence.map(|defence| Cells::new(defence, any_cells(plan, dice)));
-        let (electorates, nodes) = (Vec::from_iter(first), plan.nodes);
-        Leases {
-            electorates,
+        let (signed_cells, nodes) = (Vec::from_iter(first), plan.nodes);
+        Admissions {
+            signed_cells,
             highest: vec![None; nodes],
             acted: vec![Vec::new(); nodes],
-            ..Leases::default()
+            ..Admissions::default()
         }
     }
 
     /// Whether a check that began now could pass.
-    pub fn would_pass(&self, id: NodeId, process: &Leasing) -> bool {
+    pub fn would_pass(&self, id: NodeId, process: &CellState) -> bool {
         process.known().is_none_or(|it| {
             let is_trusted = it.cells.defence == Defence::TrustSingleCopies;
             it.is_admitted && (is_trusted || !self.has_replaced(id, it.own))
@@ -56,10 +56,10 @@ impl Leases {
     }
 
     /// An earlier generation is not held to this, since it has no epoch left to serve.
-    pub fn has_replaced(&self, id: NodeId, life: ProcessNumber) -> bool {
+    pub fn has_replaced(&self, id: NodeId, number: ProcessNumber) -> bool {
         self.acted[usize::from(id)]
             .iter()
-            .any(|&it| it > life && it.generation() == life.generation())
+            .any(|&it| it > number && it.generation() == number.generation())
     }
 }
 
@@ -105,33 +105,33 @@ fn any_voters(nodes: Vec<NodeId>, dice: &mut Dice) -> Cell {
 
 impl World {
     /// Gives a process the cells of its manifest.
-    pub fn follow_electorate(&mut self, id: NodeId) {
+    pub fn adopt_cells(&mut self, id: NodeId) {
         let (clock, machine) = (self.clock(id), &mut self.machines[usize::from(id)]);
-        if let Some(cells) = self.leases.electorates.get(machine.manifest) {
-            machine.node.leasing.adopt(id, cells, clock);
+        if let Some(cells) = self.admissions.signed_cells.get(machine.manifest) {
+            machine.node.cell_state.adopt(id, cells, clock);
             self.check_replaced_processes();
         }
     }
 
     /// No answer rests on a clock, so it may even stand still.
-    pub fn skew_lease_clock(&mut self, id: NodeId) {
+    pub fn skew_cell_clock(&mut self, id: NodeId) {
         let is_wild = self.misfortune(0.3);
         let rate = self.dice.pick(if is_wild { &[0, 30, 400] } else { &[95, 100, 105] });
-        let (now, leasing) = (self.agenda.now(), &mut self.machine(id).node.leasing);
-        leasing.set_time(now);
-        leasing.rate = rate;
+        let (now, cell_state) = (self.agenda.now(), &mut self.machine(id).node.cell_state);
+        cell_state.set_time(now);
+        cell_state.rate = rate;
     }
 
     pub fn send_probes(&mut self, id: NodeId) {
         let life = self.machine(id).life;
-        for (voter, probe) in self.machine(id).node.leasing.poll() {
+        for (voter, probe) in self.machine(id).node.cell_state.poll() {
             self.transmit(voter, Stimulus::Probe(id, life, probe));
         }
     }
 
     pub fn on_probe(&mut self, id: NodeId, from: NodeId, life: u32, probe: Signal) {
         if self.hears(id, from)
-            && let Some(echo) = self.machine(id).node.leasing.receive(from, probe)
+            && let Some(echo) = self.machine(id).node.cell_state.receive(from, probe)
         {
             self.transmit(from, Stimulus::Echo(life, id, echo));
             self.ambush(id, 0.01);
@@ -140,28 +140,28 @@ impl World {
 
     pub fn on_echo(&mut self, id: NodeId, from: NodeId, echo: Signal) {
         if self.hears(id, from) {
-            self.machine(id).node.leasing.receive(from, echo);
+            self.machine(id).node.cell_state.receive(from, echo);
             self.send_probes(id);
         }
     }
 
     /// What a link carries ahead of the sender's messages.
     pub fn introduce(&mut self, sender: ProcessId, id: NodeId) {
-        if let Some(introduction) = self.leases.introductions.get(&sender) {
-            self.machines[usize::from(id)].node.leasing.merge(introduction);
+        if let Some(introduction) = self.admissions.introductions.get(&sender) {
+            self.machines[usize::from(id)].node.cell_state.merge(introduction);
         }
     }
 
     /// For each message that a process gets or sends. No page may leave that was made after a successor's admission.
     pub fn check_pages(&mut self, id: NodeId, message: &Message, is_sent: bool) {
-        let process = &self.machines[usize::from(id)].node.leasing;
+        let process = &self.machines[usize::from(id)].node.cell_state;
         match *message {
             Message::Pull { round, .. } if !is_sent => {
-                let is_late = process.is_admitted() && !self.leases.would_pass(id, process);
-                self.leases.pulls.entry((process.process, round)).or_insert(is_late);
+                let is_late = process.is_admitted() && !self.admissions.would_pass(id, process);
+                self.admissions.pulls.entry((process.process, round)).or_insert(is_late);
             }
             Message::Page { round, page: Some(_), .. } if is_sent => {
-                let is_late = self.leases.pulls[&(process.process, round)];
+                let is_late = self.admissions.pulls[&(process.process, round)];
                 assert!(!is_late, "node {id} gave a page after it had been replaced");
             }
             _ => {}
@@ -170,27 +170,31 @@ impl World {
 
     /// The host can reset a process's connections whether or not it has ended.
     pub fn hang_up(&mut self, id: NodeId) {
-        let process = self.machine(id).node.leasing.process;
-        self.machines.iter_mut().for_each(|it| it.node.leasing.on_hang_up(id, process));
+        let process = self.machine(id).node.cell_state.process;
+        self.machines.iter_mut().for_each(|it| it.node.cell_state.on_hang_up(id, process));
     }
 
     /// Follows everything that a process does.
-    pub fn check_lease(&mut self, id: NodeId) {
+    pub fn check_process(&mut self, id: NodeId) {
         let (index, machine) = (usize::from(id), self.machine(id));
-        let Some(ProcessReport { state, life, .. }) = machine.node.leasing.report() else { return };
-        if machine.node.leasing.has_ended() && std::mem::take(&mut machine.is_on) {
+        let Some(ProcessReport { state, number, .. }) = machine.node.cell_state.report() else {
+            return;
+        };
+        if machine.node.cell_state.has_ended() && std::mem::take(&mut machine.is_on) {
             self.trace(format_args!("node {id} has been replaced, and starts afresh"));
-            self.coverage.hit(Mark::LifeEnded);
+            self.coverage.hit(Mark::ProcessEnded);
             self.oracle.abandon_requests(id);
             self.agenda.add(1, Event::Start(id));
         }
-        let leasing = &self.machines[index].node.leasing;
-        self.leases.introductions.extend(leasing.introduction().map(|it| (leasing.process, it)));
-        let Leases { highest, acted, .. } = &mut self.leases;
-        highest[index] = highest[index].max(state.was_admitted().then_some(life));
+        let cell_state = &self.machines[index].node.cell_state;
+        self.admissions
+            .introductions
+            .extend(cell_state.introduction().map(|it| (cell_state.process, it)));
+        let Admissions { highest, acted, .. } = &mut self.admissions;
+        highest[index] = highest[index].max(state.was_admitted().then_some(number));
         match state {
-            ProcessState::Admitted if !acted[index].contains(&life) => {
-                acted[index].push(life);
+            ProcessState::Admitted if !acted[index].contains(&number) => {
+                acted[index].push(number);
                 self.coverage.add(Mark::TookOverFromGhost, (!self.ghosts[index].is_empty()).into());
                 self.check_replaced_processes();
             }
@@ -205,12 +209,12 @@ impl World {
         let ghosts = self.ghosts.iter().map(|it| it.iter().map(|ghost| &ghost.machine));
         let running = (0..).zip(ghosts.zip(&self.machines)).flat_map(|(id, (ghosts, own))| {
             let on = ghosts.chain([own]).filter(|it| it.is_on);
-            on.filter_map(move |it| Some((id, &**it.node.leasing.known()?)))
+            on.filter_map(move |it| Some((id, &**it.node.cell_state.known()?)))
         });
         let running = Vec::from_iter(running.filter(|it| it.1.is_admitted));
         for &(id, asker) in &running {
             if asker.cells.defence != Defence::TrustSingleCopies
-                && self.leases.has_replaced(id, asker.own)
+                && self.admissions.has_replaced(id, asker.own)
             {
                 let mut unaware = running.clone();
                 unaware.retain(|it| it.1.vector().of(id) <= Some(asker.own));
@@ -224,7 +228,7 @@ impl World {
     }
 
     pub fn change_cells(&mut self) {
-        let Some(cells) = self.leases.electorates.last().filter(|it| !it.is_changing()) else {
+        let Some(cells) = self.admissions.signed_cells.last().filter(|it| !it.is_changing()) else {
             return;
         };
         let mut next = any_cells(&self.plan, &mut self.dice);
@@ -238,11 +242,11 @@ impl World {
         }
         self.coverage.add(Mark::CellsSplit, (next.len() > cells.cells().len()).into());
         self.coverage.add(Mark::CellsMerged, (next.len() < cells.cells().len()).into());
-        self.issue_electorate(cells.changing_to(next));
+        self.issue_cells(cells.changing_to(next));
     }
 
     pub fn change_defence(&mut self) {
-        let cells = self.leases.electorates.last().expect("it has a defence").clone();
+        let cells = self.admissions.signed_cells.last().expect("it has a defence").clone();
         if !self.shards().all(|shard| self.desk(shard).ledger.is_at_rest()) {
             return self.shards().for_each(|shard| self.command(shard, Goal::Stop));
         }
@@ -252,16 +256,16 @@ impl World {
         };
         self.coverage.hit(Mark::DefenceChanged);
         self.operator.walk_away();
-        self.leases.generation_began = self.manifests.len();
-        let next = cells.with_defence(other, &self.lease_reports(), 0);
-        self.issue_electorate(next);
+        self.admissions.generation_began = self.manifests.len();
+        let next = cells.with_defence(other, &self.process_reports(), 0);
+        self.issue_cells(next);
     }
 
-    /// Once the faults have stopped, the operator admits nobody unless [`World::demand_leases`] finds it due.
-    pub fn step_leases(&mut self) {
-        let Some(cells) = self.leases.electorates.last().cloned() else { return };
+    /// Once the faults have stopped, the operator admits nobody unless [`World::demand_admissions`] finds it due.
+    pub fn step_admissions(&mut self) {
+        let Some(cells) = self.admissions.signed_cells.last().cloned() else { return };
         self.send_manifest();
-        let reports = self.lease_reports();
+        let reports = self.process_reports();
         if !cells.without_quorum(&reports).is_empty() {
             if self.misfortune(0.7) {
                 self.admit(&cells);
@@ -272,16 +276,16 @@ impl World {
             self.coverage.hit(Mark::VotersChanged);
             let is_clone_safe = cells.defence == Defence::CloneSafe;
             self.coverage.add(Mark::CloneSafeCellsChanged, is_clone_safe.into());
-            self.issue_electorate(changed);
+            self.issue_cells(changed);
         }
     }
 
     /// Gives the time from which the promise runs: now, if no majority has stayed up.
-    pub fn demand_leases(&mut self) -> Micros {
+    pub fn demand_admissions(&mut self) -> Micros {
         let (now, mut since) = (self.agenda.now(), self.plan.calm_at);
         self.wait_for("a majority to be admitted", now + PROMISE, |world| {
-            let Some(cells) = world.leases.electorates.last().cloned() else { return true };
-            let reports = world.lease_reports();
+            let Some(cells) = world.admissions.signed_cells.last().cloned() else { return true };
+            let reports = world.process_reports();
             if !cells.without_quorum(&reports).is_empty() {
                 since = now;
                 world.admit(&cells);
@@ -293,63 +297,64 @@ impl World {
     }
 
     fn admit(&mut self, cells: &Cells) {
-        if self.agenda.now() < self.leases.patient_until {
+        if self.agenda.now() < self.admissions.patient_until {
             return;
         }
         if self.shards().all(|shard| self.desk(shard).ledger.is_at_rest()) {
-            self.leases.patient_until = self.agenda.now() + SECOND;
-            let next = cells.with_new_generation(&self.lease_reports(), 0);
-            self.leases.generation_began = self.manifests.len();
-            return self.issue_electorate(next);
+            self.admissions.patient_until = self.agenda.now() + SECOND;
+            let next = cells.with_new_generation(&self.process_reports(), 0);
+            self.admissions.generation_began = self.manifests.len();
+            return self.issue_cells(next);
         }
-        if self.leases.renumbered != Some(cells.id()) {
+        if self.admissions.renumbered != Some(cells.id()) {
             let first = cells.renumbered();
-            self.leases.renumbered = Some(first.id());
-            self.leases.patient_until = self.agenda.now() + TICK / 5;
-            return self.issue_electorate(first);
+            self.admissions.renumbered = Some(first.id());
+            self.admissions.patient_until = self.agenda.now() + TICK / 5;
+            return self.issue_cells(first);
         }
-        self.leases.patient_until = self.agenda.now() + SECOND;
+        self.admissions.patient_until = self.agenda.now() + SECOND;
         // The operator's word: no node runs twice, and what runs has not been replaced. It holds only for this instant.
         self.end_ghosts(0..self.plan.nodes as NodeId);
         for (id, machine) in (0..).zip(&mut self.machines) {
             let is_replaced = |it: ProcessReport| {
-                it.state.was_admitted() && Some(it.life) < self.leases.highest[usize::from(id)]
+                it.state.was_admitted()
+                    && Some(it.number) < self.admissions.highest[usize::from(id)]
             };
-            if machine.node.leasing.report().is_some_and(is_replaced)
+            if machine.node.cell_state.report().is_some_and(is_replaced)
                 && std::mem::take(&mut machine.is_on)
             {
                 self.oracle.abandon_requests(id);
                 self.agenda.add(1, Event::Start(id));
             }
         }
-        if let Some(next) = cells.readmitting(&self.lease_reports()) {
+        if let Some(next) = cells.readmitting(&self.process_reports()) {
             self.coverage.hit(Mark::VotersReadmitted);
-            self.leases.highest.fill(None);
+            self.admissions.highest.fill(None);
             // Those that do not run have ended, and a process that is readmitted need not outrank them.
-            for (acted, machine) in self.leases.acted.iter_mut().zip(&self.machines) {
-                let running = machine.node.leasing.known().filter(|_| machine.is_on);
-                acted.retain(|&life| running.is_some_and(|it| it.own == life));
+            for (acted, machine) in self.admissions.acted.iter_mut().zip(&self.machines) {
+                let running = machine.node.cell_state.known().filter(|_| machine.is_on);
+                acted.retain(|&number| running.is_some_and(|it| it.own == number));
             }
-            self.issue_electorate(next);
+            self.issue_cells(next);
         }
     }
 
-    fn issue_electorate(&mut self, cells: Cells) {
+    fn issue_cells(&mut self, cells: Cells) {
         self.trace(format_args!("MANIFEST {}: {cells:x?}", self.manifests.len()));
         self.manifests.push(Arc::clone(&self.settings));
-        self.leases.electorates.push(cells);
+        self.admissions.signed_cells.push(cells);
         self.delay_manifest();
         self.send_manifest();
     }
 
-    /// The host chooses which life of each node answers the operator.
-    fn lease_reports(&mut self) -> Vec<(NodeId, ProcessReport)> {
+    /// The host chooses which process of each node answers the operator.
+    fn process_reports(&mut self) -> Vec<(NodeId, ProcessReport)> {
         let (now, mut reports) = (self.agenda.now(), Vec::new());
         for id in 0..self.plan.nodes as NodeId {
             let (index, ghost) = (usize::from(id), self.any_ghost(id));
             let machine = ghost.map_or(&self.machines[index], |it| &self.ghosts[index][it].machine);
             if machine.is_on && now >= machine.paused_until.max(self.operator.blind_until[index]) {
-                reports.extend(machine.node.leasing.report().map(|report| (id, report)));
+                reports.extend(machine.node.cell_state.report().map(|report| (id, report)));
             }
         }
         reports

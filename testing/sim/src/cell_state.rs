@@ -8,7 +8,7 @@ use pawl_core::{
 };
 
 #[derive(Clone, Hash)]
-pub struct Leasing {
+pub struct CellState {
     pub process: ProcessId,
     /// `None` where the test gives the nodes no cells, so that each is admitted and nothing is checked.
     own: Option<(NodeId, Box<Process>)>,
@@ -32,18 +32,18 @@ pub enum Signal {
 
 /// Of all the nodes, in order.
 pub fn begin_first_generation<'a>(
-    all: impl Iterator<Item = &'a mut Leasing>,
+    all: impl Iterator<Item = &'a mut CellState>,
     planned: &Cells,
 ) -> Cells {
     let mut all = Vec::from_iter((0..).zip(all));
-    all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, planned, 0));
+    all.iter_mut().for_each(|(id, cell_state)| cell_state.adopt(*id, planned, 0));
     let reports = Vec::from_iter(all.iter().filter_map(|it| Some((it.0, it.1.report()?))));
     let first = planned.with_new_generation(&reports, 0);
-    all.iter_mut().for_each(|(id, leasing)| leasing.adopt(*id, &first, 0));
+    all.iter_mut().for_each(|(id, cell_state)| cell_state.adopt(*id, &first, 0));
     first
 }
 
-impl OwnProcess for Leasing {
+impl OwnProcess for CellState {
     fn snapshot(&mut self) -> Option<&Arc<Snapshot>> {
         self.known()
     }
@@ -53,9 +53,9 @@ impl OwnProcess for Leasing {
     }
 }
 
-impl Leasing {
-    pub fn new(process: ProcessId) -> Leasing {
-        Leasing {
+impl CellState {
+    pub fn new(process: ProcessId) -> CellState {
+        CellState {
             process,
             own: None,
             polled_at: None,

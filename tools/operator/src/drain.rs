@@ -17,8 +17,8 @@ use crate::survey::{Contact, Survey};
 
 /// For the nodes to answer, and for their members to serve.
 const PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING / 2);
-/// A write that a clearing waits for may take 2 s to be given up, and a sweep 2 s more to find it.
-const CLEARING_PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING);
+/// A write that a drain waits for may take 2 s to be given up, and a sweep 2 s more to find it.
+const DRAIN_PATIENCE: Duration = Duration::from_micros(pawl_core::HEALING);
 
 pub(crate) struct Holdup {
     pub cause: Cause,
@@ -29,12 +29,12 @@ pub(crate) struct Holdup {
 pub(crate) enum Cause {
     Silent,
     NotServing,
-    Uncleared,
+    Undrained,
 }
 
 /// A member that serves.
 #[derive(Clone, PartialEq)]
-struct Life {
+struct ServingMember {
     shard: ShardId,
     incarnation: Incarnation,
     epoch: Epoch,
@@ -56,31 +56,31 @@ pub(crate) fn conclude(
             status.access_serial >= folder.access.serial && status.is_open()
         })?;
         if may_have_written {
-            require(Cause::NotServing, &|status| lives(status).is_some())?;
+            require(Cause::NotServing, &|status| serving_members(status).is_some())?;
         }
         Ok(())
     };
     fleet.wait_until(PATIENCE, |survey| check(survey).is_ok());
     let checked = check(&fleet.survey);
-    Ok(checked.and_then(|()| if may_have_written { clear_twice(&fleet) } else { Ok(()) }))
+    Ok(checked.and_then(|()| if may_have_written { drain_twice(&fleet) } else { Ok(()) }))
 }
 
 /// Each step begins once every node has ended the one before. Any failure ends it all, so each node is asked
 /// by one connection, and is one process throughout.
-fn clear_twice(fleet: &Fleet) -> Result<(), Holdup> {
+fn drain_twice(fleet: &Fleet) -> Result<(), Holdup> {
     let manifest = &fleet.survey.roster.manifest;
     let call = |node| (node, Caller::new(fleet.credential(), node));
     let mut callers = Vec::from_iter(manifest.active_node_ids().map(call));
     let look = |caller: &mut Caller| match caller.survey(None) {
         Contact::Answered(status) if status.manifest_serial == manifest.serial => {
-            Some((lives(&status)?, status.process.vector))
+            Some((serving_members(&status)?, status.process.vector))
         }
         _ => None,
     };
     let before = with_each(&mut callers, Cause::NotServing, look)?;
     let drained: CrashVector = before.iter().flat_map(|(_, vector)| vector.entries()).collect();
     for _ in 0..2 {
-        with_each(&mut callers, Cause::Uncleared, |caller| clear(caller, &drained))?;
+        with_each(&mut callers, Cause::Undrained, |caller| drain(caller, &drained))?;
     }
     // A member that has stopped serving meanwhile may have passed a record on, and then forgotten it.
     let after = with_each(&mut callers, Cause::NotServing, look)?;
@@ -89,12 +89,12 @@ fn clear_twice(fleet: &Fleet) -> Result<(), Holdup> {
     none_of(Cause::NotServing, changed.map(|((node, _), _)| *node))
 }
 
-fn clear(caller: &mut Caller, drained: &CrashVector) -> Option<()> {
-    let deadline = Instant::now() + CLEARING_PATIENCE;
-    let (begun, _) = caller.clear(Some(drained)).ok()?;
+fn drain(caller: &mut Caller, drained: &CrashVector) -> Option<()> {
+    let deadline = Instant::now() + DRAIN_PATIENCE;
+    let (begun, _) = caller.drain(Some(drained)).ok()?;
     while Instant::now() < deadline {
         thread::sleep(PACE);
-        if caller.clear(None).ok()?.1 >= begun {
+        if caller.drain(None).ok()?.1 >= begun {
             return Some(());
         }
     }
@@ -102,12 +102,12 @@ fn clear(caller: &mut Caller, drained: &CrashVector) -> Option<()> {
 }
 
 /// Of the node's members, if they all serve.
-fn lives(status: &Status) -> Option<Vec<Life>> {
-    let life = |&Report { shard, incarnation, standing, .. }: &Report| {
+fn serving_members(status: &Status) -> Option<Vec<ServingMember>> {
+    let member = |&Report { shard, incarnation, standing, .. }: &Report| {
         let epoch = standing.serving_epoch().filter(|_| status.is_open())?;
-        Some(Life { shard, incarnation, epoch })
+        Some(ServingMember { shard, incarnation, epoch })
     };
-    status.reports.iter().map(life).collect()
+    status.reports.iter().map(member).collect()
 }
 
 fn with_each<T: Send>(

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures what leases cost: a default cluster, against one that is planned with --trust-single-copies.
+"""Measures what a cell's checks cost: a default cluster, against one that is planned with --trust-single-copies.
 
 Each run has a new cluster to itself, since an idle one's probes would slow both alike. Times are microseconds.
 """

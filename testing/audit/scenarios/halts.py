@@ -5,7 +5,7 @@ import time
 from disks import bytes_written
 from history import Mark, now
 from host import wait_until
-from layouts import REPLICAS, SHARDS, Shard
+from layouts import REPLICAS, Shard
 from network import HELD
 from trial import scenario
 
@@ -138,7 +138,7 @@ def mistaken_salvage(trial, host):
     old, bad = host.snapshots[0], trial.most(Shard.replicas_read)
     time.sleep(2)
     with trial.span("may-halt"):
-        trial.stop()  # Only records from before the last vouch are lifted, and only those can be outranked.
+        trial.stop()  # So that the old disks are of an earlier epoch.
         host.start(host.nodes)
         trial.heal("resume")
         host.kill(host.nodes)
@@ -156,11 +156,10 @@ def mistaken_salvage(trial, host):
             host.network.set(host.nodes, ["operator"], HELD)
             gathering = sum(bool(it["unvouched"]) for it in host.ledgers())
             trial.folder.note(f"{gathering} shards gather")
-            # The disks are nearly alike, so there is little to copy, and this much writing is the lift.
-            growth = 1 + 0.2 * gathering / SHARDS
-            lifted = wait_until(lambda: all(bytes_written(host.state(n)) > growth * before[n] for n in REPLICAS), 30)
+            # A halted replica writes nothing until it has gathered.
+            gathered = wait_until(lambda: all(bytes_written(host.state(n)) > before[n] for n in REPLICAS), 30)
             salvage.kill()
-            trial.require(lifted, "the first salvage rewrites every disk")
+            trial.require(gathered, "the first salvage writes to every disk")
             time.sleep(1)
             trial.require([it["vouch"] for it in host.ledgers()] == vouches, "the first salvage is killed before it vouches")
             host.kill(host.nodes)

@@ -34,3 +34,11 @@ The journal's pages keep the words that the code had when they were written.
 | Cover | The nodes to which one client stays connected |
 | Away | Silent, cut off, recovering or stopping |
 | Bare tag | A tag without its value, from release 0.2 |
+
+`Life` in a process's report, `Clearing` and `Deputy` were renamed in the code, with the simulator's leases. The other names are in code that was not rewritten, and their definitions explain them.
+
+## The other pages
+
+By `wc -w`, the changelog went from 6,000 words to about 2,200, and the page on crowds from 2,200 to 700. The known issues stayed at about 2,400: dividing them saved nothing, since each entry now says what to do.
+We aimed to cut a third of the pages for clients, the formats and `docs/protocol`, and missed that. The formats are mostly bytes, and nearly every sentence of the protocol's pages is a rule or its argument.
+Two cuts failed tests that read the pages: the excerpt for `redis.asyncio`, and the recipe for etcd's `put`. Both went back.

@@ -91,3 +91,18 @@ and are made of injected delays more than of CPU. We did not take their fixes ou
 
 `restore_revives_a_move` failed once in a whole run, and once under stress. It waited for each node that the backup lacks to log that it was retired. Such a node now also exits if a restored node refuses it first, with another message, and one had done so.
 Both ends are right. The script now accepts either cause, and also demands that the process has ended.
+
+## A search for the next one
+
+After [the import's failure](bug-slow-import-leaves-doubt.md#the-replicas-forgot-sooner-than-the-import-gave-up), we ran the scripts and the tests of commands, clients and operations again and again on ten cores. The build was optimised, and the jobs had four to six times as many cores between them as there were, but for the last run of the clients' tests.
+In the second row, a real-time process also took cores away about every 2 s, for up to 0.4 to 0.7 s. The trials of `pawl chaos`, the audit and the upgrade were left out.
+
+| | Runs | Failed |
+|---|---|---|
+| Crowded | Over 3,000 | 0 |
+| With the stalls too | About 2,600 | 3 |
+
+- **`a_node_that_has_rejoined_after_a_mistake_still_has_what_that_lost`** cut the power as soon as a salvage had ended. If one node is late for that salvage, its disk is of one more history, and the redo leaves four registers `LOST` in place of three. Keeping a node off gave the same count. The test now waits for every disk.
+- **`prompt_client_dropped`** and **the script of distant lone writes** have about half a second to spare, and [have left CI](timed-scripts.md).
+
+That is only about seven runs of each job, so a job that fails once in fifty may well have been missed. Repeats alone did not find the import's failure either, in 175 runs. Drawing the length of its fault at random found it at once.

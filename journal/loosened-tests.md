@@ -203,3 +203,27 @@ The trap of the audit's `held-write` [was changed](testing-the-request-path.md#w
 
 - **`restore_revives_a_move` stands.** It [accepts a second cause](chance-failures.md#a-node-with-two-ways-to-leave) for a node's exit, and now demands the exit itself.
 - **The open `narrow_link_slows_salvage_at_quota` was looser as a sign of its bug.** One late salvage in 100 now shows it, and not one in five. Any failure had counted too, so now only a salvage that is still running at 30 s does.
+
+## Changed just before release 0.5.0
+
+Independent testing read every change to a test, script, fuzz target or mutation since `27325696`, and had no part in them.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Twelve [timed scripts](timed-scripts.md) | They left CI for `.ci/full`, unchanged | **They meet the rule.** Each one's tests failed without its fix. **CI is looser** by the last column of that page's table |
+| `prompt_client_dropped` | The same | **Put right.** Its one test passed though the node excused no client. A second now tests that, and someone else has checked it |
+| `narrow_catch_up_gains_nothing` | The same | **Looser.** Its tests fail without its fix. But it left because [the system can fail it](bug-narrow-catch-up-gains-nothing.md#what-is-still-open), which is not mended |
+| The fuzz target `welcome` | It skips nodes numbered from 16,384, and its time limits follow the client's deadline | **Looser.** The highest numbers make a client take 13 MB, against the fuzzer's limit of 8, and that is not mended. The limits are as before unless a welcome states a round trip |
+| `cut_power`, in the tests of a redo | It first waits for every disk | **Stands, but is narrower.** With a late disk the key reads `LOST`, as the protocol says that it should, and no process test has that case now |
+| The scripted redos, `mistake_lifted_twice`, and the redo after a second salvage | They name the first mistake | **Stands.** Every assertion is kept. The chains, two scripted tests and the real nodes still run a redo without `--since` |
+| The seeded chains | Most restores omit the flag where they may, so seeds play other chains | **Stands.** The model is the same. It does not check that the new question has a cause |
+| `small_side_undoes_replacement` | The minority overrides a new refusal | **Stands.** Its manifest must still lose |
+| The audit's `mistaken_salvage` | It waits for any write to each disk, and not for a rewrite | **Stands.** A salvage no longer rewrites its records, so the trial could not begin. Its checks are the same |
+| The scripts' rig | It copies a folder again if a file vanishes, and waits for a proxy to listen | **Stands.** No limit or verdict changed |
+| The test of the threads' scheduling | It no longer lists the process's threads | **Looser than its first form,** which could fail by chance. That listing has no test |
+| The mutation of the digest key's rule | It removes both checks for a stop | **Stands.** The second check alone has no test |
+| Tests of gates, promises, old ledgers and revocations, and the other fuzz targets | They gained cases | **Stands, and is stricter** |
+| Renamed tests and scripts | Only their names and words | **Stands** |
+
+Each of the fourteen timed scripts was then played once, after the last changes to the page window and the overload rule, and held.
+The same reading found [a panic in a new rule](bug-slow-import-leaves-doubt.md#the-replicas-forgot-sooner-than-the-import-gave-up), which is mended.

@@ -71,6 +71,7 @@ The answers were of 421,641 reads, 67,040 plain writes, 45,855 versioned, 89,111
 
 The earlier runs missed the 10 s four times, each in a salvage that was short of CPU. They took 10.2 to 16 s, and one was counted from a first command that had asked for a flag. Those runs also had some tens of late or refused requests, all short of CPU but for the finds below.
 One had 20 ms of delay on its packets, and one had calendars that were wrong by up to ten minutes. Neither was repeated on the last commit.
+Several early runs failed for faults of the harness, such as misreading `pawl status`, and we mended those before the last run. The rules for paused servers and the audit log leave out rounds with clones, where an address does not say which copy answered.
 
 Six scenes without load tried the operator's new refusals, and all held. Two redid a mistaken salvage after a restore, one of them from a colleague's folder, and every key was right or `LOST`. Two restored a backup without some nodes. In two, a colleague on the small side of a partition tried to add spares during a replacement.
 
@@ -100,4 +101,4 @@ With a second probe, none of 44,191 such writes was refused.
 - Two keepers, a keeper beside a silent rack, a replacement between the steps of a split, and more than two cells.
 - Upgrades, full disks, memory quotas, and stock clients other than redis-py.
 - `LOST` registers under load. The new rule for inquiries could panic there, which this check and its reading of that rule both missed. After the fix, rivals at every node wrote 48 such registers anew.
-- Runs with extreme contention left 18 keys undecided, because the search ran out of steps. A longer search of four of them passed two, and did not end for the others.
+- Runs with extreme contention left 18 keys undecided, because the search ran out of steps. A longer search of five of them passed two, and did not end for the others.

@@ -153,7 +153,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - Release 0.4.1: [the check of its promises](check-of-0.4.1.md).
 - Release 0.5.0: [its checks, and the bugs that they left open](check-of-0.5.0.md).
 - [The recorded check of cells, spares and the keeper](recorded-check.md): the last before the release.
-- [The target](the-target.md): one cell with its whole share, on one machine and on eleven, and why no more cells were run.
+- [The target](the-target.md): one cell with its whole share on eleven machines, three cells, what jitter did to the overload limit and to recovery, and where each condition stands.
 - [A quarter of the target](quarter-of-the-target.md): 125 million registers and 40,000 clients on 25 machines, and what that changed in recovery.
 - [The collapse on separate machines](collapse-on-machines.md): a queue that nodes could not see, and the runs before and after.
 - [Twenty machines](twenty-machines.md): the runs on separate machines at `cb9c287`.

@@ -53,5 +53,5 @@ That guess had helped at twenty times the load, but made a stall of half a secon
 Real nodes have met this only in `small_crowd_collapses_in_flood` and the process tests. The narrowed crowd has not been run.
 That script's links drop packets and count bytes, which the simulator's do not. In three runs each, the nodes were back to 590 of 660 reads a second 2 to 4 s after the flood, where they had taken 7 to 9 s.
 But in the flood's last six seconds they served a mean of 170 to 460 reads a second, where they had served 300 to 480. We did not trace that.
-A limit that begins far too low, as on a node that was idle, should take about 10 s to grow tenfold.
+A limit that begins far too low, as on a node that was idle, should take about 10 s to grow tenfold. On a jittery network it did not grow at all, which [a later run](the-target.md#why-reads-were-refused) found and eased.
 Watches still poll. A node could follow a shard once for all its clients, but that changes what a bookmark proves, and was not tried.

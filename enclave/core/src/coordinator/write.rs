@@ -353,7 +353,10 @@ impl Writing {
     /// Does what the replies to its query so far call for.
     fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
         self.floor = self.floor.or(self.querying()?.seen.floor(context.membership));
-        if self.querying()?.seen.final_descent == Descent::Apart && !self.batch.is_an_inquiry() {
+        let Seen { final_descent, epoch, .. } = self.querying()?.seen;
+        // The members of a later epoch know nothing of what became of its attempts.
+        let is_in_its_epoch = self.epoch.is_none_or(|own| own == epoch);
+        if final_descent == Descent::Apart && is_in_its_epoch && !self.batch.is_an_inquiry() {
             self.attempts.clear();
         }
         let query @ Query { seen, .. } = self.querying()?;

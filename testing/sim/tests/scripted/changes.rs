@@ -223,6 +223,21 @@ fn a_reader_rewrites_a_record_that_it_cannot_finish_and_never_returns_a_lower_on
     assert_eq!(shard.read(&[D, E]), value("low"));
 }
 
+#[test]
+fn a_later_epoch_cannot_tell_a_write_that_its_attempt_had_no_effect() {
+    let mut shard = Script::serving(5, 4);
+    let slow = shard.begin_change(swap("old", "slow"), &ALL);
+    shard.deliver_for(slow, Store, &[A]);
+    assert_eq!(run(shard.at_time(1000), swap("slow", "next"), &ALL), YES);
+    shard.deliver_for(slow, Store, &ALL);
+    for goal in [Goal::Stop, Goal::Resume] {
+        assert_eq!(shard.operate(goal, &ALL), Step::Done);
+    }
+    assert_eq!(run(shard.at_time(10_000_000), swap("next", "last"), &ALL), YES);
+
+    assert_eq!(shard.finish(slow, &ALL), UNCERTAIN);
+}
+
 /// A write of version 6 has promises for that alone, so it may not rewrite the "low" that it finds.
 #[test]
 fn a_promise_is_for_one_version() {

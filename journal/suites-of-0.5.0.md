@@ -1,7 +1,7 @@
 # The slow suites, on release 0.5.0
 
 These ran while the release's last changes were landing, so each row names its commit. They shared four cores of a busy machine.
-**The simulator found one wrong answer, which is mended, and [one failure that is not traced to its end](#seed-41939).**
+**The simulator found one wrong answer, which is mended, and [a gap in its own model of links](#seed-41939).**
 
 | Suite | Commit | Result |
 |---|---|---|
@@ -29,7 +29,14 @@ The test is `a_later_epoch_cannot_tell_a_write_that_its_attempt_had_no_effect`.
 
 Two notaries were cloned before `init`. The old copies, of an ended generation, never got its manifest, but recovered from members that had.
 The simulator then found them a stale read quorum. No client read from them.
-A real link passes the manifest on ahead of any page, which ends such a process. So this looks like a gap in the simulator, but no run has shown that.
+
+A real link queues its sender's manifest ahead of any later frame, and the receiver adopts it before it handles the next. So a process of an ended generation has lost its admission before its first page.
+But three in ten seeds pass no manifests between nodes, on the claim that safety does not need that. For generations it does, and the simulator already assumed as much of the operator's orders.
+A page now brings the manifest that began its sender's generation. The seed passes with that, and [the argument](../docs/protocol/epochs.md#generations) names the order of frames.
+
+**So the simulator takes that order on trust.** It rests on reading `links.rs` and `exchange.rs`, and on the process test `a_process_of_an_ended_generation_starts_afresh_though_an_upgrade_has_removed_its_program`.
+Independent reading found no way round it, but two places where a node can pass over a genuine manifest and keep the link. One takes a truncated `addresses.toml` and a restore, and the other a race with the machine's renumbering. Other checks appear to stop both, and neither was run.
+The sounder rule is for a witness to refuse a pull from another generation, which the simulator could drive. That changes the protocol, and was not built.
 
 ## The mutations
 

@@ -38,6 +38,12 @@ fn a_listing_waits_by_its_nodes_clock() {
     pawl_sim::simulate(109_148, false);
 }
 
+/// See journal/suites-of-0.5.0.md.
+#[test]
+fn a_process_of_an_ended_generation_joins_no_later_epoch() {
+    pawl_sim::simulate(41_939, false);
+}
+
 #[test]
 fn a_seed_decides_its_whole_run() {
     for seed in 0..10 {

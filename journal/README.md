@@ -151,7 +151,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Runs of the independent check](audit-runs.md): the tables of its earlier runs.
 - Release 0.4.0: [the check of its promises](release-check.md), [its slow suites](release-suites.md) and [its timing](release-figures.md).
 - Release 0.4.1: [the check of its promises](check-of-0.4.1.md).
-- Release 0.5.0: [its checks, and the bugs that they left open](check-of-0.5.0.md), and [its slow suites](suites-of-0.5.0.md).
+- Release 0.5.0: [its checks, and the bugs that they left open](check-of-0.5.0.md), [its slow suites](suites-of-0.5.0.md) and [its timing](figures-of-0.5.0.md).
 - [The recorded check of cells, spares and the keeper](recorded-check.md): the last before the release.
 - [The target](the-target.md): one cell with its whole share on eleven machines, three cells, what jitter did to the overload limit and to recovery, and where each condition stands.
 - [A quarter of the target](quarter-of-the-target.md): 125 million registers and 40,000 clients on 25 machines, and what that changed in recovery.

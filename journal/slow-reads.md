@@ -56,6 +56,6 @@ Callgrind counted a proxy's instructions for each read of a random key, in relea
 | 3 | 17,111-17,154 | 17,552-17,608 | 2.6% |
 | 64 | 12,435-12,497 | 12,765-12,856 | 2.7% |
 
-That leaves out the kernel's share, which is unchanged. The CPU of a request differs by 5 to 10% between [timed runs](../docs/benchmarks.md#this-version) of one build. We made no timed comparison.
+That leaves out the kernel's share, which is unchanged. The CPU of a request differs by 5 to 10% between [timed runs](busy-loops.md#whole-runs-with-polling-and-without) of one build. We made no timed comparison.
 
 A node does nothing more for a request, and sends no more packets. Callgrind aborts at a node's signal, so we have no count for its status loop. An idle node took 12.3 to 14.8 ms of CPU a second before, and 11.4 to 13.5 after.

@@ -95,6 +95,13 @@ With a second probe, none of 44,191 such writes was refused.
 - A restore beside a node that still ran with the same keys caught up from that node, dropped its planned stop, and failed. The guide says to turn every node off first.
 - One conditional write at a proxy was refused after 2.4 s, as every node died during a partition. We did not find the cause.
 
+## The repeat after the last fix
+
+The whole check ran again on `8c261428`, which has the mend of writes in doubt, with another seed and the `suite` profile. It recorded 968,007 requests, and every register was linearizable. All 65 healings took under 10 s, and both controls were caught.
+
+**The command still exited with 1,** for two of 36,756 comparisons with the audit log. The judge matches lines to writes by the client's address and port, and a redis-py connection had used the same port 25 s before.
+The two unexplained `ok` lines have the keys and times of two writes that redis-py had acknowledged. So the fault is the judge's. It was not mended, and the run was not repeated.
+
 ## What was not tried
 
 - Large data, high rates, real machines, and power cuts that lose unflushed writes. Nor were clocks' rates changed.

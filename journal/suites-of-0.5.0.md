@@ -16,7 +16,9 @@ These ran while the release's last changes were landing, so each row names its c
 | Upgrades of `d3928c8a` and `0eed4666` | `27325696`, `3186efab` | [The changelog's steps work](#the-upgrades) |
 | Hosts files, placements, imports and workloads, as other programs save them | `27325696` | Each was read rightly, or refused with its cause |
 
-Not run: the rest of the audit, the timed scripts of `.ci/full`, the earlier scripts' controls, and `manifest_outgrows_frame`.
+The 14 timed scripts of `.ci/full` held on `8c261428`.
+
+Not run: the rest of the audit, the earlier scripts' controls, and `manifest_outgrows_frame`.
 
 ## Seed 36911
 

@@ -27,6 +27,10 @@ def beside_the_build(name: str, *command: str) -> Job:
     return Job(name, ["nice", "-n19", *command], environment={"SUITE_LIMIT_S": "inf"})
 
 
+def installation(part: str) -> Job:
+    return beside_the_build(f"install for {part}", f"testing/{part}/run", "--install")
+
+
 def checks() -> list[Job]:
     return [
         beside_the_build("check format", "cargo", "fmt", "--all", "--check"),
@@ -54,7 +58,7 @@ class Build:
         environment = {"PAWL_TESTS_INSTALLED": "1", "PAWL_BUILD": str(self.folder)}
         for part in ("clients", "ops"):
             run = f"testing/{part}/run"
-            needs = (beside_the_build(f"install for {part}", run, "--install"),)
+            needs = (installation(part),)
             for file in sorted(ROOT.glob(f"testing/{part}/test_*.py")):
                 name = f"{part}/{file.name}"
                 yield Job(name, [run, file.name], ROOT, environment, needs, name.startswith(ON_DISK))
@@ -100,11 +104,12 @@ class Build:
             yield Job(f"grow-and-shrink {way}", [pawl, "chaos", "grow-and-shrink", way, reports])
 
     def scripts(self, paths: set[Path]) -> Iterator[Job]:
-        needs = (beside_the_build("install for bugs", "testing/bugs/run", "--install"),)
+        needs = (beside_the_build("install for bugs", "testing/bugs/run", "--install"), installation("clients"))
+        environment = {"PAWL": str(self.folder / "pawl")}
         for script in sorted(paths):
             if not script.stem.endswith("rig"):
                 name = str(script.relative_to(ROOT / "testing"))
-                yield Job(name, ["testing/bugs/run", f"testing/{name}"], ROOT, {"PAWL": str(self.folder / "pawl")}, needs)
+                yield Job(name, ["testing/bugs/run", f"testing/{name}"], ROOT, environment, needs, is_open_bug=script.parent.name == "bugs")
 
 
 def timed_scripts() -> set[Path]:

@@ -37,6 +37,8 @@ class Job:
     needs: tuple["Job", ...] = ()
     # The others have their $TMPDIR in memory.
     is_on_disk: bool = False
+    # An open bug's script guards no promise, so the run passes whatever it does.
+    is_open_bug: bool = False
 
     @property
     def logs(self) -> Path:

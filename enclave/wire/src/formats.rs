@@ -3,10 +3,10 @@
 use pawl_trust::Manifest;
 
 /// Raised with any change to what is sent after the formats.
-pub const FORMAT_VERSION: u32 = 13;
+pub const FORMAT_VERSION: u32 = 14;
 /// For an upgrade of one node at a time, a release must still speak the newest format of the release
 /// before it. Otherwise the cluster is stopped, replaced and resumed.
-pub const OLDEST_FORMAT: u32 = 13;
+pub const OLDEST_FORMAT: u32 = 14;
 
 /// The formats that one end will speak, both limits included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -194,9 +194,9 @@ fn a_peer_of_a_later_format_is_refused_with_both_numbers() {
 
 #[test]
 fn a_peer_of_an_earlier_release_is_refused_with_both_numbers() {
-    for formats in [&[3][..], &[9, 8], &[10], &[11], &[12]] {
+    for formats in [&[3][..], &[9, 8], &[10], &[11], &[12], &[13]] {
         let complaint = format!(
-            "it speaks no peer format above {}, and this build and its manifest need at least 13",
+            "it speaks no peer format above {}, and this build and its manifest need at least 14",
             formats[0]
         );
         assert_greeting_is_refused(formats, &complaint);

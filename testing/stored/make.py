@@ -8,6 +8,7 @@ import argparse
 import base64
 import json
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -132,12 +133,18 @@ class Cluster(PawlNodes):
         self.note_login(f"{stage}-rotating", "reader")
 
     def replace_node_0(self) -> None:
-        self.pawl("add", "--rack", "a")
+        self.pawl("add", "--rack", "a", *["--spare"] * self.args.keeper)
         self.start(8)
-        wait_for("the move", lambda: self.attempt("retire", "--node", "0", "--yes"))
-        self.kill(0)
+        if self.args.keeper:
+            self.kill(0)
+            wait_for("the replacement", lambda: self.attempt("replace", "--node", "0", "--yes"))
+        else:
+            wait_for("the move", lambda: self.attempt("retire", "--node", "0", "--yes"))
+            self.kill(0)
         self.nodes = range(1, 9)
-        assert all(sorted(replica["node"] for replica in shard["replicas"]) == REPLICAS for shard in self.shards())
+        # A spare takes the number of the node that it replaces.
+        numbers = [0, 1, 2, 3, 4] if self.args.keeper else REPLICAS
+        assert all(sorted(replica["node"] for replica in shard["replicas"]) == numbers for shard in self.shards())
 
     def shards(self) -> list[dict[str, Any]]:
         return list(json.loads(self.pawl("status", "--json"))["shards"])
@@ -372,6 +379,40 @@ def salvage_from_wrong_disks(cluster: Cluster) -> None:
     mistake.redo()
 
 
+def salvage_without_a_disk(cluster: Cluster) -> None:
+    """The only disk with the last writes is off, and its node keeps it when it returns. Then a keeper takes notes."""
+    absent, others = 4, [node for node in cluster.nodes if node != 4]
+    present = [node for node in REPLICAS if node != absent]
+    mistake = Mistake(cluster, "absent")
+    wrong, behind = cluster.folder / "before-the-writes", cluster.folder / "behind-notes"
+    cluster.stop()
+    cluster.copy_disks(wrong, present)
+    cluster.come_back("resume")
+    mistake.write_what_will_be_missed()
+    time.sleep(1)
+    cluster.kill(*cluster.nodes)
+    cluster.put_back_disks(wrong)
+    cluster.start(*others)
+    time.sleep(2)
+    cluster.pawl("salvage", "--yes", "--accept-loss")
+    for node in others:
+        cluster.processes[node].send_signal(signal.SIGSTOP)
+    mistake.archive("absent-disk")
+    for node in others:
+        cluster.processes[node].send_signal(signal.SIGCONT)
+
+    cluster.start(absent)
+    wait_for("every member", cluster.is_whole)
+    assert list(cluster.state(absent).glob("*.keeps"))
+    cluster.launch("keeper", [cluster.binary, "keep", "--dir", cluster.dir], None)
+    time.sleep(2)
+    cluster.copy_disks(behind, REPLICAS)
+    mistake.since = mistake.write((b"written since", 0, b"new"), (b"written since, versioned", 4, b"new"))
+    time.sleep(3)
+    cluster.kill(*cluster.processes)
+    mistake.archive("kept-disk", behind.name)
+
+
 def live(cluster: Cluster, args: argparse.Namespace) -> None:
     cluster.write_some(b"new")
     cluster.write((b"", 0, b"empty key"), (b"empty value", 3, b""), (b"\0\xff\r\n", 0, bytes(range(256))))
@@ -416,6 +457,10 @@ def live(cluster: Cluster, args: argparse.Namespace) -> None:
     cluster.stop()
     cluster.archive("stopped", "export.jsonl")
 
+    if args.keeper:
+        cluster.come_back("resume")
+        salvage_without_a_disk(cluster)
+
     if args.cut_reset:
         cluster.come_back("resume")
         cluster.cut_a_reset_short()
@@ -433,7 +478,9 @@ def main() -> None:
     parser.add_argument("--erase-and-restore", action="store_true", help="as releases from 0.4 on can")
     parser.add_argument("--old-ledger", action="store_true", help="after the first resume, have the first ledger catch up")
     parser.add_argument("--clone-safe", action="store_true")
-    parser.add_argument("--cut-reset", action="store_true", help="also archive the cluster in the middle of a reset")
+    ending = parser.add_mutually_exclusive_group()
+    ending.add_argument("--cut-reset", action="store_true", help="also archive the cluster in the middle of a reset")
+    ending.add_argument("--keeper", action="store_true", help="replace node 0 with a spare, and also archive a kept disk and the keeper's notes")
     parser.add_argument("--mistakes", action="store_true", help="salvage wrongly twice, archive that, and redo each. It needs root")
     parser.add_argument("--base-port", type=int, default=7000)
     args = parser.parse_args()

@@ -18,7 +18,7 @@ use crate::logins::{log_in, tls_client};
 use crate::support::*;
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/stored");
-/// Node 0 was retired.
+/// Node 0 was retired or replaced.
 const NODES: [usize; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
 
 macro_rules! releases {
@@ -57,6 +57,7 @@ releases! {
     by_d3928c8a: "d3928c8a",
     by_d3928c8a_clone_safe: "d3928c8a-clone-safe",
     by_d3928c8a_after_mistakes: "d3928c8a-mistakes",
+    by_c68e8da6_with_a_replacement: "c68e8da6",
 }
 
 /// Side by side, since each mostly waits for the next collection.
@@ -123,18 +124,56 @@ mod after_a_mistaken_salvage {
         expected.check_through_restarts(&cluster);
     }
 
+    #[test]
+    fn a_disk_that_was_off_undoes_it() {
+        let (cluster, expected) = install("c68e8da6-absent-disk");
+        is_redone(&cluster, expected);
+    }
+
+    #[test]
+    fn a_kept_disk_undoes_it() {
+        let (cluster, expected) = install("c68e8da6-kept-disk");
+        start(&cluster, &NODES);
+        await_halt(&cluster);
+        let report = succeeds(&cluster, "salvage --dry-run");
+        assert_says(&report, "the disks of shards 0-1 are known to be current");
+        redo(&cluster, expected);
+    }
+
+    #[test]
+    fn the_keepers_notes_expose_disks_that_are_rolled_back_since() {
+        let (cluster, _) = install("c68e8da6-kept-disk");
+        put_in(&cluster, "behind-notes", &[1, 2, 3, 4, 8]);
+        start(&cluster, &NODES);
+        await_halt(&cluster);
+        let refusal = cluster.operate(&["salvage", "--yes", "--accept-old-folder"]).unwrap();
+        assert!(!refusal.status.success());
+        assert_says(&refusal.stdout, "ROLLED BACK, by the keeper's notes");
+        // Nothing else shows it.
+        fs::remove_file(cluster.dir().join("keeper/notes.json")).unwrap();
+        salvage(&cluster);
+    }
+
     fn put_in_the_right_disks(cluster: &Cluster) {
-        for node in [3, 4] {
-            let right = cluster.dir().join(format!("right-disks/{node}"));
+        put_in(cluster, "right-disks", &[3, 4]);
+    }
+
+    fn put_in(cluster: &Cluster, disks: &str, nodes: &[usize]) {
+        for &node in nodes {
+            let disk = cluster.dir().join(format!("{disks}/{node}"));
             fs::remove_dir_all(cluster.state_dir(node)).unwrap();
-            fs::rename(right, cluster.state_dir(node)).unwrap();
+            fs::rename(disk, cluster.state_dir(node)).unwrap();
         }
     }
 
-    fn is_redone(cluster: &Cluster, mut expected: Expected) {
+    fn is_redone(cluster: &Cluster, expected: Expected) {
         start(cluster, &NODES);
         await_halt(cluster);
         assert_says(&fails(cluster, "salvage --yes --accept-loss"), "--redo");
+        redo(cluster, expected);
+    }
+
+    fn redo(cluster: &Cluster, mut expected: Expected) {
         succeeds(cluster, "salvage --yes --accept-loss --redo --accept-old-folder");
         cluster.wait_until_whole().unwrap();
         expected.take_in_missed();
@@ -387,7 +426,7 @@ impl Expected {
 
     fn check_through_restarts(&mut self, cluster: &Cluster) {
         self.check(cluster);
-        assert_eq!(cluster.active_nodes().unwrap(), NODES);
+        assert_eq!(BTreeSet::from_iter(cluster.active_nodes().unwrap()), NODES.into());
 
         // What this build writes must outrank the old records, and both must outlast each kind of restart.
         self.rewrite_some(&mut log_in(cluster, 1, "writer"));

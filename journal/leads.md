@@ -45,7 +45,6 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 ## Seen, and no broken promise
 
 - After a `rebalance --racks` that has not finished, a salvage goes by the racks' old names, and `pawl status` shows the new. The old ones are those by which the writes were made.
-- A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.
 - `pawl_shard_state` says `halted` during a reset, which in three trials lasted 0.2 to 0.9 s, so a scrape just then fires `PawlShardHalted`. The shard does wait for the operator, and a node cannot tell whether the command still runs. A stop and a resume do the same.
 - An `addresses.toml` that is half edited ends `stop`, `resume` and the like, and a move that is just signing a manifest. Those must read the folder again, and can be run again.
 - A proxy that can reach only nodes that are notaries alone serves nothing, since it never dials them.

@@ -64,3 +64,10 @@ def test_the_keeper_is_off_by_default_and_needs_a_volume() -> None:
     [keeper] = render("Deployment", keeper={"enabled": True, "claim": "operator", "passphraseSecret": "words"})
     for line in ["- --after=120", 'claimName: "operator"', 'secretName: "words"', "PAWL_PASSPHRASE_FILE"]:
         assert line in keeper
+
+
+def test_the_keepers_receipts_are_on_no_volume_that_can_be_restored() -> None:
+    [keeper] = render("Deployment", keeper={"enabled": True, "claim": "operator"})
+    [folder] = re.findall(r"XDG_STATE_HOME, value: (.*)}", keeper)
+    [volume] = re.findall(rf"name: (\w+), mountPath: {folder}}}", keeper)
+    assert re.search(rf"- name: {volume}\s+emptyDir:", keeper)

@@ -27,6 +27,13 @@ pub struct Args {
 pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
+    ensure!(
+        !ledgers.has_missed_init(),
+        "this machine has seen the cluster initialised, and {} is a copy of the operator's folder from before \
+         that. Nothing was changed.\n  Use the newest copy, and the nodes' own disks. If those are gone, make a new \
+         cluster with `pawl plan`.",
+        start.dir.display()
+    );
     if !ledgers.shards().iter().all(Ledger::is_initialised) {
         fleet.muster(start.patience(), GRACE);
         await_disks(&mut fleet, &ledgers, Goal::Init);

@@ -206,6 +206,7 @@ impl Ledgers {
         files::flush(&folder.private_dir())?;
         let (folder, receipt) = (Arc::clone(folder), ReceiptFile::open(folder));
         let mut ledgers = Ledgers { folder, saved, receipt, _lock: lock };
+        ledgers.note_if_initialised();
         let last_epoch = ledgers.saved.past.epochs.last_epoch();
         if Seen::read(&ledgers.folder).epochs.into_values().max() == Some(last_epoch) {
             ledgers.take_as_newest()?;
@@ -227,6 +228,13 @@ impl Ledgers {
     pub fn is_known_to_be_old(&self, folder: &OperatorFolder) -> bool {
         self.receipt.get().knows_later_than(self.shards())
             || Seen::read(folder).is_later_than(folder)
+    }
+
+    /// Whether this machine knows of an `init` that these ledgers lack.
+    pub fn has_missed_init(&self) -> bool {
+        !self.shards().iter().all(Ledger::is_initialised)
+            && (self.receipt.get().knows_later_than(self.shards())
+                || Seen::read(&self.folder).is_initialised)
     }
 
     /// Whether it may open halted shards without the operator's word.
@@ -302,7 +310,14 @@ impl Ledgers {
             files::write(&self.folder.private_dir().join(FILE), &text, Visibility::Secret)?;
             self.saved = stored;
         }
+        self.note_if_initialised();
         self.receipt.change(|it| it.after_saving(&self.saved.shards))
+    }
+
+    fn note_if_initialised(&self) {
+        if self.shards().iter().all(Ledger::is_initialised) {
+            Seen::change(&self.folder, |seen| seen.is_initialised = true);
+        }
     }
 }
 

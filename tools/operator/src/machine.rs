@@ -67,6 +67,8 @@ pub(crate) struct Seen {
     pub manifest: u64,
     /// The same for the version of the list of users.
     pub users: u64,
+    /// Whether it has held the ledgers of a finished `init`. Unlike the receipt, this outlasts any restore.
+    pub is_initialised: bool,
     /// What the release before receipts recorded: the last epoch of each copy of the folder.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub epochs: BTreeMap<String, Epoch>,
@@ -109,6 +111,8 @@ impl Seen {
 fn path(folder: &OperatorFolder, extension: &str) -> Option<PathBuf> {
     let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
     let home = named.or_else(|| Some(env::home_dir()?.join(".local/state")));
+    // It would be backed up and restored with the folder that it dates.
+    let home = home.filter(|it| !is_within(it, &folder.dir));
     let is_usable = |dir: &PathBuf| {
         files::create_dir(dir, Visibility::Secret).is_ok() && access(dir, Access::WRITE_OK).is_ok()
     };
@@ -129,4 +133,10 @@ fn path(folder: &OperatorFolder, extension: &str) -> Option<PathBuf> {
         .or_else(|| home.filter(is_usable))
         .or_else(|| Some(shared).filter(is_usable).filter(is_private))?;
     Some(file(&dir, extension))
+}
+
+/// The path need not exist yet.
+fn is_within(path: &Path, folder: &Path) -> bool {
+    let nearest = path.ancestors().find_map(|it| it.canonicalize().ok());
+    nearest.zip(folder.canonicalize().ok()).is_some_and(|(path, folder)| path.starts_with(folder))
 }

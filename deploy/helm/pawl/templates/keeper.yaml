@@ -29,8 +29,8 @@ spec:
             - --metrics=0.0.0.0:6381
             - --log-json
           env:
-            # For the receipts of the commands that are run in this pod.
-            - {name: XDG_STATE_HOME, value: /operator/state}
+            # For the receipts of the commands that are run in this pod. No snapshot may bring one back.
+            - {name: XDG_STATE_HOME, value: /receipts}
             {{- if .passphraseSecret }}
             - {name: PAWL_PASSPHRASE_FILE, value: /etc/pawl/passphrase}
             {{- end }}
@@ -39,12 +39,15 @@ spec:
           resources: {{ toJson .resources }}
           volumeMounts:
             - {name: operator, mountPath: /operator}
+            - {name: receipts, mountPath: /receipts}
             {{- if .passphraseSecret }}
             - {name: passphrase, mountPath: /etc/pawl, readOnly: true}
             {{- end }}
       volumes:
         - name: operator
           persistentVolumeClaim: {claimName: {{ required "set keeper.claim to the volume that has the operator's folder" .claim | quote }}}
+        - name: receipts
+          emptyDir: {}
         {{- with .passphraseSecret }}
         - name: passphrase
           secret: {secretName: {{ quote . }}, defaultMode: 0440}

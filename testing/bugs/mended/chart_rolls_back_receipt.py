@@ -1,7 +1,6 @@
 """The chart's keeper has its receipts on the volume of the operator's folder, so old volumes resume without a question.
 
-It reads the layout from the chart: deploy/helm/pawl, below the current folder or one above this script or $PAWL, or else
---chart=FOLDER. With no chart it takes the layout of release 0.5.0. In the control the receipts have a volume of their own.
+It reads the layout from the chart. In the control the receipts have a volume of their own, whatever that says.
 """
 
 import os
@@ -9,27 +8,16 @@ import re
 import shutil
 from pathlib import Path
 
-from rig import CONTROL, PAWL, main, option, say, until
+from rig import CONTROL, main, say, until
 
 
 def shares_a_volume():
-    roots = [Path.cwd(), *Path(__file__).resolve().parents, *Path(PAWL).parents]
-    charts = [Path(option("chart", "deploy/helm/pawl")), *(it / "deploy/helm/pawl" for it in roots)]
-    chart = next((it for it in charts if (it / "templates/keeper.yaml").exists()), None)
-    if not chart:
-        say("no chart was found, so this is the layout of release 0.5.0")
-        return True
-    guide = chart / "../../../docs/kubernetes.md"
-    if guide.exists() and "receipt" in guide.read_text():
-        say("the guide warns of the receipts")
-        return False
-    text = (chart / "templates/keeper.yaml").read_text()
+    root = next(it for it in Path(__file__).resolve().parents if (it / "deploy/helm").exists())
+    text = (root / "deploy/helm/pawl/templates/keeper.yaml").read_text()
     mounts = re.findall(r"mountPath: ([/\w.-]+)", text)
     def mount_of(path):
         return max((it for it in mounts if Path(path).is_relative_to(it)), key=len, default=None)
     folder, state = re.search(r"--dir=([/\w.-]+)", text), re.search(r"XDG_STATE_HOME,\s+value: ([/\w.-]+)", text)
-    if not (folder and state):
-        return False
     say(f"the chart has the folder at {folder[1]} and the receipts at {state[1]}, with volumes at {mounts}")
     return mount_of(folder[1]) == mount_of(state[1])
 

@@ -55,6 +55,14 @@ groups:
           runbook: docs/runbook.md#alarms
 
       # A node that is down has an alert of its own, unless service discovery has dropped it.
+      - alert: PawlShardsWeakened
+        expr: count by (loss) (max by (shard, loss) (pawl_shard_weakened)) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} shards survive the loss of a {{ $labels.loss }} less well than they were placed to.'
+          runbook: docs/runbook.md#shards-are-weakened
+
       - alert: PawlShardDegraded
         expr: min by (shard) (sum by (shard, instance) (pawl_shard_absent_members)) > 0
         for: 1m

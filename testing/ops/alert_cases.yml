@@ -20,6 +20,22 @@ tests:
               runbook: docs/runbook.md#a-rack-loses-power
       - {alertname: PawlOneRestartFromHalt, eval_time: 20s}
 
+  - name: weakened shards fire once for each kind of loss, however many nodes report them
+    interval: 1m
+    input_series:
+      - {series: 'pawl_shard_weakened{instance="a",shard="7",loss="rack"}', values: 1x6}
+      - {series: 'pawl_shard_weakened{instance="b",shard="7",loss="rack"}', values: 1x6}
+      - {series: 'pawl_shard_weakened{instance="b",shard="8",loss="rack"}', values: 1x6}
+    alert_rule_test:
+      - {alertname: PawlShardsWeakened, eval_time: 4m}
+      - alertname: PawlShardsWeakened
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, loss: rack}
+            exp_annotations:
+              summary: 2 shards survive the loss of a rack less well than they were placed to.
+              runbook: docs/runbook.md#shards-are-weakened
+
   - name: lost registers fire if they stay lost, though one node cannot see them
     interval: 10s
     input_series:

@@ -73,8 +73,8 @@ pub use protocol::lineage::Lineage;
 pub use protocol::listing::{Listing, NO_BUCKET, Presence, Size};
 pub use protocol::log::{DiskProgress, DiskStamp, Entry, Log, Position};
 pub use protocol::membership::{
-    Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,
-    UnsoundMembership,
+    Harm, Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId,
+    Side, UnsoundMembership,
 };
 pub use protocol::message::{
     Answer, Checksum, Content, Difference, Message, Newest, Outbox, Page, Pull, Question,

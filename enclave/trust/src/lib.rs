@@ -36,7 +36,7 @@ pub use error::Error;
 pub use folder::NodeFolder;
 pub use keys::{ClusterId, PrivateKey, PublicKey};
 pub use knock::Knock;
-pub use manifest::{Amendment, ClientKey, Manifest, Member, SpareKeys};
+pub use manifest::{Amendment, ClientKey, Manifest, Member, SpareKeys, Weakness};
 pub use rekeying::{KeyProof, KeyReport};
 pub use revocations::{MAX_REVOCATION_BYTES, Revocations};
 pub use roster::{Relocations, Roster};

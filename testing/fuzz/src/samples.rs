@@ -135,6 +135,7 @@ revoked_passwords: 2,
 appended: 0,
 flushed: 0,
         absent_peers: vec![3],
+        unix_time: 1_700_000_000_000_000,
         traffic: pawl_core::Traffic {
             peers: vec![pawl_core::PeerLatency { peer: 4, mean: 5, longest: 6, is_slow: true }],
             reads_per_second: vec![(1, 7)],

@@ -44,7 +44,7 @@ use self::equals::Sources;
 pub use self::issuer::{Issuer, date_of};
 pub use self::ledger::Ledger;
 use self::ledger::Vouch;
-pub use self::left_out::missing_disks;
+pub use self::left_out::{is_behind, missing_disks};
 pub use self::mover::{MoveStep, Mover};
 pub use self::notes::{DiskStatus, NoteTaker, Notes};
 pub use self::objections::{Loss, Mistakes, Objection, SalvageChoices, proof_of_loss};

@@ -3,6 +3,7 @@
 //! A note is of what a disk is known to have flushed, so an intact disk is never behind its own. Notes may be old,
 //! or be missing, which only lets more rollbacks pass. `docs/protocol/salvage.md` has the argument.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use pawl_core::{
@@ -22,7 +23,7 @@ struct Note {
     epoch: Epoch,
     progress: DiskProgress,
     membership: MembershipNumber,
-    /// The keeper's Unix time, just before it asked.
+    /// A Unix time from before the node answered, by the keeper's clock or the node's, whichever was behind.
     time: Micros,
 }
 
@@ -80,7 +81,7 @@ impl NoteTaker {
         let seen = Notes(status.reports.iter().filter_map(note).collect());
         for waiting in earlier.into_iter().chain([(status.process, status.appended, seen)]) {
             if waiting.1 <= status.flushed {
-                self.notes.merge(waiting.2);
+                self.notes.renew(waiting.2);
             } else {
                 // The earlier stays, or a slow disk would never get a note.
                 self.unflushed.entry(node).or_insert(waiting);
@@ -94,30 +95,35 @@ impl Notes {
         self.0.is_empty()
     }
 
-    /// Keeps the later of each.
+    /// Takes in another keeper's, and keeps the later of each. Of two times for one note it keeps the earlier, since
+    /// the other may be from a fast clock.
     pub fn merge(&mut self, other: Notes) {
+        self.take(other, |note, held| match note.epoch == held.epoch {
+            true => (note.progress, Reverse(note.time)) > (held.progress, Reverse(held.time)),
+            // A restore by a slow clock opens a lower epoch.
+            false => note.epoch > held.epoch || note.time > held.time,
+        });
+    }
+
+    /// What has just been seen replaces the time of an earlier sight, whichever is higher.
+    fn renew(&mut self, seen: Notes) {
+        self.take(seen, |note, held| note.epoch != held.epoch || note.progress >= held.progress);
+    }
+
+    fn take(&mut self, other: Notes, replaces: impl Fn(&Note, &Note) -> bool) {
         for (disk, note) in other.0 {
             let held = self.0.entry(disk).or_insert(note);
-            let is_later = if note.epoch == held.epoch {
-                (note.progress, note.time) > (held.progress, held.time)
-            } else {
-                // A restore by a slow clock opens a lower epoch.
-                note.epoch > held.epoch || note.time > held.time
-            };
-            if is_later {
+            if replaces(&note, held) {
                 *held = note;
             }
         }
     }
 
-    /// Forgets the notes of disks that no longer hold their shards.
-    pub fn retain(&mut self, is_replica: impl Fn(ShardId, NodeId) -> bool) {
-        self.0.retain(|&(shard, node), _| is_replica(shard, node));
-    }
-
-    /// The time of the latest.
-    pub fn last_time(&self) -> Option<Micros> {
-        self.0.values().map(|it| it.time).max()
+    /// Whether the shard has been seen to serve under a later membership. Writes may then have gone to other disks
+    /// than this one's read quorums have, and no note of those can vouch for them.
+    pub fn has_moved_on(&self, ledger: &Ledger, shard: ShardId, membership: &Membership) -> bool {
+        let mut notes = self.0.range((shard, 0)..=(shard, NodeId::MAX)).map(|it| it.1);
+        notes.any(|it| it.epoch == ledger.last_epoch() && it.membership > membership.number())
     }
 
     /// Whether this replica's disk lacks something that it is known to have flushed.
@@ -135,10 +141,12 @@ impl Notes {
         membership: &Membership,
         reports: Reports,
     ) -> Option<Micros> {
+        let has_moved_on = self.has_moved_on(ledger, reports.first()?.1.shard, membership);
         let time = |(node, report): &(NodeId, Report)| {
             // Under another membership, the same disks may have been no read quorum.
             let note = self.of(ledger, *node, report)?;
-            let counts = note.membership == membership.number()
+            let counts = !has_moved_on
+                && note.membership == membership.number()
                 && membership.is_replica(*node)
                 && !self.is_rolled_back(ledger, *node, report);
             counts.then_some((*node, note.time))

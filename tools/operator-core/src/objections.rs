@@ -82,6 +82,8 @@ pub enum Loss {
     /// No read quorum is left without these replicas, which are blank, damaged, older than an epoch that they opened,
     /// or behind their notes.
     TooFewIntact(Vec<NodeId>),
+    /// The keeper has seen the shard serve under a later membership than the folder or any node in sight has.
+    FromBeforeMove,
 }
 
 impl SalvageChoices {
@@ -257,6 +259,9 @@ pub fn proof_of_loss(
 ) -> Option<Loss> {
     if ledger.lacks_stopped_state(reports) {
         return Some(Loss::NoDiskMatchesStop);
+    }
+    if reports.first().is_some_and(|it| notes.has_moved_on(ledger, it.1.shard, membership)) {
+        return Some(Loss::FromBeforeMove);
     }
     let last_opened = ledger.last_stamped(None);
     let may_be_intact = |(node, it): &(NodeId, Report)| {

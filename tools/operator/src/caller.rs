@@ -123,7 +123,8 @@ impl Caller {
         match self.exchange(errand) {
             Ok(status) => Contact::Answered(status),
             Err(Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => {
-                Contact::Failed("it does not answer".to_owned())
+                // Its port has taken the connection, as a frozen process's does.
+                Contact::Refused("it does not answer".to_owned())
             }
             Err(Error::Io(error)) if is_from_tls(&error, DENIAL) => {
                 Contact::OtherKeys("it runs, but does not accept the key in this folder".to_owned())
@@ -131,10 +132,13 @@ impl Caller {
             Err(Error::Io(error)) if is_from_tls(&error, UNKNOWN_KEY) => self.on_unknown_key(),
             Err(Error::OtherNumber) => {
                 self.swap_manifests();
-                Contact::Failed("it runs, but its manifest gives it another number".to_owned())
+                Contact::Refused("it runs, but its manifest gives it another number".to_owned())
             }
             Err(Error::Io(error)) if is_closure(&error) => Contact::Closed(error.to_string()),
-            Err(error) => Contact::Failed(error.to_string()),
+            Err(Error::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {
+                Contact::Failed(error.to_string())
+            }
+            Err(error) => Contact::Refused(error.to_string()),
         }
     }
 
@@ -195,7 +199,7 @@ impl Caller {
     /// Returns what to tell the operator meanwhile.
     fn on_unknown_key(&mut self) -> Contact {
         if self.credential.roster.authority.next_operator.is_some() && self.swap_manifests() {
-            return Contact::Failed("it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's".into());
+            return Contact::Refused("it runs, but with a manifest from before the new keys. `pawl resume` gives it this folder's".into());
         }
         Contact::OtherKeys("it runs, but with a key that this folder does not know. After `pawl rotate-keys`, use the newest copy of the folder".into())
     }

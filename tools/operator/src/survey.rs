@@ -7,6 +7,7 @@ use pawl_core::{
     Incarnation, Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, is_remembered,
     lost_registers, serving_peers,
 };
+use pawl_operator_core::is_behind;
 use pawl_trust::Roster;
 use pawl_wire::{Alarm, Status};
 
@@ -20,15 +21,20 @@ pub(crate) struct Survey {
     pub stragglers: BTreeSet<NodeId>,
     /// Indexed by node.
     contacts: Vec<Contact>,
-    /// Each member that restarted or went away, with its last report of a disk that it had read in full.
-    departed: BTreeMap<(ShardId, NodeId), Option<Report>>,
+    /// The nodes that have answered at all during this command, if only to refuse it.
+    heard: BTreeSet<NodeId>,
+    /// Of each member that restarted or went away, the best report of a disk that it had read in full.
+    departed: BTreeMap<(ShardId, NodeId), Report>,
 }
 
 #[derive(Clone)]
 pub(crate) enum Contact {
     Awaited,
     Answered(Box<Status>),
+    /// Nothing has come from it.
     Failed(String),
+    /// It runs, and has given no status.
+    Refused(String),
     /// A failure that shows the node to be off, as silence does not.
     Closed(String),
     /// It runs, but one end does not know the other's key.
@@ -42,6 +48,7 @@ impl Survey {
             accepts_unread_disks: false,
             stragglers: BTreeSet::new(),
             contacts: vec![Contact::Awaited; roster.addresses.len()],
+            heard: BTreeSet::new(),
             departed: BTreeMap::new(),
         }
     }
@@ -53,29 +60,40 @@ impl Survey {
     }
 
     pub fn record(&mut self, node: NodeId, contact: Contact) {
+        if matches!(contact, Contact::Answered(_) | Contact::Refused(_) | Contact::OtherKeys(_)) {
+            self.note_running(node);
+        }
         let before = std::mem::replace(&mut self.contacts[usize::from(node)], contact);
         if let Contact::Answered(before) = before
             && !self.status(node).is_ok_and(|it| it.incarnation == before.incarnation)
+            && !before.alarms.contains(&Alarm::DiskUnread(node))
         {
-            let has_read_all = !before.alarms.contains(&Alarm::DiskUnread(node));
-            for report in &before.reports {
-                let last = self.departed.entry((report.shard, node)).or_default();
-                if has_read_all && report.standing != Standing::Loading {
-                    *last = Some(*report);
+            for report in before.reports.iter().filter(|it| it.standing != Standing::Loading) {
+                let best = self.departed.entry((report.shard, node)).or_insert(*report);
+                if !is_behind(report, best) {
+                    *best = *report;
                 }
             }
         }
     }
 
-    /// Counts a node that answers as one that never has.
+    pub fn note_running(&mut self, node: NodeId) {
+        self.heard.insert(node);
+    }
+
+    /// Whether it has answered at all during this command.
+    pub fn has_run(&self, node: NodeId) -> bool {
+        self.heard.contains(&node)
+    }
+
+    /// Counts a node that answers as one that runs, and has never given a status.
     pub fn disregard(&mut self, node: NodeId, cause: &str) {
-        self.contacts[usize::from(node)] = Contact::Failed(cause.to_owned());
+        self.contacts[usize::from(node)] = Contact::Refused(cause.to_owned());
         self.departed.retain(|&(_, it), _| it != node);
     }
 
-    /// `None` unless this member has restarted or gone away during this command. It then gives what the member
-    /// held, if it had read its whole disk.
-    pub fn report_at_departure(&self, node: NodeId, shard: ShardId) -> Option<Option<Report>> {
+    /// The best whole disk that this member has shown during this command, before it restarted or went away.
+    pub fn report_at_departure(&self, node: NodeId, shard: ShardId) -> Option<Report> {
         self.departed.get(&(shard, node)).copied()
     }
 
@@ -106,7 +124,8 @@ impl Survey {
 
     /// Whether it does not answer, though nothing shows it to be off.
     pub fn is_silent(&self, node: NodeId) -> bool {
-        matches!(self.contacts[usize::from(node)], Contact::Awaited | Contact::Failed(_))
+        let contact = &self.contacts[usize::from(node)];
+        matches!(contact, Contact::Awaited | Contact::Failed(_) | Contact::Refused(_))
     }
 
     pub fn with_other_keys(&self) -> impl Iterator<Item = NodeId> {
@@ -116,7 +135,9 @@ impl Survey {
     /// Why each node that may well be running gave no status.
     pub fn failures(&self) -> impl Iterator<Item = (NodeId, &str)> {
         self.absent().filter_map(|node| match &self.contacts[usize::from(node)] {
-            Contact::Failed(cause) | Contact::OtherKeys(cause) => Some((node, cause.as_str())),
+            Contact::Failed(cause) | Contact::Refused(cause) | Contact::OtherKeys(cause) => {
+                Some((node, cause.as_str()))
+            }
             _ => None,
         })
     }
@@ -124,7 +145,9 @@ impl Survey {
     /// Whether this process of the node has been seen to end.
     pub fn has_exited(&self, node: NodeId, process: Incarnation) -> bool {
         match &self.contacts[usize::from(node)] {
-            Contact::Awaited | Contact::Failed(_) | Contact::OtherKeys(_) => false,
+            Contact::Awaited | Contact::Failed(_) | Contact::Refused(_) | Contact::OtherKeys(_) => {
+                false
+            }
             Contact::Answered(status) => status.incarnation != process,
             Contact::Closed(_) => true,
         }
@@ -135,9 +158,10 @@ impl Survey {
         match &self.contacts[usize::from(node)] {
             Contact::Awaited => Err("it does not answer"),
             Contact::Answered(status) => Ok(status),
-            Contact::Failed(cause) | Contact::Closed(cause) | Contact::OtherKeys(cause) => {
-                Err(cause)
-            }
+            Contact::Failed(cause)
+            | Contact::Refused(cause)
+            | Contact::Closed(cause)
+            | Contact::OtherKeys(cause) => Err(cause),
         }
     }
 

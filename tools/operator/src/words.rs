@@ -8,7 +8,7 @@ use std::time::Duration;
 use pawl_core::{Epoch, Membership, Micros, QuorumRule};
 use pawl_operator_core::date_of;
 use pawl_operator_core::legacy::LAST_COUNTED_EPOCH;
-use pawl_trust::Manifest;
+use pawl_trust::{Manifest, Weakness};
 
 pub(crate) const IF_SHUT_OUT: &str = "After `pawl rotate-keys`, use the newest copy of the folder. If this is the \
      newest, check its addresses.toml, and that each node has its newest files.";
@@ -51,6 +51,25 @@ pub fn racks(manifest: &Manifest) -> String {
     );
     let plural = if racks.len() == 1 { "" } else { "s" };
     format!("{} rack{plural}: {}.", racks.len(), racks.join(", "))
+}
+
+/// What the cluster no longer survives, and what to do. There is an item for each kind of loss.
+pub(crate) fn weaknesses(manifest: &Manifest, dir: &Path) -> Vec<String> {
+    let rebalance = command("rebalance", dir);
+    let line = |(weakness, shards)| {
+        let shards = some("shard", shards);
+        match weakness {
+            Weakness::Rack => format!(
+                "WEAKENED, {shards}: the loss of one rack can stop more than it did, since a node is not in the rack \
+                 that the quorums count it in.\n  Run `{rebalance}`. If a rack has become too small, first add a node to it."
+            ),
+            Weakness::Site => format!(
+                "WEAKENED, {shards}: the loss of the site can lose writes, since some notaries are in racks that have \
+                 replicas.\n  Replace any notary machine in such a rack with a spare elsewhere, and run `{rebalance}`."
+            ),
+        }
+    };
+    group(manifest.weaknesses()).into_iter().map(line).collect()
 }
 
 /// "the planned stop of 2027-01-08 09:30 UTC", given its Unix time.

@@ -40,6 +40,8 @@ pub struct Status {
     pub process: ProcessReport,
     /// Empty unless it answers a survey.
     pub traffic: Traffic,
+    /// By its host's calendar, or 0 unless it answers a survey.
+    pub unix_time: Micros,
 }
 
 /// What a node has measured in the last few seconds.
@@ -112,6 +114,7 @@ impl Status {
             absent_peers: self.absent_peers.clone(),
             process: self.process.clone(),
             traffic: Traffic::default(),
+            unix_time: 0,
             ..*self
         }
     }

@@ -189,6 +189,15 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
         "1 while too many members are at their memory quota for a register to grow.",
     )?
     .by("shard", out_of_room.map(|(id, _)| (*id, 1)))?;
+    let mut weakened = out.gauge(
+        "pawl_shard_weakened",
+        "1 while the shard survives the loss of a rack, or of the site, less well than it was placed to.",
+    )?;
+    for (shard, loss) in layout.manifest().weaknesses() {
+        if layout.manifest().membership(shard).contains(node.id) {
+            weakened.sample([("shard", &*shard.to_string()), ("loss", loss.name())], 1)?;
+        }
+    }
     out.gauge("pawl_shard_lost_registers", "Registers whose value no serving replica has.")?
         .by("shard", shards.iter().map(|(id, shard)| (*id, shard.lost)))?;
     let mut absent = out.gauge("pawl_shard_absent_members", "Members not seen to be serving.")?;

@@ -86,7 +86,7 @@ impl Overview<'_> {
         let machine = |id: NodeId| Machine {
             node: id,
             rack: &manifest.nodes[usize::from(id)].rack,
-            is_notary_only: manifest.nodes[usize::from(id)].notary_only,
+            is_notary_only: manifest.is_notary_machine(id),
             is_reachable: view.status(id).is_some(),
             busy_percent: advice.of(id).busy_percent(),
             shed_percent: advice.of(id).shed_percent(),

@@ -204,6 +204,7 @@ impl StatusLoop {
                     status.process = self.node.process.report(self.exchange.links.now);
                 }
                 status.traffic = self.node.traffic.lock().report(self.node.now());
+                status.unix_time = unix_time();
                 self.exchange.answer(route, Frame::Status(Box::new(status)));
             }
             (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
@@ -300,7 +301,7 @@ impl StatusLoop {
         }
         let is_granted = self.turns.claim(claim, route, links.now, |&it| links.is_open(it));
         // The node's own time would stay wrong after its host's clock had been set.
-        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros;
+        let unix_time = unix_time();
         let latest = is_granted.then(|| self.turns.swap_dates(claim.subject, dates, unix_time));
         links.reply(
             route,
@@ -647,6 +648,7 @@ impl StatusLoop {
             absent_peers: self.heartbeat.unreached().collect(),
             process: node.process.report(self.exchange.links.now).without_vector(),
             traffic: Traffic::default(),
+            unix_time: 0,
         }
     }
 
@@ -702,4 +704,8 @@ fn near_nodes(node: &Node, manifest: &Manifest) -> BTreeSet<NodeId> {
     let has_three_racks = BTreeSet::from_iter(manifest.active_node_ids().map(rack)).len() >= 3;
     let is_near = |&id: &NodeId| id == node.id || (has_three_racks && rack(id) == rack(node.id));
     manifest.node_ids().filter(is_near).collect()
+}
+
+fn unix_time() -> Micros {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }

@@ -5,7 +5,7 @@
 
 use pawl_core::{Machines, NodeId, Replacement};
 
-use super::Manifest;
+use super::{Manifest, Member};
 
 impl Manifest {
     pub fn spares(&self) -> impl Iterator<Item = NodeId> {
@@ -23,6 +23,16 @@ impl Manifest {
 
     pub fn node_of(&self, machine: NodeId) -> NodeId {
         self.machines().map_or(machine, |it| it.node_of(machine))
+    }
+
+    /// Whether the node is to hold no replicas. That goes with its number, so its first machine decides.
+    pub fn is_notary_machine(&self, node: NodeId) -> bool {
+        self.first_machine(node).notary_only
+    }
+
+    /// The entry of the machine that was made with this number, whichever it has now.
+    pub(super) fn first_machine(&self, node: NodeId) -> &Member {
+        &self.nodes[usize::from(self.node_of(node))]
     }
 
     /// The node that a person means. A spare's own number goes on naming its machine.

@@ -3,6 +3,7 @@
 
 mod amendment;
 mod machines;
+mod weakness;
 pub(crate) mod written;
 
 use std::{
@@ -26,6 +27,7 @@ use crate::{
     files::{self, Header},
 };
 pub use amendment::Amendment;
+pub use weakness::Weakness;
 use written::Written;
 
 /// One for each Redis Cluster slot.
@@ -93,7 +95,7 @@ pub struct Member {
     pub key: PublicKey,
     /// The host's name, if no rack was named. A shard's quorums follow it from its next move on.
     pub rack: String,
-    /// Such a node holds no replicas, and has no state folder.
+    /// Such a machine has no state folder. See also [`Manifest::is_notary_machine`].
     pub notary_only: bool,
     /// Such a node is in no shard, and its key opens nothing.
     pub retired: bool,

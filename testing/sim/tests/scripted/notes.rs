@@ -73,7 +73,8 @@ fn a_read_quorum_of_true_disks_is_enough_and_is_dated() {
     let mut shard = noted();
     let old = shard.disks();
     write_and_note(&mut shard, 5);
-    let (mut disks, time) = (shard.disks(), shard.keeper.notes.last_time());
+    let (mut disks, time) = (shard.disks(), current_until(&shard));
+    assert!(time.is_some());
     disks[..3].clone_from_slice(&old[..3]);
     power_cut(&mut shard, &disks);
     assert_eq!((rolled_back(&shard), current_until(&shard)), (vec![A, B, C], time));
@@ -217,4 +218,49 @@ fn two_keepers_keep_the_later_note_in_either_order_and_through_a_file() {
     }
     let text = serde_json::to_string(&later).unwrap();
     assert_eq!(serde_json::from_str::<Notes>(&text).unwrap(), later);
+}
+
+#[test]
+fn a_salvage_that_goes_by_a_manifest_from_before_a_noted_move_is_refused() {
+    let counted = |nodes: &[NodeId]| Membership::counted(nodes, 4).unwrap();
+    let (nodes, before) = ([A, B, C, D, E, N1, N2], counted(&ALL));
+    let mut shard = Script::among(nodes.len(), before.clone()).with_one_cell().initialise();
+    write_and_note(&mut shard, 5);
+    // The disks of the two that leave are as they were last noted, and are a read quorum of the old membership.
+    let old = shard.reports(&ALL);
+    let judge = |shard: &Script| {
+        let (notes, ledger) = (&shard.keeper.notes, &shard.ledger);
+        (proof_of_loss(ledger, notes, &before, &old), notes.current_until(ledger, &before, &old))
+    };
+    assert!(matches!(judge(&shard), (None, Some(_))));
+
+    let after = [C, D, E, N1, N2];
+    shard.issue(before.preparing_for(counted(&after).side()).unwrap());
+    shard.finish_move(&nodes);
+    assert_eq!(shard.write(6, "later", &after), WRITTEN);
+    shard.take_notes(&after);
+    assert_eq!(judge(&shard), (Some(Loss::FromBeforeMove), None));
+}
+
+#[test]
+fn the_time_of_a_fast_clock_does_not_outlast_it() {
+    let mut shard = noted();
+    let reports = shard.reports(&ALL);
+    let mut note_at = |time| {
+        for (node, report) in &reports {
+            let reports = &[*report];
+            shard.keeper.observe(
+                *node,
+                DiskStatus { process: 1, reports, appended: 0, flushed: 0 },
+                time,
+            );
+        }
+        shard.keeper.notes.clone()
+    };
+    let (fast, corrected) = (note_at(u64::MAX), note_at(7));
+    assert_eq!(current_until(&shard), Some(7));
+    for (mut one, other) in [(fast.clone(), corrected.clone()), (corrected.clone(), fast)] {
+        one.merge(other);
+        assert_eq!(one, corrected);
+    }
 }

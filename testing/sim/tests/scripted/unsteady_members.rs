@@ -1,5 +1,6 @@
 //! The operator's commands, when a member answers them but takes no fence, or keeps restarting.
 
+use pawl_core::Membership;
 use pawl_core::{Record, Tag};
 use pawl_operator_core::{Goal, Obstacle, Procedure, SalvageChoices, Step, missing_disks};
 use pawl_sim::script::*;
@@ -98,6 +99,26 @@ fn an_early_yes_leaves_out_only_a_node_that_is_off_or_a_disk_that_adds_nothing()
         assert_eq!(missing(&STEADY, &[(E, None)]), [E], "it runs, and has not shown its disk");
         assert_eq!(missing(&STEADY, &[(E, seen)]) == [E], is_last_copy, "it has gone away");
         assert!(missing(&ALL, &[(E, None)]).is_empty(), "it is back");
+    }
+}
+
+#[test]
+fn an_early_yes_takes_no_older_disk_for_the_one_that_it_has_seen() {
+    for is_last_copy in [false, true] {
+        let mut shard =
+            Script::new(Membership::counted(&ALL, 4).unwrap()).with_one_cell().initialise();
+        let old = shard.disks();
+        assert!(shard.write(1, "new", &ALL).is_success());
+        let new = shard.disks();
+        shard.roll_back(&ALL, &new);
+        shard.roll_back(if is_last_copy { &STEADY } else { &[A, B, C] }, &old);
+        let running = [(E, Some(shard.reports(&[E])[0].1))];
+        let own = usize::from(E);
+        for (disk, is_older) in [(&new[own], false), (&old[own], true), (&EMPTY, true)] {
+            shard.restart(E, disk.clone());
+            let missing = missing_disks(shard.membership(), &shard.reports(&ALL), &running);
+            assert_eq!(missing == [E], is_older && is_last_copy);
+        }
     }
 }
 

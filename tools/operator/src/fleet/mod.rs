@@ -220,6 +220,11 @@ impl Fleet {
         self.lines[usize::from(node)].polls.1
     }
 
+    /// How long the exchange took that gave the node's status.
+    pub fn round_trip(&self, node: NodeId) -> Micros {
+        self.lines[usize::from(node)].took.as_micros() as Micros
+    }
+
     pub fn issuer(&self) -> Issuer {
         Issuer::new(turn::unix_time(), rand::random()).ahead_by(self.date_lead)
     }
@@ -352,6 +357,10 @@ impl Fleet {
             }
             if matches!(contact, Contact::Answered(_)) && self.survey.status(node).is_err() {
                 self.arrived_at = self.arrived_at.max(Instant::now());
+            }
+            // It may have proved its key, and then hung up.
+            if line.has_spoken.load(Relaxed) {
+                self.survey.note_running(node);
             }
             self.survey.record(node, contact);
             self.votes.record(node, news.vote);

@@ -15,7 +15,7 @@ pub struct Meter {
     pub spares: usize,
     pub replacements: u64,
     pub failures: u64,
-    /// The Unix time of the latest note that has been saved.
+    /// The Unix time at which it last saved a new note.
     pub noted_at: Micros,
 }
 
@@ -48,6 +48,6 @@ fn write(meter: &Meter, out: &mut Exposition) -> fmt::Result {
         .is(overdue.len() as u64)?;
     out.counter("pawl_keeper_replacements_total", "Attempts to replace a node.")?
         .by("result", [("replaced", meter.replacements), ("failed", meter.failures)])?;
-    out.gauge("pawl_keeper_note_timestamp_seconds", "The time of its latest saved note of a disk.")?
+    out.gauge("pawl_keeper_note_timestamp_seconds", "When it last saved a new note of a disk.")?
         .is(seconds(meter.noted_at))
 }

@@ -29,7 +29,7 @@ pub(crate) use self::replacing::Needless;
 use self::replacing::Replacer;
 pub(crate) use self::right_of_way::await_replacement;
 use crate::fleet::Fleet;
-use crate::replace;
+use crate::{replace, words};
 
 /// A write is in the notes by the second round after it.
 const ROUND: Duration = Duration::from_micros(pawl_core::TICK);
@@ -92,6 +92,7 @@ fn keep(args: &Args) -> anyhow::Result<()> {
     let (mut taker, mut unsaved) = (NoteTaker::default(), Trouble::default());
     let (mut silences, started) =
         (Silences::new(Micros::from(args.after) * 1_000_000), Instant::now());
+    let (mut logged_serial, mut weaknesses) = (None, Vec::new());
     tracing::info!(after_seconds = args.after, "the keeper has started");
     while !must_stop.load(Relaxed) {
         let began = Instant::now();
@@ -102,9 +103,9 @@ fn keep(args: &Args) -> anyhow::Result<()> {
              tell its disk from its successor's. It can have no keeper.\n  To change that, stop it, and resume \
              with --clone-safe or --no-clone-safe."
         );
-        if unsaved.note("cannot save the notes", take_notes(fleet, &mut taker, &mut file)).is_some()
-        {
-            meter.noted_at = taker.notes.last_time().unwrap_or(0);
+        let noted = take_notes(fleet, &mut taker, &mut file);
+        if unsaved.note("cannot save the notes", noted) == Some(true) {
+            meter.noted_at = fleet.date();
         }
 
         let (nodes, now) = (sightings::of(survey), (began - started).as_micros() as Micros);
@@ -113,6 +114,11 @@ fn keep(args: &Args) -> anyhow::Result<()> {
         let due = Vec::from_iter(unfinished.into_iter().chain(verdict.overdue.iter().copied()));
         replacer.step(survey, &due, &mut meter);
 
+        if logged_serial.replace(survey.roster.manifest.serial)
+            != Some(survey.roster.manifest.serial)
+        {
+            log_weaknesses(&mut weaknesses, words::weaknesses(&survey.roster.manifest, &args.dir));
+        }
         meter.spares = nodes.iter().filter(|it| it.is_spare && it.answers_keeper).count();
         log_changes(&meter.verdict, &verdict);
         meter.verdict = verdict;
@@ -120,6 +126,14 @@ fn keep(args: &Args) -> anyhow::Result<()> {
         thread::sleep(ROUND.saturating_sub(began.elapsed()));
     }
     Ok(())
+}
+
+fn log_weaknesses(logged: &mut Vec<String>, now: Vec<String>) {
+    // A rebalance mends them a few shards at a time.
+    if now.len() > logged.len() {
+        now.iter().for_each(|it| tracing::warn!("{}", it.replace("\n ", "")));
+    }
+    *logged = now;
 }
 
 fn log_changes(before: &Verdict, now: &Verdict) {
@@ -133,13 +147,19 @@ fn log_changes(before: &Verdict, now: &Verdict) {
     }
 }
 
-fn take_notes(fleet: &Fleet, taker: &mut NoteTaker, file: &mut NotesFile) -> anyhow::Result<()> {
+/// Returns whether it has any new one.
+fn take_notes(fleet: &Fleet, taker: &mut NoteTaker, file: &mut NotesFile) -> anyhow::Result<bool> {
+    let before = taker.notes.clone();
     for (node, status) in fleet.survey.present() {
-        if let Some(status) = DiskStatus::of(status) {
-            taker.observe(node, status, fleet.asked_at(node));
+        if let Some(disk) = DiskStatus::of(status) {
+            // One fast clock cannot then date a disk too late.
+            let by_node = status.unix_time.saturating_sub(fleet.round_trip(node));
+            taker.observe(node, disk, fleet.asked_at(node).min(by_node));
         }
     }
-    file.save(&mut taker.notes, &fleet.survey.roster.manifest)
+    let has_news = taker.notes != before;
+    file.save(&mut taker.notes, &fleet.survey.roster.manifest)?;
+    Ok(has_news)
 }
 
 fn folder_in(dir: &Path) -> PathBuf {

@@ -1,6 +1,7 @@
 //! The file of the keeper's notes, `keeper/notes.json` in the operator's folder.
 //!
 //! It is replaced whole and needs no lock. Any version of it is safe, since an older one only has lower notes.
+//! A note outlives a move, since a salvage may go by a manifest from before that.
 
 use std::fs;
 use std::io::ErrorKind::{AlreadyExists, NotFound};
@@ -66,10 +67,6 @@ impl NotesFile {
             "the folder is now another cluster's"
         );
         notes.merge(self.read().unwrap_or_default());
-        let memberships = manifest.memberships();
-        notes.retain(|shard, node| {
-            memberships.get(usize::from(shard)).is_some_and(|it| it.is_replica(node))
-        });
         let content = Content { cluster: self.cluster.clone(), notes: notes.clone() };
         let text = serde_json::to_string(&Versioned::new(&content))? + "\n";
         if fs::read(&self.path).is_ok_and(|it| it == text.as_bytes()) {

@@ -236,7 +236,7 @@ impl Operation<'_> {
             Site {
                 rack,
                 has_named_rack: member.rack != *host,
-                notary_only: member.notary_only,
+                notary_only: self.manifest.is_notary_machine(node),
                 is_full: false,
                 tenure,
             }

@@ -62,18 +62,31 @@ fn has_quorum(
         .is_some_and(|cells| cells.cell_of(node).is_some_and(|it| test(cells, it, &votes)))
 }
 
-/// One of the node's rack comes first.
+/// One of the node's rack comes first. Only a person can bring a notary machine into the site.
 pub(super) fn choose_spare(
     survey: &Survey,
     node: NodeId,
     named: Option<NodeId>,
 ) -> anyhow::Result<NodeId> {
     let manifest = &survey.roster.manifest;
-    let rack = |it: NodeId| &manifest.nodes[usize::from(it)].rack;
     let mut spares = Vec::from_iter(manifest.spares().filter(|&it| named.is_none_or(|n| n == it)));
-    spares.sort_by_key(|&it| rack(it) != rack(node));
+    let is_remote = manifest.is_notary_machine(node) && manifest.is_off_site(node);
+    let mates = |spare| {
+        let nodes = manifest.active_node_ids().filter(|&it| !manifest.is_spare(it));
+        nodes.filter(|&it| manifest.rack(it) == manifest.rack(spare)).count()
+    };
+    spares.sort_by_cached_key(|&it| {
+        let is_unlike = manifest.is_off_site(it) != manifest.is_notary_machine(node);
+        (manifest.rack(it) != manifest.rack(node), is_unlike, mates(it))
+    });
     let mut faults = Vec::new();
     for spare in spares {
+        if is_remote && named.is_none() && !manifest.is_off_site(spare) {
+            faults.push(format!(
+                "node {spare} is in a rack that has replicas, where a notary machine would not outlast the site's loss"
+            ));
+            continue;
+        }
         match check_spare(survey, node, spare) {
             Ok(()) => return Ok(spare),
             Err(fault) => faults.push(format!("node {spare} cannot be used: {fault}")),

@@ -44,7 +44,7 @@ pub struct Args {
     /// The node's number, or that of the folder which it runs from
     #[arg(long, value_name = "I")]
     node: NodeId,
-    /// The spare [default: one of the node's rack, or else any]
+    /// The spare [default: one of the node's rack, or else any. For a notary machine, none in a rack that has replicas]
     #[arg(long, value_name = "J")]
     with: Option<NodeId>,
     #[command(flatten)]
@@ -218,6 +218,15 @@ fn report(survey: &Survey, node: NodeId, spare: NodeId) {
     println!("The spare {new}, will become node {node}, and recover its part in {shards} shards.");
     let state = if is_present(survey, node) { "is running" } else { "does not answer" };
     println!("The machine {old}, {state}. It will be shut out for good, with its disk.");
+    let mut after = Manifest::clone(&roster.manifest);
+    if after.replace(node, spare).is_ok() && after.weaknesses() != roster.manifest.weaknesses() {
+        let mut losses = Vec::from_iter(after.weaknesses().iter().map(|it| it.1.name()));
+        losses.sort_unstable();
+        losses.dedup();
+        losses.iter().for_each(|it| {
+            println!("Afterwards some shards will be less safe from a {it}'s loss.")
+        });
+    }
     if trusts_single_copies(survey) {
         println!(
             "This ASSUMES that node {node} is off and stays off, and that no other copy of the operator's folder \
@@ -278,6 +287,7 @@ fn refuse_if_outranked(survey: &Survey, node: NodeId, machine: NodeId) -> anyhow
 fn conclude(folder: &OperatorFolder, node: NodeId, args: &Args) -> anyhow::Result<()> {
     let (manifest, machine) = (&folder.manifest, folder.manifest.machine_of(node));
     println!("Node {node} now runs from {}.", folder.dir_of(node).display());
+    words::weaknesses(manifest, &args.dir).iter().for_each(|it| println!("{it}"));
     // The old machine has the spare's number.
     distrust::explain(folder, "the old machine", &BTreeSet::from([machine]))?;
     let mut fleet = Fleet::look(&args.dir)?;
@@ -315,13 +325,5 @@ fn conclude(folder: &OperatorFolder, node: NodeId, args: &Args) -> anyhow::Resul
     // Its peers may still be dialling the old machine.
     fleet.wait_until(GRACE, |survey| survey.all_broken_links().is_empty());
     println!("It has recovered its shards, and no earlier machine of node {node} is let in again.");
-    let rack = |it: NodeId| &manifest.nodes[usize::from(it)].rack;
-    let has_mates = manifest.active_node_ids().any(|it| it != node && rack(it) == rack(node));
-    if has_mates && rack(node) != rack(machine) {
-        println!(
-            "It is in another rack, so a rack's loss may stop more shards until `{}` has run.",
-            words::command("rebalance", &args.dir)
-        );
-    }
     Ok(())
 }

@@ -1,9 +1,9 @@
 //! The disks that a salvage would leave out: telling the rule of [`missing_disks`] what the survey has seen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_core::{NodeId, ShardId, Standing};
-use pawl_operator_core::missing_disks;
+use pawl_operator_core::{is_behind, missing_disks};
 
 use crate::survey::Survey;
 use crate::words;
@@ -14,6 +14,8 @@ pub enum Gap {
     Unreachable,
     Loading,
     UnreadFiles,
+    /// It has come back with an older disk than this command has seen.
+    RolledBack,
 }
 
 impl Gap {
@@ -22,7 +24,11 @@ impl Gap {
             None => Some(Gap::Unreachable),
             Some(_) if survey.membership(shard).is_notary(node) => None,
             Some(report) if report.standing == Standing::Loading => Some(Gap::Loading),
-            Some(_) => survey.is_unread(node).then_some(Gap::UnreadFiles),
+            Some(_) if survey.is_unread(node) => Some(Gap::UnreadFiles),
+            Some(now) => {
+                let seen = survey.report_at_departure(node, shard)?;
+                is_behind(now, &seen).then_some(Gap::RolledBack)
+            }
         }
     }
 
@@ -31,6 +37,7 @@ impl Gap {
             Gap::Unreachable => "unreachable, LEFT OUT",
             Gap::Loading => "has not read its disk, LEFT OUT",
             Gap::UnreadFiles => "has files that it could not read, LEFT OUT",
+            Gap::RolledBack => "ROLLED BACK since this command began",
         }
     }
 }
@@ -41,13 +48,12 @@ pub fn find(survey: &Survey, shards: &[ShardId]) -> BTreeMap<ShardId, Vec<NodeId
         let mut whole = survey.reports(shard);
         whole.retain(|it| match Gap::of(survey, it.0, shard) {
             Some(Gap::UnreadFiles) => survey.accepts_unread_disks,
-            gap => gap.is_none(),
+            Some(Gap::RolledBack) | None => true,
+            Some(Gap::Unreachable | Gap::Loading) => false,
         });
         let membership = survey.membership(shard);
-        let running = membership.members().iter().filter_map(|&node| {
-            let last = survey.report_at_departure(node, shard);
-            Some((node, last.or_else(|| is_running(survey, node, shard).then_some(None))?))
-        });
+        let running = membership.members().iter().filter(|&&it| is_running(survey, it, shard));
+        let running = running.map(|&node| (node, survey.report_at_departure(node, shard)));
         (shard, missing_disks(membership, &whole, &Vec::from_iter(running)))
     };
     shards.iter().map(of_shard).filter(|it| !it.1.is_empty()).collect()
@@ -59,7 +65,7 @@ fn is_running(survey: &Survey, node: NodeId, shard: ShardId) -> bool {
         !survey.lacks_manifest(peer)
             && survey.status(peer).is_ok_and(|it| !it.absent_peers.contains(&node))
     };
-    survey.status(node).is_ok() || survey.membership(shard).members().iter().any(reaches_it)
+    survey.has_run(node) || survey.membership(shard).members().iter().any(reaches_it)
 }
 
 pub fn refusal(survey: &Survey, missing: &BTreeMap<ShardId, Vec<NodeId>>) -> String {
@@ -70,13 +76,20 @@ pub fn refusal(survey: &Survey, missing: &BTreeMap<ShardId, Vec<NodeId>>) -> Str
         }
     }
     let advice = String::from_iter(by_gap.into_iter().map(|(gap, nodes)| {
+        let causes = String::from_iter(BTreeSet::from_iter(nodes.iter().filter_map(|&node| {
+            Some(format!("    Node {node}: {}.\n", survey.status(node).err()?))
+        })));
         let nodes = words::some("node", nodes);
         match gap {
             Gap::Unreachable => format!(
-                "  This command cannot reach {nodes}, which ran after it began. Mend that, and run this again.\n"
+                "  This command cannot reach {nodes}, which ran after it began. Mend that, and run this again.\n{causes}"
             ),
             Gap::Loading => format!(
                 "  The disk of {nodes} is still being read. Wait for it, or mend it if it hangs, and run this again.\n"
+            ),
+            Gap::RolledBack => format!(
+                "  The disk of {nodes} is older than it was when this command began. Put the later disk back before \
+                 you run this again, since the next run cannot tell.\n"
             ),
             Gap::UnreadFiles => format!(
                 "  Some files could not be read. Mend what the logs of {nodes} say of their disks, restart them, and \

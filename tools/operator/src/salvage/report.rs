@@ -2,9 +2,9 @@
 //!
 //! It has a line for each kind of finding, and not for each shard, so that a warning is never scrolled away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{NodeId, Report, ShardId, Standing};
+use pawl_core::{NodeId, QuorumRule, Report, ShardId, Standing};
 use pawl_operator_core::{Loss, Notes, proof_of_loss};
 
 use super::OtherHistory;
@@ -43,7 +43,7 @@ fn show_proven_losses(
     notes: &Notes,
     shards: &[ShardId],
 ) -> usize {
-    let (mut stopped, mut too_few) = (Vec::new(), Vec::new());
+    let (mut stopped, mut too_few, mut moved) = (Vec::new(), Vec::new(), Vec::new());
     for &shard in shards {
         let ledger = &ledgers.shards()[usize::from(shard)];
         match proof_of_loss(ledger, notes, survey.membership(shard), &survey.copies(shard)) {
@@ -51,10 +51,11 @@ fn show_proven_losses(
                 stopped.push((shard, words::planned_stop(ledger.stopped_at())))
             }
             Some(Loss::TooFewIntact(nodes)) => too_few.push((shard, nodes)),
+            Some(Loss::FromBeforeMove) => moved.push(shard),
             None => {}
         }
     }
-    let count = stopped.len() + too_few.len();
+    let count = stopped.len() + too_few.len() + moved.len();
     for (stop, shards) in words::group(stopped) {
         println!(
             "That is KNOWN TO BE FALSE for {}: no copy matches {stop}.\n\
@@ -73,6 +74,13 @@ fn show_proven_losses(
             words::some("node", too_few.iter().flat_map(|it| it.1.clone()))
         );
     }
+    if !moved.is_empty() {
+        println!(
+            "That is NOT ENOUGH for {}: the keeper's notes show a move that neither this folder nor\n\
+             any node in sight has. Expect to lose acknowledged writes, unless you start the nodes on later disks.",
+            words::some("shard", moved)
+        );
+    }
     if count > 0 {
         println!("To salvage all the same takes --accept-loss.");
     }
@@ -84,13 +92,6 @@ pub fn show_copies(survey: &Survey, shards: &[ShardId]) {
     match shards {
         &[shard] => show_each_copy(survey, shard),
         _ => show_summary(survey, shards),
-    }
-    let moving = shards.iter().copied().filter(|&it| survey.membership(it).moving().is_some());
-    if moving.clone().next().is_some() {
-        let moving = words::some("shard", moving);
-        println!(
-            "  In the move of {moving}, what is assumed below is assumed of the old replicas."
-        );
     }
     let missing = missing::find(survey, shards);
     if !missing.is_empty() {
@@ -185,6 +186,7 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, notes: &Notes, shard
             words::some("shard", shards)
         );
     }
+    show_disks_relied_on(survey, shards);
     if show_proven_losses(survey, ledgers, notes, shards) < shards.len() {
         let later = if notes.is_empty() { "" } else { " beyond the keeper's notes" };
         println!(
@@ -216,6 +218,33 @@ pub fn show_assumptions(survey: &Survey, ledgers: &Ledgers, notes: &Notes, shard
         println!(
             "A reset or an erasure that was cut short will take effect in {}.",
             words::some("shard", resetting)
+        );
+    }
+}
+
+/// They are the replicas that reads go to, and their racks are those of the quorums.
+fn show_disks_relied_on(survey: &Survey, shards: &[ShardId]) {
+    let (mut disks, mut hidden_mates) = (Vec::new(), Vec::new());
+    for &shard in shards {
+        let (side, copies) = (survey.membership(shard).side(), survey.copies(shard));
+        let mut nodes =
+            Vec::from_iter(copies.iter().map(|it| it.0).filter(|it| side.replicas().contains(it)));
+        nodes.sort_unstable();
+        for (at, &one) in nodes.iter().enumerate().filter(|_| side.rule() == QuorumRule::ByRack) {
+            let rack = |node| survey.roster.manifest.rack(node);
+            let is_hidden =
+                |&&other: &&NodeId| side.rack(one) == side.rack(other) && rack(one) != rack(other);
+            hidden_mates
+                .extend(nodes[..at].iter().filter(is_hidden).map(|&other| (shard, [other, one])));
+        }
+        disks.extend(nodes);
+    }
+    println!("It relies on the disks of {}.", words::list("node", BTreeSet::from_iter(disks)));
+    for ([one, other], shards) in words::group(hidden_mates) {
+        println!(
+            "In {}, nodes {one} and {other} count as ONE rack, as they were when the quorums were made.\n\
+             Those two disks alone are not enough.",
+            words::some("shard", shards)
         );
     }
 }

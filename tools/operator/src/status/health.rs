@@ -7,6 +7,7 @@ use pawl_core::{
 };
 use pawl_operator_core::Ledger;
 use pawl_plan::CloneGuard;
+use pawl_trust::Weakness;
 use pawl_wire::Alarm;
 use serde::Serialize;
 
@@ -41,6 +42,8 @@ pub struct Health {
     pub(super) cuts: Option<String>,
     #[serde(skip)]
     pub(super) racks: String,
+    #[serde(skip)]
+    pub(super) weaknesses: Vec<String>,
     /// The nodes that answer can make a planned stop, or confirm the one that is on record.
     #[serde(skip)]
     can_stop: bool,
@@ -61,6 +64,9 @@ pub(super) struct Shard {
     /// The most that any serving replica holds, deleted ones included.
     pub registers: u64,
     pub clone_safe: bool,
+    /// The losses that it survives less well than it was placed to.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub weakened: Vec<Weakness>,
     /// The members that wait for `pawl readmit`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unadmitted: Vec<NodeId>,
@@ -164,6 +170,10 @@ impl Health {
         let ledgers = operator.map(Ledgers::read).transpose()?;
         let ledger = |shard| ledgers.as_ref().map(|all| &all[usize::from(shard)]);
         let shard = |shard: ShardId| Shard::of(survey, &cells, shard, ledger(shard), is_old);
+        let mut shards = Vec::from_iter(folder.manifest.shard_ids().map(shard));
+        for (shard, weakness) in folder.manifest.weaknesses() {
+            shards[usize::from(shard)].weakened.push(weakness);
+        }
         let can_stop = |shard| {
             let is_stopped = ledger(shard).is_some_and(|it| it.stopped().is_some());
             survey.is_remembered(shard) || (is_stopped && survey.has_write_quorum(shard))
@@ -175,10 +185,11 @@ impl Health {
             votes: planned.and_then(|it| Votes::of(it, &cells)),
             awaits_guard: guard == Some(CloneGuard::Undecided)
                 && guard != Some(CloneGuard::default_for(&folder.manifest, &folder.addresses)),
-            shards: folder.manifest.shard_ids().map(shard).collect(),
+            shards,
             nodes: folder.manifest.active_node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
             racks: words::racks(&folder.manifest),
+            weaknesses: words::weaknesses(&folder.manifest, &folder.dir),
             lost_command: words::command("lost", &folder.dir),
             kept: crate::redo::describe_kept(survey),
             cuts: reach::describe(survey.all_broken_links()),
@@ -257,6 +268,7 @@ impl Shard {
             kept_values: survey.reports(shard).iter().map(|it| it.1.kept_values).max().unwrap_or(0),
             registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
             clone_safe: survey.is_clone_safe(),
+            weakened: Vec::new(),
             unadmitted: waiting.copied().filter(|&node| membership.contains(node)).collect(),
             disks_behind: survey.disks_behind(shard),
             moving,

@@ -22,6 +22,7 @@ impl Display for Health {
         self.write_builds(f)?;
         write!(f, "\n{}", self.racks)?;
         self.write_spares(f)?;
+        self.weaknesses.iter().try_for_each(|it| write!(f, "\n{it}"))?;
         if self.shards.iter().any(|shard| shard.clone_safe) {
             write!(f, "\nThe cluster is clone-safe.")?;
         }

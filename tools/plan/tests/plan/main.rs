@@ -13,6 +13,7 @@ mod summaries;
 mod tls;
 mod upgrading;
 mod users;
+mod weaknesses;
 
 use std::{fs, path::Path};
 

@@ -79,6 +79,7 @@ fn status(incarnation: Incarnation, reports: Vec<Report>) -> Status {
         flushed: 0,
         absent_peers: Vec::new(),
         traffic: Default::default(),
+        unix_time: 0,
         process: crate::Process::new(0, incarnation, 0).report(0),
     }
 }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-pub use self::side::{NOTARIES, QuorumRule, Side, UnsoundMembership};
+pub use self::side::{Harm, NOTARIES, QuorumRule, Side, UnsoundMembership};
 
 /// A node's number in the manifest. Links authenticate it; an address never stands in for it.
 pub type NodeId = u16;

@@ -49,6 +49,14 @@ pub struct Side {
     rule: QuorumRule,
 }
 
+/// What the loss of some members does to a shard, from the least harm up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    Nothing,
+    StopsWrites,
+    Halts,
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnsoundMembership {
     #[error("a shard needs from 3 to {MAX_REPLICAS} replicas, not {0}")]
@@ -148,6 +156,19 @@ impl Side {
         };
         count(self.replicas(), &has).saturating_sub(harmless)
             + count(self.notaries(), &has).saturating_sub(NOTARY_QUORUM - 1)
+    }
+
+    /// The worst that the loss of one rack does, if the members stand in these racks.
+    pub fn harm_of_a_rack<R: PartialEq>(&self, rack_of: impl Fn(NodeId) -> R) -> Harm {
+        let without_rack_of = |&lost: &NodeId| {
+            let is_up = |node| rack_of(node) != rack_of(lost);
+            match (self.is_write_quorum(is_up), self.is_read_quorum(is_up)) {
+                (true, _) => Harm::Nothing,
+                (false, true) => Harm::StopsWrites,
+                (false, false) => Harm::Halts,
+            }
+        };
+        self.members.iter().map(without_rack_of).fold(Harm::Nothing, Harm::max)
     }
 
     fn replica_racks(&self, has: &impl Fn(NodeId) -> bool) -> impl Iterator<Item = RackId> {

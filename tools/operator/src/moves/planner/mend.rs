@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use pawl_core::NodeId;
 
+use super::Scope;
 use super::draft::{Draft, Role, Seats};
 use super::flaws::Grave;
-use super::{Scope, Tenure};
 
 /// A shard is offered only the least loaded nodes, so that a large cluster is planned quickly.
 const OFFERED: usize = 32;
@@ -55,7 +55,7 @@ fn improvement(draft: &Draft, shard: usize, tolerated: Grave) -> Option<Seats> {
 fn replacements(draft: &Draft, shard: usize) -> Vec<Change> {
     let (request, seats) = (draft.request, draft.seats(shard));
     let is_full = request.vacancies(shard, seats) == 0;
-    let may_go = |old: &&NodeId| is_full || request.site(**old).tenure != Tenure::Staying;
+    let may_go = |old: &&NodeId| is_full || request.must_give_up(**old, seats);
     let mut changes = Vec::new();
     for (role, sitting) in [(Role::Replica, &seats.replicas), (Role::Notary, &seats.notaries)] {
         for free in offered(draft, seats, role) {

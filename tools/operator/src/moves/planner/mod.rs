@@ -14,7 +14,7 @@ mod route;
 #[cfg(test)]
 mod tests;
 
-use pawl_core::{NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side};
+use pawl_core::{Harm, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side};
 
 pub use self::cells::plan;
 use self::draft::{Draft, Seats};
@@ -135,8 +135,7 @@ fn held_back(mut draft: Draft) -> Vec<ShardId> {
 
 /// Whether the shard would go on writing while any one rack was off.
 pub fn outlasts_a_rack(side: &Side) -> bool {
-    let outlasts = |&lost| side.is_write_quorum(|node| side.rack(node) != side.rack(lost));
-    side.members().iter().all(outlasts)
+    side.harm_of_a_rack(|node| side.rack(node)) == Harm::Nothing
 }
 
 impl Request<'_> {
@@ -166,9 +165,15 @@ impl Request<'_> {
         self.notaries.unwrap_or(self.sides[shard].notaries().len())
     }
 
-    /// The seats that are empty, or that a leaver has.
+    /// Release 0.5.0 could give replicas to a notary machine's successor.
+    fn must_give_up(&self, node: NodeId, seats: &Seats) -> bool {
+        let site = self.site(node);
+        site.tenure != Tenure::Staying || (site.notary_only && seats.replicas.contains(&node))
+    }
+
+    /// The seats that are empty, or that must be given up.
     fn vacancies(&self, shard: usize, seats: &Seats) -> usize {
-        let leavers = seats.members().filter(|&node| self.site(node).tenure != Tenure::Staying);
+        let leavers = seats.members().filter(|&node| self.must_give_up(node, seats));
         leavers.count() + self.notaries_for(shard) - seats.notaries.len()
     }
 

@@ -17,14 +17,6 @@ enum Priority {
     Racks,
 }
 
-/// What the loss of one rack can do to a shard, from the least harm up.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Harm {
-    Nothing,
-    StopsWrites,
-    Halts,
-}
-
 /// `None` if there are too few nodes to spare. The route is a safe one if either order gives that.
 pub fn to(request: &Request, shard: usize, target: &Seats) -> Option<Vec<Side>> {
     let is_safe = |route: &Vec<Side>| is_safe(request, shard, route);
@@ -38,21 +30,9 @@ pub fn to(request: &Request, shard: usize, target: &Seats) -> Option<Vec<Side>> 
 /// Whether no step would fare worse in the loss of a rack than both the start and the end.
 pub fn is_safe(request: &Request, shard: usize, route: &[Side]) -> bool {
     let Some((last, steps)) = route.split_last() else { return true };
-    let harm = |side| harm(request, side);
+    // By the racks as they are now named, which an old side may not know.
+    let harm = |side: &Side| side.harm_of_a_rack(|node| request.site(node).rack);
     steps.iter().all(|step| harm(step) <= harm(&request.sides[shard]).max(harm(last)))
-}
-
-/// It goes by the racks as they are now named, which an old side may not know.
-fn harm(request: &Request, side: &Side) -> Harm {
-    let without_rack_of = |&lost: &NodeId| {
-        let is_up = |node| request.site(node).rack != request.site(lost).rack;
-        match (side.is_write_quorum(is_up), side.is_read_quorum(is_up)) {
-            (true, _) => Harm::Nothing,
-            (false, true) => Harm::StopsWrites,
-            (false, false) => Harm::Halts,
-        }
-    };
-    side.members().iter().map(without_rack_of).fold(Harm::Nothing, Harm::max)
 }
 
 fn walk(request: &Request, shard: usize, target: &Seats, priority: Priority) -> Option<Vec<Side>> {

@@ -28,7 +28,7 @@ pub fn with_voters<'a>(
         for Voter { node, votes, .. } in
             voters.iter_mut().filter(|it| only_notaries.contains(&it.node))
         {
-            *votes += u8::from(are_few || manifest.nodes[usize::from(*node)].notary_only);
+            *votes += u8::from(are_few || manifest.is_notary_machine(*node));
         }
         outvote_largest_rack(&mut voters);
         Cell { nodes, voters }

@@ -290,6 +290,20 @@ fn notary_only_nodes_take_the_notaries_and_no_replica() {
 }
 
 #[test]
+fn notary_machines_that_were_given_replicas_give_them_up_and_take_back_the_notaries() {
+    for site in ["abcdefghij", "aaabbbccc", "aabbcc"] {
+        let mut cluster = Cluster::planned(&format!("{site}xyz"), 20, None);
+        let remote = site.len()..site.len() + 3;
+        cluster.sites[remote.clone()].iter_mut().for_each(|it| it.notary_only = true);
+        cluster.follow(Scope::Everything, None).unwrap();
+        for node in remote {
+            let loads = [Side::replicas, Side::notaries].map(|role| cluster.load(node, role));
+            assert_eq!(loads, [0, 20], "node {node} beside {site}");
+        }
+    }
+}
+
+#[test]
 fn a_new_node_keeps_to_few_peers() {
     let mut cluster = Cluster::planned(&".".repeat(40), 400, Some(0));
     cluster.sites.extend(sites("."));

@@ -14,22 +14,14 @@ def scenario(rig):
     rig.form([*SITE, "x notary", "y notary", "z notary"], shards=20)
     site = list(range(len(SITE)))
     for old, rack, new in [] if CONTROL else [(10, "x", 13), (11, "y", 14)]:
-        # A spare cannot be made a notary today. If it can, that is the right way.
-        if rig.pawl("add", ip(new), "--rack", rack, "--spare", "--notary")[0] != 0:
-            rig.must("add", ip(new), "--rack", rack, "--spare")
+        rig.must("add", ip(new), "--rack", rack, "--spare")
         rig.install(new)
         rig.start(new)
         rig.await_listening(new)
         rig.kill(old)
-        code, text = rig.pawl("replace", "--node", old, "--yes")
-        if code != 0 or "notary" in text:
-            say("replace refused, or warned:", text)
-            return False
+        rig.must("replace", "--node", old, "--yes")
         rig.nodes = [new if it == old else it for it in rig.nodes]
-    code, text = rig.pawl("rebalance", "--yes", "--at-once", 20)
-    print(text)
-    if code != 0 or "notary machine" in text or "site" in text:
-        return False
+    print(rig.must("rebalance", "--yes", "--at-once", 20))
     assert until(lambda: all(rig.ready(it, "/readyz/disk") for it in rig.nodes), 30)
     status = rig.status()
     racks = {it["node"]: it["rack"] for it in status["nodes"]}

@@ -19,6 +19,7 @@ def scenario(rig):
     time.sleep(1)
     rig.kill(*rig.nodes)
     rig.restore("old", *OLD)
+    rig.snapshot("latest", 4)
     rig.start(*rig.nodes)
     rig.await_listening(*rig.nodes)
     time.sleep(2)
@@ -35,10 +36,15 @@ def scenario(rig):
     words = ("digest", "restart", "Salvaged", "error")
     print("".join(it for it in rig.log("salvage").splitlines(True) if any(word in it for word in words)))
     if code != 0:
-        return False
+        say("the operator puts the later disk back")
+        rig.kill(4)
+        rig.restore("latest", 4)
+        rig.start(4)
+        rig.await_listening(4)
+        rig.must("salvage", "--yes")
     reply = rig.ask(0, "PAWL.GET", "key", seconds=10)
     say("after the salvage:", reply)
-    return reply == [1, "retired"]
+    return reply != [2, "current"]
 
 
 main(scenario, 140)

@@ -12,6 +12,8 @@ use crate::{Server, shard_of, slot, writes};
 /// What a reply depends on, beside the outcomes.
 pub struct Asked {
     pub verb: Keyed,
+    /// 0 unless it is a write with a version.
+    pub version: u64,
     /// It is a `SET` with `GET`.
     pub returns_old: bool,
     /// The fields that a read names. They are encoded, so that many short ones take little memory.
@@ -35,7 +37,8 @@ pub fn parse(
 ) -> Result<(Asked, Operations), Refusal> {
     let mut write = writes::parse(command, &arguments[1..])?;
     let returns_old = matches!(write, Some((_, Command::PutIf { returns_old: true, .. })));
-    let mut asked = Asked { verb: command, returns_old, names: Box::default() };
+    let version = write.as_ref().map_or(0, |&(version, _)| version);
+    let mut asked = Asked { verb: command, version, returns_old, names: Box::default() };
     if matches!(command, Keyed::Hget | Keyed::Hmget | Keyed::Hexists) {
         writes::check_names(&arguments[1..])?;
         asked.names = borsh::to_vec(&arguments[1..]).expect("it is plain data").into();

@@ -39,7 +39,7 @@ pub use denial::{Denial, DenialReason};
 pub use diagnostics::{CommandOutline, Diagnostics, HotKey, MAX_SLOW_COMMANDS, SlowCommand};
 pub use direct::Replicas;
 pub use frames::{ClientMap, DIRECT_FORMAT, Frame, Welcome, decode_frame, encode_frame};
-pub use hang_up::Activity;
+pub use hang_up::{Activity, HangUp};
 pub use pawl_core::{Binding, Epochs};
 pub use refusal::{Refusal, TOO_MANY_CLIENTS};
 pub use server::{Identity, Isolation, Server, Topology};

@@ -44,6 +44,10 @@ pub enum Refusal {
     #[error("TRYAGAIN this write may have waited too long to be read; nothing was written")]
     HeldUp,
     #[error(
+        "TRYAGAIN this connection was closed before the reply, so a write needs a version; nothing was written"
+    )]
+    HungUp,
+    #[error(
         "TRYAGAIN this connection may be older than a reset, so connect again; nothing was written"
     )]
     Outdated,
@@ -202,7 +206,7 @@ impl Refusal {
             Halted, NoQuorum, Outdated, Overloaded, PartlyDeleted, Uncertain, Withdrawn,
         };
         matches!(self, NoQuorum(_) | Outdated | Overloaded | Withdrawn | Halted(_) | Uncertain(_))
-            || matches!(self, Refusal::HeldUp)
+            || matches!(self, Refusal::HeldUp | Refusal::HungUp)
             || matches!(self, PartlyDeleted(rest) if rest.is_open())
     }
 

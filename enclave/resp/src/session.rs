@@ -23,6 +23,7 @@ use crate::command::{Command, Keyed, Listed, Local, Verb, is};
 use crate::connection::Connection;
 use crate::diagnostics::CommandOutline;
 use crate::direct::Direct;
+use crate::hang_up::HangUp;
 use crate::hold_up::HoldUp;
 use crate::keyed::Operations;
 use crate::pipeline::{Pipeline, Plan, Shape, Verdict};
@@ -50,7 +51,9 @@ pub struct Session {
     is_password_checked: Option<bool>,
     /// A `PAWL.WATCH` has no reply yet. The pipeline is empty meanwhile.
     is_watching: bool,
-    /// See [`crate::hang_up`].
+    /// These three are for [`crate::hang_up`].
+    hang_up: HangUp,
+    has_written: bool,
     are_writes_paused: bool,
     /// A read's turn has come while `out` was long.
     has_reads_to_resume: bool,
@@ -120,6 +123,8 @@ impl Session {
             place: 0,
             is_password_checked: None,
             is_watching: false,
+            hang_up: HangUp::None,
+            has_written: false,
             are_writes_paused: false,
             has_reads_to_resume: false,
             hold_up: HoldUp::NONE,
@@ -216,6 +221,8 @@ impl Session {
                 keys.try_for_each(|key| keyed::check_access(login, shape.writes, key))
             }) {
                 Verdict::Refuse(refusal)
+            } else if let Some(refusal) = refusal_after(self.hang_up, operations) {
+                Verdict::Refuse(refusal)
             } else if shape.writes && self.are_writes_paused {
                 Verdict::Wait
             } else if !shape.writes && out.len() >= MAX_UNSENT_BYTES {
@@ -242,6 +249,9 @@ impl Session {
                         {
                             self.turned_away = Some(TurnedAway::Outdated);
                             Refusal::Outdated
+                        }
+                        Refusal::NoQuorum(_) if self.hang_up.calls_off(asked.version) => {
+                            refusal_for(self.hang_up)
                         }
                         refusal => refusal,
                     })
@@ -390,6 +400,24 @@ impl Session {
 
     pub fn is_held_up(&self) -> bool {
         self.pipeline.holds_writes()
+    }
+
+    pub fn hang_up(&self) -> HangUp {
+        self.hang_up
+    }
+
+    /// The server must call off the writes that it has begun, if [`HangUp::calls_off`] now says so.
+    pub fn on_hang_up(&mut self, hang_up: HangUp) {
+        self.hang_up = self.hang_up.max(hang_up);
+    }
+
+    pub(crate) fn refuses_all_writes(&self) -> bool {
+        self.is_held_up() || self.hang_up == HangUp::Full
+    }
+
+    /// Whether it has ever sent a write.
+    pub(crate) fn has_written(&self) -> bool {
+        self.has_written
     }
 
     pub fn are_writes_paused(&self) -> bool {
@@ -624,6 +652,7 @@ impl Session {
         }
         self.check_multi(command, is_alone)?;
         command.check_arity(arguments)?;
+        self.has_written |= command.writes();
         let shards = server.shard_count();
         match command.verb {
             Verb::Scan(_) | Verb::Watch if let Some(cause) = server.refuse_as_unconnected() => {
@@ -731,22 +760,15 @@ impl Session {
         let (writes, reads) = (verb.writes(), verb.reads(arguments));
         let shape = Shape { writes, reads, argument_bytes, kept_bytes };
         if let Some(refusal) = self.reason_to_put_off(verb, arguments, server) {
-            let was_barred = matches!(
-                refusal,
-                Refusal::BehindRefusal | Refusal::BehindHalt | Refusal::OutOfOrder
-            );
-            if self.pipeline.is_empty() {
-                self.pipeline.bar(keys, was_barred);
-                return Err(refusal.into());
-            }
-            self.pipeline.start(Running::PutOff(refusal), Operations::new(), server);
-            self.pipeline.bar(keys, was_barred);
-            return Ok(());
+            return self.put_off(keys, refusal, server);
         } else if !self.pipeline.admits(keys, shape, server) {
             return Err(NotRun::Yet);
         }
         let login = &self.connection.login;
         let (asked, mut operations) = keyed::parse(verb, arguments, login, server)?;
+        if let Some(refusal) = refusal_after(self.hang_up, &operations) {
+            return self.put_off(keys, refusal, server);
+        }
         // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
         let needs_rights = verb.writes() && operations.len() > 1 && server.is_proxy();
         let mut plan = if needs_rights { Plan::ReadFirst } else { Plan::Run };
@@ -764,6 +786,23 @@ impl Session {
             }
         }
         self.pipeline.queue(Running::Keyed(asked), shape, operations, plan, server);
+        Ok(())
+    }
+
+    fn put_off(
+        &mut self,
+        keys: &[&[u8]],
+        refusal: Refusal,
+        server: &mut impl Server,
+    ) -> Result<(), NotRun> {
+        let was_barred =
+            matches!(refusal, Refusal::BehindRefusal | Refusal::BehindHalt | Refusal::OutOfOrder);
+        if self.pipeline.is_empty() {
+            self.pipeline.bar(keys, was_barred);
+            return Err(refusal.into());
+        }
+        self.pipeline.start(Running::PutOff(refusal), Operations::new(), server);
+        self.pipeline.bar(keys, was_barred);
         Ok(())
     }
 
@@ -840,6 +879,17 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// For a command that has not begun.
+fn refusal_after(hang_up: HangUp, operations: &Operations) -> Option<Refusal> {
+    let is_called_off = |(_, it): &(_, Operation)| it.is_write() && hang_up.calls_off(it.version());
+    operations.first().is_some_and(is_called_off).then(|| refusal_for(hang_up))
+}
+
+/// A client that has hung up in full reads this only if it has closed its half after a long wait.
+fn refusal_for(hang_up: HangUp) -> Refusal {
+    if hang_up == HangUp::Full { Refusal::HeldUp } else { Refusal::HungUp }
 }
 
 impl From<Refusal> for Running {

@@ -4,6 +4,7 @@
 //! as well once it is late, so no node can hold it up.
 
 mod asked;
+mod caller;
 mod context;
 mod cover;
 mod dials;
@@ -24,6 +25,7 @@ use pawl_core::{
 use slab::Slab;
 
 pub use self::asked::Asked;
+pub use self::caller::Caller;
 use self::context::Context;
 use self::dials::Dials;
 use self::nodes::Nodes;
@@ -178,6 +180,20 @@ impl DirectClient {
         now: Micros,
         out: &mut dyn Calls,
     ) {
+        self.submit_for(None, ticket, shard, operation, now, out);
+    }
+
+    /// The same, for a write whose caller may give up. No copy of it leaves after that, but one that has left may
+    /// still give its outcome.
+    pub fn submit_for(
+        &mut self,
+        caller: Option<Caller>,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
         let mut place = match &operation {
             Operation::Read { key } => self.rounds.place(key),
             _ => Place::Begin,
@@ -208,7 +224,7 @@ impl DirectClient {
         }
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
         let mut task = Task::new(id, ticket, shard, operation, self.deadline, now);
-        task.time_in_doubt = self.time_in_doubt;
+        (task.time_in_doubt, task.caller) = (self.time_in_doubt, caller);
         if let (Place::Hold, Some(key)) = (place, task.read_key()) {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
@@ -254,14 +270,6 @@ impl DirectClient {
         self.nodes.on_reply(from, id, now);
         if let Some(slot) = self.slot_of(id) {
             self.step(slot, now, out, |task, context| task.on_reply(from, Some(outcome), context));
-        }
-    }
-
-    /// To be called before an offer is handed over. It is not accepted if its write's caller has given up.
-    pub fn call_off_if(&mut self, id: CallId, has_given_up: impl FnOnce(Ticket) -> bool) {
-        if let Some(slot) = self.slot_of(id).filter(|&it| has_given_up(self.tasks[it].0.tickets[0]))
-        {
-            self.tasks[slot].0.call_off();
         }
     }
 

@@ -11,7 +11,7 @@ use pawl_core::{
 };
 
 use super::nodes::Fault;
-use super::{Context, Hedged};
+use super::{Caller, Context, Hedged};
 
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
@@ -22,6 +22,7 @@ const READS_PER_WRITE: Micros = 6;
 #[derive(Clone)]
 pub(super) struct Relay {
     operation: Operation,
+    caller: Option<Caller>,
     /// The nodes that have a copy and have not replied.
     awaited: Voters,
     /// The nodes whose copies are older than the one that may store. Their replies are ignored, and until then they
@@ -52,9 +53,10 @@ pub(super) struct Relay {
 }
 
 impl Relay {
-    pub fn begin(operation: Operation, context: &mut Context) -> Relay {
+    pub fn begin(operation: Operation, caller: Option<Caller>, context: &mut Context) -> Relay {
         let mut relay = Relay {
             operation,
+            caller,
             awaited: Voters::default(),
             superseded: Voters::default(),
             accepted: Accepted::default(),
@@ -120,7 +122,7 @@ impl Relay {
             Some(step @ (Outcome::Epoch(_) | Outcome::Offer(_) | Outcome::Resolved(_))) => {
                 self.verdict = None;
                 if self.is_over || self.go_on(from, step, context).is_none() {
-                    (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
+                    self.send_no_more();
                 }
                 return;
             }
@@ -223,6 +225,9 @@ impl Relay {
         let Operation::Write(write) = &mut self.operation else { unreachable!("it is a write") };
         if let Outcome::Offer(offer) = reply {
             let period = context.admit(offer.period)?;
+            if self.caller.as_ref().is_some_and(Caller::has_given_up) {
+                return None;
+            }
             let acceptance = self.accepted.accept(write, Offer { period, ..*offer })?;
             self.supersede_copies();
             self.offerer = Some(node);
@@ -234,6 +239,12 @@ impl Relay {
             self.send_copy(Some(node), context);
         }
         Some(())
+    }
+
+    /// It ends once the copies that are out have, as a refusal unless one of them may have been stored.
+    fn send_no_more(&mut self) {
+        self.verdict.get_or_insert(Outcome::Failed(Failure::NoQuorum));
+        self.due_at = None;
     }
 
     fn supersede_copies(&mut self) {
@@ -312,6 +323,9 @@ impl Relay {
     }
 
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
+        if self.caller.as_ref().is_some_and(Caller::has_given_up) {
+            return self.send_no_more();
+        }
         let is_listing = matches!(self.operation, Operation::List { .. });
         let mut taken = self.taken();
         if is_listing {

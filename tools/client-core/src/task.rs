@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::reading::Reading;
 use super::relay::Relay;
-use super::{Asked, Context};
+use super::{Asked, Caller, Context};
 
 /// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
@@ -40,6 +40,8 @@ pub(super) struct Task {
     operation: Operation,
     /// The caller's limit: a write may be stored only in this epoch, or in another of its era.
     pub last_epoch: Option<Period>,
+    /// Until its relay has it.
+    pub caller: Option<Caller>,
     pub asked: Asked,
     reading: Option<Reading>,
     relay: Option<Box<Relay>>,
@@ -74,6 +76,7 @@ impl Task {
             watch_at: now.saturating_add(DEADLINE / 2),
             operation,
             last_epoch,
+            caller: None,
             asked: Asked::default(),
             reading: None,
             relay: None,
@@ -107,7 +110,10 @@ impl Task {
             Operation::Read { key } => {
                 self.reading = Some(Reading::begin(key.clone(), first, context));
             }
-            operation => self.relay = Some(Box::new(Relay::begin(operation.clone(), context))),
+            operation => {
+                let relay = Relay::begin(operation.clone(), self.caller.take(), context);
+                self.relay = Some(Box::new(relay));
+            }
         }
         None
     }
@@ -133,10 +139,6 @@ impl Task {
                 self.longest_wait = self.longest_wait.max(self.time_in_doubt);
             }
         }
-    }
-
-    pub fn call_off(&mut self) {
-        (self.longest_wait, self.time_in_doubt) = (0, 0);
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {

@@ -2,12 +2,11 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pawl_client_core::{Asked, DirectCounts};
+use pawl_client_core::{Asked, Caller, DirectCounts};
 use pawl_core::{
     BUCKETS, Command, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Micros,
     NodeId, Operation, Outcome, Period, Record, RoundTrips, ShardId, Tag, Timings, Value, Write,
@@ -15,7 +14,7 @@ use pawl_core::{
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::driver::{Caller, Driver, Request};
+use crate::driver::{Driver, Reply, Request};
 use crate::epochs::Epochs;
 use crate::watching::Order;
 use crate::{Config, ConnectError, Error};
@@ -55,16 +54,13 @@ pub struct Stats {
     pub connected: usize,
 }
 
-/// An operation that has begun. Dropping this does not call it off.
+/// An operation that has begun. Dropping this [calls it off](Pending::call_off).
 pub struct Pending {
     outcome: Option<oneshot::Receiver<(Outcome, Asked)>>,
     asked: Asked,
     /// Only a write has one.
-    is_called_off: Option<Arc<AtomicBool>>,
+    caller: Option<Caller>,
 }
-
-/// A write that is called off when its caller stops waiting.
-struct Awaited(Pending);
 
 impl Client {
     /// Returns once one node has let it in and the others have had a moment to. From then on it
@@ -200,13 +196,24 @@ impl Client {
     /// # Panics
     /// Unless `shard` is below [`Client::shard_count`]. The client and its clones go on working.
     pub fn begin(&self, shard: ShardId, operation: Operation) -> Pending {
+        self.begin_for(shard, operation, || false)
+    }
+
+    /// The same, for a client that may leave unnoticed. A write is [called off](Pending::call_off) once `has_left`
+    /// says so. That is asked on the client's own task, before each copy is sent, and must not block.
+    pub fn begin_for(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+        has_left: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Pending {
         assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
         let (reply, outcome) = oneshot::channel();
-        let is_called_off = operation.is_write().then(Arc::default);
-        let caller = Caller { reply, has_given_up: is_called_off.clone() };
-        let request = Request { shard, operation, made_at: Instant::now(), caller };
+        let caller = operation.is_write().then(|| Caller::new(has_left));
+        let (made_at, reply) = (Instant::now(), Reply(reply));
+        let request = Request { shard, operation, made_at, caller: caller.clone(), reply };
         let outcome = self.requests.try_send(request).ok().map(|()| outcome);
-        Pending { outcome, asked: Asked::default(), is_called_off }
+        Pending { outcome, asked: Asked::default(), caller }
     }
 
     /// The latest epoch that a shard has been seen in, or else the first. A write that is begun with it as its last
@@ -282,8 +289,7 @@ impl Client {
 
     async fn write(&self, key: &[u8], version: u64, command: Command) -> Result<Outcome, Error> {
         let (shard, key) = self.locate(key)?;
-        let mut write = Awaited(self.begin(shard, Write::of(&key, version, command).into()));
-        Ok((&mut write.0).await)
+        Ok(self.begin(shard, Write::of(&key, version, command).into()).await)
     }
 
     pub(crate) fn locate(&self, key: &[u8]) -> Result<(ShardId, Key), Error> {
@@ -310,16 +316,16 @@ impl Pending {
         self.asked
     }
 
-    /// A write with no version will replace none that begins after this, though it may still take effect.
-    /// Its outcome follows as usual.
+    /// A write may still take effect. But it will undo no reset that begins after this, and replace no such write
+    /// unless that has a lower version. Its outcome follows as usual.
     pub fn call_off(&self) {
-        self.is_called_off.iter().for_each(|it| it.store(true, SeqCst));
+        self.caller.iter().for_each(Caller::call_off);
     }
 }
 
-impl Drop for Awaited {
+impl Drop for Pending {
     fn drop(&mut self) {
-        self.0.call_off();
+        self.call_off();
     }
 }
 

@@ -7,12 +7,11 @@ use std::io;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pawl_client_core::{Asked, DirectClient, LinkChange};
+use pawl_client_core::{Asked, Caller, DirectClient, LinkChange};
 use pawl_core::{
     Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, Failure, Micros, NodeId,
     Operation, Outcome, RoundTrips, Route, ShardId, Ticket,
@@ -45,17 +44,16 @@ pub(crate) struct Request {
     pub shard: ShardId,
     pub operation: Operation,
     pub made_at: std::time::Instant,
-    pub caller: Caller,
+    /// Only a write has one.
+    pub caller: Option<Caller>,
+    pub reply: Reply,
 }
 
-pub(crate) struct Caller {
-    pub reply: oneshot::Sender<(Outcome, Asked)>,
-    pub has_given_up: Option<Arc<AtomicBool>>,
-}
+pub(crate) struct Reply(pub oneshot::Sender<(Outcome, Asked)>);
 
-impl Caller {
+impl Reply {
     fn answer(self, outcome: Outcome, asked: Asked) {
-        self.reply.send((outcome, asked)).ok();
+        self.0.send((outcome, asked)).ok();
     }
 }
 
@@ -85,7 +83,7 @@ pub(crate) struct Driver {
     inbox: mpsc::Receiver<Request>,
     epochs_wanted: mpsc::Receiver<()>,
     /// By ticket.
-    waiting: Slab<Caller>,
+    waiting: Slab<Reply>,
     timer: Pin<Box<Sleep>>,
     pub began: Instant,
     pub round_trips: Arc<Mutex<RoundTrips>>,
@@ -184,10 +182,6 @@ impl Driver {
         while let Some((node, id, reply)) = self.links.next_reply(&mut failed) {
             self.heard_at = now;
             match &reply {
-                CallReply::Ran(Outcome::Offer(_)) => self.core.call_off_if(id, |ticket| {
-                    let caller = self.waiting.get(ticket as usize);
-                    caller.and_then(|it| it.has_given_up.as_ref()).is_some_and(|it| it.load(SeqCst))
-                }),
                 CallReply::Moved(..) => has_moved = true,
                 CallReply::Hint(shard, keys) => self.watching.watches.on_hint(*shard, keys),
                 CallReply::Revoked => self.on_revoked(node),
@@ -253,17 +247,17 @@ impl Driver {
                 Poll::Ready(count) => room -= count,
             }
             let is_refused = self.is_refused_everywhere();
-            for Request { shard, operation, made_at, caller } in self.requests.drain(..) {
+            for Request { shard, operation, made_at, caller, reply } in self.requests.drain(..) {
                 if is_refused {
-                    caller.answer(Outcome::Failed(Failure::Forbidden), Asked::default());
+                    reply.answer(Outcome::Failed(Failure::Forbidden), Asked::default());
                 } else if operation.is_write()
                     && made_at.elapsed().as_micros() > self.core.deadline.into()
                 {
                     // This process has been paused, and the write would be ranked as a new one.
-                    caller.answer(Outcome::Failed(Failure::NoQuorum), Asked::default());
+                    reply.answer(Outcome::Failed(Failure::NoQuorum), Asked::default());
                 } else {
-                    let ticket = self.waiting.insert(caller) as Ticket;
-                    self.core.submit(ticket, shard, operation, now, &mut self.links);
+                    let ticket = self.waiting.insert(reply) as Ticket;
+                    self.core.submit_for(caller, ticket, shard, operation, now, &mut self.links);
                 }
             }
         }

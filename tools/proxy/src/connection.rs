@@ -6,21 +6,21 @@ use std::io;
 use std::mem::{MaybeUninit, replace, take};
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use pawl_client::{Client, Pending, Watcher};
 use pawl_client_core::Asked;
 use pawl_core::{
     BEAT, Failure, INTERVAL, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGET,
 };
 use pawl_resp::{
-    Activity, Binding, Diagnostics, Identity, Lag, Refusal, Server, Session, Transport, Unread,
-    WatchRequest,
+    Activity, Binding, Diagnostics, HangUp, Identity, Lag, Refusal, Server, Session, Transport,
+    Unread, WatchRequest,
 };
 use pawl_trust::{Address, Delivery, Linger, has_gone_silent};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
 
@@ -49,8 +49,6 @@ pub(crate) struct Connection {
     wait: Option<Lag>,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
-    /// That has been seen ahead of its last commands.
-    has_hung_up: bool,
     activity: Activity,
     /// The earliest that it can have been made, until its first input has been read or found not to be there.
     unread_since: Option<Micros>,
@@ -64,6 +62,8 @@ struct Operations {
     proxy: Arc<Proxy>,
     /// Where the client reaches the proxy.
     address: Address,
+    /// For the library to look at, between this connection's turns.
+    stream: Weak<Mutex<Stream>>,
     /// Oldest first. All are waited for, since a value that has been read is counted only once the session has it.
     running: VecDeque<Running>,
     /// How long the operation took that has just ended.
@@ -81,6 +81,8 @@ struct Running {
     ticket: u32,
     began: Instant,
     pending: Pending,
+    /// `None` unless it is a write.
+    version: Option<u64>,
     /// When to give up on it, if it has been [dated back](Server::date_back).
     cut_off_at: Option<Micros>,
 }
@@ -102,6 +104,7 @@ impl Connection {
                 worker,
                 proxy,
                 address,
+                stream: Weak::new(),
                 running: VecDeque::new(),
                 last_took: Duration::ZERO,
                 watcher: None,
@@ -116,7 +119,6 @@ impl Connection {
             lag: None,
             wait: None,
             is_finished: false,
-            has_hung_up: false,
             activity: Activity::default(),
             unread_since: None,
             looked_at: 0,
@@ -131,9 +133,10 @@ impl Connection {
         self.unread_since = Some(connected_at);
         self.activity.on_read(connected_at);
         worker.await_first_attempt().await;
-        let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
-            let mut stream = socket.register()?;
+            let stream = Arc::new(Mutex::new(socket.register()?));
+            self.operations.stream = Arc::downgrade(&stream);
+            let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
             let (mut stop, mut eras) = (pin!(worker.stop.wait()), pin!(worker.learn_eras()));
             poll_fn(|context| {
                 if !worker.is_stopping() && stop.as_mut().poll(context).is_ready() {
@@ -144,7 +147,7 @@ impl Connection {
                 if !connection.operations.knows_eras && eras.as_mut().poll(context).is_ready() {
                     connection.on_eras_known();
                 }
-                let turn = connection.take_turn(&mut stream, context);
+                let turn = connection.take_turn(&mut stream.lock(), context);
                 let lag = connection.lag.filter(|_| turn.is_pending());
                 let review_at = lag.map(|lag| {
                     Some(lag.settles_at()).filter(|&at| now() < at).unwrap_or(lag.deadline())
@@ -180,7 +183,11 @@ impl Connection {
     /// Takes all the outcomes and input that have come, and then writes once.
     fn take_turn(&mut self, stream: &mut Stream, context: &mut Context) -> Poll<io::Result<()>> {
         self.look_for_stall();
-        if self.activity.has_long_been_busy(self.looked_at) {
+        // A half-close that is seen late would be taken for giving up.
+        if self.activity.has_long_been_busy(self.looked_at)
+            || (!self.session.wants_input()
+                && self.activity.may_have_writes(&self.session, self.looked_at))
+        {
             self.look_for_hang_up(stream);
         }
         // Nothing else starts a command unless the client sends or reads.
@@ -188,7 +195,7 @@ impl Connection {
             && self.activity.take_silence_check(self.looked_at)
             && has_gone_silent(&stream.as_fd())
         {
-            self.on_given_up();
+            self.on_hang_up(HangUp::Full);
         }
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
@@ -204,13 +211,12 @@ impl Connection {
                 {
                     log.add(command, took, asked, &outcome);
                 }
+                // The library may have seen one first, and the reply is to say so.
+                if outcome == Outcome::Failed(Failure::NoQuorum) {
+                    self.look_for_hang_up(stream);
+                }
                 let (session, unread) = (&mut self.session, || in_socket(stream));
-                self.activity.pause_writes_if_unsure(
-                    session,
-                    self.has_hung_up,
-                    unread,
-                    self.looked_at,
-                );
+                self.activity.pause_writes_if_unsure(session, unread, self.looked_at);
                 self.session.complete(ticket, outcome, &mut self.operations, &mut self.output);
             }
             if self.end_watch(context) {
@@ -258,6 +264,7 @@ impl Connection {
         let delivery = Delivery::of(&stream.as_fd());
         self.look_at = self.activity.review_pause(&mut self.session, has_sent, delivery, now());
         if !self.session.are_writes_paused() {
+            self.operations.call_off(self.session.hang_up());
             self.session.resume(&mut self.operations, &mut self.output);
         }
         if !self.session.are_writes_paused() || self.look_at.is_some_and(|at| at <= now()) {
@@ -279,7 +286,7 @@ impl Connection {
             Poll::Pending if self.operations.worker.is_stopping() => Err(Refusal::Stopping),
             Poll::Pending => {
                 // It may still be reading.
-                if self.is_finished || self.has_hung_up {
+                if self.session.hang_up() != HangUp::None {
                     watcher.hurry();
                 }
                 return false;
@@ -300,19 +307,14 @@ impl Connection {
         let is_old = self.unread_since.is_some_and(|since| now > since + LONGEST_UNREAD);
         if behind_at == now || has_waited || is_old {
             self.session.on_held_up();
-            self.operations.call_off();
+            self.operations.call_off(HangUp::Full);
         }
     }
 
-    /// For when a hang-up would mean that the client has given up. A read would show it only at the end.
+    /// A read would show one only at the end of the input.
     fn look_for_hang_up(&mut self, stream: &Stream) {
-        if self.has_hung_up {
-            return;
-        }
-        let socket = &mut [PollFd::from_borrowed_fd(stream.as_fd(), PollFlags::RDHUP)];
-        self.has_hung_up = poll(socket, Some(&Timespec::default())) == Ok(1);
-        if self.has_hung_up {
-            self.on_given_up();
+        if self.session.hang_up() != HangUp::Full {
+            self.on_hang_up(stream.hang_up());
         }
     }
 
@@ -320,15 +322,14 @@ impl Connection {
     fn next_look_for_hang_up(&self) -> Option<Micros> {
         let is_urgent =
             !self.operations.running.is_empty() && self.activity.has_long_been_busy(self.looked_at);
-        (!self.session.wants_input() && !self.has_hung_up)
+        (!self.session.wants_input() && self.session.hang_up() == HangUp::None)
             .then_some(self.looked_at + if is_urgent { TARGET } else { LONGEST_UNREAD })
     }
 
-    /// A client that had already closed its end may be waiting for the writes that have begun.
-    fn on_given_up(&mut self) {
-        self.session.on_held_up();
-        if !self.is_finished && self.activity.has_long_been_busy(now()) {
-            self.operations.call_off();
+    fn on_hang_up(&mut self, seen: HangUp) {
+        if seen > self.session.hang_up() {
+            self.activity.on_hang_up(&mut self.session, seen, self.looked_at);
+            self.operations.call_off(self.session.hang_up());
         }
     }
 
@@ -349,7 +350,9 @@ impl Connection {
         }
         self.is_finished = input.filled().is_empty();
         self.look_for_stall();
-        if self.activity.has_long_been_quiet(self.looked_at) && !self.is_finished {
+        if self.is_finished {
+            self.on_hang_up(stream.end_of_input());
+        } else if self.activity.has_long_been_quiet(self.looked_at) {
             self.look_for_hang_up(stream);
         }
         self.activity.on_read(self.looked_at);
@@ -411,7 +414,6 @@ impl Laggard for Box<Connection> {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.on_given_up();
         self.set_busy(false);
         self.operations.end_watch();
         self.operations.worker.connections.fetch_sub(1, Relaxed);
@@ -419,8 +421,9 @@ impl Drop for Connection {
 }
 
 impl Operations {
-    fn call_off(&self) {
-        self.running.iter().for_each(|it| it.pending.call_off());
+    fn call_off(&self, hang_up: HangUp) {
+        let is_called_off = |it: &&Running| it.version.is_some_and(|it| hang_up.calls_off(it));
+        self.running.iter().filter(is_called_off).for_each(|it| it.pending.call_off());
     }
 
     fn end_watch(&mut self) {
@@ -443,7 +446,6 @@ impl Operations {
             match Pin::new(&mut *pending).poll(context) {
                 Poll::Ready(outcome) => break outcome,
                 Poll::Pending if cut_off_at.is_some_and(|at| at <= now()) => {
-                    pending.call_off();
                     break Outcome::Failed(Failure::Uncertain);
                 }
                 Poll::Pending => *passed += 1,
@@ -461,8 +463,17 @@ impl Server for Operations {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
         self.worker.meter.count_operation(&operation);
-        let (began, pending) = (Instant::now(), client.begin(shard, operation));
-        self.running.push_back(Running { ticket, began, pending, cut_off_at: None });
+        let (began, version) = (Instant::now(), operation.is_write().then(|| operation.version()));
+        let pending = match version {
+            None => client.begin(shard, operation),
+            Some(version) => {
+                let stream = self.stream.clone();
+                let hang_up =
+                    move || stream.upgrade().map_or(HangUp::Full, |it| it.lock().hang_up());
+                client.begin_for(shard, operation, move || hang_up().calls_off(version))
+            }
+        };
+        self.running.push_back(Running { ticket, began, pending, version, cut_off_at: None });
     }
 
     fn date_back(&mut self, operations: usize, began: Micros) {

@@ -11,9 +11,10 @@ use std::{fs, net};
 
 use anyhow::{Context, ensure};
 use pawl_core::Micros;
-use pawl_resp::TOO_MANY_CLIENTS;
+use pawl_resp::{HangUp, TOO_MANY_CLIENTS};
 use pawl_trust::{Address, connection_age, prepare_connection};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
 
@@ -31,8 +32,33 @@ pub(crate) enum Socket {
     Unix(UnixStream),
 }
 
-pub(crate) trait Io: AsyncRead + AsyncWrite + AsFd + Send {}
-impl<T: AsyncRead + AsyncWrite + AsFd + Send> Io for T {}
+pub(crate) trait Io: AsyncRead + AsyncWrite + AsFd + Send {
+    /// What the end of its input shows.
+    fn end_of_input(&self) -> HangUp;
+
+    /// Asks the kernel, so it sees past unread input, and needs no event.
+    fn hang_up(&self) -> HangUp {
+        let socket = &mut [PollFd::from_borrowed_fd(self.as_fd(), PollFlags::RDHUP)];
+        match retry_on_intr(|| poll(socket, Some(&Timespec::default()))) {
+            Ok(0) => HangUp::None,
+            Ok(_) if socket[0].revents() == PollFlags::RDHUP => self.end_of_input(),
+            _ => HangUp::Full,
+        }
+    }
+}
+
+impl Io for tokio::net::TcpStream {
+    fn end_of_input(&self) -> HangUp {
+        HangUp::HalfOrFull
+    }
+}
+
+impl Io for tokio::net::UnixStream {
+    fn end_of_input(&self) -> HangUp {
+        HangUp::Half
+    }
+}
+
 pub(crate) type Stream = Pin<Box<dyn Io>>;
 
 impl Listener {

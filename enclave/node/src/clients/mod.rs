@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{BEAT, INTERVAL, Micros, Outcome, Ticket};
-use pawl_resp::SlowClients;
+use pawl_resp::{HangUp, SlowClients};
 use slab::Slab;
 
 use self::address_round::AddressRound;
@@ -59,6 +59,8 @@ pub(crate) struct Clients {
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
     touched: Vec<usize>,
+    /// Those with writes under way that may have hung up since [`Clients::call_off_writes`] last looked.
+    unsure: BTreeSet<usize>,
     /// Those whose replies are held back or on their way, each after the time to look at it again.
     withheld: BTreeSet<(Micros, usize)>,
     /// The replies that have been built since the last flush.
@@ -83,6 +85,7 @@ impl Clients {
             address_round: AddressRound::default(),
             ready: VecDeque::new(),
             touched: Vec::new(),
+            unsure: BTreeSet::new(),
             withheld: BTreeSet::new(),
             unflushed_bytes: 0,
             outcomes: Vec::new(),
@@ -114,6 +117,25 @@ impl Clients {
         client.on_event(event, now);
         if !replace(&mut client.is_ready, true) {
             self.ready.push_back((slot, now));
+        }
+        self.suspect(slot);
+    }
+
+    /// Whether a hang-up could call anything off.
+    pub fn has_writes(&self) -> bool {
+        self.requests.has_writes()
+    }
+
+    /// Comes after the peers' replies have been read and the clients' events taken, and before those replies are used.
+    pub fn call_off_writes(&mut self, exchange: &mut Exchange) {
+        let mut tickets = BTreeSet::new();
+        while let Some(slot) = self.unsure.pop_first() {
+            let Some(client) = self.all.get_mut(slot) else { continue };
+            client.look_for_end_of_tls(exchange.links.now);
+            tickets.extend(self.requests.take_called_off(slot, client.session.hang_up()));
+        }
+        if !tickets.is_empty() {
+            exchange.engine.call_off(&tickets);
         }
     }
 
@@ -167,7 +189,6 @@ impl Clients {
             client.is_ready = false;
             // Not by the time of this turn, since the process may have been paused after it began.
             client.on_turn(since, self.node.now());
-            self.requests.call_off_if_given_up(slot, client, exchange);
             let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
             let coordinated = self.requests.coordinated;
             self.buffers.lend(&mut client.output);
@@ -186,13 +207,11 @@ impl Clients {
                 && let Client { stream: Some(stream), session, output, backlog, activity, .. } =
                     client
             {
-                let was_quiet = activity.has_long_been_quiet(since);
-                activity.on_read(since);
                 backlog.on_read(session.unanswered(), since);
                 let read = loop {
                     let read = stream.read(&mut self.scratch, |input, has_hung_up| {
-                        if has_hung_up && was_quiet {
-                            session.on_held_up();
+                        if has_hung_up {
+                            activity.on_hang_up(session, HangUp::HalfOrFull, since);
                         }
                         let server = &mut self.requests.serve(slot, backlog, exchange);
                         session.receive(input, server, output)
@@ -206,15 +225,12 @@ impl Clients {
                 match read {
                     Ok(()) => {}
                     Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                        // No event tells of the end of TLS, and its client may keep the socket open.
-                        if stream.tls().is_some() {
-                            client.on_hang_up(since);
-                            self.requests.call_off_if_given_up(slot, client, exchange);
-                        }
+                        client.on_end_of_input(since);
                         client.is_finished = true;
                     }
                     Err(_) => client.on_failed(),
                 }
+                client.activity.on_read(since);
             }
             // A login or a goodbye is no load that advice could hold back.
             if self.requests.taken_on > taken_on {
@@ -258,7 +274,6 @@ impl Clients {
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
             client.look_for_giving_up(exchange.links.now);
-            self.requests.call_off_if_given_up(slot, client, exchange);
             self.requests.shedder.on_outcome(&client.backlog, &outcome, exchange.links.now);
             let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
             let unsent = client.output.len();
@@ -333,7 +348,7 @@ impl Clients {
             self.withheld.extend(filled.map(|lag| (lag.settles_at(), slot)));
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();
-            if is_over || client.has_hung_up {
+            if is_over || client.session.hang_up() != HangUp::None {
                 self.requests.watching.hurry(slot, now);
             }
             let can_leave = is_sent && client.session.is_idle();
@@ -420,6 +435,13 @@ impl Clients {
     fn touch(&mut self, slot: usize) {
         if !replace(&mut self.all[slot].is_touched, true) {
             self.touched.push(slot);
+        }
+        self.suspect(slot);
+    }
+
+    fn suspect(&mut self, slot: usize) {
+        if self.requests.has_writes_of(slot) {
+            self.unsure.insert(slot);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The requests that one worker's clients have under way, and the node as their sessions see it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,13 +9,12 @@ use pawl_core::{
     Advice, Failure, Membership, Micros, NodeId, Operation, Outcome, Period, Settings, ShardId,
     ShardState, Ticket, View,
 };
-use pawl_resp::{Binding, ClientMap, Isolation};
+use pawl_resp::{Binding, ClientMap, HangUp, Isolation};
 use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
 use super::watching::Watching;
 use crate::audit::Trail;
-use crate::connection::Client;
 use crate::connection::{Backlog, Shedder};
 use crate::peers::Exchange;
 use crate::state::{Meter, Node};
@@ -24,6 +24,8 @@ pub(super) struct Requests {
     worker: u16,
 
     pending: Slab<Pending>,
+    /// The versions of the stock clients' writes among those, by slot and ticket. The library calls off its own.
+    writes: BTreeMap<(usize, Ticket), u64>,
     /// Counts operations.
     pub taken_on: u64,
     /// Counts operations, but only one for each run of a client's that are of one shard, as those of a fetch are.
@@ -70,6 +72,7 @@ impl Requests {
             worker,
 
             pending: Slab::new(),
+            writes: BTreeMap::new(),
             taken_on: 0,
             coordinated: 0,
             last_took: 0,
@@ -89,21 +92,22 @@ impl Requests {
         }
     }
 
-    pub fn call_off_if_given_up(
-        &mut self,
-        slot: usize,
-        client: &mut Client,
-        exchange: &mut Exchange,
-    ) {
-        if !std::mem::take(&mut client.has_given_up) {
-            return;
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    pub fn has_writes_of(&self, slot: usize) -> bool {
+        self.writes.range(writes_of(slot)).next().is_some()
+    }
+
+    /// The tickets of this client's writes that its hang-up calls off. Each is given once.
+    pub fn take_called_off(&mut self, slot: usize, hang_up: HangUp) -> Vec<Ticket> {
+        if hang_up == HangUp::None {
+            return Vec::new();
         }
-        let begun = self
-            .pending
-            .iter()
-            .filter(|(_, it)| matches!(it.purpose, Purpose::Client((of, _)) if of == slot));
-        let tickets = BTreeSet::from_iter(begun.map(|(ticket, _)| ticket as Ticket));
-        exchange.engine.call_off(&tickets);
+        let writes =
+            self.writes.extract_if(writes_of(slot), |_, version| hang_up.calls_off(*version));
+        writes.map(|((_, ticket), _)| ticket).collect()
     }
 
     pub fn meter(&self) -> &Meter {
@@ -128,7 +132,8 @@ impl Requests {
         if let Some(audit) = &mut self.audit {
             audit.on_outcome(ticket as u32, outcome);
         }
-        if let Purpose::Client(_) = purpose {
+        if let Purpose::Client((slot, _)) = purpose {
+            self.writes.remove(&(slot, ticket));
             self.last_took = now - began;
             self.meter().count_outcome(outcome, self.last_took);
         }
@@ -190,6 +195,9 @@ impl Serving<'_> {
     fn hand_over(&mut self, ticket: u32, shard: ShardId, mut operation: Operation) {
         if let Operation::Write(write) = &mut operation {
             write.authorship.time = crate::audit::unix_time();
+            if write.relayed.is_none() {
+                self.requests.writes.insert((self.slot, ticket.into()), write.version);
+            }
             if let Some(audit) = &mut self.requests.audit {
                 audit.on_write(ticket, write);
             }
@@ -431,6 +439,10 @@ impl pawl_resp::Topology for Serving<'_> {
         let address = &self.exchange.host.layout.roster.addresses[usize::from(node)].client;
         (address.host.clone(), address.port)
     }
+}
+
+fn writes_of(slot: usize) -> RangeInclusive<(usize, Ticket)> {
+    (slot, 0)..=(slot, Ticket::MAX)
 }
 
 /// One that the node expects to be able to read: one that it holds, if it can.

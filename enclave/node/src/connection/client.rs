@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{LONGEST_UNREAD, Micros};
-use pawl_resp::{Activity, Lag, Session, Transport};
+use pawl_resp::{Activity, HangUp, Lag, Session, Transport};
 use pawl_trust::{Delivery, Linger};
 
 use super::gathering::Gathering;
@@ -23,10 +23,6 @@ pub(crate) struct Client {
     pub backlog: Backlog,
     /// The client has sent all that it will, but may still be reading.
     pub is_finished: bool,
-    /// Its socket has shown that, though its last input may be unread.
-    pub has_hung_up: bool,
-    /// The writes that it has begun have yet to be called off.
-    pub has_given_up: bool,
     /// The earliest that it can have sent a command, as far as the listener can tell.
     pub connected_at: Micros,
     pub activity: Activity,
@@ -54,8 +50,6 @@ impl Client {
             lag: None,
             backlog: Backlog::default(),
             is_finished: false,
-            has_hung_up: false,
-            has_given_up: false,
             connected_at,
             activity: Activity::default(),
             unread_since: None,
@@ -91,43 +85,30 @@ impl Client {
     pub fn on_event(&mut self, event: &Event, now: Micros) {
         let Some(stream) = &mut self.stream else { return };
         stream.on_event(event);
-        self.has_hung_up |= event.is_error() || event.is_read_closed();
-        if event.is_error() {
-            self.session.on_held_up();
-        }
-        if event.is_error() || event.is_read_closed() {
-            self.on_hang_up(now);
-        } else if self.activity.has_long_been_busy(now) && !self.can_read() {
-            self.look_for_end_of_tls();
+        if event.is_error() || event.is_write_closed() {
+            self.session.on_hang_up(HangUp::Full);
+        } else if event.is_read_closed() {
+            self.on_end_of_input(now);
+        } else if !self.session.wants_input() {
+            self.look_for_end_of_tls(now);
         }
     }
 
-    /// A client that gives up may end TLS and keep its socket open. Nothing reads that while a command waits.
-    fn look_for_end_of_tls(&mut self) {
-        if self.has_hung_up || self.is_finished || self.linger.is_some() || self.session.is_direct()
-        {
-            return;
-        }
-        if let Some(Err(end)) = self.stream.as_mut().map(Stream::read_ahead) {
-            self.has_hung_up = true;
-            self.on_given_up();
-            if end.kind() != ErrorKind::UnexpectedEof {
-                self.on_failed();
-            }
+    /// A client that gives up may end TLS and keep its socket open. No event tells that from other input.
+    pub fn look_for_end_of_tls(&mut self, now: Micros) {
+        let is_worth_a_look = self.session.hang_up() == HangUp::None
+            && self.activity.may_have_writes(&self.session, now)
+            && !(self.linger.is_some() || self.session.is_direct());
+        match self.stream.as_mut().filter(|_| is_worth_a_look).map(Stream::read_ahead) {
+            Some(Err(end)) if end.kind() == ErrorKind::UnexpectedEof => self.on_end_of_input(now),
+            Some(Err(_)) => self.on_failed(),
+            Some(Ok(())) | None => {}
         }
     }
 
-    pub fn on_hang_up(&mut self, now: Micros) {
-        if self.activity.has_long_been_busy(now) {
-            self.on_given_up();
-        }
-    }
-
-    /// A client that had already closed its end may be waiting for the writes that have begun. A direct client's
-    /// need its acceptance anyway.
-    fn on_given_up(&mut self) {
-        self.session.on_held_up();
-        self.has_given_up |= !(self.is_finished || self.session.is_direct());
+    /// What comes before that end may be unread.
+    pub fn on_end_of_input(&mut self, now: Micros) {
+        self.activity.on_hang_up(&mut self.session, HangUp::HalfOrFull, now);
     }
 
     /// Comes before its session is given an outcome.
@@ -135,8 +116,7 @@ impl Client {
         self.look_for_silence(now);
         if !self.session.is_direct() {
             let in_socket = || self.stream.as_ref().map_or(0, |it| it.unread().in_socket);
-            let has_hung_up = self.has_hung_up || self.is_finished;
-            self.activity.pause_writes_if_unsure(&mut self.session, has_hung_up, in_socket, now);
+            self.activity.pause_writes_if_unsure(&mut self.session, in_socket, now);
         }
     }
 
@@ -160,7 +140,7 @@ impl Client {
             && self.activity.take_silence_check(now)
             && self.stream.as_ref().is_some_and(Stream::has_gone_silent)
         {
-            self.on_given_up();
+            self.session.on_hang_up(HangUp::Full);
         }
     }
 
@@ -185,9 +165,7 @@ impl Client {
 
     pub fn on_failed(&mut self) {
         self.stream = None;
-        if !self.session.is_idle() {
-            self.session.on_held_up();
-        }
+        self.session.on_hang_up(HangUp::Full);
     }
 
     pub fn review_busy(&mut self, now: Micros) {

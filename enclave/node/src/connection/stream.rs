@@ -123,7 +123,7 @@ impl Stream {
 
     /// Whether [`Stream::read`] may find something. No event will say so again.
     pub fn is_readable(&self) -> bool {
-        self.readable
+        self.readable || !self.ahead.is_empty()
     }
 
     pub fn peer_address(&self) -> Option<SocketAddr> {
@@ -145,10 +145,12 @@ impl Stream {
             return Ok(());
         }
         let (mut ahead, mut result) = (take(&mut self.ahead), Ok(()));
+        let scratch = &mut [0; TLS_INPUT_BYTES];
         while result.is_ok() && self.readable && ahead.len() <= READ_AHEAD_BYTES {
-            result = self.read(&mut [0; TLS_INPUT_BYTES], |plain, _| ahead.extend(plain));
+            result = self.read(scratch, |plain, _| ahead.extend(plain));
         }
-        (self.ahead, self.readable) = (ahead, true);
+        self.ahead = ahead;
+        self.readable |= result.is_err();
         result
     }
 

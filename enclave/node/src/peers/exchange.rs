@@ -31,6 +31,8 @@ pub(crate) struct Exchange {
     poll: Poll,
     events: Events,
     timer: Timer,
+    /// Another thread has called since the turn began.
+    has_mail: bool,
     pub engine: Engine<Route>,
     pub host: Host,
     pub links: Links,
@@ -56,6 +58,7 @@ impl Exchange {
             host,
             links: Links::new(node, lane, poll.registry().try_clone()?),
             timer: Timer::new(poll.registry())?,
+            has_mail: false,
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
             awaited: Position::MAX,
@@ -76,7 +79,7 @@ impl Exchange {
     pub fn begin_turn(
         &mut self,
         longest: Option<Micros>,
-        mut other: impl FnMut(&Event, Micros),
+        other: impl FnMut(&Event, Micros),
     ) -> io::Result<bool> {
         let now = self.node.now();
         let due = self.due_at().into_iter().chain(longest.map(|it| now.saturating_add(it))).min();
@@ -84,27 +87,43 @@ impl Exchange {
         if let Some(at) = due.filter(|_| timeout.is_none()) {
             self.timer.ring_by(at, now)?;
         }
-        match self.poll.poll(&mut self.events, timeout) {
-            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-            _ => self.links.now = self.node.now(),
-        }
+        self.take_events(timeout, other)?;
         if let Some(advice) = self.node.reach.advice_since(&mut self.advice_serial) {
             self.step().on_advice(&advice);
             self.links.advice = advice;
         }
-        let mut was_called = false;
+        let was_called = std::mem::take(&mut self.has_mail);
+        if was_called {
+            self.read_mail();
+        }
+        Ok(was_called)
+    }
+
+    /// Takes in every event that has come by now. The links that have one are read in the next turn.
+    pub fn take_late_events(&mut self, mut other: impl FnMut(&Event, Micros)) -> io::Result<()> {
+        while self.take_events(Some(Duration::ZERO), &mut other)? == EVENTS_PER_TURN {}
+        Ok(())
+    }
+
+    /// Gives how many there were.
+    fn take_events(
+        &mut self,
+        timeout: Option<Duration>,
+        mut other: impl FnMut(&Event, Micros),
+    ) -> io::Result<usize> {
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => self.links.now = self.node.now(),
+        }
         for event in &self.events {
             match event.token() {
-                MAIL => was_called = true,
+                MAIL => self.has_mail = true,
                 TIMER => self.timer.on_event(),
                 Token(token) if token >= FIRST_LINK_TOKEN => self.links.on_event(event),
                 Token(_) => other(event, self.links.now),
             }
         }
-        if was_called {
-            self.read_mail();
-        }
-        Ok(was_called)
+        Ok(self.events.iter().count())
     }
 
     /// Sends what the readers of other nodes and of this one wait for.
@@ -148,13 +167,25 @@ impl Exchange {
     }
 
     /// The same, and tells `on_lost` of each peer to which a link has failed.
-    pub fn receive_noting(&mut self, mut on_lost: impl FnMut(NodeId)) -> Vec<(Route, Frame)> {
+    pub fn receive_noting(&mut self, on_lost: impl FnMut(NodeId)) -> Vec<(Route, Frame)> {
+        self.read();
+        self.handle(on_lost)
+    }
+
+    /// The first half of that. Says whether the links may have brought anything.
+    pub fn read(&mut self) -> bool {
         self.step().catch_up();
         self.step().release_durable();
         if self.node.shards.log.durable() >= self.awaited {
             self.awaited = Position::MAX;
         }
+        let has_input = self.links.has_work();
         self.links.read();
+        has_input
+    }
+
+    /// The second half.
+    pub fn handle(&mut self, mut on_lost: impl FnMut(NodeId)) -> Vec<(Route, Frame)> {
         let lost = std::mem::take(&mut self.links.lost);
         for &peer in &lost {
             self.engine.coordinator.on_unreachable(peer, self.links.now);
@@ -243,7 +274,7 @@ impl Exchange {
     fn due_at(&self) -> Option<Micros> {
         let awaited = self.awaited.min(self.engine.awaited_position());
         self.node.mailbox(self.links.lane()).await_flush(awaited);
-        if self.links.has_work() || self.node.shards.log.durable() >= awaited {
+        if self.has_mail || self.links.has_work() || self.node.shards.log.durable() >= awaited {
             return Some(0);
         }
         let due = [self.engine.wake_at(self.links.now), self.links.flush_at()];

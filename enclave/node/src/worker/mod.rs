@@ -70,7 +70,7 @@ impl Worker {
                 self.read_mail();
             }
             let polled = self.polling.is_on();
-            self.take_turn();
+            self.take_turn()?;
             if self.polling.is_on() != polled {
                 self.scheduling.on_polling(!polled);
             } else if polled {
@@ -79,9 +79,15 @@ impl Worker {
         }
     }
 
-    fn take_turn(&mut self) {
+    fn take_turn(&mut self) -> io::Result<()> {
         let has_work = self.exchange.has_work() || self.clients.has_work();
-        self.exchange.receive();
+        // A reply that ranks a write must be older than its client's hang-up, however long this thread was held up.
+        if self.exchange.read() && self.clients.has_writes() {
+            self.exchange.take_late_events(|event, now| self.clients.on_event(event, now))?;
+            self.clients.begin_turn(self.exchange.links.now);
+        }
+        self.clients.call_off_writes(&mut self.exchange);
+        self.exchange.handle(|_| {});
 
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) || self.clients.watch(&mut self.exchange) {}
@@ -104,6 +110,7 @@ impl Worker {
         if self.node.is_stopping.load(Relaxed) && self.clients.close_answered() {
             self.draining = None;
         }
+        Ok(())
     }
 
     fn read_mail(&mut self) {

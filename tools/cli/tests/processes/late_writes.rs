@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::unix::net::UnixStream;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -86,6 +87,42 @@ fn a_write_is_refused_if_it_comes_after_a_silence_from_a_client_that_has_hung_up
     let mut reply = String::new();
     socket.read_to_string(&mut reply).unwrap();
     assert_says(&reply, "TRYAGAIN");
+}
+
+/// The brief pause only makes the commands and the close arrive together.
+#[test]
+fn over_tcp_a_half_close_refuses_only_the_writes_with_no_version() {
+    let cluster = launch_one_shard();
+    let mut proxy = Proxy::ready(&cluster, &[]);
+    for (version, address) in [(1, cluster.client_address(0)), (2, proxy.address())] {
+        eventually("the replies to a half-closed connection", || {
+            let mut socket = TcpStream::connect(address).unwrap();
+            cluster.pause(0);
+            proxy.process.pause();
+            write!(socket, "SET key lost\r\nHSET hash a b\r\nPAWL.SET fence {version} on\r\n")
+                .unwrap();
+            socket.shutdown(Shutdown::Write).unwrap();
+            cluster.unpause(0);
+            proxy.process.unpause();
+            let replies = Vec::from_iter(BufReader::new(socket).lines().map(Result::unwrap));
+            replies[..2].iter().for_each(|it| assert_says(it, "TRYAGAIN"));
+            replies[..2].iter().all(|it| it.contains("needs a version")) && replies[2] == "+OK"
+        });
+    }
+    heals(&mut connect(&cluster, 1), "GET key", "first");
+}
+
+#[test]
+fn over_a_unix_socket_it_refuses_nothing() {
+    let cluster = launch_one_shard();
+    let path = cluster.dir().join("proxy.sock");
+    let _proxy = cluster.begin(&["proxy", "--listen", path.to_str().unwrap()]).unwrap();
+    eventually("the replies to a half-closed connection", || {
+        let Ok(mut socket) = UnixStream::connect(&path) else { return false };
+        socket.write_all(b"SET key second\r\nSET key third\r\nGET key\r\n").unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        std::io::read_to_string(socket).unwrap() == "+OK\r\n+OK\r\n$5\r\nthird\r\n"
+    });
 }
 
 /// With two members paused each write takes at least a slow round, and a `SELECT` makes the next wait for it. So the

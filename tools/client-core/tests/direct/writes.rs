@@ -1,5 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
+use pawl_client_core::Caller;
 use pawl_core::{Advice, Condition, Epoch, Failure, Offer, OfferId, Period, Proposal, Write};
 
 use super::*;
@@ -82,13 +83,56 @@ fn a_write_whose_node_fails_after_the_acceptance_begins_again_only_if_an_inquiry
     }
 }
 
+/// Begins a write, and gives the means to call it off.
+fn call(rig: &mut Rig, version: u64) -> Caller {
+    let caller = Caller::new(|| false);
+    rig.client.submit_for(Some(caller.clone()), 0, 0, write(version), rig.now, &mut rig.asked);
+    caller
+}
+
 #[test]
 fn no_offer_is_accepted_for_a_caller_that_has_given_up() {
     for (stored, outcome) in [(vec![], NO_QUORUM), (vec![40], UNCERTAIN)] {
-        let mut rig = accepting(40);
-        rig.client.call_off_if(rig.asked[0].1.id, |_| true);
+        let mut rig = advised();
+        let caller = call(&mut rig, 0);
+        rig.end(0, offer(1, 40, &[]));
+        caller.call_off();
         rig.end(0, offer(1, 50, &stored));
         assert_eq!((counters(&rig), rig.outcomes()), (vec![], vec![outcome]));
+    }
+}
+
+#[test]
+fn nor_is_an_epoch_taken_up() {
+    let mut rig = advised();
+    call(&mut rig, 5).call_off();
+    rig.end(0, Outcome::Epoch(2.into()));
+    assert_eq!((rig.asked.len(), rig.outcomes()), (0, vec![NO_QUORUM]));
+}
+
+/// The epoch that a busy client would guess may be newer than the caller's leaving.
+#[test]
+fn nor_does_a_first_copy_leave() {
+    for version in [0, 5] {
+        let mut rig = busy();
+        let caller = Some(Caller::new(|| true));
+        rig.client.submit_for(caller, 0, 0, write(version), rig.now, &mut rig.asked);
+        assert_eq!((rig.asked.len(), rig.outcomes()), (0, vec![NO_QUORUM]));
+    }
+}
+
+#[test]
+fn a_copy_that_left_before_its_caller_gave_up_finishes_or_stays_in_doubt() {
+    for version in [0, 5] {
+        for outcome in [WRITTEN, UNCERTAIN] {
+            let mut rig = advised();
+            let caller = call(&mut rig, version);
+            rig.end(0, epoch_for(version, 1));
+            caller.call_off();
+            rig.end(0, outcome.clone());
+            rig.pass(MILLISECOND);
+            assert_eq!((rig.coordinators(), rig.outcomes()), (vec![], vec![outcome]));
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pawl_core::Micros;
+use pawl_core::Moment;
 
 use crate::command::{self, Local, is};
 use crate::library::Library;
@@ -15,7 +15,7 @@ use crate::{Server, cluster, diagnostics, info};
 pub struct Connection {
     id: u64,
     /// The earliest that it can have been made.
-    pub connected_at: Micros,
+    pub connected_at: Moment,
     pub labels: Box<Labels>,
     protocol: Protocol,
     pub login: Login,

@@ -50,8 +50,8 @@ pub trait Replicas {
         false
     }
 
-    /// See [`crate::Epochs::latest`].
-    fn epochs(&self) -> Vec<(Period, Micros)>;
+    /// [`crate::Epochs::news`], and the count of sightings that they go up to.
+    fn epochs(&self, since: Option<u64>) -> (Vec<(ShardId, Period)>, u64);
 
     /// A connection has asked to enter this protocol.
     fn on_direct_login(&mut self) {}
@@ -70,6 +70,8 @@ pub(crate) struct Direct {
     offers: BTreeMap<CallId, Micros>,
     /// How many nodes' addresses the client has been given.
     addresses_given: usize,
+    /// The count of sightings as of which it has the eras, once it has asked for them.
+    eras_given: Option<u64>,
     /// What it was last given, or `None` if it has been told that it is revoked.
     advice: Option<Arc<Advice>>,
 }
@@ -105,6 +107,7 @@ impl Direct {
                 follows: BTreeMap::new(),
                 offers: BTreeMap::new(),
                 addresses_given,
+                eras_given: None,
                 advice,
             },
             bytes,
@@ -127,6 +130,18 @@ impl Direct {
             self.addresses_given = node.node_count();
             encode_frame(out, &(id, CallReply::Addresses(node.client_addresses())));
         }
+    }
+
+    /// A proxy lets a connection write only in an era that it had heard of before, so it must hear of one unasked.
+    pub fn give_new_eras(&mut self, node: &dyn Replicas, out: &mut Vec<u8>) -> bool {
+        let Some(given) = &mut self.eras_given else { return false };
+        let news;
+        (news, *given) = node.epochs(Some(*given));
+        let has_news = !news.is_empty();
+        if has_news {
+            encode_frame(out, &(CallId::default(), epochs_reply(news)));
+        }
+        has_news
     }
 
     pub fn unanswered(&self) -> usize {
@@ -185,8 +200,9 @@ impl Direct {
             Ask::Ping => CallReply::Pong,
             Ask::Unknown => CallReply::Unsupported,
             Ask::Epochs => {
-                let all = (0..=ShardId::MAX).zip(replicas(server).epochs());
-                CallReply::Epochs(all.filter(|&(_, (epoch, _))| epoch != Period::FIRST).collect())
+                let (all, sightings) = replicas(server).epochs(None);
+                self.eras_given = Some(sightings);
+                epochs_reply(all)
             }
             Ask::Run(ref operation) if !is_permitted(operation, login) => {
                 report_denied(&ask, login, server);
@@ -308,6 +324,11 @@ impl Direct {
 /// Under others they name no feed, and the client reads all its registers again. Mixing twice undoes it.
 fn mix_scope(bookmarks: &mut [pawl_core::Bookmark], scope: u64) {
     bookmarks.iter_mut().for_each(|it| it.position.feed ^= u128::from(scope));
+}
+
+/// No era is given an age, since a client that went by one would be trusting this node's clock.
+fn epochs_reply(epochs: Vec<(ShardId, Period)>) -> CallReply {
+    CallReply::Epochs(epochs.into_iter().map(|(shard, period)| (shard, (period, 0))).collect())
 }
 
 fn replicas(server: &mut impl Server) -> &mut dyn Replicas {

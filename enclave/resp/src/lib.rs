@@ -40,7 +40,7 @@ pub use diagnostics::{CommandOutline, Diagnostics, HotKey, MAX_SLOW_COMMANDS, Sl
 pub use direct::Replicas;
 pub use frames::{ClientMap, DIRECT_FORMAT, Frame, Welcome, decode_frame, encode_frame};
 pub use hang_up::{Activity, HangUp};
-pub use pawl_core::{Binding, Epochs};
+pub use pawl_core::{Binding, Epochs, Moment};
 pub use refusal::{Refusal, TOO_MANY_CLIENTS};
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::{Session, Unread};

@@ -3,7 +3,7 @@
 use pawl_core::{CellId, Membership, Micros, NodeId, Operation, Outcome, Period, Route, ShardId};
 use pawl_trust::Access;
 
-use crate::{Binding, Diagnostics, Refusal, Replicas, WatchRequest};
+use crate::{Binding, Diagnostics, Moment, Refusal, Replicas, WatchRequest};
 
 /// From how many shards a node is cut off, when its clients would do better at any node that is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,13 +57,8 @@ pub trait Server {
     }
 
     /// See [`crate::Epochs::binding`].
-    fn binding(&self, _shard: ShardId, _connected_at: Micros) -> Binding {
+    fn binding(&self, _shard: ShardId, _connected_at: Moment) -> Binding {
         Binding::To(Period::FIRST)
-    }
-
-    /// Whether writes wait for it to learn of recent resets. It calls [`crate::Session::resume`] afterwards.
-    fn is_learning_eras(&self) -> bool {
-        false
     }
 
     /// `None` for a server that takes no direct clients.

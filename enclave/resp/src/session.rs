@@ -11,8 +11,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pawl_core::{
-    CallId, CallReply, Failure, Key, LastAnswer, Micros, Operation, Outcome, ShardId, WatchAnswer,
-    Write,
+    CallId, CallReply, Failure, Key, LastAnswer, Micros, Moment, Operation, Outcome, ShardId,
+    WatchAnswer, Write,
 };
 
 use smallvec::smallvec;
@@ -141,8 +141,8 @@ impl Session {
         self.connection.labels.address
     }
 
-    /// The earliest that the connection can have been made, on the clock of [`Server::binding`].
-    pub fn on_connected(&mut self, at: Micros) {
+    /// The earliest that the connection can have been made. See [`Server::binding`].
+    pub fn on_connected(&mut self, at: Moment) {
         self.connection.connected_at = at;
     }
 
@@ -357,6 +357,12 @@ impl Session {
         {
             direct.give_new_addresses(Default::default(), node, out);
         }
+    }
+
+    /// Tells a direct client that has asked for the epochs of any new eras since. Says whether it did.
+    pub fn give_new_eras(&mut self, node: &dyn crate::Replicas, out: &mut Vec<u8>) -> bool {
+        let is_logged_in = self.connection.login.require().is_ok();
+        self.direct.as_mut().is_some_and(|it| is_logged_in && it.give_new_eras(node, out))
     }
 
     /// Whether commands are held back because `out` grew long. Once it has been sent, the caller
@@ -662,9 +668,7 @@ impl Session {
                 return Err(Refusal::Stopping.into());
             }
             Verb::Keyed(_) if self.pipeline.is_full(server) => return Err(NotRun::Yet),
-            Verb::Keyed(verb)
-                if verb.writes() && (self.are_writes_paused || server.is_learning_eras()) =>
-            {
+            Verb::Keyed(verb) if verb.writes() && self.are_writes_paused => {
                 return Err(NotRun::Yet);
             }
             Verb::Keyed(verb) => {

@@ -104,8 +104,8 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<(pawl_core::Period, pawl_core::Micros)> {
-        vec![(pawl_core::Period::FIRST, 0)]
+    fn epochs(&self, _: Option<u64>) -> (Vec<(ShardId, pawl_core::Period)>, u64) {
+        (vec![(0, pawl_core::Period::FIRST)], 0)
     }
 
     fn on_direct_login(&mut self) {

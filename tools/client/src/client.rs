@@ -223,11 +223,6 @@ impl Client {
     /// # Panics
     /// Unless `shard` is below [`Client::shard_count`].
     pub fn epoch(&self, shard: ShardId) -> Period {
-        self.dated_epoch(shard).0
-    }
-
-    /// [`Client::epoch`], and a time by which its era had begun, unless no epoch has been seen.
-    pub fn dated_epoch(&self, shard: ShardId) -> (Period, Option<std::time::Instant>) {
         assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
         self.epochs.borrow().of(shard)
     }
@@ -239,12 +234,11 @@ impl Client {
         }
     }
 
-    /// Asks a node for every shard's epoch, and waits for the answer. That never comes if the node fails.
-    pub async fn ask_for_epochs(&self) {
-        let mut epochs = self.epochs.clone();
-        let before = epochs.borrow().answers;
+    /// From now on, nodes tell this client of each reset and salvage, so that [`Client::epoch`] keeps up while it is idle.
+    /// Returns once one of them has given every shard's epoch.
+    pub async fn follow_eras(&self) {
         self.asks_for_epochs.try_send(()).ok();
-        epochs.wait_for(|it| it.answers > before).await.ok();
+        self.epochs.clone().wait_for(|it| it.is_answered).await.ok();
     }
 
     pub fn stats(&self) -> Stats {

@@ -13,8 +13,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_client_core::{Asked, Caller, DirectClient, LinkChange};
 use pawl_core::{
-    Advice, Ask, BRIEF_WAIT, Call, CallReply, Calls, DEAD_CONNECTION, Failure, Micros, NodeId,
-    Operation, Outcome, RoundTrips, Route, ShardId, Ticket,
+    Advice, BRIEF_WAIT, CallReply, DEAD_CONNECTION, Failure, Micros, NodeId, Operation, Outcome,
+    RoundTrips, Route, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::dial::{self, Dialled, Opened, Stream};
-use crate::epochs::Epochs;
+use crate::epochs::{Epochs, Sources};
 use crate::link::Links;
 use crate::refresh::Refresh;
 use crate::watching::{FIRST_WATCH_TICKET, Watching};
@@ -82,6 +82,8 @@ pub(crate) struct Driver {
     heard_at: Micros,
     inbox: mpsc::Receiver<Request>,
     epochs_wanted: mpsc::Receiver<()>,
+    /// `None` until the eras are wanted.
+    era_sources: Option<Sources>,
     /// By ticket.
     waiting: Slab<Reply>,
     timer: Pin<Box<Sleep>>,
@@ -119,6 +121,7 @@ impl Driver {
             heard_at: 0,
             inbox,
             epochs_wanted,
+            era_sources: None,
             waiting: Slab::new(),
             timer: Box::pin(sleep(IDLE)),
             began: Instant::now(),
@@ -208,7 +211,11 @@ impl Driver {
         }
         self.find_silent(now, welcome.is_some(), &mut failed);
         let is_open = self.take_requests(now, context);
-        self.ask_for_epochs(now, context);
+        if self.era_sources.is_none()
+            && self.epochs_wanted.poll_recv(context) == Poll::Ready(Some(()))
+        {
+            self.era_sources = Some(Sources::default());
+        }
         self.watch(now, context);
         loop {
             failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
@@ -216,6 +223,7 @@ impl Driver {
             if !self.change_links(now).is_empty() {
                 context.waker().wake_by_ref();
             }
+            self.era_sources.iter_mut().for_each(|it| it.fill(&mut self.links));
             self.core.before_sending();
             self.links.flush(&mut failed);
             if failed.is_empty() {
@@ -289,18 +297,6 @@ impl Driver {
         }
     }
 
-    /// The wish is left in its channel until there is a node to ask.
-    fn ask_for_epochs(&mut self, now: Micros, context: &mut Context) {
-        while self.links.connected().next().is_some()
-            && let Poll::Ready(Some(())) = self.epochs_wanted.poll_recv(context)
-        {
-            let standing = |&node: &NodeId| (self.core.is_silent(node, now), rand::random::<u32>());
-            let node = self.links.connected().min_by_key(standing).expect("there is one");
-
-            self.links.send(node, Call { id: 0, shard: 0, edition: u64::MAX, ask: Ask::Epochs });
-        }
-    }
-
     /// A node calls a password wrong only once a quorum has brought it the latest list. But it may be a retired one, so
     /// it takes two nodes, unless the client has only one.
     fn is_refused_everywhere(&self) -> bool {
@@ -316,10 +312,10 @@ impl Driver {
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         for (shard, epoch) in self.core.take_fallen_epochs() {
-            self.epochs.send_if_modified(|known| known.set(shard, epoch, Duration::ZERO));
+            self.epochs.send_if_modified(|known| known.set(shard, epoch));
         }
         for (shard, epoch) in self.core.take_new_epochs() {
-            self.epochs.send_if_modified(|known| known.advance(shard, epoch, Duration::ZERO));
+            self.epochs.send_if_modified(|known| known.advance(shard, epoch));
         }
         self.outcomes.extend(self.core.drain_outcomes());
         let is_recent = |at| now < at + self.core.deadline;
@@ -401,7 +397,7 @@ impl Driver {
     fn on_failed(&mut self, node: NodeId, error: &io::Error, now: Micros) {
         if self.links.is_open(node) {
             tracing::warn!(node, %error, "lost the connection to a node");
-            self.links.close(node);
+            self.close(node);
             self.core.on_disconnected(node, now, &mut self.links);
             self.count_connections();
             // Nodes may be retiring, and an idle client must ask before it has nobody left to ask.
@@ -409,6 +405,11 @@ impl Driver {
                 self.refresh.want();
             }
         }
+    }
+
+    fn close(&mut self, node: NodeId) {
+        self.links.close(node);
+        self.era_sources.iter_mut().for_each(|it| it.on_closed(node));
     }
 
     fn on_connected(
@@ -493,7 +494,7 @@ impl Driver {
         let mut begun = BTreeSet::new();
         while let Some(change) = self.core.take_change(now, &mut self.links) {
             match change {
-                LinkChange::Close(node) => self.links.close(node),
+                LinkChange::Close(node) => self.close(node),
                 LinkChange::Dial { node, failures } => {
                     let Some(address) = self.address_of(node, failures) else {
                         self.core.on_dial_failed(node, now);

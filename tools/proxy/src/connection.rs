@@ -17,8 +17,8 @@ use pawl_core::{
     BEAT, Failure, INTERVAL, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGET,
 };
 use pawl_resp::{
-    Activity, Binding, Diagnostics, HangUp, Identity, Lag, Refusal, Server, Session, Transport,
-    Unread, WatchRequest,
+    Activity, Binding, Diagnostics, HangUp, Identity, Lag, Moment, Refusal, Server, Session,
+    Transport, Unread, WatchRequest,
 };
 use pawl_trust::{Address, Delivery, Linger, has_gone_silent};
 use tokio::io::ReadBuf;
@@ -73,7 +73,6 @@ struct Operations {
     watched_keys: usize,
     /// The connection's `looked_at`, which spares each command a look at the clock.
     turn_at: Micros,
-    knows_eras: bool,
 }
 
 struct Running {
@@ -110,7 +109,6 @@ impl Connection {
                 watcher: None,
                 watched_keys: 0,
                 turn_at: 0,
-                knows_eras: false,
             },
             output: Vec::new(),
             withheld_until: None,
@@ -125,28 +123,23 @@ impl Connection {
         }
     }
 
-    /// Must run on the worker's own thread. The connection was not yet waiting to be accepted at `absent_at`.
-    pub async fn serve(mut self, socket: Socket, absent_at: Micros) {
+    /// Must run on the worker's own thread. The connection was made no earlier than `connected_at`.
+    pub async fn serve(mut self, socket: Socket, connected_at: Moment) {
         let (worker, id) = (Arc::clone(&self.operations.worker), self.id);
-        let connected_at = now().saturating_sub(socket.age()).min(absent_at);
         self.session.on_connected(connected_at);
-        self.unread_since = Some(connected_at);
-        self.activity.on_read(connected_at);
-        worker.await_first_attempt().await;
+        self.unread_since = Some(connected_at.clock);
+        self.activity.on_read(connected_at.clock);
         let served = async {
             let stream = Arc::new(Mutex::new(socket.register()?));
             self.operations.stream = Arc::downgrade(&stream);
             let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
-            let (mut stop, mut eras) = (pin!(worker.stop.wait()), pin!(worker.learn_eras()));
+            let mut stop = pin!(worker.stop.wait());
             poll_fn(|context| {
                 if !worker.is_stopping() && stop.as_mut().poll(context).is_ready() {
                     context.waker().wake_by_ref();
                 }
                 let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
                 let mut connection = connection.ok_or_else(dropped)?;
-                if !connection.operations.knows_eras && eras.as_mut().poll(context).is_ready() {
-                    connection.on_eras_known();
-                }
                 let turn = connection.take_turn(&mut stream.lock(), context);
                 let lag = connection.lag.filter(|_| turn.is_pending());
                 let review_at = lag.map(|lag| {
@@ -270,12 +263,6 @@ impl Connection {
         if !self.session.are_writes_paused() || self.look_at.is_some_and(|at| at <= now()) {
             context.waker().wake_by_ref();
         }
-    }
-
-    fn on_eras_known(&mut self) {
-        self.operations.knows_eras = true;
-        self.look_for_stall();
-        self.session.resume(&mut self.operations, &mut self.output);
     }
 
     /// True if the session's watch has been answered.
@@ -513,13 +500,9 @@ impl Server for Operations {
         now()
     }
 
-    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+    fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
         let client = self.worker.client().expect("a session writes nothing until it is connected");
         self.worker.bindings.of(shard, connected_at, client)
-    }
-
-    fn is_learning_eras(&self) -> bool {
-        !self.knows_eras && self.worker.client().is_some()
     }
 
     fn is_out_of_time(&self) -> bool {
@@ -575,8 +558,4 @@ pub(crate) fn instant(at: Micros) -> tokio::time::Instant {
 
 pub(crate) fn now() -> Micros {
     STARTED.elapsed().as_micros() as Micros
-}
-
-pub(crate) fn micros(at: Instant) -> Micros {
-    at.saturating_duration_since(*STARTED).as_micros() as Micros
 }

@@ -10,7 +10,7 @@ use std::{future, io, thread};
 
 use anyhow::Context;
 use pawl_client::Config;
-use pawl_core::BRIEF_WAIT;
+use pawl_core::{BRIEF_WAIT, Moment};
 use pawl_trust::Address;
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -25,6 +25,8 @@ use crate::worker::{Proxy, Worker};
 /// As long as a client may leave its replies unread. The exit would lose them.
 const DRAIN_TIMEOUT: Duration = Duration::from_micros(pawl_core::HEALING);
 const DRAIN_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TARGET);
+/// How long a proxy that cannot reach the cluster waits before it listens.
+const FIRST_ATTEMPT_WAIT: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_micros(2 * pawl_core::TARGET);
 
 #[derive(clap::Args)]
@@ -67,7 +69,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         // A hang-up is caught and never read, so that a closed terminal or a log rotation ends nothing.
         let _hang_ups = signal(SignalKind::hangup())?;
-        let listener = Listener::bind(&args.listen, args.allow_remote)?;
         let threads = start_threads(args.threads.get())?;
         let workers = threads.iter().map(|_| Arc::default()).collect();
         let proxy = Arc::new(Proxy { workers, ..Proxy::default() });
@@ -80,6 +81,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                 thread.spawn(Arc::clone(worker).watch_readiness());
             }
         }
+        // A connection that came before the proxy had heard of a shard's last reset could not write to it.
+        let first_attempts = async {
+            for worker in workers {
+                worker.await_first_attempt().await;
+            }
+        };
+        timeout(FIRST_ATTEMPT_WAIT, first_attempts).await.ok();
+        let unbound_at = moments(workers);
+        let listener = Listener::bind(&args.listen, args.allow_remote)?;
         if let Some(address) = &args.metrics {
             let bound = TcpListener::bind(address);
             let listener = bound.with_context(|| format!("cannot serve metrics on {address}"))?;
@@ -90,8 +100,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let max_clients = args.max_clients.get().min(room);
         proxy.client_limit.set(max_clients);
         tracing::info!(address = args.listen, max_clients, "listening");
+        workers.iter().for_each(|worker| _ = worker.is_listening.set(()));
         tokio::select! {
-            () = accept(listener, &threads, &proxy, args.announce.as_ref()) => {}
+            () = accept(listener, unbound_at, &threads, &proxy, args.announce.as_ref()) => {}
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
@@ -126,20 +137,25 @@ fn room_for_clients(links: usize) -> usize {
     limit.saturating_sub(128 + 2 * links).max(limit / 2)
 }
 
-/// Gives each new connection to the worker that has fewest.
+fn moments(workers: &[Arc<Worker>]) -> Vec<Moment> {
+    workers.iter().map(|worker| worker.bindings.moment()).collect()
+}
+
+/// Gives each new connection to the worker that has fewest. `unbound_at` is by worker.
 async fn accept(
     listener: Listener,
+    unbound_at: Vec<Moment>,
     threads: &[Handle],
     proxy: &Arc<Proxy>,
     announced: Option<&Address>,
 ) {
     let load = |worker: &Arc<Worker>| worker.connections.load(Relaxed);
     // The kernel goes on taking connections while this thread does not, and gives a Unix socket no age.
-    let (mut empty_at, mut id) = (0, 0);
+    let (mut empty_at, mut id) = (unbound_at.clone(), 0);
     loop {
-        let now = connection::now();
+        let (now, moments) = (connection::now(), moments(&proxy.workers));
         if listener.is_empty() {
-            empty_at = now;
+            empty_at = moments;
         }
         let Ok(accepted) = timeout_at(connection::instant(next_beat()), listener.accept()).await
         else {
@@ -151,13 +167,14 @@ async fn accept(
                 socket.refuse();
             }
             Ok((socket, address)) => {
-                let idlest =
-                    threads.iter().zip(&proxy.workers).min_by_key(|(_, worker)| load(worker));
-                let (thread, worker) = idlest.expect("there is at least one worker");
+                let idlest = proxy.workers.iter().enumerate().min_by_key(|(_, it)| load(it));
+                let (index, worker) = idlest.expect("there is at least one worker");
+                let by_its_age = connection::now().saturating_sub(socket.age());
+                let clock = by_its_age.min(empty_at[index].clock).max(unbound_at[index].clock);
                 let address = announced.cloned().unwrap_or(address);
                 let connection =
                     Connection::new(Arc::clone(worker), Arc::clone(proxy), id, &socket, address);
-                thread.spawn(connection.serve(socket, empty_at));
+                threads[index].spawn(connection.serve(socket, Moment { clock, ..empty_at[index] }));
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot accept a client");

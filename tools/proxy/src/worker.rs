@@ -23,8 +23,6 @@ use crate::readiness::Readiness;
 use crate::slow_log::SlowLog;
 
 const RETRY_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK / 2);
-/// How long a connection that comes as the proxy starts may wait for the cluster.
-const FIRST_ATTEMPT_WAIT: Duration = Duration::from_micros(pawl_core::CONNECT_WAIT);
 
 /// What all the threads share.
 #[derive(Default)]
@@ -40,6 +38,7 @@ pub(crate) struct Worker {
     /// Why the last attempt to make the client failed.
     failure: Mutex<Option<String>>,
     has_tried: SetOnce<()>,
+    pub is_listening: SetOnce<()>,
     pub meter: Meter,
     pub keys: Mutex<KeySample>,
     /// The keys that its connections are waiting on.
@@ -78,25 +77,13 @@ impl Worker {
     pub async fn connect(self: Arc<Self>, config: Config) {
         let mut logged = None;
         while self.client().is_none() {
-            match Client::connect(config.clone()).await {
-                Ok(client) => {
-                    // A node lets a new client in only after a read by a quorum.
-                    self.readiness.on_served();
-                    let stats = client.stats();
-                    self.client.set(client).ok();
-                    tracing::info!(stats.nodes, stats.connected, "joined the cluster");
-                }
+            let joined = self.join(config.clone()).await;
+            self.has_tried.set(()).ok();
+            // Whoever has started the proxy may connect as soon as it has logged either line.
+            self.is_listening.wait().await;
+            match joined {
+                Ok(stats) => tracing::info!(stats.nodes, stats.connected, "joined the cluster"),
                 Err(error) => {
-                    let cause = match &error {
-                        ConnectError::Refused { reason, .. }
-                            if reason.starts_with("CLUSTERDOWN ") =>
-                        {
-                            reason.clone()
-                        }
-                        other => other.to_string(),
-                    };
-                    // It goes into replies, where a line break would forge another.
-                    *self.failure.lock() = Some(cause.replace(char::is_control, " "));
                     let kind = Some(kind_of(&error));
                     if kind != logged {
                         logged = kind;
@@ -104,9 +91,27 @@ impl Worker {
                     }
                 }
             }
-            self.has_tried.set(()).ok();
             sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    async fn join(&self, config: Config) -> Result<Stats, ConnectError> {
+        let client = Client::connect(config).await.inspect_err(|error| {
+            let cause = match error {
+                ConnectError::Refused { reason, .. } if reason.starts_with("CLUSTERDOWN ") => {
+                    reason.clone()
+                }
+                other => other.to_string(),
+            };
+            // It goes into replies, where a line break would forge another.
+            *self.failure.lock() = Some(cause.replace(char::is_control, " "));
+        })?;
+        // A node lets a new client in only after a read by a quorum.
+        self.readiness.on_served();
+        timeout(client.deadline(), client.follow_eras()).await.ok();
+        self.bindings.follow(&client);
+        self.client.set(client).ok();
+        Ok(self.stats())
     }
 
     /// For as long as the proxy runs.
@@ -128,13 +133,8 @@ impl Worker {
         }
     }
 
-    pub async fn learn_eras(&self) {
-        self.bindings.learn_eras(self.client.wait().await).await
-    }
-
-    /// So that a program which starts together with the proxy is not refused.
     pub async fn await_first_attempt(&self) {
-        timeout(FIRST_ATTEMPT_WAIT, self.has_tried.wait()).await.ok();
+        self.has_tried.wait().await;
     }
 }
 

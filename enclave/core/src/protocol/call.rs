@@ -57,8 +57,8 @@ pub enum CallReply {
     /// Ahead of a reply, if the node's advice is not what it last gave on this connection. Until
     /// the first, all is well.
     Advice(Advice),
-    /// An epoch that has opened, and the least age of its era, for each shard that has left its first. It may be
-    /// out of date, so it ranks no write.
+    /// An epoch that has opened, and an age of 0, for each shard that has left its first. It then comes unasked for
+    /// those that enter a new era. It may be out of date, so it ranks no write.
     Epochs(Vec<(ShardId, (Period, Micros))>),
     /// The password of this connection has been revoked, so the node refuses all that it is sent from now on.
     Revoked,

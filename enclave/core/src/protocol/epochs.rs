@@ -4,14 +4,13 @@
 //! that it is younger than its connection. So a connection writes only in the eras that it began in, and
 //! nothing that was sent before a reset can run after it. No reply renews that, since more of a held
 //! pipeline may follow any reply.
+//!
+//! Which came first is decided by counting. A server numbers its sightings of new epochs, and notes the count while
+//! a connection is known not to have come yet.
 
 use std::collections::HashMap;
 
-use crate::{Epoch, Era, FIRST_ERA, LONGEST_UNREAD, Micros, NodeId, Period, ShardId};
-
-/// Enough for a connection that has just come. A proxy dates an era by an age from another machine's clock, so a
-/// greater one would let their drift add up.
-const GREATEST_AGE: Micros = LONGEST_UNREAD;
+use crate::{Epoch, Era, FIRST_ERA, Micros, NodeId, Period, ShardId};
 
 /// What a node or a proxy has seen of each shard's epoch.
 #[derive(Clone, Default)]
@@ -19,19 +18,32 @@ pub struct Epochs {
     /// By shard.
     latest: Vec<Sighting>,
     reported: HashMap<(NodeId, ShardId), Epoch>,
+    sightings: u64,
+}
+
+/// A point in one server's life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Moment {
+    /// See [`Epochs::sightings`].
+    pub sightings: u64,
+    /// It can only make a connection older. That is for one whose handshake the network has held, since the server
+    /// is given it late, with no more than its age.
+    pub clock: Micros,
 }
 
 #[derive(Clone, Copy)]
 struct Sighting {
     period: Period,
-    first_seen: Micros,
+    first_seen: Moment,
     /// The era of the epoch before, and since when that has been known. This one's may be learnt later than
     /// its number, since a member of release 0.2 does not tell it.
-    before: (Era, Micros),
+    before: (Era, Moment),
 }
 
 /// No reset opens the first era. Any other may have opened just before it was seen.
-const UNSEEN: Sighting = Sighting { period: Period::FIRST, first_seen: 0, before: (FIRST_ERA, 0) };
+const UNSEEN: Sighting =
+    Sighting { period: Period::FIRST, first_seen: START, before: (FIRST_ERA, START) };
+const START: Moment = Moment { sightings: 0, clock: 0 };
 
 /// What one connection may write in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,16 +71,17 @@ impl Epochs {
     }
 
     /// Takes up this epoch even if it is the lower, as it is after a restore from backups. A connection would
-    /// otherwise name one that is lost, and write nothing. Its era had begun by `since`.
-    pub fn on_current(&mut self, shard: ShardId, period: Period, since: Micros) {
+    /// otherwise name one that is lost, and write nothing.
+    pub fn on_current(&mut self, shard: ShardId, period: Period, now: Micros) {
+        let first_seen = Moment { sightings: self.sightings + 1, clock: now };
         let entry = self.entry(shard);
         if period.matches(entry.period) {
             entry.period.advance_to(period);
         } else {
             let before = (entry.period.lasting_era(), entry.unreset_since());
-            *entry = Sighting { period, first_seen: since, before };
+            *entry = Sighting { period, first_seen, before };
+            self.sightings += 1;
         }
-        entry.first_seen = entry.first_seen.min(since);
     }
 
     /// A member reports that it serves in this epoch. It may lag behind the others, but it goes back from
@@ -88,26 +101,40 @@ impl Epochs {
         &mut self.latest[index]
     }
 
-    /// By shard, each with an age that its era has reached. It may end before the last. An era that was known
-    /// before a restart may have begun just before that.
-    pub fn latest(&self, started_at: Micros, now: Micros) -> Vec<(Period, Micros)> {
-        let age = |it: &Sighting| now.saturating_sub(it.unreset_since().max(started_at));
-        self.latest.iter().map(|it| (it.period, age(it).min(GREATEST_AGE))).collect()
+    /// How many times it has seen a shard in another epoch.
+    pub fn sightings(&self) -> u64 {
+        self.sightings
+    }
+
+    /// The epochs that may have opened a new era since it had made so many sightings. With no number, all but the first.
+    pub fn news(&self, since: Option<u64>) -> Vec<(ShardId, Period)> {
+        let is_news = |it: &Sighting| match since {
+            Some(sightings) => it.unreset_since().sightings > sightings,
+            None => it.period != Period::FIRST,
+        };
+        let news = (0..=ShardId::MAX).zip(&self.latest).filter(|(_, it)| is_news(it));
+        news.map(|(shard, it)| (shard, it.period)).collect()
     }
 
     /// An epoch that is out of date does no harm, since the coordinator checks it.
-    pub fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+    pub fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
         match self.latest.get(usize::from(shard)).unwrap_or(&UNSEEN) {
-            latest if latest.unreset_since() > connected_at => Binding::Outdated,
+            latest if connected_at.may_precede(latest.unreset_since()) => Binding::Outdated,
             latest => Binding::To(latest.period),
         }
     }
 }
 
+impl Moment {
+    fn may_precede(self, other: Moment) -> bool {
+        self.sightings < other.sightings || self.clock < other.clock
+    }
+}
+
 impl Sighting {
     /// No reset has opened an epoch between that time and this epoch's opening.
-    fn unreset_since(&self) -> Micros {
+    fn unreset_since(&self) -> Moment {
         let (era, known_since) = self.before;
-        if era == self.period.era { known_since.min(self.first_seen) } else { self.first_seen }
+        if era == self.period.era { known_since } else { self.first_seen }
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
-use pawl_core::{BRIEF_WAIT, Micros};
+use pawl_core::{BRIEF_WAIT, Micros, Moment};
 use pawl_resp::{Lag, SlowClients, TOO_MANY_CLIENTS};
 use pawl_trust::connection_age;
 use rustix::process::{getpriority_process, setpriority_process};
@@ -28,6 +28,8 @@ const LISTENER: Token = Token(usize::MAX - 1);
 /// For all handshakes together. It has room for some 7,000 honest ones.
 const BUDGET_BYTES: usize = 64 << 20;
 const REVIEW_INTERVAL: Duration = Duration::from_micros(pawl_core::TICK);
+/// Without TLS, a connection that comes this soon after the news of a reset may be taken for an older one.
+const LOOK_INTERVAL: Duration = Duration::from_micros(pawl_core::INTERVAL);
 /// How many hellos are answered before the sockets are looked at again.
 const HELLOS_PER_TURN: usize = 16;
 /// On a core that it must share with a worker, this thread then gets a quarter of the time.
@@ -46,6 +48,8 @@ pub(crate) struct Listener {
     admitted: usize,
     /// How many of the handshakes are with clients that will be refused.
     refusing: usize,
+    /// Of epochs, when no connection was last found waiting to be accepted.
+    sightings_when_empty: u64,
 }
 
 struct Handshake {
@@ -55,6 +59,8 @@ struct Handshake {
     lag: Option<Lag>,
     /// The client can send no command until it has been answered, so none is older than this.
     accepted_at: Micros,
+    /// Of epochs, by then.
+    sightings: u64,
     has_room: bool,
 }
 
@@ -89,6 +95,7 @@ impl Listener {
             files,
             admitted: 0,
             refusing: 0,
+            sightings_when_empty: 0,
         })
     }
 
@@ -96,8 +103,10 @@ impl Listener {
         // On Linux a priority is one thread's.
         getpriority_process(None).and_then(|it| setpriority_process(None, it + NICENESS)).ok();
         let mut events = Events::with_capacity(1_024);
+        let is_plain = self.node.folder.client_tls.is_none();
+        let longest_wait = if is_plain { LOOK_INTERVAL } else { REVIEW_INTERVAL };
         loop {
-            let wait = if self.hellos.is_empty() { REVIEW_INTERVAL } else { Duration::ZERO };
+            let wait = if self.hellos.is_empty() { longest_wait } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(wait)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
@@ -120,12 +129,24 @@ impl Listener {
             self.answer_hellos();
             self.drop_overdue();
             // Also after a timeout: an accept that failed for lack of files gives no second event.
-            while let Ok((socket, _)) = self.listener.accept() {
+            while let Some(socket) = self.accept() {
                 if let Err(error) = self.greet(socket) {
                     tracing::debug!(%error, "dropped a new client");
                 }
             }
         }
+    }
+
+    fn accept(&mut self) -> Option<TcpStream> {
+        let (sightings, accepted) = (self.sightings(), self.listener.accept());
+        if accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            self.sightings_when_empty = sightings;
+        }
+        accepted.ok().map(|(socket, _)| socket)
+    }
+
+    fn sightings(&self) -> u64 {
+        self.node.view.read().epochs.sightings()
     }
 
     fn answer_hellos(&mut self) {
@@ -149,7 +170,8 @@ impl Listener {
             return Ok(socket.write_all(TOO_MANY_CLIENTS)?);
         }
         if is_plain {
-            let connected_at = self.node.now().saturating_sub(connection_age(&socket));
+            let clock = self.node.now().saturating_sub(connection_age(&socket));
+            let connected_at = Moment { sightings: self.sightings_when_empty, clock };
             self.admit(Stream::new(socket, None)?, connected_at);
             return Ok(());
         }
@@ -159,7 +181,10 @@ impl Listener {
         self.poll.registry().register(&mut socket, Token(slot), interest)?;
         let socket = Metered { socket, read_bytes: 0, records: Records::default() };
         let accepted_at = self.node.now();
-        let handshake = Handshake { socket, tls: None, lag: None, accepted_at, has_room };
+        // Its client can send no command before this node has answered its hello.
+        let sightings = self.sightings();
+        let handshake =
+            Handshake { socket, tls: None, lag: None, accepted_at, sightings, has_room };
         self.refusing += usize::from(!has_room);
         let handshake = self.handshakes.vacant_entry().insert(handshake);
         let lag = Lag { since: accepted_at, held_bytes: 0 };
@@ -197,6 +222,7 @@ impl Listener {
             socket: Metered { mut socket, records, .. },
             tls,
             accepted_at,
+            sightings,
             has_room,
             ..
         }) = self.remove(slot)
@@ -205,7 +231,9 @@ impl Listener {
         };
         let admitted = result.and_then(|()| self.poll.registry().deregister(&mut socket));
         match admitted.and_then(|()| Stream::new(socket, tls)) {
-            Ok(stream) if has_room => self.admit(stream.after(records), accepted_at),
+            Ok(stream) if has_room => {
+                self.admit(stream.after(records), Moment { sightings, clock: accepted_at })
+            }
             Ok(mut stream) => {
                 stream.write(&mut TOO_MANY_CLIENTS.to_vec()).ok();
                 stream.close();
@@ -234,7 +262,7 @@ impl Listener {
         Some(handshake)
     }
 
-    fn admit(&mut self, stream: Stream, connected_at: Micros) {
+    fn admit(&mut self, stream: Stream, connected_at: Moment) {
         self.node.clients.fetch_add(1, Relaxed);
         self.admitted += 1;
         let active = self.node.worker_count.active();

@@ -55,6 +55,8 @@ pub(crate) struct Clients {
     /// Counts the clients placed anew, to deal them out evenly.
     dealt: usize,
     address_round: AddressRound,
+    /// The count of sightings of epochs that the direct clients have been told of, and when it was last looked at.
+    eras_given: (u64, Micros),
     /// Those with input to take, and since when.
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
@@ -83,6 +85,7 @@ impl Clients {
             registry,
             dealt: 0,
             address_round: AddressRound::default(),
+            eras_given: (0, 0),
             ready: VecDeque::new(),
             touched: Vec::new(),
             unsure: BTreeSet::new(),
@@ -94,10 +97,12 @@ impl Clients {
         }
     }
 
-    pub fn add(&mut self, mut client: Client) {
+    pub fn add(&mut self, mut client: Client, exchange: &mut Exchange) {
         let slot = self.all.vacant_key();
         client.join(&self.registry, slot, self.stalls.earliest_connection());
         self.all.insert(client);
+        // It may have been between two workers while each told its own.
+        self.give_eras_to(slot, exchange);
         self.touch(slot);
     }
 
@@ -296,6 +301,28 @@ impl Clients {
             let client = &mut self.all[slot];
             let node = &self.requests.serve(slot, &mut client.backlog, exchange);
             client.session.give_new_addresses(node, &mut client.output);
+        }
+    }
+
+    pub fn give_new_eras(&mut self, exchange: &mut Exchange) {
+        let (given, looked_at) = &mut self.eras_given;
+        if exchange.links.now.abs_diff(*looked_at) < BEAT {
+            return;
+        }
+        *looked_at = exchange.links.now;
+        let sightings = self.node.view.read().epochs.sightings();
+        if replace(given, sightings) != sightings {
+            Vec::from_iter(self.all.iter().map(|(slot, _)| slot))
+                .into_iter()
+                .for_each(|slot| self.give_eras_to(slot, exchange));
+        }
+    }
+
+    fn give_eras_to(&mut self, slot: usize, exchange: &mut Exchange) {
+        let client = &mut self.all[slot];
+        let node = &self.requests.serve(slot, &mut client.backlog, exchange);
+        if client.session.give_new_eras(node, &mut client.output) {
+            self.touch(slot);
         }
     }
 

@@ -9,7 +9,7 @@ use pawl_core::{
     Advice, Failure, Membership, Micros, NodeId, Operation, Outcome, Period, Settings, ShardId,
     ShardState, Ticket, View,
 };
-use pawl_resp::{Binding, ClientMap, HangUp, Isolation};
+use pawl_resp::{Binding, ClientMap, HangUp, Isolation, Moment};
 use pawl_trust::{Access, VerifiedAccess};
 use slab::Slab;
 
@@ -239,9 +239,9 @@ impl pawl_resp::Replicas for Serving<'_> {
         is_refused
     }
 
-    fn epochs(&self) -> Vec<(Period, Micros)> {
-        let node = &self.requests.node;
-        node.view.read().epochs.latest(node.started_unix, self.exchange.links.now)
+    fn epochs(&self, since: Option<u64>) -> (Vec<(ShardId, Period)>, u64) {
+        let epochs = &self.requests.node.view.read().epochs;
+        (epochs.news(since), epochs.sightings())
     }
 
     fn on_direct_login(&mut self) {
@@ -315,7 +315,7 @@ impl pawl_resp::Server for Serving<'_> {
         self.exchange.links.now
     }
 
-    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+    fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
         self.requests.node.view.read().epochs.binding(shard, connected_at)
     }
 

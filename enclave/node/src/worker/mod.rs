@@ -92,6 +92,7 @@ impl Worker {
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) || self.clients.watch(&mut self.exchange) {}
         self.clients.give_new_addresses(&mut self.exchange);
+        self.clients.give_new_eras(&mut self.exchange);
         let clients_heard = self.node.now();
         // Other nodes' readers first, since they have a hop still to go. Then this node's clients.
         self.exchange.flush_urgent();
@@ -116,7 +117,7 @@ impl Worker {
     fn read_mail(&mut self) {
         for mail in self.node.workers[self.index].collect() {
             match mail {
-                WorkerMail::Serve(client) => self.clients.add(*client),
+                WorkerMail::Serve(client) => self.clients.add(*client, &mut self.exchange),
                 WorkerMail::Drain(busy) => self.draining = Some(busy),
             }
         }

@@ -2,7 +2,7 @@
 
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Condition, Failure, Key, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, Operation, Outcome,
+    MAX_VERSION, Membership, Operation, Outcome, Period,
 };
 use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
@@ -126,6 +126,25 @@ fn a_client_that_has_a_map_is_welcomed_at_once_and_is_sent_only_another_map() {
     assert_eq!(whole.routes.len(), 4);
     let brief = rejoin(&mut Client::new(), &whole.digest);
     assert_eq!(brief, Welcome { node: 6, digest: whole.digest, ..Welcome::default() });
+}
+
+#[test]
+fn a_client_that_has_asked_for_the_epochs_is_told_of_each_new_era_once() {
+    let mut client = entered(Client::new());
+    let open = |client: &mut Client, shard, epoch, era| {
+        client.node.epochs.on_report(0, shard, Period { epoch, era }, 0);
+        client.session.give_new_eras(&client.node, &mut client.out);
+        let sent = std::mem::take(&mut client.out);
+        decode_frame::<(CallId, CallReply)>(&sent, usize::MAX).unwrap().map(|((_, it), _)| it)
+    };
+    let news = |shard, epoch, era| CallReply::Epochs(vec![(shard, (Period { epoch, era }, 0))]);
+    assert_eq!(open(&mut client, 1, 2, 70), None);
+    client.node.clock = pawl_core::MINUTE;
+    client.send(frames(&[call("k", |_| Ask::Epochs)]));
+    assert_eq!(replies(&mut client), [news(1, 2, 70)]);
+    assert_eq!(open(&mut client, 1, 3, 70), None, "that is a resume");
+    assert_eq!(open(&mut client, 2, 4, 80), Some(news(2, 4, 80)));
+    assert_eq!(open(&mut client, 2, 4, 80), None);
 }
 
 #[test]

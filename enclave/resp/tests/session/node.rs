@@ -9,8 +9,8 @@ use pawl_core::{
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
-    Binding, Epochs, Identity, Isolation, Refusal, Replicas, Server, Session, Topology, Unread,
-    WatchRequest, shard_of, slot,
+    Binding, Epochs, Identity, Isolation, Moment, Refusal, Replicas, Server, Session, Topology,
+    Unread, WatchRequest, shard_of, slot,
 };
 use pawl_trust::Access;
 
@@ -179,8 +179,8 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<(Period, Micros)> {
-        self.epochs.latest(0, self.clock)
+    fn epochs(&self, since: Option<u64>) -> (Vec<(ShardId, Period)>, u64) {
+        (self.epochs.news(since), self.epochs.sightings())
     }
 }
 
@@ -189,7 +189,7 @@ impl Server for Node {
         self.clock
     }
 
-    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+    fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
         self.epochs.binding(shard, connected_at)
     }
 

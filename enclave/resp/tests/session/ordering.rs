@@ -1,7 +1,7 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
 use pawl_core::{FIRST_ERA, Failure, LONGEST_UNREAD, Operation, Outcome, Period, Write};
-use pawl_resp::{Binding, Epochs, Unread};
+use pawl_resp::{Binding, Epochs, Moment, Unread};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -458,6 +458,10 @@ fn writes_that_may_have_waited_long_are_refused() {
     client.expect(&[("SET a 2", "+OK")]);
 }
 
+fn moment(epochs: &Epochs, clock: u64) -> Moment {
+    Moment { sightings: epochs.sightings(), clock }
+}
+
 /// As a reset does.
 fn open_epoch(client: &mut Client, epoch: u64) {
     let period = Period { epoch, era: epoch };
@@ -471,7 +475,7 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
         open_epoch(&mut client, 1);
         client.node.clock = LONGEST_UNREAD;
         open_epoch(&mut client, 2);
-        client.session.on_connected(client.node.clock);
+        client.session.on_connected(moment(&client.node.epochs, client.node.clock));
         client.node.clock += 1;
         client.send(encode("SET a 1"));
         assert!(matches!(
@@ -668,12 +672,14 @@ fn a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it() {
     let (mut epochs, old) = (Epochs::default(), 2 * LONGEST_UNREAD);
     epochs.on_report(0, 0, 9.into(), 0);
     epochs.on_report(1, 0, 7.into(), 0);
-    assert_eq!(epochs.binding(0, 0), Binding::To(9.into()), "node 1 only lags");
+    let first = moment(&epochs, 0);
+    assert_eq!(epochs.binding(0, first), Binding::To(9.into()), "node 1 only lags");
     epochs.on_report(1, 0, 2.into(), old);
-    assert_eq!(epochs.binding(0, 0), Binding::Outdated);
-    assert_eq!(epochs.binding(0, old), Binding::To(2.into()));
+    let second = moment(&epochs, old);
+    assert_eq!(epochs.binding(0, first), Binding::Outdated);
+    assert_eq!(epochs.binding(0, second), Binding::To(2.into()));
     epochs.on_report(1, 0, 4.into(), 2 * old);
-    assert_eq!(epochs.binding(0, old), Binding::Outdated);
+    assert_eq!(epochs.binding(0, second), Binding::Outdated);
 }
 
 #[test]
@@ -694,10 +700,11 @@ fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
     for (earlier, later, may_write) in cases {
         let mut epochs = Epochs::default();
         earlier.into_iter().for_each(|period| _ = epochs.on_report(0, 0, period, 0));
+        let connected_at = moment(&epochs, 0);
         later.iter().for_each(|&period| _ = epochs.on_report(0, 0, period, old));
         let binding =
-            if may_write { Binding::To(epochs.latest(0, 0)[0].0) } else { Binding::Outdated };
-        assert_eq!(epochs.binding(0, 0), binding, "{earlier:?}, then {later:?}");
+            if may_write { Binding::To(epochs.news(None)[0].1) } else { Binding::Outdated };
+        assert_eq!(epochs.binding(0, connected_at), binding, "{earlier:?}, then {later:?}");
     }
 }
 
@@ -708,13 +715,24 @@ fn an_era_that_a_node_knew_before_it_restarted_is_older_than_its_connections() {
     for (era, may_write) in [(70, true), (80, false)] {
         let (mut epochs, period) = (Epochs::knowing(&before.eras()), Period { epoch: 8, era });
         epochs.on_report(0, 1, period, old);
-        assert_eq!(epochs.binding(1, 0) == Binding::To(period), may_write);
+        assert_eq!(epochs.binding(1, Moment::default()) == Binding::To(period), may_write);
     }
 }
 
 #[test]
-fn the_age_that_a_node_gives_for_an_era_is_short_and_within_its_uptime() {
-    let (epochs, started_at) = (Epochs::knowing(&[(0, 7)]), 1_000 * LONGEST_UNREAD);
-    let age_after = |uptime| epochs.latest(started_at, started_at + uptime)[0].1;
-    assert_eq!([age_after(5), age_after(100 * LONGEST_UNREAD)], [5, LONGEST_UNREAD]);
+fn no_clock_makes_a_connection_newer_than_a_reset() {
+    // It has stood still, or gone back.
+    for (connected_at, reset_at) in [(5, 5), (9, 5)] {
+        let mut epochs = Epochs::default();
+        let connected_at = moment(&epochs, connected_at);
+        epochs.on_report(0, 0, Period { epoch: 2, era: 70 }, reset_at);
+        assert_eq!(epochs.binding(0, connected_at), Binding::Outdated);
+    }
+}
+
+#[test]
+fn a_handshake_that_was_held_across_a_reset_is_older_than_that() {
+    let mut epochs = Epochs::default();
+    epochs.on_report(0, 0, Period { epoch: 2, era: 70 }, 5);
+    assert_eq!(epochs.binding(0, moment(&epochs, 4)), Binding::Outdated);
 }

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Answer, Client, Cluster, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
@@ -196,7 +196,7 @@ fn nor_does_it_however_young_it_was() {
     youngest.expect("the key was read before the reset").iter_mut().for_each(assert_writes_nothing);
 }
 
-/// The proxy has heard nothing of the reset. On a busy machine a node's answer may come too late, but not every time.
+/// The proxy is idle. On a busy machine the news of the reset may come too late, but not every time.
 #[test]
 fn a_connection_that_is_newer_than_a_reset_writes_at_once() {
     let cluster = launch_one_shard();
@@ -205,6 +205,26 @@ fn a_connection_that_is_newer_than_a_reset_writes_at_once() {
         succeeds(&cluster, "reset key reset --version=8 --yes");
         let mut connections = [proxy.connect(), connect(&cluster, 0)];
         connections.iter_mut().all(|it| ask(it, "PAWL.SET key 9 nine") == "OK")
+    });
+}
+
+#[test]
+fn so_does_the_first_connection_of_a_proxy_that_starts_after_a_reset() {
+    let cluster = launch_one_shard();
+    succeeds(&cluster, "reset key reset --version=8 --yes");
+    let path = cluster.dir().join("proxy.sock");
+    eventually("a first write", || {
+        std::fs::remove_file(&path).ok();
+        let _proxy = cluster.begin(&["proxy", "--listen", path.to_str().unwrap()]).unwrap();
+        let began = Instant::now();
+        let mut socket = loop {
+            match UnixStream::connect(&path) {
+                Ok(socket) => break socket,
+                Err(error) => assert!(began.elapsed() < PATIENCE, "{error}"),
+            }
+        };
+        socket.write_all(b"PAWL.SET key 9 nine\r\n").unwrap();
+        BufReader::new(socket).lines().next().unwrap().unwrap() == "+OK"
     });
 }
 

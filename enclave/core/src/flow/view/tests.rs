@@ -160,7 +160,7 @@ fn eras_fences_and_alarms_are_news_for_every_node() {
         assert!(!ring.has_news(0, 10));
         assert_eq!(ring.views[10].brief_report(0, 0).unwrap().standing, report.standing);
     }
-    assert_eq!(ring.views[10].epochs.latest(0, 0)[0].0.era, 2);
+    assert_eq!(ring.views[10].epochs.news(None)[0].1.era, 2);
     let alarmed = Status { alarms: vec![Alarm::DiskFailing(0)], ..status(1, Vec::new()) };
     ring.views[0].publish(alarmed, &[], &ring.settings, 0);
     assert!(ring.has_news(0, 10));
@@ -172,7 +172,7 @@ fn one_member_that_goes_back_does_not_take_the_epoch_with_it() {
     for (node, epoch, seen) in [(0, 5, 5), (1, 5, 5), (0, 3, 5), (1, 3, 3)] {
         ring.change(node.into(), in_epoch(epoch));
         ring.poll(10, node);
-        assert_eq!(ring.views[10].epochs.latest(0, 0)[0].0.epoch, seen);
+        assert_eq!(ring.views[10].epochs.news(None)[0].1.epoch, seen);
     }
 }
 

@@ -10,7 +10,7 @@ const socket = {
   socketTimeout: 3000,
   reconnectStrategy: 100,
 };
-const options = { ...login, pingInterval: 1000 };
+const options = { ...login, disableOfflineQueue: true, pingInterval: 1000 };
 
 // A cluster's connect() waits for every node of its first map, even for one that has just died.
 async function connect() {
@@ -23,12 +23,24 @@ async function connect() {
     : createClient({ ...options, socket: { ...nodes[0], ...socket } });
   client.on("error", (error) => console.error(error.message));
   const deadline = setTimeout(5000, "late", { ref: false });
-  if ((await Promise.race([client.connect(), deadline])) !== "late") return client;
+  const connected = client.connect().catch(() => setTimeout(100, "late"));
+  if ((await Promise.race([connected, deadline])) !== "late") return client;
   client.destroy();
   return connect();
 }
-const client = await connect();
+let connecting = connect();
 
-await serve((command) =>
-  target.cluster ? client.sendCommand(command[1], false, command) : client.sendCommand(command),
-);
+// Its own timeout does not fire while commands keep leaving.
+await serve(async (command) => {
+  const client = await connecting;
+  const sent = target.cluster
+    ? client.sendCommand(command[1], false, command)
+    : client.sendCommand(command);
+  const [late, deadline] = [Symbol(), new AbortController()];
+  const timer = setTimeout(3000, late, { signal: deadline.signal });
+  const reply = await Promise.race([sent, timer]).finally(() => deadline.abort());
+  if (reply !== late) return reply;
+  client.destroy();
+  connecting = connect();
+  throw new Error("the deadline has passed");
+});

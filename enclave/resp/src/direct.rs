@@ -11,6 +11,7 @@ use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_ATTEMPTS, MAX_CALLS,
     MAX_HASH_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, Operation, Outcome, Period, ShardId,
 };
+use pawl_trust::ClusterId;
 use slab::Slab;
 
 use crate::answer::author;
@@ -29,6 +30,11 @@ pub trait Replicas {
     fn readable_shard(&self) -> ShardId;
     /// A read whose only use is its quorum, which brings the latest list of users.
     fn check_of_logins(&self) -> Operation;
+
+    /// See [`Welcome::cluster`].
+    fn cluster(&self) -> Option<ClusterId> {
+        None
+    }
 
     /// It must agree with the node's [`Topology`].
     fn map(&self) -> Arc<ClientMap>;
@@ -92,13 +98,15 @@ impl Direct {
     /// Also gives the welcome. `digest` is that of the map which the client has.
     pub fn enter(digest: Option<&[u8]>, server: &mut impl Server) -> (Direct, Vec<u8>) {
         let (advice, map) = (Arc::clone(replicas(server).advice()), replicas(server).map());
-        let round_trip_ms = replicas(server).round_trip_ms();
+        let (round_trip_ms, cluster) =
+            (replicas(server).round_trip_ms(), replicas(server).cluster());
         let crate::Identity::Node(node) = server.identity() else {
             unreachable!("it has replicas")
         };
         let addresses_given = node.node_count();
         let (node, given) = (node.this_node(), Advice::clone(&advice));
-        let bytes = Welcome { node, round_trip_ms, advice: given, ..map.welcome(digest) }.encode();
+        let bytes =
+            Welcome { node, round_trip_ms, advice: given, cluster, ..map.welcome(digest) }.encode();
         let advice = Some(advice);
         (
             Direct {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pawl_core::{Micros, NodeId};
-use pawl_trust::Address;
+use pawl_trust::{Address, ClusterId};
 use rustls::ClientConfig;
 
 use crate::ConnectError;
@@ -19,9 +19,17 @@ pub struct Config {
     retired: Vec<NodeId>,
     /// The folder that this was read from, and the addresses that it had then.
     folder: Option<(PathBuf, Vec<Address>)>,
-    pub(crate) credentials: Option<Credentials>,
+    pub(crate) entry: Entry,
     pub(crate) is_pinned: bool,
     pub(crate) time_in_doubt: Micros,
+}
+
+/// What each dial needs.
+#[derive(Clone, Default)]
+pub(crate) struct Entry {
+    pub credentials: Option<Credentials>,
+    /// As the folder gives it, or else the first node that names its own.
+    pub cluster: Option<ClusterId>,
 }
 
 #[derive(Clone)]
@@ -36,22 +44,22 @@ pub(crate) struct Credentials {
 impl Config {
     /// Reads the `clients` folder that `pawl plan` wrote in `dir`, to log in as `user`.
     pub fn from_folder(dir: impl AsRef<Path>, user: &str) -> Result<Config, ConnectError> {
-        let ClientSettings { addresses, retired, tls, user, password, password_file } =
+        let ClientSettings { cluster, addresses, retired, tls, user, password, password_file } =
             ClientSettings::load_as(dir.as_ref(), user)?;
         let credentials = |(tls, password)| Credentials { tls, user, password, password_file };
-        let credentials = tls.zip(password).map(credentials);
+        let entry = Entry { credentials: tls.zip(password).map(credentials), cluster };
         let folder = Some((dir.as_ref().to_owned(), addresses.clone()));
-        Ok(Config { addresses, retired, folder, credentials, is_pinned: false, time_in_doubt: 0 })
+        Ok(Config { addresses, retired, folder, entry, is_pinned: false, time_in_doubt: 0 })
     }
 
     /// For a cluster that was planned with `--insecure-clients`. Nothing then stops the host from
-    /// posing as a node.
+    /// posing as a node. The client keeps to the cluster of the first node that answers, so prefer a folder, which names it.
     pub fn insecure(addresses: Vec<Address>) -> Config {
         Config {
             addresses,
             retired: Vec::new(),
             folder: None,
-            credentials: None,
+            entry: Entry::default(),
             is_pinned: false,
             time_in_doubt: 0,
         }
@@ -82,6 +90,14 @@ impl Config {
     pub(crate) fn address_of(&self, node: NodeId) -> Option<&Address> {
         let listed = (0..=node).filter(|it| !self.retired.contains(it));
         listed.zip(&self.addresses).find_map(|(it, address)| (it == node).then_some(address))
+    }
+}
+
+impl Entry {
+    /// Whether a node whose welcome names this cluster may be used. One of release 0.5.0 names none, and only its
+    /// certificate and the password can then show that it is of ours.
+    pub fn admits(&self, named: Option<ClusterId>) -> bool {
+        self.cluster.is_none_or(|ours| named.map_or(self.credentials.is_some(), |it| it == ours))
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use crate::config::Credentials;
+use crate::config::{Credentials, Entry};
 use crate::read_ahead::ReadAhead;
 use crate::{Config, ConnectError};
 
@@ -51,7 +51,7 @@ pub(crate) async fn any(config: &Config) -> Dialled {
     let (mut attempts, mut failure) = (JoinSet::new(), ConnectError::NoAddress);
     while !(untried.is_empty() && attempts.is_empty()) {
         if let Some(address) = untried.pop() {
-            attempts.spawn(dial(address, config.credentials.clone(), None));
+            attempts.spawn(dial(address, config.entry.clone(), None));
         }
         let head_start = HEAD_START * (1 << attempts.len().saturating_sub(1).min(7));
         match timeout(head_start, attempts.join_next()).await {
@@ -68,24 +68,22 @@ fn weight(failure: &ConnectError) -> u8 {
     match failure {
         ConnectError::NoAddress => 0,
         ConnectError::Refused { reason, .. } if reason.starts_with("LOADING") => 2,
+        ConnectError::OtherCluster { .. } => 2,
         ConnectError::Refused { .. } => 3,
         _ => 1,
     }
 }
 
-/// A node whose map has this `digest` leaves it out of its welcome.
-pub(crate) async fn dial(
-    address: Address,
-    credentials: Option<Credentials>,
-    digest: Option<String>,
-) -> Dialled {
+/// A node whose map has this `digest` leaves it out of its welcome. No welcome reaches the client in any other way.
+pub(crate) async fn dial(address: Address, entry: Entry, digest: Option<String>) -> Dialled {
     let opened = async {
         // The resolver has timeouts of its own, and needs them to get past a dead name server.
         let found = lookup_host((&*address.host, address.port)).await?.collect();
-        timeout(HANDSHAKE_TIMEOUT, open(&address, found, credentials, digest)).await?
+        timeout(HANDSHAKE_TIMEOUT, open(&address, found, entry.credentials.clone(), digest)).await?
     };
     match opened.await {
-        Ok(Ok(connection)) => Ok(connection),
+        Ok(Ok(connection)) if entry.admits(connection.welcome.cluster) => Ok(connection),
+        Ok(Ok(_)) => Err(ConnectError::OtherCluster { address }),
         Ok(Err(reason)) => Err(ConnectError::Refused { address, reason }),
         Err(cause) => Err(ConnectError::Unreachable { address, cause }),
     }
@@ -115,7 +113,7 @@ async fn open(
     let socket = connect(found).await?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    let mut greeting = entry(digest.as_deref());
+    let mut greeting = entry_command(digest.as_deref());
     let mut proof = None;
     let mut stream: Stream = match credentials {
         None => Box::pin(socket),
@@ -142,7 +140,7 @@ async fn open(
 }
 
 /// The command that asks to be welcomed.
-fn entry(digest: Option<&str>) -> Vec<u8> {
+fn entry_command(digest: Option<&str>) -> Vec<u8> {
     let (words, mut command) =
         (["PAWL.DIRECT", DIRECT_FORMAT].into_iter().chain(digest), Vec::new());
     encode_command(&mut command, &Vec::from_iter(words.map(str::as_bytes)));

@@ -99,12 +99,13 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub async fn connect(
-        config: Config,
+        mut config: Config,
         inbox: mpsc::Receiver<Request>,
         epochs_wanted: mpsc::Receiver<()>,
         stats: Arc<Mutex<Stats>>,
     ) -> Result<Driver, ConnectError> {
         let Opened { stream, welcome, password } = dial::any(&config).await?;
+        config.entry.cluster = config.entry.cluster.or(welcome.cluster);
         let mut driver = Driver {
             core: DirectClient::new(welcome.routes.clone(), rand::random()),
             links: Links::default(),
@@ -387,7 +388,7 @@ impl Driver {
 
     /// What nodes have said of an earlier password must not make an outage seem a refusal of this one.
     fn follow_password_file(&mut self) {
-        let current = self.config.credentials.as_ref().map(|it| it.password());
+        let current = self.config.entry.credentials.as_ref().map(|it| it.password());
         let current = current.map(|it| PasswordHash::of(it.as_bytes()));
         if std::mem::replace(&mut self.password, current) != current {
             (self.refusers, self.is_revoked) = (BTreeSet::new(), false);
@@ -433,6 +434,7 @@ impl Driver {
     }
 
     fn on_welcome(&mut self, welcome: &Welcome) {
+        self.config.entry.cluster = self.config.entry.cluster.or(welcome.cluster);
         if welcome.routes.is_empty() || !self.is_of_one_plan(welcome) {
             return;
         }
@@ -444,7 +446,7 @@ impl Driver {
 
     fn on_dialled(&mut self, node: NodeId, failures: u32, dialled: Dialled) {
         match dialled {
-            // It is of another cluster, so its answers are not this one's.
+            // It may be of another cluster that has no name, or of a history that a restore has undone.
             Ok(Opened { welcome, .. }) if !self.is_of_one_plan(&welcome) => {
                 tracing::warn!(
                     node,
@@ -466,6 +468,10 @@ impl Driver {
                     if reason.starts_with("CLUSTERDOWN") {
                         self.halted_at = Some(self.now());
                     }
+                }
+                if matches!(error, ConnectError::OtherCluster { .. }) && failures.is_power_of_two()
+                {
+                    tracing::warn!(node, %error, "an address is wrong");
                 }
                 tracing::debug!(node, %error, "cannot connect to a node");
             }
@@ -503,7 +509,7 @@ impl Driver {
                     };
                     self.follow_password_file();
                     let digest = Some(self.digest.clone());
-                    let dial = dial::dial(address, self.config.credentials.clone(), digest);
+                    let dial = dial::dial(address, self.config.entry.clone(), digest);
                     self.dials.spawn(async move { (node, failures, dial.await) });
                     begun.insert(node);
                 }

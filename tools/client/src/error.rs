@@ -48,6 +48,10 @@ pub enum ConnectError {
     Folder(#[from] pawl_trust::Error),
     #[error("{address} did not let the client in: {reason}")]
     Refused { address: Address, reason: String },
+    #[error(
+        "{address} is a node of another cluster, or takes insecure clients and is too old to name its cluster"
+    )]
+    OtherCluster { address: Address },
     #[error("no node could be reached. For {address}, the cause was: {cause}")]
     Unreachable { address: Address, cause: std::io::Error },
     #[error("no node's address was given")]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::folder::MANIFEST;
-use pawl_trust::tls::{PROVIDER, VERSIONS};
+use pawl_trust::tls::{PROVIDER, VERSIONS, parse_certificates};
 use pawl_trust::{
     Address, Addresses, Authority, ClusterId, Error, Manifest, PrivateKey, PublicKey,
 };
@@ -34,6 +34,8 @@ pub const OPERATOR_KEYS: &str = "operator/keys.json";
 /// What Pawl's own tools need in order to connect as a client.
 #[derive(Clone)]
 pub struct ClientSettings {
+    /// `None` only if the folder is of release 0.5.0 or earlier, and lacks the cluster's own authority.
+    pub cluster: Option<ClusterId>,
     /// The client port of each node that has not been retired.
     pub addresses: Vec<Address>,
     /// The nodes that `addresses` leaves out.
@@ -50,6 +52,9 @@ pub struct ClientSettings {
 /// It can turn TLS off, so it travels with the authority's certificate, and no host has a copy.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
+    /// Release 0.5.0 wrote none.
+    #[serde(default)]
+    pub cluster: Option<ClusterId>,
     pub insecure_clients: bool,
     /// In the order in which the nodes were made. A spare keeps its place when it takes another's number.
     pub addresses: Vec<Address>,
@@ -73,14 +78,15 @@ impl ClientSettings {
     /// `dir` is the folder that holds `clients`. If it holds `addresses.toml` too, that is where the
     /// operator keeps the addresses up to date, so they are taken from there.
     pub fn load_as(dir: &Path, user: &str) -> Result<ClientSettings, Error> {
-        let Cluster { insecure_clients, addresses, retired } = read_cluster(dir)?;
+        let Cluster { id, insecure_clients, addresses, retired } = read_cluster(dir)?;
+        let cluster = id.or_else(|| cluster_of_authorities(dir));
         let (password_file, mut tls, mut password) = (password_file(dir, user), None, None);
         if !insecure_clients {
             password = Some(read_password(&password_file)?);
             tls = Some(client_config(dir)?);
         }
         let user = user.to_owned();
-        Ok(ClientSettings { addresses, retired, tls, user, password, password_file })
+        Ok(ClientSettings { cluster, addresses, retired, tls, user, password, password_file })
     }
 
     /// Begins a TLS session with the node at this address, if the cluster uses TLS.
@@ -104,6 +110,7 @@ impl ClusterFile {
 
 /// As [`ClusterFile`], but its addresses leave out the retired nodes.
 pub(crate) struct Cluster {
+    id: Option<ClusterId>,
     insecure_clients: bool,
     pub addresses: Vec<Address>,
     retired: Vec<NodeId>,
@@ -115,16 +122,16 @@ pub(crate) fn read_cluster(dir: &Path) -> Result<Cluster, Error> {
         loaded => Some(loaded?.nodes.into_iter().map(|node| node.client).collect()),
     };
     match (ClusterFile::load(dir), edited) {
-        (Ok(ClusterFile { insecure_clients, addresses, retired, .. }), edited) => {
+        (Ok(ClusterFile { cluster, insecure_clients, addresses, retired, .. }), edited) => {
             let all = (0..).zip(edited.unwrap_or(addresses));
             let active = all.filter(|(node, _)| !retired.contains(node));
             let addresses = active.map(|(_, address)| address).collect();
-            Ok(Cluster { insecure_clients, addresses, retired })
+            Ok(Cluster { id: cluster, insecure_clients, addresses, retired })
         }
         // Release 0.1 wrote no such file. Only the operator's own keys can then turn TLS off.
         (Err(Error::Missing { .. }), Some(addresses)) => {
             let insecure_clients = operators_manifest(dir).is_some_and(|it| it.insecure_clients);
-            Ok(Cluster { insecure_clients, addresses, retired: Vec::new() })
+            Ok(Cluster { id: None, insecure_clients, addresses, retired: Vec::new() })
         }
         (Err(error), _) => Err(error),
     }
@@ -133,13 +140,24 @@ pub(crate) fn read_cluster(dir: &Path) -> Result<Cluster, Error> {
 /// Whether its whole name is one that Pawl gives: [`OWN_AUTHORITY`], a cluster's id, and perhaps a count of
 /// rotations. No company's authority is accepted under such a name.
 pub fn is_own_authority(root: &CertificateDer<'_>) -> bool {
-    let Ok(parsed) = Certificate::from_der(root) else { return false };
-    let name = parsed.tbs_certificate().subject().to_string();
-    let Some(rest) = name.strip_prefix(&format!("CN={OWN_AUTHORITY}")) else { return false };
+    cluster_of_authority(root).is_some()
+}
+
+fn cluster_of_authority(root: &CertificateDer<'_>) -> Option<ClusterId> {
+    let name = Certificate::from_der(root).ok()?.tbs_certificate().subject().to_string();
+    let rest = name.strip_prefix(&format!("CN={OWN_AUTHORITY}"))?;
     let (id, count) =
         rest.strip_suffix(')').and_then(|it| it.split_once(" (")).unwrap_or((rest, "0"));
-    hex::decode(id).is_ok_and(|it| it.len() == size_of::<ClusterId>())
-        && count.parse::<u32>().is_ok()
+    count.parse::<u32>().ok()?;
+    Some(ClusterId(hex::decode(id).ok()?.try_into().ok()?))
+}
+
+/// The one cluster whose own authorities are in `ca.pem`. A plan writes that file even if clients use no TLS.
+fn cluster_of_authorities(dir: &Path) -> Option<ClusterId> {
+    let path = dir.join(CLIENT_CA);
+    let roots = parse_certificates(&path, &files::read(&path).ok()?).ok()?;
+    let mut named = roots.iter().filter_map(cluster_of_authority);
+    named.next().filter(|first| named.all(|it| it == *first))
 }
 
 pub fn password_file(dir: &Path, user: &str) -> PathBuf {

@@ -69,7 +69,7 @@ impl Refresh {
             return;
         }
         let Some(address) = self.choose_address(config, advertised, &holders()) else { return };
-        let credentials = config.credentials.clone();
+        let entry = config.entry.clone();
         let window = if self.is_urgent { Duration::ZERO } else { window() };
         let at = Instant::now().max(self.began + INTERVAL)
             + window.max(SHORTEST_WINDOW).mul_f32(rand::random());
@@ -77,7 +77,7 @@ impl Refresh {
         self.attempt.spawn(async move {
             sleep_until(at).await;
             // With no digest the node must read by a quorum, so one that is cut off cannot end the attempts.
-            dial::dial(address, credentials, None).await.ok().map(|opened| opened.welcome)
+            dial::dial(address, entry, None).await.ok().map(|opened| opened.welcome)
         });
         // Only a poll of the attempt arranges for its end to wake the task.
         context.waker().wake_by_ref();

@@ -7,7 +7,7 @@ use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallReply, Failure, Key, Membership, NodeId, Operation, Outcome,
 };
 use pawl_resp::{Welcome, encode_frame};
-use pawl_trust::Address;
+use pawl_trust::{Address, ClusterId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -230,6 +230,32 @@ async fn greet(mut stream: TcpStream, mut welcome: Welcome, crowd: u64) -> TcpSt
     }
     _ = stream.write_all(&encoded(welcome)).await;
     stream
+}
+
+fn welcome_of(cluster: Option<u8>) -> Vec<u8> {
+    let cluster = cluster.map(|it| ClusterId([it; 16]));
+    encoded(Welcome { routes: one_shard().into(), cluster, ..Welcome::default() })
+}
+
+#[tokio::test]
+async fn a_client_with_no_folder_keeps_to_the_cluster_that_it_met_first() {
+    let (node, config) = Node::start().await;
+    let welcome = async |cluster| {
+        let mut stream = node.accept().await;
+        stream.write_all(&welcome_of(cluster)).await.unwrap();
+        stream
+    };
+    let (client, _) = tokio::join!(Client::connect(config), async { drop(welcome(Some(1)).await) });
+    let client = client.unwrap();
+    for stranger in [Some(2), None, Some(2), None] {
+        assert!(is_closed_within(&mut welcome(stranger).await, PATIENCE).await);
+        assert_eq!(client.stats().connected, 0);
+    }
+    let mut open = Vec::new();
+    while client.stats().connected == 0 {
+        open.extend(timeout(Duration::from_millis(100), welcome(Some(1))).await);
+        assert!(open.len() < 10);
+    }
 }
 
 #[tokio::test]

@@ -533,6 +533,7 @@ impl OperatorFolder {
             files::write(&self.dir.join(CLIENT_CA), &now.roots(&retired)?, Visibility::Public)?;
         }
         let file = ClusterFile {
+            cluster: Some(self.authority.cluster),
             insecure_clients: self.manifest.insecure_clients,
             addresses: self.listing().into_iter().map(|it| it.client).collect(),
             retired_names: own_names(&retired),

@@ -10,7 +10,7 @@ use pawl_core::{
     ShardState, Ticket, View,
 };
 use pawl_resp::{Binding, ClientMap, HangUp, Isolation, Moment};
-use pawl_trust::{Access, VerifiedAccess};
+use pawl_trust::{Access, ClusterId, VerifiedAccess};
 use slab::Slab;
 
 use super::watching::Watching;
@@ -221,6 +221,10 @@ impl pawl_resp::Replicas for Serving<'_> {
 
     fn round_trip_ms(&self) -> u16 {
         self.exchange.host.layout.manifest().round_ms()
+    }
+
+    fn cluster(&self) -> Option<ClusterId> {
+        Some(self.requests.node.folder.authority.cluster)
     }
 
     fn map(&self) -> Arc<ClientMap> {

@@ -3,6 +3,7 @@
 use std::io::Result;
 
 use pawl_core::{Advice, Condition, NodeId, Room, Route, Routes, Seat, ShardId};
+use pawl_trust::ClusterId;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Reader, Writer, malformed};
@@ -24,6 +25,8 @@ pub struct Welcome {
     pub routes: Routes,
     /// Each node's host and client port. The host may have changed these.
     pub addresses: Vec<(String, u16)>,
+    /// A node of release 0.5.0 does not say.
+    pub cluster: Option<ClusterId>,
 }
 
 /// The map, as a node gives it. Making one takes time for each shard, so a node keeps it.
@@ -45,6 +48,7 @@ impl Welcome {
                 out.group(|out| _ = out.u16(*last).route(route))
             })
             .addresses(&self.addresses);
+        bytes.extend(self.cluster.iter().flat_map(|it| it.0));
         bytes
     }
 
@@ -59,6 +63,7 @@ impl Welcome {
             digest: input.text()?,
             routes: Routes::of_runs(input.list(run)?).ok_or_else(malformed)?,
             addresses: input.addresses()?,
+            cluster: input.0.first_chunk().copied().map(ClusterId),
         })
     }
 }

@@ -47,6 +47,7 @@ fn welcome() -> Welcome {
         digest: "abc".into(),
         routes,
         addresses,
+        cluster: None,
     }
 }
 
@@ -203,6 +204,9 @@ fn the_welcome_is_as_it_was_recorded() {
     for later in [&b""[..], b"later"] {
         assert_eq!(Welcome::decode(&[bytes, later].concat()).unwrap(), welcome());
     }
+    let named = Welcome { cluster: Some(pawl_trust::ClusterId([7; 16])), ..welcome() };
+    assert!(named.encode().starts_with(&[bytes, &[7; 16][..]].concat()));
+    assert_eq!(Welcome::decode(&[&named.encode(), &b"later"[..]].concat()).unwrap(), named);
     assert_eq!(pawl_resp::DIRECT_FORMAT, "7");
 }
 

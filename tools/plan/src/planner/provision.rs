@@ -70,6 +70,7 @@ pub(super) fn write(
     let (manifest_text, access_text) = (Manifest::to_json(manifest.signed()), access.to_json());
     let clients = addresses.iter().map(|node| node.client.clone()).collect();
     folder::ClusterFile {
+        cluster: Some(cluster),
         insecure_clients: manifest.insecure_clients,
         addresses: clients,
         retired: Vec::new(),

@@ -166,6 +166,16 @@ fn addresses_may_be_rewritten() {
 }
 
 #[test]
+fn a_clients_folder_names_its_cluster_even_if_release_0_5_wrote_it() {
+    let cluster = Cluster::planned_with(|args| args.insecure_clients = true);
+    let (dir, id) = (cluster.dir(), Some(cluster.operator().authority.cluster));
+    let file = pawl_client::folder::ClusterFile::load(dir).unwrap();
+    assert_eq!(file.cluster, id);
+    pawl_client::folder::ClusterFile { cluster: None, ..file }.save(dir).unwrap();
+    assert_eq!(ClientSettings::load(dir).unwrap().cluster, id);
+}
+
+#[test]
 fn insecure_clients_need_no_tls_or_password() {
     let cluster = Cluster::planned_with(|args| args.insecure_clients = true);
     let client = ClientSettings::load(cluster.dir()).unwrap();

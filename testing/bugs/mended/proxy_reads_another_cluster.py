@@ -1,8 +1,10 @@
 """With --insecure-clients, a proxy takes another cluster's node at a dead node's address for its own.
 
 In the control the dead machine is not used again. With --tls the clusters have the default settings, and the promise holds.
+With --old-folder the clients' folder is as release 0.5.0 wrote it.
 """
 
+import json
 import shutil
 import socket
 import time
@@ -35,6 +37,9 @@ def scenario(rig):
     rig.form(shards=8, flags=flags)
     own = rig.root / "client-machine"
     shutil.copytree(rig.dir / "clients", own / "clients")
+    if flag("old-folder"):
+        file = own / "clients/cluster.json"
+        file.write_text(json.dumps({name: it for name, it in json.loads(file.read_text()).items() if name != "cluster"}))
     _, running = proxy("running", own)
     fill(running, "ours")
 

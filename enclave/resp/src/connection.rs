@@ -14,8 +14,6 @@ use crate::{Server, cluster, diagnostics, info};
 #[derive(Default)]
 pub struct Connection {
     id: u64,
-    /// The earliest that it can have been made.
-    pub connected_at: Moment,
     pub labels: Box<Labels>,
     protocol: Protocol,
     pub login: Login,
@@ -32,6 +30,8 @@ pub struct Connection {
 pub struct Labels {
     /// Not shown. It is here because most commands do not need it either.
     pub last_watch_answer: pawl_core::LastAnswer,
+    /// Nor is the earliest that it can have been made, which only writes need.
+    pub connected_at: Moment,
     pub address: Option<SocketAddr>,
     pub name: Box<str>,
     library: Box<str>,
@@ -80,8 +80,8 @@ impl Connection {
             (Local::Reset, _) => {
                 let labels =
                     Box::new(Labels { name: Box::default(), ..std::mem::take(&mut self.labels) });
-                let Connection { connected_at, library, .. } = *self;
-                *self = Connection { connected_at, library, labels, ..Connection::new(self.id) };
+                let library = self.library;
+                *self = Connection { library, labels, ..Connection::new(self.id) };
                 replies.status("RESET");
             }
             (Local::Select, [b"0"]) | (Local::ReplicaReads, _) => replies.ok(),

@@ -143,7 +143,7 @@ impl Session {
 
     /// The earliest that the connection can have been made. See [`Server::binding`].
     pub fn on_connected(&mut self, at: Moment) {
-        self.connection.connected_at = at;
+        self.connection.labels.connected_at = at;
     }
 
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
@@ -173,8 +173,12 @@ impl Session {
         if let Some(direct) = &mut self.direct {
             return direct.on_outcome(ticket, outcome, &self.connection.login, server, out);
         }
-        let outcome =
-            self.pipeline.check_for_halt(ticket, outcome, self.connection.connected_at, server);
+        let outcome = self.pipeline.check_for_halt(
+            ticket,
+            outcome,
+            &self.connection.labels.connected_at,
+            server,
+        );
         let Some(outcome) = outcome else { return };
         self.pipeline.finish(ticket, outcome, server);
         self.advance(server, out);
@@ -244,7 +248,7 @@ impl Session {
                 Running::Keyed(asked) if asked.verb.writes() => {
                     answer(&asked, steps, None, replies).map_err(|refusal| match refusal {
                         Refusal::NoQuorum(shard)
-                            if server.binding(shard, self.connection.connected_at)
+                            if server.binding(shard, self.connection.labels.connected_at)
                                 == Binding::Outdated =>
                         {
                             self.turned_away = Some(TurnedAway::Outdated);
@@ -779,7 +783,7 @@ impl Session {
         for (index, (shard, operation)) in operations.iter_mut().enumerate() {
             login.stamp(operation);
             let Operation::Write(Write { last_epoch, .. }) = operation else { break };
-            match server.binding(*shard, self.connection.connected_at) {
+            match server.binding(*shard, self.connection.labels.connected_at) {
                 Binding::To(epoch) => *last_epoch = Some(epoch),
                 Binding::Outdated => {
                     // A command gets the refusal of its first step.

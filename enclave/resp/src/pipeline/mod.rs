@@ -246,14 +246,14 @@ impl<T: From<Refusal>> Pipeline<T> {
         &mut self,
         ticket: u32,
         outcome: Outcome,
-        connected_at: Moment,
+        connected_at: &Moment,
         server: &mut impl Server,
     ) -> Option<Outcome> {
         let step = self.step(ticket);
         match (&step.halt_check, outcome) {
             (HaltCheck::IfOutdated(until), Outcome::Failed(Failure::NoQuorum))
                 if server.now() <= *until
-                    && server.binding(step.shard, connected_at) == Binding::Outdated =>
+                    && server.binding(step.shard, *connected_at) == Binding::Outdated =>
             {
                 let key = step.key.clone().expect("a write has a key");
                 server.submit(ticket, step.shard, Operation::Read { key });

@@ -4,6 +4,7 @@
 
 mod lookout;
 mod metrics;
+mod news;
 mod notes_file;
 mod replacing;
 mod right_of_way;
@@ -24,12 +25,13 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 
 use self::lookout::Lookout;
 use self::metrics::Meter;
+use self::news::News;
 pub(crate) use self::notes_file::NotesFile;
 pub(crate) use self::replacing::Needless;
 use self::replacing::Replacer;
 pub(crate) use self::right_of_way::await_replacement;
 use crate::fleet::Fleet;
-use crate::{replace, words};
+use crate::replace;
 
 /// A write is in the notes by the second round after it.
 const ROUND: Duration = Duration::from_micros(pawl_core::TICK);
@@ -92,7 +94,7 @@ fn keep(args: &Args) -> anyhow::Result<()> {
     let (mut taker, mut unsaved) = (NoteTaker::default(), Trouble::default());
     let (mut silences, started) =
         (Silences::new(Micros::from(args.after) * 1_000_000), Instant::now());
-    let (mut logged_serial, mut weaknesses) = (None, Vec::new());
+    let mut news = News::default();
     tracing::info!(after_seconds = args.after, "the keeper has started");
     while !must_stop.load(Relaxed) {
         let began = Instant::now();
@@ -114,11 +116,7 @@ fn keep(args: &Args) -> anyhow::Result<()> {
         let due = Vec::from_iter(unfinished.into_iter().chain(verdict.overdue.iter().copied()));
         replacer.step(survey, &due, &mut meter);
 
-        if logged_serial.replace(survey.roster.manifest.serial)
-            != Some(survey.roster.manifest.serial)
-        {
-            log_weaknesses(&mut weaknesses, words::weaknesses(&survey.roster.manifest, &args.dir));
-        }
+        news.review(fleet);
         meter.spares = nodes.iter().filter(|it| it.is_spare && it.answers_keeper).count();
         log_changes(&meter.verdict, &verdict);
         meter.verdict = verdict;
@@ -126,14 +124,6 @@ fn keep(args: &Args) -> anyhow::Result<()> {
         thread::sleep(ROUND.saturating_sub(began.elapsed()));
     }
     Ok(())
-}
-
-fn log_weaknesses(logged: &mut Vec<String>, now: Vec<String>) {
-    // A rebalance mends them a few shards at a time.
-    if now.len() > logged.len() {
-        now.iter().for_each(|it| tracing::warn!("{}", it.replace("\n ", "")));
-    }
-    *logged = now;
 }
 
 fn log_changes(before: &Verdict, now: &Verdict) {

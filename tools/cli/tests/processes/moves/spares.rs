@@ -62,7 +62,7 @@ fn a_running_node_exits_and_a_command_that_was_killed_uses_one_spare() {
     let spares = ["b", "b"].map(|rack| add_spare(&cluster, rack));
     let writer = Writer::start(&cluster, 2);
     assert!(kill_after_one_step(&cluster, "replace --node 0 --yes"));
-    assert_says(&succeeds(&cluster, "replace --node 0 --yes"), "in another rack");
+    assert_says(&succeeds(&cluster, "replace --node 0 --yes"), "WEAKENED, shards");
     cluster.wait_for_exit(0).unwrap();
     assert_eq!(machines(&cluster), [9, 1, 2, 3, 4, 5, 6, 7, 8, 10]);
 

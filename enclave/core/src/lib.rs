@@ -77,7 +77,7 @@ pub use protocol::membership::{
     Side, UnsoundMembership,
 };
 pub use protocol::message::{
-    Answer, Checksum, Content, Difference, Message, Newest, Outbox, Page, Pull, Question,
+    Answer, Checksum, Content, Difference, Found, Message, Newest, Outbox, Page, Pull, Question,
     RangeAnswer, Refusal, Request, Source,
 };
 pub use protocol::offer::{Accepted, MAX_ATTEMPTS, Offer, OfferId, Relayed};

@@ -1,8 +1,9 @@
 //! Messages come out of a batch as they went in, however the stream is cut, and damaged batches are refused.
 
 use pawl_core::{
-    Answer, BatchKind, Confirmation, Descent, Exposure, Key, Lack, Limits, MAX_KEY_BYTES, Message,
-    Newest, Parent, Prepare, Promise, Promised, Proposal, Reading, Record, Refusal, Request, Tag,
+    Answer, BatchKind, Confirmation, Descent, Exposure, Found, Key, Lack, Limits, MAX_KEY_BYTES,
+    Message, Newest, Parent, Prepare, Promise, Promised, Proposal, Reading, Record, Refusal,
+    Request, Tag,
 };
 use pawl_wire::{Decoder, Encoder, Frame, MAX_FRAME_BYTES, Piece, encode};
 use proptest::prelude::*;
@@ -96,9 +97,10 @@ impl Dice {
             _ => Answer::Newest(Newest {
                 tag: self.tag(),
                 is_settled: self.flag(),
-                has_value: self.flag(),
                 no_room: self.flag(),
-                record: self.maybe(Dice::record),
+                found: (self.maybe(|it| Found::Record(it.record())))
+                    .or(self.maybe(|it| Found::Withheld { has_value: it.flag() }))
+                    .unwrap_or(Found::Nothing),
                 era: self.word(),
                 promise: (self.maybe(|it| Promise::Given(Descent::From(it.proposal()))))
                     .unwrap_or(Promise::OverLimit(self.word())),

@@ -9,10 +9,10 @@ use std::{env, fs};
 use borsh::BorshSerialize;
 use pawl_core::{
     Action, Answer, Changes, Condition, Confirmation, Descent, Difference, Exposure, Finding,
-    HashRange, Inquiry, Key, Limits, Membership, Message, Newest, Order, Outcome, Outline, Page,
-    Parent, Prepare, Probe, Promise, Promised, Proposal, Pull, Question, RangeAnswer, Reading,
-    Record, RecordHeader, Refusal, Relay, Report, Request, Revision, Run, Settings, Source,
-    Standing, StatusPoll, Tag, Usage,
+    Found, HashRange, Inquiry, Key, Limits, Membership, Message, Newest, Order, Outcome, Outline,
+    Page, Parent, Prepare, Probe, Promise, Promised, Proposal, Pull, Question, RangeAnswer,
+    Reading, Record, RecordHeader, Refusal, Relay, Report, Request, Revision, Run, Settings,
+    Source, Standing, StatusPoll, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
@@ -320,15 +320,13 @@ fn answers() -> [Answer; 8] {
         unsettled: None,
         lacks: pawl_core::Lack::Value,
     };
-    let blocker = Some(record());
     [
         Answer::Read(reading.clone()),
         Answer::Newest(Newest {
             tag: TAG,
             is_settled: true,
-            has_value: false,
             no_room: true,
-            record: blocker,
+            found: Found::Record(record()),
             era: 5,
             promise: Promise::Given(Descent::From(PROPOSAL)),
             ..Newest::default()

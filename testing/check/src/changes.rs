@@ -205,9 +205,10 @@ fn with_unseen_values_alike(calls: &[Call]) -> Vec<Call> {
 }
 
 impl Call {
-    /// When it began, if it is a write that was acknowledged.
+    /// When it began, if it is a write that was acknowledged, or that found the wrong type.
     fn write_ns(&self) -> Option<u64> {
-        matches!(self.reply, Reply::Written | Reply::Counted { .. }).then_some(self.invoked_ns)
+        matches!(self.reply, Reply::Written | Reply::Counted { .. } | Reply::WrongType)
+            .then_some(self.invoked_ns)
     }
 
     fn needs_a_hash(&self) -> bool {

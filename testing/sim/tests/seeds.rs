@@ -21,6 +21,12 @@ fn writes_that_are_held_up_anywhere_replace_nothing_later() {
     assert_eq!(coverage.count(pawl_sim::Mark::Undecided), 0);
 }
 
+#[test]
+fn what_is_left_behind_a_partition_replaces_nothing_later() {
+    let coverage = pawl_sim::sweep(9000..9400, 2);
+    assert!(coverage.count(pawl_sim::Mark::Uncertain) > 300, "\n{coverage}");
+}
+
 /// See journal/harness-findings.md.
 #[test]
 fn a_register_may_be_called_lost_if_it_was_when_the_request_began() {

@@ -5,7 +5,9 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 
 use super::query::Seen;
-use crate::{Authorship, Command, Contents, Failure, Outcome, Record, Value, Write};
+use crate::{
+    Applied, Authorship, Command, Contents, Failure, Found, Outcome, Record, Value, Write,
+};
 
 /// One for each write, in the order in which they came.
 pub(super) type Each<T> = SmallVec<[T; 1]>;
@@ -25,6 +27,14 @@ pub(super) struct Effect {
     pub outcomes: Each<Outcome>,
     /// The writes that the new value, or another's outcome, would show something of.
     pub shown: Each<usize>,
+}
+
+/// What the register is to hold after the writes.
+pub(super) struct Plan {
+    pub contents: Contents,
+    /// Of the last write, if any has written.
+    pub authorship: Option<Authorship>,
+    pub effect: Effect,
 }
 
 impl Batch {
@@ -61,15 +71,6 @@ impl Batch {
         self.writes().all(Write::is_blind)
     }
 
-    /// Whether anything depends on the value of the newest record.
-    pub fn needs_value(&self, seen: &Seen) -> bool {
-        self.writes().next().is_none_or(|first| {
-            !matches!(first.command, Command::Put(_))
-                || !first.attempts().is_empty()
-                || seen.version_before(first.version) >= first.version.max(1)
-        })
-    }
-
     /// The most that the new record can take.
     pub fn size_bytes(&self) -> u32 {
         match self.leader().map(|(_, write)| (&write.key, &write.command)) {
@@ -96,38 +97,43 @@ impl Batch {
         refusals
     }
 
-    /// Also gives the authorship of the last write, if any has written. A plain delete that finds no record writes only
-    /// its author's name, so it does without that where a member has no room.
-    pub fn apply(
-        &self,
-        contents: &mut Contents,
-        seen: &Seen,
-        mut outcomes: Each<Option<Outcome>>,
-    ) -> (Effect, Option<Authorship>) {
-        let (mut shown, mut authorship) = (Each::new(), None);
+    /// `None` if anything depends on contents that the replies do not show. A plain delete that finds no record writes
+    /// only its author's name, so it does without that where a member has no room.
+    pub fn apply(&self, seen: &Seen, mut outcomes: Each<Option<Outcome>>) -> Option<Plan> {
+        let (mut contents, mut shown, mut authorship) = (seen.found.contents(), Each::new(), None);
         // Of several plain `SET`s only the last needs an offer. But once one sender has failed to accept, all are
         // asked at once, or each write of a dead client would hold up the rest in turn.
         let shows_only_the_last = self.is_blind() && self.writes.len() == self.places;
-        let has_no_room = seen.record.is_none() && !seen.without_room.is_empty();
+        let has_no_room = seen.found == Found::Nothing && !seen.without_room.is_empty();
         for (place, write) in &self.writes {
-            outcomes[*place].get_or_insert_with(|| {
-                if !write.attempts().is_empty() {
-                    return Outcome::Resolved(None);
+            let outcome @ None = &mut outcomes[*place] else { continue };
+            if !write.attempts().is_empty() {
+                *outcome = Some(Outcome::Resolved(None));
+                continue;
+            }
+            let applied = match (&mut contents, &write.command) {
+                (Some(contents), command) => contents.apply(write.version, command),
+                (None, Command::Put(value))
+                    if seen.version_before(write.version) < write.version.max(1) =>
+                {
+                    contents = Some(Contents { version: write.version, value: value.clone() });
+                    let outcome = Outcome::Written { existed: seen.found.has_value() };
+                    Applied { outcome, has_written: true }
                 }
-                let was_unwritten = contents.value.is_none() && authorship.is_none();
-                let applied = contents.apply(write.version, &write.command);
-                let is_still_unwritten = was_unwritten && *contents == Contents::default();
-                if applied.has_written && !(has_no_room && is_still_unwritten) {
-                    if shows_only_the_last {
-                        shown.clear();
-                    }
-                    shown.push(*place);
-                    authorship = Some(write.authorship);
+                (None, _) => return None,
+            };
+            let is_still_unwritten = authorship.is_none() && contents == Some(Contents::default());
+            if applied.has_written && !(has_no_room && is_still_unwritten) {
+                if shows_only_the_last {
+                    shown.clear();
                 }
-                applied.outcome
-            });
+                shown.push(*place);
+                authorship = Some(write.authorship);
+            }
+            *outcome = Some(applied.outcome);
         }
-        (Effect { outcomes: outcomes.into_iter().flatten().collect(), shown }, authorship)
+        let effect = Effect { outcomes: outcomes.into_iter().flatten().collect(), shown };
+        Some(Plan { contents: contents?, authorship, effect })
     }
 
     /// For a write of which nothing was stored. One that is not the cause of a lack of room may fit by itself.

@@ -62,6 +62,7 @@ impl Coordinator {
             }
         }
         for slot in slots {
+            self.release_reservations(slot, out);
             shards.push(self.end(slot, Outcome::Failed(Failure::Withdrawn)).0.shard);
         }
         shards.into_iter().for_each(|shard| self.admit_writes(shard, now, out));

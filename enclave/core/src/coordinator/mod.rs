@@ -124,7 +124,7 @@ struct Task {
     retry: Retry,
     stranded: Voters,
     is_marked: bool,
-    /// See [`Coordinator::call_off`].
+    /// All its writes have been [called off](Coordinator::call_off).
     is_called_off: bool,
     /// It had stored something when the others were [withdrawn](Coordinator::withdraw_writes).
     has_old_rights: bool,
@@ -371,6 +371,7 @@ impl Coordinator {
         if matches!(outcome, Outcome::Listed(_)) {
             self.listings.on_answered(shard, now);
         }
+        self.release_reservations(slot, out);
         if let (_, Some(held)) = self.end(slot, outcome) {
             self.release(held, now, out);
         }
@@ -432,12 +433,20 @@ impl Coordinator {
         self.tasks.iter_mut().for_each(|(_, task)| task.has_old_rights = true);
     }
 
-    /// The client of these writes has given up, so they are ranked no more. Nor are those that share their rounds.
+    /// The client of these writes has given up, so they are ranked no more. Others in their rounds go on without them.
     pub fn call_off(&mut self, tickets: &BTreeSet<Ticket>) {
-        for (_, task) in &mut self.tasks {
-            task.is_called_off |=
-                task.riders.iter().chain([&task.ticket]).flatten().any(|it| tickets.contains(it));
+        let mut shared = Vec::new();
+        for (slot, task) in self.tasks.iter_mut().filter(|(_, task)| task.work.is_write()) {
+            let all = [&task.ticket].into_iter().chain(&task.riders).enumerate();
+            let chosen = all.filter(|(_, ticket)| ticket.is_some_and(|it| tickets.contains(&it)));
+            let places = Vec::from_iter(chosen.map(|(place, _)| (slot, place)));
+            if places.len() == task.work.writes().count() {
+                task.is_called_off = true;
+            } else {
+                shared.extend(places);
+            }
         }
+        shared.into_iter().rev().for_each(|(slot, place)| self.leave_round(slot, place));
         self.refuse_queued(|_, ticket| tickets.contains(&ticket), Failure::NoQuorum);
     }
 
@@ -660,6 +669,7 @@ impl Coordinator {
             .is_some_and(|at| now.abs_diff(at) < self.settings.deadline);
         let cause = if is_halted { Failure::Halted } else { Failure::NoQuorum };
         let failure = work.failure(if lacks_room { Failure::NoRoomInReach } else { cause });
+        self.release_reservations(slot, out);
         let (Task { shard, mut retry, work, .. }, _) = self.end(slot, failure);
         if let Some(finish) = work.into_finish() {
             finish.retract(&mut self.shared.context(
@@ -670,6 +680,16 @@ impl Coordinator {
                 now,
                 out,
             ));
+        }
+    }
+
+    /// Of a task that is about to end. A replica would otherwise count them against every register of the shard.
+    fn release_reservations(&self, slot: usize, out: &mut dyn Outbox) {
+        let Task { shard, ref work, .. } = self.tasks[slot];
+        if let Some(release) = work.writing().and_then(|it| it.release(shard)) {
+            for &node in self.settings.membership(shard).replicas() {
+                out.send(node, release.clone());
+            }
         }
     }
 

@@ -23,7 +23,7 @@ pub(super) struct Offering {
     pub made_at: Micros,
     /// The places of the writes whose senders have yet to accept.
     pub awaited: Each<usize>,
-    /// By some sender, so that the record can never be stored.
+    /// By some sender, or one of its writes has been called off, so that the record can never be stored.
     pub is_declined: bool,
 }
 
@@ -110,7 +110,7 @@ impl Coordinator {
 }
 
 impl Task {
-    fn ticket_at(&mut self, place: usize) -> &mut Option<Ticket> {
+    pub(super) fn ticket_at(&mut self, place: usize) -> &mut Option<Ticket> {
         place.checked_sub(1).map_or(&mut self.ticket, |rider| &mut self.riders[rider])
     }
 }

@@ -4,8 +4,8 @@ use super::round::{Context, EpochCheck, Reply};
 use crate::flow::timing::SLOW_ROUND;
 use crate::protocol::voters::Voters;
 use crate::{
-    Answer, Descent, Epoch, Era, Membership, NodeId, Period, Promise, Promised, Proposal, Record,
-    Request, RoundId, Tag,
+    Answer, Descent, Epoch, Era, Found, Membership, NodeId, Period, Promise, Promised, Proposal,
+    Record, Request, RoundId, Tag,
 };
 
 #[derive(Clone, Hash)]
@@ -42,9 +42,8 @@ pub(super) struct Seen {
     bare: Vec<(NodeId, Tag)>,
     pub newest: Tag,
     pub is_settled: bool,
-    pub has_value: bool,
-    /// The one with that tag, if the write may need it.
-    pub record: Option<Record>,
+    /// The most that any reply has shown of the record with that tag.
+    pub found: Found,
     pub descent: Descent,
     /// That of a complete record which is below no attempt.
     pub final_descent: Descent,
@@ -130,22 +129,21 @@ impl Query {
         seen.promised.counter = seen.promised.counter.max(newest.promised.counter);
         seen.promised.minimum = seen.promised.minimum.max(newest.promised.minimum);
         seen.promised.reserved = seen.promised.reserved.max(newest.promised.reserved);
-        let is_bare = |record: &Option<Record>| record.as_ref().is_some_and(Record::is_bare);
         seen.bare.retain(|&(node, _)| node != from);
-        seen.bare.extend(is_bare(&newest.record).then_some((from, newest.tag)));
+        seen.bare.extend(newest.found.is_bare().then_some((from, newest.tag)));
         seen.is_overtaken |= newest.is_settled && newest.tag.version > self.highest_version;
         if membership.is_notary(from) || newest.tag.version > self.highest_version {
             return;
         }
         seen.told.insert(from);
         if newest.tag > seen.newest {
-            seen.descent = Descent::Unknown;
-        }
-        if (newest.tag, !is_bare(&newest.record), newest.is_settled)
-            > (seen.newest, !is_bare(&seen.record), seen.is_settled)
-        {
-            (seen.newest, seen.is_settled, seen.has_value, seen.record) =
-                (newest.tag, newest.is_settled, newest.has_value, newest.record);
+            (seen.newest, seen.is_settled, seen.found, seen.descent) =
+                (newest.tag, newest.is_settled, newest.found, Descent::Unknown);
+        } else if newest.tag == seen.newest {
+            seen.is_settled |= newest.is_settled;
+            if detail(&newest.found) > detail(&seen.found) {
+                seen.found = newest.found;
+            }
         }
         match newest.promise {
             Promise::Outbid(Descent::Unknown) => seen.is_outbid = true,
@@ -181,8 +179,8 @@ impl Seen {
     /// `record` is one that some member is known to have stored in that epoch.
     pub fn new(epoch: Epoch, record: Option<Record>) -> Seen {
         let newest = Tag::of(record.as_ref());
-        let has_value = record.as_ref().and_then(Record::value).is_some();
-        Seen { epoch, newest, has_value, record, ..Seen::default() }
+        let found = record.map_or(Found::Withheld { has_value: false }, Found::Record);
+        Seen { epoch, newest, found, ..Seen::default() }
     }
 
     pub fn period(&self) -> Period {
@@ -209,6 +207,21 @@ impl Seen {
         })
     }
 
+    /// Once a read quorum has told a plain query: no write that was given up before that began has a higher proposal.
+    pub fn reserved(&self, membership: &Membership) -> Option<Tag> {
+        let is_known = membership.is_read_quorum(|node| self.told.contains(node));
+        is_known.then(|| self.promised.reserved.tag(self.epoch, 0))
+    }
+
+    /// Whether the newest record, once it is complete, keeps every plain record up to `tag` from taking effect.
+    ///
+    /// A horizon does not. It may be one member's alone, and a write whose query misses that member can still build on
+    /// a record below it.
+    pub fn buries(&self, tag: Tag) -> bool {
+        let written = if self.newest.is_horizon() { Tag::NONE } else { self.newest };
+        written.version > 0 || Proposal::of(written, self.epoch).tag(self.epoch, 0) >= tag
+    }
+
     /// Whether the register has lately had any. A blind write would hide from them what had become of their attempts.
     pub fn has_changes(&self) -> bool {
         self.promised.counter > self.promised.minimum
@@ -228,6 +241,15 @@ impl Seen {
     pub fn is_lost(&self, membership: &Membership) -> bool {
         self.newest.is_disputed()
             || membership.members().iter().all(|&node| self.bare.contains(&(node, self.newest)))
+    }
+}
+
+/// Ranks what two members have found under one tag.
+fn detail(found: &Found) -> u8 {
+    match found {
+        Found::Withheld { .. } => 0,
+        Found::Record(record) if record.is_bare() => 1,
+        Found::Record(_) | Found::Nothing => 2,
     }
 }
 

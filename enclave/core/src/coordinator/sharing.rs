@@ -8,7 +8,7 @@ use super::work::Work;
 use super::{Coordinator, Task, Ticket};
 use crate::flow::rounds::Place;
 use crate::flow::timing::{BRIEF_WAIT, INTERVAL, SLOW_ROUND};
-use crate::{Key, Micros, Operation, Outbox, Outcome, ShardId, Write};
+use crate::{Failure, Key, Micros, Operation, Outbox, Outcome, ShardId, Write};
 
 impl Coordinator {
     pub(super) fn share_or_begin(
@@ -95,6 +95,28 @@ impl Coordinator {
         self.wake_for(slot);
     }
 
+    /// Ends one write of a round that has others. Those at later places may move up.
+    pub(super) fn leave_round(&mut self, slot: usize, place: usize) {
+        let task = &mut self.tasks[slot];
+        let (shard, ticket) = (task.shard, task.ticket_at(place).take());
+        let outcome = task.work.outcome_of(place, Outcome::Failed(Failure::NoQuorum));
+        match &mut task.work {
+            Work::Held(Operation::Write(first), riders) => {
+                let index = place.saturating_sub(1);
+                let rider = (task.riders.remove(index), riders.remove(index));
+                if place == 0 {
+                    (task.ticket, *first) = rider;
+                }
+                self.conclude(ticket, shard, outcome);
+            }
+            Work::Write(writing) => {
+                writing.drop_write(place);
+                self.outcomes.extend(ticket.map(|it| (it, outcome)));
+            }
+            _ => unreachable!("it is a round of writes"),
+        }
+    }
+
     /// Gives the riders their outcomes, and returns the slot of the round that may begin now.
     pub(super) fn end_round(
         &mut self,
@@ -124,6 +146,7 @@ impl Task {
     fn can_take(&self, shard: ShardId, new: &Operation, came_at: Micros) -> bool {
         let Work::Held(held, _) = &self.work else { return false };
         self.shard == shard
+            && !self.is_called_off
             && (came_at.abs_diff(self.started) <= BRIEF_WAIT / 2
                 || came_at.abs_diff(self.retry.at) <= INTERVAL)
             && match (held, new) {

@@ -2,7 +2,8 @@
 //!
 //! A blind write needs only the newest tag. A [change](crate::protocol::proposal) needs the record, and promises with it.
 //! Whoever is outbid pauses and goes on as a change, even a reader that was only finishing another's record.
-//! A relayed plain write also reserves its proposal, and [offers](crate::protocol::offer) it to its sender before each store.
+//! Every plain write also reserves its proposal, so that later writes outrank it even if it is given up. One that is
+//! relayed [offers](crate::protocol::offer) it to its sender before each store.
 
 mod decision;
 
@@ -19,8 +20,8 @@ use crate::protocol::record::HIGHEST_CLOCK;
 use crate::table::fetch_start;
 use crate::{
     Answer, Descent, Epoch, Failure, Key, Limits, Membership, Message, Micros, NodeId, Offer,
-    OfferId, Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings, Tag,
-    Write,
+    OfferId, Outcome, Parent, Period, Prepare, Proposal, Record, Request, RoundId, Settings,
+    ShardId, Tag, Write,
 };
 
 /// Its stage comes first, and a [`Finish`] first in that, so that most replies need load only the start of it.
@@ -30,20 +31,20 @@ pub(super) struct Writing {
     stage: Stage,
     key: Key,
     batch: Batch,
-    /// The clock ranks a blind write above an earlier one that was abandoned. It is read as the
-    /// write begins, so that a pause of this node cannot raise it.
     began: Micros,
     /// Of the record that it means to store.
     version: u64,
     /// False while it is blind, or only finishes another's record.
     is_a_change: bool,
-    /// `None` unless it is a change or is to be offered.
+    /// `None` while it only finishes another's record, or asks for the epoch.
     proposal: Option<Proposal>,
     proposed_at: Micros,
     /// A counter that its next proposal must pass.
     above: u64,
     /// As its first query found it. What later ones find above this has overlapped its writes.
     floor: Option<Tag>,
+    /// The highest reservation that its first query found, if its writes are plain.
+    reserved: Option<Tag>,
     losses: u32,
     /// Its age at the end of its last wait for another's offer. It grows even if the clock does not.
     waited: Micros,
@@ -127,6 +128,7 @@ impl Writing {
             proposed_at: context.now,
             above: 0,
             floor: None,
+            reserved: None,
             losses: 0,
             waited: 0,
             epoch: None,
@@ -232,6 +234,14 @@ impl Writing {
         true
     }
 
+    /// No record that has yet to leave this node will show that write.
+    pub fn drop_write(&mut self, place: usize) {
+        self.batch.drop_places(&[place]);
+        if let Stage::Offering(offering) = &mut self.stage {
+            offering.is_declined = true;
+        }
+    }
+
     /// What becomes of the write that came at this place, now that the round has had this `end`.
     pub fn outcome_of(&self, place: usize, end: &Outcome) -> Outcome {
         let has_left = self.attempts_of(place).next().is_some();
@@ -247,7 +257,7 @@ impl Writing {
     /// A write that has been sent the newest record may need no room of its own.
     pub fn lacks_room_at(&self, node: NodeId) -> bool {
         let Some(Query { seen, .. }) = self.querying() else { return false };
-        seen.record.is_none() && seen.without_room.contains(node)
+        seen.found.record().is_none() && seen.without_room.contains(node)
     }
 
     pub fn lacks_only_room(&self, membership: &Membership) -> bool {
@@ -271,19 +281,13 @@ impl Writing {
         }
     }
 
-    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
-        let outcome = self.take_reply(reply, context)?;
-        if !self.unused.is_empty() {
-            let (shard, key, proposals) = (context.shard, self.key.clone(), self.unused.to_vec());
-            let release = Message::Release { shard, key, proposals };
-            for &node in context.membership.replicas() {
-                context.out.send(node, release.clone());
-            }
-        }
-        Some(outcome)
+    /// Names the proposals that it has reserved in vain, if there are any.
+    pub fn release(&self, shard: ShardId) -> Option<Message> {
+        let proposals = Some(&self.unused).filter(|it| !it.is_empty())?.to_vec();
+        Some(Message::Release { shard, key: self.key.clone(), proposals })
     }
 
-    fn take_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         let (Stage::RaisingLimit(finish) | Stage::Finishing(finish, _)) = &mut self.stage else {
             self.hear(reply, context);
             return self.advance(context);
@@ -342,8 +346,7 @@ impl Writing {
     }
 
     fn reserves(&self) -> bool {
-        self.version == 0
-            && self.batch.writes().any(|it| it.needs_a_reservation() && it.attempts().is_empty())
+        self.version == 0 && self.batch.writes().any(|it| it.attempts().is_empty())
     }
 
     fn attempts_of(&self, place: usize) -> impl Iterator<Item = Proposal> {
@@ -353,6 +356,9 @@ impl Writing {
     /// Does what the replies to its query so far call for.
     fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
         self.floor = self.floor.or(self.querying()?.seen.floor(context.membership));
+        if self.version == 0 && self.reserved.is_none() {
+            self.reserved = self.querying()?.seen.reserved(context.membership);
+        }
         let Seen { final_descent, epoch, .. } = self.querying()?.seen;
         // The members of a later epoch know nothing of what became of its attempts.
         let is_in_its_epoch = self.epoch.is_none_or(|own| own == epoch);
@@ -370,7 +376,7 @@ impl Writing {
         match step {
             Step::Wait => query.ask_more(context),
             Step::Answer(outcomes) => {
-                let (record, tag) = (query.seen.record.take(), query.seen.newest);
+                let (record, tag) = (query.seen.found.record().cloned(), query.seen.newest);
                 // A member that had missed the settle would otherwise find the record abandoned at every sweep.
                 if query.seen.is_settled && self.helped.as_ref().is_some_and(|it| it.tag() == tag) {
                     let (shard, key, limits) = (context.shard, self.key.clone(), Limits::default());

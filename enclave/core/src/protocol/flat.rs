@@ -190,11 +190,11 @@ impl FlatStream {
                 (exposed.conditional, settled, unsettled, lacks).serialize(out)
             }
             Answer::Newest(ref newest) => {
-                let Newest { tag, is_settled, has_value, no_room, era, promised, .. } = *newest;
+                let Newest { tag, is_settled, no_room, era, promised, .. } = *newest;
                 let Promised { counter, minimum, reserved } = promised;
-                let rest = [bits([is_settled, has_value, no_room]).into(), era, counter, minimum];
+                let rest = [bits([is_settled, no_room]).into(), era, counter, minimum];
                 self.put::<15>(NEWEST, &[&head, &tag.words(), &rest, &reserved.words()], out);
-                (newest.promise, &newest.record).serialize(out)
+                (newest.promise, &newest.found).serialize(out)
             }
             _ => unreachable!("it has no flat form"),
         };
@@ -270,15 +270,14 @@ fn unpack_answer(kind: u8, words: &mut Words, input: &mut &[u8]) -> Option<Answe
         }
         NEWEST => {
             let (tag, flags, era) = (words.tag(), words.next(), words.next());
-            let [is_settled, has_value, no_room] = [0, 1, 2].map(|place| flags >> place & 1 == 1);
+            let [is_settled, no_room] = [0, 1].map(|place| flags >> place & 1 == 1);
             let promised = Promised {
                 counter: words.next(),
                 minimum: words.next(),
                 reserved: words.proposal(),
             };
-            let (promise, record) = BorshDeserialize::deserialize(input).ok()?;
-            let newest =
-                Newest { tag, is_settled, has_value, no_room, record, era, promise, promised };
+            let (promise, found) = BorshDeserialize::deserialize(input).ok()?;
+            let newest = Newest { tag, is_settled, no_room, found, era, promise, promised };
             Answer::Newest(newest)
         }
         _ => Answer::Confirmed,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Era, Fingerprint, HashRange, Incarnation, Key, Limits,
+    Confirmation, Contents, Digest, Epoch, Era, Fingerprint, HashRange, Incarnation, Key, Limits,
     MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Proposal, Reading, Record,
     RoundId, ShardId, Tag, Usage, Visit,
 };
@@ -130,7 +130,7 @@ pub enum Request {
         key: Key,
         version: u64,
         size_bytes: u32,
-        /// `None` for a blind write.
+        /// `None` if it only asks for the epoch.
         prepare: Option<Prepare>,
     },
     Store {
@@ -199,15 +199,25 @@ pub enum Answer {
 pub struct Newest {
     pub tag: Tag,
     pub is_settled: bool,
-    pub has_value: bool,
     /// The write would grow a node that is at its memory quota.
     pub no_room: bool,
-    /// The record itself or its bare tag, if it stands in the write's way or a change may build on it.
-    pub record: Option<Record>,
+    pub found: Found,
     /// 0 if the member does not know it.
     pub era: Era,
     pub promise: Promise,
     pub promised: Promised,
+}
+
+/// What a member has under the tag that it answers a query with.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Found {
+    /// It lacks the key, and the tag is its horizon.
+    #[default]
+    Nothing,
+    /// The record or its bare tag, since it stands in the write's way or a change may build on it.
+    Record(Record),
+    /// The record was not sent, since the query was for a write that would replace it unread.
+    Withheld { has_value: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -292,6 +302,33 @@ pub enum Content {
     Tombstone,
     /// Nothing: the write had a value, and it is not here.
     Bare,
+}
+
+impl Found {
+    pub fn record(&self) -> Option<&Record> {
+        if let Found::Record(record) = self { Some(record) } else { None }
+    }
+
+    pub(crate) fn is_bare(&self) -> bool {
+        self.record().is_some_and(Record::is_bare)
+    }
+
+    pub(crate) fn has_value(&self) -> bool {
+        match self {
+            Found::Nothing => false,
+            Found::Record(record) => record.content() != Content::Tombstone,
+            &Found::Withheld { has_value } => has_value,
+        }
+    }
+
+    /// `None` if they are not known.
+    pub(crate) fn contents(&self) -> Option<Contents> {
+        match self {
+            Found::Nothing => Some(Contents::default()),
+            Found::Record(record) if !record.is_bare() => Some(Contents::of(Some(record))),
+            Found::Record(_) | Found::Withheld { .. } => None,
+        }
+    }
 }
 
 impl Message {

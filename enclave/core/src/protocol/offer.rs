@@ -118,8 +118,6 @@ impl Accepted {
     }
 }
 
-impl Write {}
-
 impl Offer {
     fn outcome(&self, write: &Write) -> Outcome {
         match write.command {

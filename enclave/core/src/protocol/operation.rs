@@ -2,9 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    Authorship, Command, Key, Offer, OfferId, Period, Proposal, Record, Relayed, Test, Value,
-};
+use crate::{Authorship, Command, Key, Offer, OfferId, Period, Proposal, Record, Relayed, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -169,13 +167,6 @@ impl Write {
     /// A versioned write needs none, since however late it comes it replaces only a lower version.
     pub(crate) fn needs_an_offer(&self) -> bool {
         self.version == 0 && self.relayed.is_some()
-    }
-
-    /// A conditional `SET` is settled by repeating it. Without a reservation, the repeat could fail its condition at a
-    /// read quorum that has missed the first one's record, and that record could take effect afterwards.
-    pub(crate) fn needs_a_reservation(&self) -> bool {
-        self.needs_an_offer()
-            || matches!(&self.command, Command::PutIf { test, value: Some(_), .. } if *test != Test::Always)
     }
 }
 

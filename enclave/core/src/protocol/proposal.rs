@@ -35,7 +35,7 @@ pub struct Prepare {
     pub proposal: Proposal,
     /// The replica is to promise to store nothing below the proposal.
     pub is_a_change: bool,
-    /// The replica is to tell later writes to outrank the proposal, which will be [offered](crate::protocol::offer).
+    /// The replica is to tell later writes to outrank the proposal, since its own write may be given up.
     pub reserves: bool,
     /// What the coordinator knew to be complete before the round began, and in which epoch.
     pub limits: (Epoch, Limits),

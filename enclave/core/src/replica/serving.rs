@@ -19,9 +19,9 @@ use crate::table::register::{Pending, Register};
 use crate::table::{Table, Visit};
 use crate::watch::feed::Feed;
 use crate::{
-    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Held, Keeping, Lack, Limits,
-    Log, Micros, Newest, NodeId, Position, Prepare, Promised, Reading, Record, Refusal, Report,
-    Request, RoundId, ShardId, Standing, Tag,
+    Answer, Content, Digest, Entry, Epoch, Era, Exposure, Fingerprint, Found, Held, Keeping, Lack,
+    Limits, Log, Micros, Newest, NodeId, Position, Prepare, Promised, Reading, Record, Refusal,
+    Report, Request, RoundId, ShardId, Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -337,18 +337,21 @@ impl Serving {
         let grows = register.is_none_or(|it| size_bytes > it.size_bytes());
         let is_blind = prepare.is_none_or(|it| !it.is_a_change);
         let is_needed = |tag: Tag| tag.version >= version.max(is_blind.into());
-        let absent = (self.table.horizon(), Content::Tombstone);
-        let mut newest = Some(register.map_or(absent, |it| (it.newest_tag(), it.content())));
-        let mut record = register.filter(|it| is_needed(it.newest_tag())).map(|it| it.newest());
+        let (mut tag, mut found) = match register {
+            None => (self.table.horizon(), Found::Nothing),
+            Some(it) if is_needed(it.newest_tag()) => (it.newest_tag(), Found::Record(it.newest())),
+            Some(it) => {
+                (it.newest_tag(), Found::Withheld { has_value: it.content() != Content::Tombstone })
+            }
+        };
         // The contest for a version goes on beneath a higher one, so that each contender learns who won.
         if let Some(&since) = prepare.and_then(|prepare| prepare.attempts.first())
-            && Tag::of(record.as_ref()).version > version
+            && tag.version > version
             && let Some(accepted) = self.promises.accepted(key, version, since)
         {
-            (record, is_settled) = (accepted.cloned(), false);
-            newest = accepted.map(|it| (it.tag(), it.content()));
+            (tag, is_settled) = (Tag::of(accepted), false);
+            found = accepted.cloned().map_or(Found::Withheld { has_value: false }, Found::Record);
         }
-        let tag = newest.map_or(Tag::NONE, |(tag, _)| tag);
         // A write need not outrank its own reservation.
         let reserved = self.promises.reserved(key, version);
         let settled = register.map_or(Tag::NONE, |it| it.settled_tag());
@@ -356,9 +359,8 @@ impl Serving {
         Newest {
             tag,
             is_settled,
-            has_value: newest.is_some_and(|(_, content)| content != Content::Tombstone),
             no_room: self.quota.is_reached() && grows,
-            record,
+            found,
             era: self.era,
             promise: promise.unwrap_or_default(),
             promised: Promised { reserved, ..self.promises.promised(key, version) },

@@ -20,13 +20,12 @@ fn a_write_is_refused_after_its_last_epoch() {
 /// As after a restore from backups, when a reset has opened a lower epoch than the write's sender had seen.
 #[test]
 fn a_write_is_refused_in_an_earlier_epoch_too() {
-    let (tag, is_settled, has_value, no_room) = (record(999).tag(), true, true, false);
+    let (tag, is_settled, no_room) = (record(999).tag(), true, false);
     let higher = Answer::Newest(Newest {
         tag,
         is_settled,
-        has_value,
         no_room,
-        record: Some(record(999)),
+        found: Found::Record(record(999)),
         promise: Promise::Given(Descent::Apart),
         ..Newest::default()
     });

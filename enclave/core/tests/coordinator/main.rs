@@ -16,12 +16,13 @@ mod read_rule;
 mod reads;
 mod restarts;
 mod sharing;
+mod withheld;
 mod writes;
 
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Coordinator, Descent, Epoch, Exposure, Key, Membership, Message, Micros, Newest,
+    Answer, Coordinator, Descent, Epoch, Exposure, Found, Key, Membership, Message, Micros, Newest,
     NodeId, Operation, Outcome, Promise, Reading, Record, Refusal, Relayed, Request, RoundId,
     Settings, Tag, Write,
 };
@@ -112,6 +113,11 @@ fn write() -> Operation {
     Operation::write(b"key", 0, Some(&[1; 10]))
 }
 
+/// It reserves nothing, so a read quorum may answer its query.
+fn versioned_write(key: u64) -> Operation {
+    Operation::write(&key.to_le_bytes(), 1, Some(&[1; 10]))
+}
+
 /// Requests of different keys never share a round.
 fn read_of(key: u64) -> Operation {
     Operation::Read { key: Key::new(&key.to_le_bytes()) }
@@ -146,9 +152,8 @@ fn unwritten(no_room: bool) -> Answer {
     Answer::Newest(Newest {
         tag: Tag::NONE,
         is_settled: true,
-        has_value: false,
         no_room,
-        record: None,
+        found: Found::Nothing,
         promise: Promise::Given(Descent::Apart),
         ..Newest::default()
     })

@@ -45,7 +45,7 @@ fn a_listing_turns_to_the_notaries_if_the_replicas_are_prompt_to_refuse_it() {
 fn a_write_does_not_query_notaries_that_have_just_stored() {
     let mut rig = after_a_write(0, &STORED);
     rig.now += 999 * MILLISECOND;
-    rig.submit(write());
+    rig.submit(versioned_write(0));
     assert_eq!(rig.waiting(), QUERIED);
 
     rig.answer(&[0, 1], &unwritten(false));
@@ -61,7 +61,7 @@ fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
     rig.coordinator.on_reply(6, round, Ok((1, STORED)), rig.now, &mut rig.out);
 
     rig.now += 999 * MILLISECOND;
-    rig.submit(write());
+    rig.submit(versioned_write(0));
     assert_eq!(rig.waiting(), [&QUERIED[..], &[6]].concat());
 }
 
@@ -69,14 +69,14 @@ fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
 fn a_write_queries_notaries_that_have_not_been_heard_for_a_second() {
     let mut rig = after_a_write(0, &STORED);
     rig.now += 1_000 * MILLISECOND;
-    rig.submit(write());
+    rig.submit(versioned_write(0));
     assert_eq!(rig.waiting(), EVERYONE);
 }
 
 #[test]
 fn a_write_queries_notaries_that_were_at_their_quota() {
     let mut rig = after_a_write(0, &Answer::Stored { incarnation: 1, lacks_room: true });
-    rig.submit(write());
+    rig.submit(versioned_write(0));
     assert_eq!(rig.waiting(), [QUERIED, NOTARIES].concat());
 }
 

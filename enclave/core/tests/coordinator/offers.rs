@@ -142,3 +142,19 @@ fn the_offers_of_a_dead_sender_do_not_keep_other_keys_waiting() {
     }
     assert_eq!(offered, 513);
 }
+
+#[test]
+fn a_record_that_is_on_offer_is_not_stored_once_another_of_its_writes_is_called_off() {
+    let value = Some(b"dead"[..].into());
+    let local =
+        Write::of(b"key", 0, Command::PutIf { test: Test::Always, value, returns_old: true });
+    let mut rig = sharing([relayed("live", None), local]);
+    let [(1, offer)] = &rig.offers()[..] else { panic!("there is not one offer") };
+    rig.coordinator.call_off(&[2].into());
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(pawl_core::Failure::NoQuorum)));
+    rig.add(3, relayed("live", Some(offer.id)).into());
+    assert_eq!(rig.serve_writes(0), []);
+    let [(3, offer)] = &rig.offers()[..] else { panic!("there is not one offer") };
+    rig.add(4, relayed("live", Some(offer.id)).into());
+    assert_eq!(values(&rig.serve_writes(0)), ["live"]);
+}

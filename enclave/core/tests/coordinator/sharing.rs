@@ -23,7 +23,7 @@ impl Rig {
     }
 
     /// Answers every request that has been made so far, but none that those answers lead to.
-    fn answer_each(&mut self, answer: impl Fn(&Request) -> Answer) {
+    pub fn answer_each(&mut self, answer: impl Fn(&Request) -> Answer) {
         for (node, round, request) in std::mem::take(&mut self.asked) {
             self.coordinator.on_reply(
                 node,
@@ -55,14 +55,17 @@ fn healthy(request: &Request, found: u64) -> Answer {
     let &Request::Query { version, .. } = request else {
         return if matches!(request, Request::Store { .. }) { STORED } else { Answer::Confirmed };
     };
-    let blocker = (found > 0 && found >= version).then(|| record(found));
     let tag = if found > 0 { record(found).tag() } else { Tag::NONE };
+    let found = match found {
+        0 => Found::Nothing,
+        _ if found >= version => Found::Record(record(found)),
+        _ => Found::Withheld { has_value: false },
+    };
     Answer::Newest(Newest {
         tag,
         is_settled: true,
-        has_value: false,
         no_room: false,
-        record: blocker,
+        found,
         promise: Promise::Given(Descent::Apart),
         ..Newest::default()
     })
@@ -228,4 +231,33 @@ fn a_write_that_has_queued_keeps_its_deadline() {
         rig.coordinator.take_outcomes(&mut outcomes);
     }
     assert!(rig.now < START + 2_000 * MILLISECOND);
+}
+
+#[test]
+fn a_write_that_is_called_off_leaves_its_round_and_the_others_go_on() {
+    for (ticket, has_begun) in (1..=3).flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::new(OUTSIDER);
+        (0..).zip(["first", "a", "b", "c"]).for_each(|(ticket, it)| rig.add(ticket, set(0, it)));
+        if has_begun {
+            (0..3).for_each(|_| rig.answer_each(|request| healthy(request, 0)));
+            assert!(matches!(rig.asked[..], [.., (_, _, Request::Query { .. })]));
+        }
+        rig.coordinator.call_off(&[ticket].into());
+        let stored = rig.serve_writes(0).pop().unwrap();
+        assert_eq!(stored.value(), Some(if ticket == 3 { &b"b"[..] } else { b"c" }));
+        let mut outcomes = rig.sorted_outcomes();
+        assert_eq!(outcomes.remove(ticket as usize), Outcome::Failed(Failure::NoQuorum));
+        assert_eq!(outcomes, [WRITTEN, WRITTEN, REPLACED]);
+        assert_eq!(rig.coordinator.operations(), 0);
+    }
+}
+
+#[test]
+fn a_write_joins_no_round_that_has_been_called_off() {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..).zip(["first", "dead"]).for_each(|(ticket, it)| rig.add(ticket, set(0, it)));
+    rig.coordinator.call_off(&[1].into());
+    rig.add(2, set(0, "live"));
+    assert_eq!(values(&rig.serve_writes(0)), ["first", "live"]);
+    assert_eq!(rig.sorted_outcomes(), [WRITTEN, Outcome::Failed(Failure::NoQuorum), WRITTEN]);
 }

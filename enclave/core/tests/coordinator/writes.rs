@@ -220,11 +220,11 @@ fn a_write_queries_replicas_that_have_been_quiet_or_have_refused_a_store() {
     let mut rig = second_write();
     rig.answer(&[2, 3], &unwritten(false));
     rig.reply(4, Err(Refusal::Backlogged));
-    rig.submit(write_of(1));
+    rig.submit(versioned_write(1));
     assert_eq!(rig.waiting(), [2, 3, 4]);
 
     rig.now += 1_000 * MILLISECOND;
-    rig.submit(write_of(2));
+    rig.submit(versioned_write(2));
     assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
 }
 
@@ -244,7 +244,7 @@ fn a_write_queries_replicas_that_have_lately_answered_only_reads() {
 fn a_write_queries_a_replica_whose_disk_has_refused_any_other_write() {
     let mut rig = second_write();
     rig.coordinator.on_reply(4, 0, Err(Refusal::Backlogged), rig.now, &mut Vec::new());
-    rig.submit(write_of(1));
+    rig.submit(versioned_write(1));
     assert_eq!(rig.waiting(), [2, 3, 4]);
 }
 
@@ -421,13 +421,11 @@ fn an_abandoned_record_that_is_outbid_and_found_settled_is_settled_everywhere() 
 }
 
 fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
-    let (tag, blocker) = (blocker.tag(), Some(blocker));
     Answer::Newest(Newest {
-        tag,
+        tag: blocker.tag(),
         is_settled,
-        has_value: true,
         no_room: false,
-        record: blocker,
+        found: Found::Record(blocker),
         promise: Promise::Given(Descent::Apart),
         ..Newest::default()
     })
@@ -436,12 +434,12 @@ fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
 /// Node 2 has just made a write, which every replica has stored, and begins another.
 fn second_write() -> Rig {
     let mut rig = Rig::new(2);
-    rig.submit(write());
+    rig.submit(versioned_write(0));
     rig.answer(&[4, 0, 1, 2], &unwritten(false));
     rig.answer(&[0, 1, 2, 3, 4], &STORED);
     rig.answer(&[0, 1, 3, 2], &Answer::Confirmed);
     assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
-    rig.submit(write());
+    rig.submit(versioned_write(0));
     rig
 }
 
@@ -493,4 +491,35 @@ fn a_write_that_lacks_room_at_one_member_does_not_wait_long_for_another_that_is_
     }
     assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoRoomInReach)));
     assert!(rig.now - began < 200 * MILLISECOND, "it took {} us", rig.now - began);
+}
+
+#[test]
+fn a_plain_write_stores_nothing_until_a_write_quorum_has_reserved_it() {
+    let mut rig = second_write();
+    rig.submit(write());
+    assert_eq!(rig.waiting(), [0, 1, 2, 3]);
+    let reserves =
+        |it: &Request| matches!(it, Request::Query { prepare: Some(it), .. } if it.reserves);
+    assert!(rig.asked.iter().all(|(_, _, request)| reserves(request)));
+    rig.answer(&[0, 1, 2], &unwritten(false));
+    assert_eq!(stored_counter(&rig), None);
+    rig.answer(&[3], &unwritten(false));
+    assert!(stored_counter(&rig).is_some());
+}
+
+#[test]
+fn a_write_that_is_called_off_once_it_has_stored_finishes_or_is_uncertain() {
+    let outbid = Answer::Outbid(pawl_core::Promised { counter: 2 * START, ..Default::default() });
+    for (answer, outcome) in [
+        (STORED, Outcome::Written { existed: false }),
+        (outbid, Outcome::Failed(Failure::Uncertain)),
+    ] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(write());
+        rig.answer(&[0, 1, 2, 3], &unwritten(false));
+        rig.coordinator.call_off(&[0].into());
+        rig.answer(&[0, 1, 2, 3, 4], &answer);
+        rig.wake();
+        assert_eq!((rig.serve_writes(0), rig.outcome()), (vec![], Some(outcome)));
+    }
 }

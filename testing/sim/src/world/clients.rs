@@ -39,7 +39,8 @@ impl World {
             11 => self.oracle.last_versioned_write(key).unwrap_or(Intent::Read),
             _ => {
                 // Versions rise slowly and unevenly, so that writes tie and come late.
-                let version = self.agenda.now() * 8 / self.plan.calm_at + self.dice.span(6);
+                let version =
+                    self.agenda.now() * self.plan.versions / self.plan.calm_at + self.dice.span(6);
                 let version = if self.dice.chance(self.plan.versioned) { version } else { 0 };
                 if self.plan.has_changes && self.dice.chance(0.7) {
                     return self.any_change(key, version);

@@ -1,6 +1,6 @@
 //! What can happen in a seeded run.
 
-use pawl_core::{Ask, Message, NodeId, Order, ProcessId};
+use pawl_core::{Ask, Message, Micros, NodeId, Order, ProcessId};
 
 use super::direct::{Caller, ClientEvent};
 use crate::cell_state::Signal;
@@ -22,6 +22,10 @@ pub enum Event {
     /// One that no other follows from.
     ExtraRequest,
     Fault,
+    Split {
+        side: Vec<NodeId>,
+        until: Micros,
+    },
     OperatorStep,
 }
 

@@ -23,6 +23,8 @@ pub enum Fault {
     ClusterRollback,
     /// One way only.
     Partition,
+    /// Into two sides, which hear nothing of each other.
+    Split,
     Isolation,
     Pause,
     ClockJump,
@@ -110,11 +112,9 @@ impl World {
                 some.iter()
                     .for_each(|&from| self.machine(id).deaf_until[usize::from(from)] = until);
             }
+            Fault::Split => self.split(&some, until),
             Fault::Isolation => {
-                for other in (0..self.plan.nodes as NodeId).filter(|&other| other != id) {
-                    self.machine(id).deaf_until[usize::from(other)] = until;
-                    self.machine(other).deaf_until[usize::from(id)] = until;
-                }
+                self.split(&[id], until);
                 self.operator.blind_until[usize::from(id)] = until;
             }
             Fault::Pause => self.machine(id).paused_until = until,
@@ -159,6 +159,33 @@ impl World {
     pub fn ambush(&mut self, id: NodeId, weight: f64) {
         if self.misfortune(self.plan.ambush * weight) {
             self.restart(id, MILLISECOND);
+        }
+    }
+
+    /// Now and then a node is cut off as it sends a record, alone or with a few others. Later the cut may take in
+    /// one more, which has then missed what the rest did last.
+    pub fn split_at_a_store(&mut self, id: NodeId) {
+        let now = self.agenda.now();
+        if now >= self.split_until && self.misfortune(self.plan.splits) {
+            self.split_until =
+                (now + 2 * SECOND + self.dice.span(6 * SECOND)).min(self.plan.calm_at);
+            let count = self.dice.pick(&[0, 0, 0, 1, 2]);
+            let mut side = self.dice.nodes(count, self.plan.nodes);
+            side.push(id);
+            self.split(&side, self.split_until);
+            side.push(self.any_node());
+            let delay = self.dice.span(self.split_until - now);
+            self.agenda.add(delay, Event::Split { side, until: self.split_until });
+        }
+    }
+
+    pub fn split(&mut self, side: &[NodeId], until: Micros) {
+        self.trace(format_args!("{side:?} are cut off until {until}"));
+        for other in (0..self.plan.nodes as NodeId).filter(|other| !side.contains(other)) {
+            for &id in side {
+                self.machine(id).deaf_until[usize::from(other)] = until;
+                self.machine(other).deaf_until[usize::from(id)] = until;
+            }
         }
     }
 

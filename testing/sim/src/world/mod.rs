@@ -99,6 +99,7 @@ struct World {
     watching: Watching,
     coverage: Coverage,
     calls_held_until: Micros,
+    split_until: Micros,
     /// A coordinator is taking a reply to a query. That completes no record, so it can only pass a settle on.
     is_hearing_a_query: bool,
     is_calm: bool,
@@ -117,6 +118,21 @@ impl World {
         // Two in every eighteen thousand hold writes up.
         if seed / 2000 % 9 == 3 {
             plan.add_holds(&mut dice);
+        }
+        // Two in every fourteen thousand have partitions if they are even, and rival versions if they are odd.
+        // Either may mix with the families above.
+        if seed / 2000 % 7 == 4 {
+            if dice.chance(0.2) {
+                plan.add_holds(&mut dice);
+            }
+            if dice.chance(0.6) {
+                plan.add_collection(&mut dice);
+            }
+            if seed.is_multiple_of(2) {
+                plan.add_splits(&mut dice);
+            } else {
+                plan.add_rivals(&mut dice);
+            }
         }
         let settings = plan.settings(&mut dice);
         let mut world = World {
@@ -142,6 +158,7 @@ impl World {
             agenda: Agenda::default(),
             coverage: Coverage::default(),
             calls_held_until: 0,
+            split_until: 0,
             is_hearing_a_query: false,
             is_calm: false,
             is_traced,
@@ -180,6 +197,7 @@ impl World {
                 Event::Request => self.make_requests(),
                 Event::ExtraRequest => self.make_request(),
                 Event::Fault => self.inject_fault(),
+                Event::Split { side, until } => self.split(&side, until),
             }
         }
     }

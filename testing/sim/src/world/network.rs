@@ -20,6 +20,9 @@ impl World {
         let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
         let sender = (from, self.machine(from).node.cell_state.process);
         self.overtake_a_round(from, &out);
+        if out.iter().any(|(_, message)| is_a_store(message)) {
+            self.split_at_a_store(from);
+        }
         let has_a_write = out.iter().any(|(_, message)| is_of_a_write(message));
         let hold = if has_a_write { self.hold_write_at(from) } else { 0 };
         let share = if hold > 0 { self.dice.pick(&[0.8, 1.0, 1.0]) } else { 0.0 };
@@ -159,6 +162,10 @@ impl World {
             _ => {}
         }
     }
+}
+
+fn is_a_store(message: &Message) -> bool {
+    matches!(message, Message::Request { request: Request::Store { .. }, .. })
 }
 
 fn is_of_a_write(message: &Message) -> bool {

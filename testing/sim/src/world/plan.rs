@@ -39,6 +39,8 @@ pub struct Plan {
     /// The chance that a call brings new advice.
     pub advice: f64,
     pub versioned: f64,
+    /// By how much versions rise in the whole run.
+    pub versions: u64,
     /// Most writes have a condition, or change a hash.
     pub has_changes: bool,
     /// The chance that a blind or versioned write is a delete.
@@ -47,6 +49,8 @@ pub struct Plan {
     pub collection_period: Option<Micros>,
     /// The chance that a write is held up at any one step.
     pub holds: Option<f64>,
+    /// The chance that the network splits just as a node sends a record to be stored.
+    pub splits: f64,
     pub faults: Vec<Fault>,
     pub fault_gap: Micros,
     pub downtime: Micros,
@@ -169,6 +173,8 @@ impl Plan {
             deletes: 0.15,
             collection_period: None,
             holds: None,
+            splits: 0.0,
+            versions: 8,
             faults,
             fault_gap: calm_at / dice.pick(if has_moves { &[2, 8, 16] } else { &[1, 2, 8] }),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
@@ -212,6 +218,30 @@ impl Plan {
             (self.calm_at, self.lateness) = (24 * SECOND, 0.0);
         }
         self.faults.extend(vec![Fault::ClockJump; self.faults.len()]);
+    }
+
+    /// One register has several versions under way at once, many of them deletes, so that its readers are outbid.
+    pub fn add_rivals(&mut self, dice: &mut Dice) {
+        (self.keys, self.shards, self.deletes) = (1, 1, 0.7);
+        (self.calm_at, self.request_gap) = (4 * SECOND, dice.pick(&[100, 400]) * MILLISECOND);
+        (self.versioned, self.versions) = (dice.pick(&[0.1, 1.0, 1.0]), dice.pick(&[20, 100]));
+        (self.lateness, self.loss) = (dice.pick(&[0.1, 0.3, 0.5]), dice.pick(&[0.0, 0.2]));
+        (self.bursts, self.fault_gap) = (0.0, self.fault_gap.max(2 * SECOND));
+        if dice.chance(0.7) {
+            (self.faults, self.ambush) = (vec![Fault::ClockJump], 0.0);
+        }
+    }
+
+    /// Records are left on the smaller side of a partition, while the other goes on writing and forgetting.
+    pub fn add_splits(&mut self, dice: &mut Dice) {
+        self.splits = dice.pick(&[0.1, 0.3]);
+        (self.keys, self.shards, self.versioned) = (dice.pick(&[1, 2, 3]), 1, 0.0);
+        (self.calm_at, self.request_gap) = (24 * SECOND, dice.pick(&[1, 3]) * SECOND);
+        self.fault_gap = self.fault_gap.max(4 * SECOND);
+        if dice.chance(0.7) {
+            (self.faults, self.ambush, self.loss) = (vec![Fault::ClockJump], 0.0, 0.0);
+        }
+        self.faults.extend(vec![Fault::Split; self.faults.len()]);
     }
 
     /// Pages are tiny, so that a few keys fill several.

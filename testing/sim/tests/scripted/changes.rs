@@ -185,10 +185,10 @@ fn an_attempt_that_others_have_built_on_is_not_applied_again() {
 #[test]
 fn a_change_does_not_claim_to_have_come_just_before_a_blind_write() {
     let mut shard = Script::serving(5, 4);
-    let blind = shard.at_time(MEMORY).begin_change(set(0, "blind"), &ALL);
     let loser = shard.begin_change(swap("old", "loser"), &ALL);
     assert_eq!(run(&mut shard, swap("old", "winner"), &ALL), YES);
-    assert_eq!(shard.finish(blind, &ALL), WRITTEN);
+    forget(&mut shard);
+    assert_eq!(run(shard.at_time(MEMORY), set(0, "blind"), &ALL), WRITTEN);
     assert_eq!(shard.finish(loser, &ALL), UNCERTAIN);
 }
 

@@ -27,7 +27,7 @@ fn with_earlier<T>(shard: &mut Script, it: &mut Hidden, step: impl FnOnce(&mut S
     result
 }
 
-/// A coordinator that has heard from every member, and so queries only two.
+/// A coordinator that has heard from every member, and so queries only those that it needs.
 fn acquainted(shard: &mut Script) -> Job {
     let job = shard.submit(set(0, "old").into());
     assert_eq!(shard.finish(job, &ALL), WRITTEN);
@@ -117,7 +117,7 @@ fn a_reservation_at_a_replaced_process_binds_its_successor() {
         };
         let mut trial = shard.clone();
         let later = begin_later(&mut trial);
-        let [replaced, lagging] = trial.asked_by(later).try_into().unwrap();
+        let [replaced, lagging] = *trial.asked_by(later).first_chunk().unwrap();
         let holders = all_but(lagging);
 
         // An offer for another key has told the coordinator of the limit.
@@ -215,7 +215,7 @@ fn a_replaced_coordinator_retracts_nothing_that_another_has_completed() {
         let mut a = replace(&mut shard, A, &ALL);
         let read = shard.submit(Operation::Read { key: pawl_core::Key::new(KEY) });
         while shard.outcome(read).is_none() {
-            [Read, Store, Confirm]
+            [Read, Query, Store, Confirm]
                 .into_iter()
                 .for_each(|it| shard.deliver_for(read, it, &ALL_BUT_B));
             shard.retry(read);

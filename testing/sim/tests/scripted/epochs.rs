@@ -182,7 +182,7 @@ fn a_replica_left_in_an_old_epoch_neither_stores_nor_witnesses_for_the_new() {
     shard.operate(Stop, &[A, B, C, D]);
     shard.operate(Resume, &[A, B, C, D]);
 
-    let write = shard.begin_write(0, "new", &[A, B, C, D]);
+    let write = shard.begin_change(crate::changes::set(0, "new"), &[A, B, C, D]);
     shard.finish(write, &[A, B, C, E]);
     assert!(!shard.is_acknowledged(write));
 

@@ -26,6 +26,7 @@ mod incomplete_disks;
 mod kept_values;
 mod laggards;
 mod late_orders;
+mod late_writes;
 mod listings;
 mod long_watches;
 mod lost_pages;

@@ -1,13 +1,11 @@
 //! What a write makes of the replies to its query.
 
 use super::Writing;
-use crate::coordinator::batch::{Each, Effect};
+use crate::coordinator::batch::{Each, Effect, Plan};
 use crate::coordinator::query::{Query, Seen, holds_a_reservation};
 use crate::coordinator::round::Context;
 use crate::flow::timing::INTERVAL;
-use crate::{
-    Command, Contents, Descent, Failure, Membership, Outcome, Parent, Proposal, Record, Value,
-};
+use crate::{Command, Descent, Failure, Found, Membership, Outcome, Parent, Proposal, Record};
 
 /// What the replies to a query call for.
 pub(super) enum Step {
@@ -27,7 +25,7 @@ pub(super) enum Step {
 }
 
 impl Writing {
-    pub(super) fn decide(&self, query: &Query, context: &mut Context) -> Step {
+    pub(super) fn decide(&self, query: &Query, context: &Context) -> Step {
         let (membership, seen) = (context.membership, &query.seen);
         if self.epoch.is_some_and(|epoch| epoch != seen.epoch) {
             return Step::Fail(Failure::NoQuorum);
@@ -55,27 +53,12 @@ impl Writing {
         if self.epoch.is_none() && refusals.iter().all(Option::is_some) {
             return Step::Answer(refusals.into_iter().flatten().collect());
         }
-        let mut contents = match &seen.record {
-            Some(record) if !record.is_bare() => Contents::of(Some(record)),
-            Some(_) if self.batch.needs_value(seen) || refusals.iter().any(Option::is_some) => {
-                return if seen.is_lost(membership) {
-                    Step::Fail(Failure::Lost)
-                } else {
-                    Step::Wait
-                };
+        let plan = match self.attempt_in(seen.descent).or_else(|()| self.attempt_by_value(seen)) {
+            Ok(Some(outcomes)) => {
+                let effect = Effect { outcomes, shown: Each::new() };
+                seen.found.contents().map(|contents| Plan { contents, authorship: None, effect })
             }
-            None if self.batch.needs_value(seen) && seen.has_value => return Step::Wait,
-            // It is about to be replaced, so all that matters is whether there is a value.
-            _ => Contents {
-                version: seen.version_before(self.batch.version()),
-                value: seen.has_value.then(|| Value::String([].into())),
-            },
-        };
-        let found = seen.record.as_ref().map(Record::authorship).unwrap_or_default();
-        let attempt = self.attempt_in(seen.descent).or_else(|()| self.attempt_by_value(seen));
-        let (effect, authorship) = match attempt {
-            Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
-            Ok(None) => self.batch.apply(&mut contents, seen, refusals),
+            Ok(None) => self.batch.apply(seen, refusals),
             Err(()) => {
                 let is_final = seen.is_settled || seen.descent == Descent::Overwritten;
                 return self
@@ -83,25 +66,28 @@ impl Writing {
                     .unwrap_or(self.if_in_doubt(is_final, query, context));
             }
         };
+        let Some(Plan { contents, authorship, effect }) = plan else {
+            return self.without_contents(seen, membership);
+        };
 
         // An attempt above the newest record could still take effect, so it must be buried under another.
         let is_outranked =
             |(attempt, _): &(Proposal, _)| attempt.tag(seen.epoch, self.version) <= seen.newest;
         // So must a write that was given up before this one began, whose store may still be on its way. Otherwise a
         // `SET NX` could take a lock after the `DELIFEQ` that found nothing to release.
-        let is_acknowledged =
-            |it: &Outcome| matches!(it, Outcome::Written { .. } | Outcome::Changed { .. });
-        let must_bury =
-            self.may_miss_a_late_write(seen) && effect.outcomes.iter().any(is_acknowledged);
+        let must_bury = self.reserved.is_some_and(|it| !seen.buries(it))
+            && effect.outcomes.iter().any(tells_of_contents);
         let needs_no_record =
             authorship.is_none() && !must_bury && self.attempts.iter().all(is_outranked);
         if needs_no_record && seen.is_settled {
             return Step::Answer(effect.outcomes);
         }
-        let step = match (self.choose_proposal(contents.version, seen, context), &seen.record) {
+        let newest = seen.found.record();
+        let step = match (self.choose_proposal(contents.version, query, context), newest) {
             (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
                 let tag = proposal.tag(seen.epoch, contents.version);
-                let record = contents.to_record(&self.key, tag, authorship.unwrap_or(found));
+                let authorship = authorship.or(newest.map(Record::authorship)).unwrap_or_default();
+                let record = contents.to_record(&self.key, tag, authorship);
                 Step::Store(record, parent, effect)
             }
             // The client may act on the answer, so the record that it rests on must be complete.
@@ -113,10 +99,16 @@ impl Writing {
         once_members_are_ready(step, authorship.is_some(), query, membership)
     }
 
-    /// Whether a write that was given up may outrank the newest record.
-    fn may_miss_a_late_write(&self, seen: &Seen) -> bool {
-        let newest = Proposal::of(seen.newest, seen.epoch).tag(seen.epoch, 0);
-        self.version == 0 && Some(newest) < self.floor
+    /// For when the answer depends on a record that no reply has brought.
+    fn without_contents(&self, seen: &Seen, membership: &Membership) -> Step {
+        match seen.found {
+            Found::Record(_) if seen.is_lost(membership) => Step::Fail(Failure::Lost),
+            // It had met a higher version, which these replicas lack.
+            Found::Withheld { .. } if self.attempts.is_empty() => {
+                Step::Propose(seen.newest.version)
+            }
+            _ => Step::Wait,
+        }
     }
 
     /// For when the replies do not show what has become of its attempts. That is not final while the record
@@ -148,11 +140,10 @@ impl Writing {
     /// For when the replicas have forgotten where the newest record came from, as they do within seconds. If that holds
     /// what an inquiry's plain `SET` would write, it makes no difference: the `SET` can be ordered just after it.
     fn attempt_by_value(&self, seen: &Seen) -> Result<Option<Each<Outcome>>, ()> {
-        // Only an inquiry has waited for the record's value.
         let attempt = self.attempts.first().filter(|_| self.batch.is_an_inquiry()).ok_or(())?;
-        let (write, record) = self.batch.writes().next().zip(seen.record.as_ref()).ok_or(())?;
+        let (write, record) = self.batch.writes().next().zip(seen.found.record()).ok_or(())?;
         let would_change_nothing = write.is_blind()
-            && write.command == Command::Put(Contents::of(Some(record)).value)
+            && write.command == Command::Put(seen.found.contents().ok_or(())?.value)
             && write.authorship.password == record.authorship().password;
         would_change_nothing.then(|| Some(attempt.1.outcomes.clone())).ok_or(())
     }
@@ -162,16 +153,13 @@ impl Writing {
     fn choose_proposal(
         &self,
         version: u64,
-        seen: &Seen,
-        context: &mut Context,
+        query @ Query { seen, .. }: &Query,
+        context: &Context,
     ) -> Result<(Proposal, Parent), Step> {
         if !self.is_a_change && (seen.has_changes() || !can_bid_blind(context)) {
             return Err(Step::Propose(version));
         }
-        let Some(proposal) = self.proposal else {
-            let counter = (seen.highest_counter(0) + 1).max(self.counter_at(self.began));
-            return Ok((Proposal { counter, writer: context.shared.unique.draw() }, Parent::None));
-        };
+        let Some(proposal) = self.proposal else { return Err(Step::Propose(version)) };
         let tag = proposal.tag(seen.epoch, version);
         if version != self.version {
             Err(if self.attempts.is_empty() { Step::Propose(version) } else { Step::Wait })
@@ -184,7 +172,8 @@ impl Writing {
         } else if self.reserves()
             && !holds_a_reservation(context.membership, |it| seen.told.contains(it))
         {
-            Err(Step::Wait)
+            // Replicas that a version has reached tell an attempt nothing, so waiting may be in vain.
+            Err(self.if_in_doubt(false, query, context))
         } else if self.is_a_change {
             Ok((proposal, Parent::Record(Proposal::of(seen.newest, seen.epoch))))
         } else {
@@ -202,6 +191,16 @@ impl Writing {
     }
 }
 
+/// Whether a write's client may conclude from this what the register held.
+fn tells_of_contents(outcome: &Outcome) -> bool {
+    matches!(
+        outcome,
+        Outcome::Written { .. }
+            | Outcome::Changed { .. }
+            | Outcome::Failed(Failure::WrongType | Failure::HashTooLarge)
+    )
+}
+
 /// A restart or a move puts the minimum ahead of the clock. A blind write would then land above the changes that
 /// it races, and hide from them what had become of their attempts.
 pub(super) fn can_bid_blind(context: &Context) -> bool {
@@ -216,7 +215,7 @@ fn once_members_are_ready(
     query: &Query,
     membership: &Membership,
 ) -> Step {
-    let held_bytes = query.seen.record.as_ref().map(Record::size_bytes);
+    let held_bytes = query.seen.found.record().map(Record::size_bytes);
     let grows =
         has_written && matches!(&step, Step::Store(it, ..) if Some(it.size_bytes()) > held_bytes);
     let has_room = |node| !(grows && query.seen.without_room.contains(node));

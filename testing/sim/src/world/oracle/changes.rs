@@ -6,13 +6,13 @@ use pawl_core::{Failure, Outcome};
 
 use super::{Intent, Request};
 
-/// A plain delete's count must be right. And what a direct client gives up must replace nothing later, unless it has a version.
-pub(super) fn reply_of(intent: Intent, is_direct: bool, outcome: &Outcome) -> Reply {
+/// A plain delete's count must be right. And what any client gives up must replace nothing later, unless it has a version.
+pub(super) fn reply_of(intent: Intent, outcome: &Outcome) -> Reply {
     match (intent, outcome) {
         (Intent::Write { version: 0, value: NIL }, &Outcome::Written { existed }) => {
             Reply::Counted { count: existed.into(), old: NIL }
         }
-        (_, Outcome::Failed(Failure::Uncertain)) if is_direct => Reply::GivenUp,
+        (_, Outcome::Failed(Failure::Uncertain)) => Reply::GivenUp,
         _ => crate::calls::reply_of(outcome),
     }
 }

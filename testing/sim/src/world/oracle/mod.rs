@@ -38,6 +38,7 @@ pub enum Intent {
 pub struct Oracle {
     value_bytes: usize,
     has_changes: bool,
+    has_clones: bool,
     registers: Vec<Register>,
     /// By ticket.
     requests: Vec<Request>,
@@ -80,7 +81,7 @@ struct Request {
 impl Oracle {
     /// Key `i` is `i` bytes long, since a key's length is all that a trace shows of it.
     pub fn new(settings: &Arc<Settings>, plan: &Plan) -> Oracle {
-        let &Plan { keys, value_bytes, has_changes, .. } = plan;
+        let &Plan { keys, value_bytes, has_changes, has_clones, .. } = plan;
         let shards = settings.memberships.len();
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
@@ -97,6 +98,7 @@ impl Oracle {
         Oracle {
             value_bytes,
             has_changes,
+            has_clones,
             registers: (0..keys).map(register).collect(),
             requests: Vec::new(),
             moment: 0,
@@ -196,7 +198,7 @@ impl Oracle {
         }
         request.has_succeeded = !matches!(outcome, Outcome::Failed(_));
         (op.completed_ns, request.reply) =
-            (self.moment, changes::reply_of(request.intent, request.node.is_none(), outcome));
+            (self.moment, changes::reply_of(request.intent, outcome));
         op.outcome = match outcome {
             Outcome::Read(record) => {
                 let floor = request.floors[op.key as usize];
@@ -278,10 +280,16 @@ impl Oracle {
         registers.map(|register| (register.key.clone(), register.complete)).collect()
     }
 
-    /// The clients of a node that has lost power never hear back.
+    /// The clients of a node that has lost power never hear back, and give their writes up. But a copy of the node
+    /// that still runs cannot know that.
     pub fn abandon_requests(&mut self, node: NodeId) {
-        let lost = self.requests.iter_mut().filter(|request| request.node == Some(node));
-        lost.for_each(|request| request.is_open = false);
+        self.moment += 1;
+        for request in self.requests.iter_mut().filter(|it| it.is_open && it.node == Some(node)) {
+            request.is_open = false;
+            if !self.has_clones && request.op.kind == Kind::Write {
+                (request.reply, request.op.completed_ns) = (Reply::GivenUp, self.moment);
+            }
+        }
     }
 
     /// A coordinator holds a record to be complete. The static bound needs it to be on a write

@@ -217,7 +217,7 @@ impl Ledger {
     }
 
     /// The last epoch that this member, or else some write quorum, is known to have stamped on its disk. 0 if none.
-    pub(super) fn last_stamped(&self, member: Option<NodeId>) -> Epoch {
+    pub fn last_stamped(&self, member: Option<NodeId>) -> Epoch {
         let took_part =
             |it: &&Vouch| member.is_none_or(|node| it.members.iter().any(|it| it.0 == node));
         let last = self.vouch.as_ref().filter(took_part).map(|_| self.last_opened());

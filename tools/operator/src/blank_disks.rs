@@ -1,19 +1,26 @@
 //! Halted shards of which no disk has anything, so that a salvage would open them empty.
 
 use pawl_core::{NodeId, Report, ShardId, Standing};
+use pawl_operator_core::Ledger;
 
 use crate::survey::Survey;
 use crate::words;
 
 impl Survey {
     /// Why no member in sight has anything of this shard, and what to do. `None` if some member has.
-    pub fn loss_of_disks(&self, shard: ShardId) -> Option<(String, String)> {
+    pub fn loss_of_disks(
+        &self,
+        shard: ShardId,
+        ledger: Option<&Ledger>,
+    ) -> Option<(String, String)> {
         let (read, unseen): (Vec<NodeId>, Vec<_>) =
             self.membership(shard).replicas().iter().partition(|&&node| {
                 self.report(node, shard).is_some_and(|it| it.standing != Standing::Loading)
             });
+        // A damaged disk looks like one of a release without stamps, so the ledger decides if it can.
+        let has_stamps = ledger.is_some_and(|it| it.last_stamped(None) > 0);
         if !self.reports(shard).iter().all(|(_, report)| is_blank(report))
-            || read.iter().any(|&node| self.may_predate_stamps(node))
+            || (!has_stamps && read.iter().any(|&node| self.may_predate_stamps(node)))
         {
             return None;
         }

@@ -139,8 +139,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         return Ok(());
     }
-    let kept_halted =
-        if args.accept_empty { Ok(()) } else { leave_out_blank(&fleet.survey, &mut shards) };
+    let kept_halted = if args.accept_empty {
+        Ok(())
+    } else {
+        leave_out_blank(&fleet.survey, &ledgers, &mut shards)
+    };
     if shards.is_empty() {
         return kept_halted;
     }
@@ -161,8 +164,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// Opened empty, such a shard would answer nil for every key and accept any retired version. The error names them.
-fn leave_out_blank(survey: &Survey, shards: &mut Vec<ShardId>) -> anyhow::Result<()> {
-    let blank = words::group(shards.iter().filter_map(|&it| Some((it, survey.loss_of_disks(it)?))));
+fn leave_out_blank(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    shards: &mut Vec<ShardId>,
+) -> anyhow::Result<()> {
+    let loss = |shard| survey.loss_of_disks(shard, ledgers.shards().get(usize::from(shard)));
+    let blank = words::group(shards.iter().filter_map(|&it| Some((it, loss(it)?))));
     shards.retain(|shard| blank.iter().all(|(_, them)| !them.contains(shard)));
     let lines = String::from_iter(blank.into_iter().map(|((cause, remedy), shards)| {
         format!(

@@ -138,7 +138,7 @@ pub(super) fn of(
             ("it has not been initialised".to_owned(), run("init", Goal::Init))
         }
         _ if refusal == Some(Obstacle::NoMatchingDisk)
-            && let Some((cause, remedy)) = survey.loss_of_disks(shard) =>
+            && let Some((cause, remedy)) = survey.loss_of_disks(shard, ledger) =>
         {
             (format!("it was stopped as planned, but {cause}"), remedy)
         }
@@ -162,7 +162,7 @@ pub(super) fn of(
                 words::list("node", survey.out_of_sight(shard))
             ),
         ),
-        ShardState::Halted if let Some(loss) = survey.loss_of_disks(shard) => loss,
+        ShardState::Halted if let Some(loss) = survey.loss_of_disks(shard, ledger) => loss,
         ShardState::Halted => (
             format!(
                 "too many nodes restarted at once: {} remember it, and a recovery needs {}",

@@ -9,7 +9,6 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -26,8 +25,8 @@ import redis.clients.jedis.exceptions.JedisException;
 
 public class RotateKey {
     static final Duration PATIENCE = Duration.ofSeconds(15);
-    static final ProtocolCommand PAWL_HGETALL = () -> "PAWL.HGETALL".getBytes(UTF_8);
-    static final ProtocolCommand PAWL_HSET = () -> "PAWL.HSET".getBytes(UTF_8);
+    static final ProtocolCommand PAWL_HGETALL = () -> bytes("PAWL.HGETALL");
+    static final ProtocolCommand PAWL_HSET = () -> bytes("PAWL.HSET");
 
     // One hash, so that its fields are read and changed together.
     static final String MERCHANT = "m:acme";
@@ -42,7 +41,7 @@ public class RotateKey {
             long version = rotate(pawl);
 
             // A rival controller had read the same version, and offers its own key.
-            if (!advance(pawl, version, Map.of("key", "the rival's"))) {
+            if (!advance(pawl, version, Map.of(bytes("key"), bytes("the rival's")))) {
                 System.out.println("version " + version + " has one winner");
             }
 
@@ -57,19 +56,21 @@ public class RotateKey {
         while (true) {
             var old = (List<?>) persist(() -> pawl.executeCommand(read));
             long version = (Long) old.get(0) + 1;
-            var fields = new HashMap<>(BuilderFactory.STRING_MAP.build(old.get(1)));
+            // A field may hold any bytes, which a String would not keep.
+            var fields = BuilderFactory.BINARY_MAP.build(old.get(1));
             // Each try has a new key. One whose reply was lost may have been in force, and retired since.
-            fields.put("key", "key-" + UUID.randomUUID());
-            fields.put("fence", "fence-" + version);
+            String key = "key-" + UUID.randomUUID();
+            fields.put(bytes("key"), bytes(key));
+            fields.put(bytes("fence"), bytes("fence-" + version));
             if (advance(pawl, version, fields)) {
-                System.out.println("rotated to version " + version + ": " + fields.get("key"));
+                System.out.println("rotated to version " + version + ": " + key);
                 return version;
             }
         }
     }
 
     /** True if these fields are now in force, and false if another writer has this version or a higher one. */
-    static boolean advance(RedisClient pawl, long version, Map<String, String> fields)
+    static boolean advance(RedisClient pawl, long version, Map<byte[], byte[]> fields)
             throws InterruptedException {
         var write = new CommandArguments(PAWL_HSET).key(MERCHANT).add(version);
         fields.forEach((name, value) -> write.add(name).add(value));
@@ -101,6 +102,10 @@ public class RotateKey {
             }
             Thread.sleep(100);
         }
+    }
+
+    static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
     }
 
     static boolean isPassing(JedisException error) {

@@ -480,7 +480,7 @@ def main() -> None:
     parser.add_argument("--clone-safe", action="store_true")
     ending = parser.add_mutually_exclusive_group()
     ending.add_argument("--cut-reset", action="store_true", help="also archive the cluster in the middle of a reset")
-    ending.add_argument("--keeper", action="store_true", help="replace node 0 with a spare, and also archive a kept disk and the keeper's notes")
+    ending.add_argument("--keeper", action="store_true", help="replace node 0 with a spare, and archive a kept disk and the notes")
     parser.add_argument("--mistakes", action="store_true", help="salvage wrongly twice, archive that, and redo each. It needs root")
     parser.add_argument("--base-port", type=int, default=7000)
     args = parser.parse_args()

@@ -55,6 +55,7 @@ pub use flow::timing::{
     SLOW_ROUND, TARGET, TICK, Welcome, deadline_for, hot_shard, is_due, pace_of_writes,
 };
 pub use flow::view::{Changes, News, Outline, Polls, Prospect, Revision, StatusPoll, View};
+pub use protocol::adoption::{Adopter, Untaken};
 pub use protocol::call::{Ask, Call, CallId, CallReply, Calls, MAX_CALLS, MAX_LISTINGS};
 pub use protocol::command::{Applied, Command, Contents, Test, Value};
 pub use protocol::epoch_log::{Cause, EpochLog, Opening};

@@ -5,11 +5,12 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::bail;
 use pawl_core::Log;
 use pawl_trust::NodeFolder;
 
 use crate::layout::check_format;
-use crate::state::Node;
+use crate::state::{Node, Obstacle, Parting};
 
 /// What could not be saved, or has been lost with the folder, is saved again after this.
 const SAVE_RETRY: Duration = Duration::from_micros(2 * pawl_core::TICK);
@@ -53,10 +54,16 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Box<dyn Send>>) -> any
     }
 }
 
-/// Waits for a manifest that gives this machine another number. Returns once the machine can start from that, with
-/// whether it is to. Otherwise it has been replaced.
-pub(crate) fn await_new_number(node: &Node) -> bool {
-    let manifest = &node.renumbering.wait().manifest;
+/// Waits for a manifest that this process cannot go by. Returns once that is saved for the next start, with whether
+/// there is to be one. Otherwise the machine has been replaced.
+pub(crate) fn await_parting(node: &Node) -> anyhow::Result<bool> {
+    let Parting { manifest, obstacle } = node.parting.wait();
+    if let Obstacle::Unusable(cause) = obstacle {
+        if let Err(error) = folder_now(node).remember_manifest(manifest) {
+            tracing::warn!(%error, "cannot save the manifest");
+        }
+        bail!("this node has stopped serving, since it cannot use a newer manifest: {cause}");
+    }
     let number = manifest.node_of(node.folder.enclave.node());
     let (is_retired, mut is_failing) = (manifest.is_retired(number), false);
     while let Err(error) = folder_now(node).remember_manifest(manifest)
@@ -72,7 +79,7 @@ pub(crate) fn await_new_number(node: &Node) -> bool {
     } else {
         tracing::info!(node = number, "this machine has a new number, and starts afresh");
     }
-    !is_retired
+    Ok(!is_retired)
 }
 
 /// Has a thread of its own, which waits for nothing but the disk.

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use pawl_core::Untaken;
 use pawl_disk::SealingKeys;
 use pawl_trust::folder::{CERTIFICATE, ENCLAVE, NEXT_CERTIFICATE};
 use pawl_trust::{Enclave, KeyReport, NodeFolder, Roster};
@@ -66,9 +67,17 @@ fn take_up(
         return Err(error).context("they cannot be flushed");
     }
     if has_new_keys {
-        node.offer_manifest(later.manifest.signed().clone());
-        node.offer_access(later.access.signed().clone()).ok();
+        // The new keys may need the folder's manifest and list, or those the new keys.
+        let offer = || {
+            let manifest = node.offer_manifest(later.manifest.signed().clone(), &later.dir);
+            node.offer_access(later.access.signed().clone(), &later.dir).and(manifest)
+        };
+        let needs_keys = offer() == Err(Untaken::Unverified);
         node.take_up_keys(&later)?;
+        if needs_keys {
+            // No link relies on these.
+            offer().ok();
+        }
         tracing::info!(is_rotating = later.authority.next_operator.is_some(), "took up new keys");
     }
     if let Some(disk) = disk {

@@ -3,7 +3,7 @@
 use std::thread;
 
 use anyhow::ensure;
-use pawl_trust::{NodeFolder, Roster};
+use pawl_trust::{Error, NodeFolder, Roster};
 use pawl_wire::introduction;
 
 /// Each peer that answers sends a whole manifest, and each that is silent costs a wait.
@@ -14,7 +14,7 @@ pub(crate) fn refuse_unless_undone(folder: NodeFolder) -> anyhow::Result<NodeFol
     if !folder.manifest.is_retired(folder.node) {
         return Ok(folder);
     }
-    let roster = latest_of_peers(&folder);
+    let roster = latest_of_peers(&folder)?;
     let node = roster.manifest.node_of(folder.enclave.node());
     ensure!(
         !roster.manifest.is_retired(node),
@@ -26,7 +26,7 @@ pub(crate) fn refuse_unless_undone(folder: NodeFolder) -> anyhow::Result<NodeFol
     Ok(NodeFolder { node, roster: roster.into(), ..folder })
 }
 
-fn latest_of_peers(own: &Roster) -> Roster {
+fn latest_of_peers(own: &Roster) -> Result<Roster, Error> {
     let fetch = |peers: &[_]| {
         thread::scope(|scope| {
             let call = |&peer| scope.spawn(move || introduction::fetch(own, peer));
@@ -36,5 +36,6 @@ fn latest_of_peers(own: &Roster) -> Roster {
     };
     let peers = Vec::from_iter(own.manifest.active_node_ids());
     let offers = peers.chunks(PEERS_AT_ONCE).map(fetch).find(|it| !it.is_empty());
-    offers.into_iter().flatten().fold(own.clone(), |best, it| best.successor(it).unwrap_or(best))
+    let better = |best: Roster, it| Ok(best.successor(it)?.unwrap_or(best));
+    offers.into_iter().flatten().try_fold(own.clone(), better)
 }

@@ -202,7 +202,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
         std::mem::forget(checkpointer);
         outcome
     })?;
-    spawn(&node, "renumbering", |node| match adoption::await_new_number(&node) {
+    spawn(&node, "parting", |node| match adoption::await_parting(&node)? {
         true => Err(Replaced.into()),
         false => Ok(()),
     })?;

@@ -136,7 +136,7 @@ impl NodeFolder {
         let stand_in = || Some(enclave.stand_ins()?.in_place_of(load_given, &authority)?.1);
         let planned = load_given(&authority).or_else(|error| stand_in().ok_or(error))?;
         let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it, &authority).ok());
-        let access = saved.and_then(|saved| planned.successor(saved.into_signed(), &authority));
+        let access = saved.and_then(|it| planned.successor(it.into_signed(), &authority).ok()?);
 
         let saved = saved_file(&state_dir, ERAS).and_then(|it| files::read_json(&it).ok());
         let mut eras = saved.map_or(Vec::new(), |SavedEras { eras }| eras);
@@ -212,8 +212,9 @@ impl NodeFolder {
         let (path, key) = (saved_file(&self.state_dir, ACCESS), || Ok(self.enclave.digest_keys()));
         // A volume that was mounted late may have more than the node has heard of.
         let saved = path.and_then(|it| VerifiedAccess::load_saved(&it, &self.authority, key).ok());
-        let merged =
-            saved.as_ref().and_then(|it| access.successor(it.signed().clone(), &self.authority));
+        let merged = saved
+            .as_ref()
+            .and_then(|it| access.successor(it.signed().clone(), &self.authority).ok()?);
         if merged.is_some() && merged.as_deref() == saved.as_deref() {
             return Ok(());
         }

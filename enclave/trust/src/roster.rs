@@ -184,22 +184,23 @@ impl Roster {
         roster
     }
 
-    /// `None` unless the offer follows this manifest and is genuine. Only one that follows costs a signature check.
-    pub fn successor(&self, offered: Signed<Manifest>) -> Option<Roster> {
+    /// `None` unless the offer follows this manifest and is genuine, and an error if it does but cannot be used.
+    /// A node's links need [more than that](pawl_core::Adopter).
+    pub fn successor(&self, offered: Signed<Manifest>) -> Result<Option<Roster>, Error> {
         if !offered.claimed_lineage().follows(&self.manifest.lineage()) {
-            return None;
+            return Ok(None);
         }
         self.under(offered)
     }
 
     /// The same for a manifest with any serial.
-    pub fn under(&self, offered: Signed<Manifest>) -> Option<Roster> {
-        self.following(offered.verify(&self.obeyed).ok()?).ok()
+    pub fn under(&self, offered: Signed<Manifest>) -> Result<Option<Roster>, Error> {
+        offered.verify(&self.obeyed).ok().map(|it| self.following(it)).transpose()
     }
 
     /// `addresses.toml` was written beside an earlier manifest. If the operator has given a node a new
     /// address since, that is most likely the later word. A restore may take it back.
-    pub(crate) fn following(&self, later: Verified<Manifest>) -> Result<Roster, Error> {
+    pub fn following(&self, later: Verified<Manifest>) -> Result<Roster, Error> {
         let (listed, keys) = (self.listed.clone(), self.own_keys.clone());
         let provider = self.provider.clone();
         let mut next = Roster::with_keys(&self.dir, self.authority, later, listed, keys, provider)?;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Lineage, PasswordId};
+use pawl_core::{Lineage, PasswordId, Untaken};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Authority, BadSignature, Revocations, Signed, UserList, Verified};
@@ -53,9 +53,24 @@ impl VerifiedAccess {
         VerifiedAccess::of_genuine(SignedAccess { list: list.into_signed(), revocations })
     }
 
-    /// This, merged with what is offered. `None` if the offer adds nothing, or if what it adds is not genuine.
+    /// For an offer that came by a link. Neither of two lists may replace the other if a restore has undone one. A host
+    /// could start a node with that list, and nothing may pass from it, or its users would be served.
+    pub fn merged_with(
+        &self,
+        offered: SignedAccess,
+        authority: &Authority,
+    ) -> Result<Option<Self>, Untaken> {
+        self.lineage().finds_news_in(&offered.claimed_lineage())?;
+        self.successor(offered, authority).map_err(|_| Untaken::Unverified)
+    }
+
+    /// This, merged with what is offered. `None` if the offer adds nothing.
     /// A rotation's new signatures are taken too. They leave the version as it is, so no write is turned away.
-    pub fn successor(&self, offered: SignedAccess, authority: &Authority) -> Option<Self> {
+    pub fn successor(
+        &self,
+        offered: SignedAccess,
+        authority: &Authority,
+    ) -> Result<Option<Self>, BadSignature> {
         let SignedAccess { list, mut revocations } = offered;
         let is_newer = list.claimed().lineage().follows(&self.lineage())
             || list.is_next_signature_of(&self.signed.list, authority);
@@ -65,18 +80,18 @@ impl VerifiedAccess {
         };
         revocations.retain(|new| !held.iter().any(|it| covers(it, new)));
         if !is_newer && revocations.is_empty() {
-            return None;
+            return Ok(None);
         }
         let mut merged = self.signed.clone();
         if is_newer {
-            merged.list = list.verify(authority).ok()?.into_signed();
+            merged.list = list.verify(authority)?.into_signed();
         }
         for new in revocations {
-            let new = new.verify(authority).ok()?;
+            let new = new.verify(authority)?;
             merged.revocations.retain(|it| !new.includes(it.claimed()));
             merged.revocations.push(new.into_signed());
         }
-        Some(VerifiedAccess::of_genuine(merged))
+        Ok(Some(VerifiedAccess::of_genuine(merged)))
     }
 
     pub fn lineage(&self) -> Lineage {

@@ -73,6 +73,8 @@ pub enum Error {
     OtherHistory,
     #[error("one end's manifest lacks a replacement, so the two disagree on a node's number")]
     OtherNumber,
+    #[error("its list of users is signed by a key that this node does not obey")]
+    UnverifiedList,
 }
 
 impl Error {
@@ -80,7 +82,7 @@ impl Error {
     pub fn may_need_manifest(&self) -> bool {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData};
         let Error::Io(error) = self else {
-            return matches!(self, Error::OldOperator | Error::OtherNumber);
+            return matches!(self, Error::OldOperator | Error::OtherNumber | Error::UnverifiedList);
         };
         matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset)
     }

@@ -41,7 +41,7 @@ fn check(manifest: Manifest) {
         let saved = serde_json::from_str::<Signed<Manifest>>(&Manifest::to_json(&signed));
         assert_eq!(saved.unwrap(), signed);
     }
-    PLAN.successor(signed);
+    PLAN.successor(signed).ok();
 }
 
 fn has_plain_hosts(NodeAddresses { client, peer, http }: &NodeAddresses) -> bool {

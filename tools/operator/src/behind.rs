@@ -113,7 +113,7 @@ pub(crate) fn revoke_receipt_if_old(
 /// The folder's list, with all that the nodes have offered. It is not saved.
 pub(crate) fn newest_users(fleet: &Fleet, folder: &OperatorFolder) -> VerifiedAccess {
     fleet.offered_users().fold(folder.access.clone(), |known, offered| {
-        known.successor(offered.clone(), &folder.authority).unwrap_or(known)
+        known.successor(offered.clone(), &folder.authority).ok().flatten().unwrap_or(known)
     })
 }
 

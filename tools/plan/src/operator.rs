@@ -217,8 +217,9 @@ impl OperatorFolder {
     ) -> Result<bool, Error> {
         let _turn = self.take_turn()?;
         let before = self.read_access()?;
-        let merge =
-            |known: VerifiedAccess, it| known.successor(it, &self.authority).unwrap_or(known);
+        let merge = |known: VerifiedAccess, it| {
+            known.successor(it, &self.authority).ok().flatten().unwrap_or(known)
+        };
         let merged = offered.into_iter().fold(before.clone(), merge);
         let was_behind = merged.version > before.version;
         if was_behind {
@@ -301,11 +302,12 @@ impl OperatorFolder {
     ) -> Result<Option<OperatorFolder>, Error> {
         let mut offered = Vec::from_iter(offered);
         offered.sort_by_key(Signed::claimed_serial);
-        let Some(newest) = offered.into_iter().rev().find_map(|it| self.successor(it)) else {
+        let newest = offered.into_iter().rev().find_map(|it| self.successor(it).transpose());
+        let Some(newest) = newest.transpose()? else {
             return Ok(None);
         };
         let _turn = self.take_turn()?;
-        let newer = OperatorFolder::open(&self.dir)?.successor(newest.manifest.signed().clone());
+        let newer = OperatorFolder::open(&self.dir)?.successor(newest.manifest.signed().clone())?;
         newer.map(|it| self.save_roster(it)).transpose()
     }
 

@@ -1,5 +1,6 @@
 //! What every party agrees on: records, messages, orders, quorums and the read rule.
 
+pub(crate) mod adoption;
 pub(crate) mod call;
 pub(crate) mod command;
 pub(crate) mod epoch_log;

@@ -49,6 +49,8 @@ pub(crate) struct Link {
     later_keys: [Option<PublicKey>; 2],
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
+    /// A link's first announcement is whole, so a peer that an amendment does not fit need only call again.
+    has_announced: bool,
     /// The last that the peer has told of.
     pub lineage: Lineage,
     /// The last that this node has told of.
@@ -89,6 +91,7 @@ impl Link {
             own_key: channel.shown,
             later_keys: [None; 2],
             known_serial: lineage.serial,
+            has_announced: false,
             lineage,
             unannounced: None,
             encoder: Encoder::default(),
@@ -147,6 +150,7 @@ impl Link {
         let (is_node, history) =
             (matches!(self.peer, Identity::Node(_)), layout.manifest().history);
         let is_news = std::mem::replace(&mut self.told_history, history) != history;
+        let may_amend = std::mem::replace(&mut self.has_announced, true) && is_node;
         if self.known_serial >= layout.serial() {
             // Only the peer can tell whether that history is apart from its own.
             if is_news && is_node {
@@ -155,7 +159,7 @@ impl Link {
             }
             return;
         }
-        match layout.amendments_since(self.known_serial).filter(|_| is_node) {
+        match layout.amendments_since(self.known_serial).filter(|_| may_amend) {
             Some(frames) => frames.for_each(|frame| self.output.extend_from_slice(frame)),
             None => self.output.extend_from_slice(&layout.announcement),
         }

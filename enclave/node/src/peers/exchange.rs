@@ -233,20 +233,6 @@ impl Exchange {
     fn on_frame(&mut self, route: Route, frame: Frame) {
         self.step().catch_up();
         match (route.from, frame) {
-            (Identity::Operator, Frame::Access(access)) => _ = self.node.offer_access(*access),
-            (Identity::Node(_), Frame::Access(access)) => {
-                if self.node.offer_access(*access).is_err() {
-                    self.links.shut_out(route);
-                }
-            }
-            (Identity::Node(_) | Identity::Operator, Frame::Manifest(manifest)) => {
-                self.node.offer_manifest(*manifest);
-                self.step().catch_up();
-            }
-            (Identity::Node(_), Frame::Amendment(amendment)) => {
-                self.node.offer_amendment(&amendment);
-                self.step().catch_up();
-            }
             (Identity::Node(_), Frame::Vector(vector)) => self.host.merge(&vector),
             (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
             (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
-use pawl_core::{Drainable, INTERVAL, Lineage, MEMORY, NodeId, ProcessId};
+use pawl_core::{Drainable, INTERVAL, Lineage, MEMORY, NodeId, ProcessId, Untaken};
 use pawl_trust::{Address, Identity, Roster};
 use pawl_wire::{CONNECT_TIMEOUT, Channel, Error, Hello, Lane, Opening, introduction};
 use socket2::SockRef;
@@ -80,8 +80,10 @@ async fn answer(node: &Arc<Node>, caller: Caller) -> Result<Option<Box<Link>>, E
         let node = Arc::clone(node);
         let receive = move || {
             caller.socket.set_nonblocking(false)?;
-            let manifest = introduction::receive(&caller.socket, &layout.roster)?;
-            manifest.into_iter().for_each(|manifest| node.offer_manifest(manifest));
+            if let Some(manifest) = introduction::receive(&caller.socket, &layout.roster)? {
+                // Nothing follows it.
+                node.offer_manifest(manifest, &caller.from).ok();
+            }
             Ok(None)
         };
         return spawn_blocking(receive).await.map_err(io::Error::from)?;
@@ -143,7 +145,9 @@ fn ask_whether_replaced(node: &Node, peer: NodeId) {
     {
         let (roster, machine) = (&node.layout().roster, node.folder.enclave.node());
         let theirs = introduction::fetch(roster, peer).ok().flatten();
-        let Some(Roster { manifest, .. }) = theirs.and_then(|it| roster.successor(it)) else {
+        let theirs = theirs.and_then(|it| it.verify(&roster.obeyed).ok());
+        let Some(manifest) = theirs.filter(|it| it.lineage().follows(&roster.manifest.lineage()))
+        else {
             return;
         };
         if manifest.history != roster.manifest.history
@@ -154,8 +158,11 @@ fn ask_whether_replaced(node: &Node, peer: NodeId) {
                  in it. To use its machine again, run `pawl add`"
             );
             node.stop.try_send(Err(cause)).ok();
-        } else if manifest.node_of(machine) != node.id {
-            node.offer_manifest(manifest.into_signed());
+        } else if manifest.history == roster.manifest.history
+            || manifest.node_of(machine) != node.id
+        {
+            // Only a hello says whether another history is disputed.
+            node.offer_manifest(manifest.into_signed(), &Identity::Node(peer)).ok();
         }
     }
 }
@@ -272,12 +279,11 @@ fn admit(
     {
         return Err(Error::OtherHistory);
     }
-    // The operator must still see a node that is left out.
-    if let Some(access) = hello.access.filter(|_| channel.peer != Identity::Observer)
-        && node.offer_access(access).is_err()
-        && is_node
-    {
-        return refuse_rival();
+    // The operator sends its list in a frame.
+    match hello.access.filter(|_| is_node).map(|it| node.offer_access(it, &channel.peer)) {
+        None | Some(Ok(())) => {}
+        Some(Err(Untaken::OtherHistory)) => return refuse_rival(),
+        Some(Err(_)) => return Err(Error::UnverifiedList),
     }
     if let Identity::Node(peer) = channel.peer {
         node.take_up_relocations(theirs);

@@ -8,7 +8,7 @@ use mio::Registry;
 use mio::event::Event;
 use pawl_core::{
     Advice, DEAD_CONNECTION, Drainable, INTERVAL, Marks, Message, Micros, NodeId, Origin, Outbox,
-    ProcessId, Relay, SLOW_ROUND, pace_of_writes,
+    ProcessId, Relay, SLOW_ROUND, Untaken, pace_of_writes,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Batch, Decoder, Frame, Lane, Piece};
@@ -83,6 +83,8 @@ struct Open {
     /// Its entry in [`Links::holding`].
     holds_until: Option<Micros>,
     marks_owed: u64,
+    /// The operator has sent something that was not taken, so none of its orders may count.
+    untaken: Option<Untaken>,
     owed: OwedReplies,
     decoder: Decoder,
 }
@@ -515,17 +517,36 @@ impl Links {
         !self.inbox.is_empty()
     }
 
+    /// A manifest or a list of users is taken here, before the next frame of its link is decoded.
     fn take_in(&mut self, slot: usize, route: Route, frame: Frame) {
-        let Open { link, owed, .. } = &mut self.open[slot];
+        let Open { link, owed, untaken, .. } = &mut self.open[slot];
         if link.note_lineage(&frame) && link.is_apart_from(&self.layout) {
             return self.close(slot, &"it is of another history");
         }
-        match &frame {
-            Frame::Lineage(_) => return,
-            Frame::Message(message) => owed.on_received(message),
-            _ => {}
+        let (node, from) = (&self.node, &route.from);
+        let taken = match (route.from, frame) {
+            (_, Frame::Lineage(_)) => Ok(()),
+            (Identity::Node(_) | Identity::Operator, Frame::Manifest(it)) => {
+                node.offer_manifest(*it, from)
+            }
+            (Identity::Node(_), Frame::Amendment(it)) => node.offer_amendment(&it, from),
+            (Identity::Node(_) | Identity::Operator, Frame::Access(it)) => {
+                node.offer_access(*it, from)
+            }
+            (_, Frame::Orders(_)) if let Some(why) = *untaken => return self.close(slot, &why),
+            (_, frame) => {
+                if let Frame::Message(message) = &frame {
+                    owed.on_received(message);
+                }
+                return self.inbox.push_back((route, frame));
+            }
+        };
+        match taken {
+            Ok(()) => {}
+            // It must still see a node that is left out, to sign what will mend that.
+            Err(why) if route.from == Identity::Operator => *untaken = Some(why),
+            Err(why) => self.close(slot, &why),
         }
-        self.inbox.push_back((route, frame));
     }
 
     /// When the first of the frames that are held back must leave.
@@ -605,19 +626,6 @@ impl Links {
         }
     }
 
-    /// Ends a link that has brought a list of users of another history.
-    pub(super) fn shut_out(&mut self, route: Route) {
-        let is_open = |&(slot, serial): &(usize, _)| {
-            self.open.get(slot).is_some_and(|it| it.serial == serial)
-        };
-        if let Some((slot, _)) = route.link.filter(is_open) {
-            self.close(slot, &"a list of users of another history");
-        }
-        // What followed may rely on it. The frames are counted, and this one does nothing on a closed link.
-        let rest = self.inbox.iter_mut().filter(|it| it.0 == route);
-        rest.for_each(|it| it.1 = Frame::Marked);
-    }
-
     pub(super) fn on_marked(&mut self, route: Route) {
         let Some((slot, serial)) = route.link else { return };
         if let Some(open) = self.open.get_mut(slot).filter(|open| open.serial == serial) {
@@ -644,6 +652,7 @@ impl Links {
             can_wait: false,
             holds_until: None,
             marks_owed: 0,
+            untaken: None,
             owed: OwedReplies::default(),
             decoder: Decoder::default(),
         });

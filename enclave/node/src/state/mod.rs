@@ -5,6 +5,7 @@ mod logins;
 mod mailbox;
 mod memory;
 mod meter;
+mod offers;
 mod page_window;
 mod peer_restarts;
 mod process;
@@ -22,23 +23,22 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
 
-use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
+use parking_lot::{Mutex, RwLock};
 use pawl_core::{
     CrashVector, Drainable, Incarnation, Membership, Micros, NodeId, Process, Prospect, Replica,
-    Report, RoundId, ShardId, Standing, View,
+    RoundId, ShardId, Untaken, View,
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
 use pawl_resp::Isolation;
-use pawl_trust::{
-    Amendment, KeyReport, Manifest, NodeFolder, Roster, Signed, SignedAccess, VerifiedAccess,
-};
+use pawl_trust::{KeyReport, NodeFolder, Roster, VerifiedAccess};
 use pawl_wire::{Hello, Lane, Outlook};
 
 use self::copy_turns::CopyTurns;
 use self::logins::Logins;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail};
 pub(crate) use self::meter::Meter;
+pub(crate) use self::offers::{Obstacle, Parting};
 pub(crate) use self::page_window::{OVERDUE, PAGE_TIME, PageWindow, Path};
 use self::peer_restarts::PeerRestarts;
 pub(crate) use self::process::ProcessHandle;
@@ -80,6 +80,8 @@ pub(crate) struct Node {
     pub rivalled_history: Mutex<Option<u64>>,
     /// So that one kind of refusal in the log hides no other.
     pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
+    /// The same for each kind of offer.
+    untaken: Mutex<HashMap<(&'static str, Untaken), Throttle>>,
     /// One for each worker, which alone writes to it.
     pub meters: Vec<Meter>,
     /// Written by the log's thread.
@@ -107,9 +109,8 @@ pub(crate) struct Node {
     pub saved_manifest_serial: AtomicU64,
     pub saved_access_version: AtomicU64,
     pub key_report: Mutex<Option<KeyReport>>,
-    /// With a manifest that gives this machine another number. The process ends, and never goes by that one.
-    pub renumbering: OnceLock<Roster>,
-    /// When it last asked a peer for such a manifest.
+    pub parting: OnceLock<Parting>,
+    /// When it last asked a peer whether it has been replaced.
     pub asked_at: AtomicU64,
     access: RwLock<Arc<VerifiedAccess>>,
     access_version: AtomicU64,
@@ -167,7 +168,7 @@ impl Node {
             logins: Logins::new(folder.enclave.random_u128()),
             saved_access_version: AtomicU64::new(folder.access.version),
             key_report: Mutex::default(),
-            renumbering: OnceLock::new(),
+            parting: OnceLock::new(),
             asked_at: AtomicU64::new(0),
             layout: RwLock::new(Arc::new(layout)),
             adopting: Mutex::new(adopted),
@@ -187,6 +188,7 @@ impl Node {
             traffic: Mutex::default(),
             rivalled_history: Mutex::default(),
             refusals: Mutex::default(),
+            untaken: Mutex::default(),
             clients: AtomicUsize::new(0),
             client_limit: ClientLimit::default(),
             quota_bytes: None,
@@ -343,56 +345,6 @@ impl Node {
         self.mailboxes().for_each(Mailbox::wake);
     }
 
-    /// Adopts the manifest if it is genuine and follows the one in force. It is published before any replica takes it
-    /// up, so a link can always send it ahead of what that replica says.
-    pub fn offer_manifest(&self, offered: Signed<Manifest>) {
-        self.adopt(offered.claimed_serial(), |_| Some(offered))
-    }
-
-    pub fn offer_amendment(&self, amendment: &Amendment) {
-        self.adopt(amendment.lineage.serial, |before| amendment.apply(before))
-    }
-
-    fn adopt(&self, serial: u64, offered: impl FnOnce(&Manifest) -> Option<Signed<Manifest>>) {
-        if serial <= self.manifest_serial() || self.renumbering.get().is_some() {
-            return;
-        }
-        let (adopted, before) = (self.adopting.lock(), self.layout());
-        // Another thread may have adopted it while this one waited.
-        let offered = (serial > before.serial()).then(|| offered(before.manifest())).flatten();
-        let Some(roster) = offered.and_then(|it| before.roster.successor(it)) else {
-            return;
-        };
-        if roster.manifest.node_of(self.folder.enclave.node()) != self.id {
-            return self.adopt_cells(&self.renumbering.get_or_init(|| roster).manifest);
-        }
-        let layout = Arc::new(before.followed_by(roster));
-        self.adopt_cells(layout.manifest());
-        *self.layout.write() = Arc::clone(&layout);
-        self.layout_edition.store(layout.edition, SeqCst);
-        self.manifest_serial.store(layout.serial(), SeqCst);
-        adopted.send(Box::new(self.shards.adopt(&before.settings, &layout))).ok();
-        drop(adopted);
-        tracing::info!(serial = layout.serial(), "adopted a newer manifest");
-        self.mailboxes().for_each(Mailbox::wake);
-    }
-
-    /// It must come before anything is done under that manifest.
-    fn adopt_cells(&self, manifest: &Manifest) {
-        let was_admitted = self.process.is_admitted();
-        self.process.with(|process| process.adopt(manifest.cells.as_ref()));
-        // No member begins to serve, or is fenced, from here on. A process that ended regardless would do so at every start, if it
-        // could not save the manifest.
-        let serves =
-            |it: Report| matches!(it.standing, Standing::Serving { .. } | Standing::Fenced { .. });
-        if was_admitted
-            && !self.process.is_admitted()
-            && self.shards.reports().into_iter().any(serves)
-        {
-            self.process.with(Process::end);
-        }
-    }
-
     /// For what would take an event loop too long to free.
     pub fn free_later(&self, garbage: Box<dyn Send>) {
         self.adopting.lock().send(garbage).ok();
@@ -445,30 +397,7 @@ impl Node {
     pub fn access_version(&self) -> u64 {
         self.access_version.load(SeqCst)
     }
-
-    /// Takes in whatever is genuine and new: a newer list, or revocations. Every event loop then passes it on.
-    pub fn offer_access(&self, offered: SignedAccess) -> Result<(), LostList> {
-        // Readers go on meanwhile, but no other offer does, so none is lost.
-        let access = self.access.upgradable_read();
-        if access.lineage().is_apart_from(&offered.claimed_lineage()) {
-            return Err(LostList);
-        }
-        if let Some(merged) = access.successor(offered, &self.layout().roster.obeyed) {
-            let revoked = merged.revoked.count();
-            tracing::info!(serial = merged.serial, revoked, "adopted a newer access list");
-            let mut access = RwLockUpgradableReadGuard::upgrade(access);
-            self.access_version.store(merged.version, SeqCst);
-            *access = Arc::new(merged);
-            self.mailboxes().for_each(Mailbox::wake);
-        }
-        Ok(())
-    }
 }
-
-/// Neither of two lists of users may replace the other, so a restore has undone one. Nothing may pass between their
-/// holders. Otherwise a host could start a node with that list, and its users would be served.
-#[derive(Debug)]
-pub(crate) struct LostList;
 
 impl Drainable for Node {
     fn merge(&self, vector: &CrashVector) {

@@ -61,10 +61,10 @@ impl Admission {
             (!process.has_ended()).then(|| process.poll(now))
         });
         // A node that has been retired is about to exit for good. Started afresh, it might never be told so again.
-        // One that has a new number must first save the manifest that says so.
+        // One that cannot go by a manifest must first save that.
         if requests.is_none()
             && !node.adopted_layout().manifest().is_retired(node.id)
-            && node.renumbering.get().is_none()
+            && node.parting.get().is_none()
         {
             tracing::warn!("{Replaced}");
             return Err(Replaced);

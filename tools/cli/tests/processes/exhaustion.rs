@@ -79,7 +79,7 @@ fn a_stranger_that_stalls_in_a_manifest_holds_up_no_members() {
     let operator = OperatorFolder::open(&cluster.dir()).unwrap();
     let mut next = Manifest::clone(&operator.manifest);
     next.serial += 1;
-    let later = operator.successor(operator.sign(next)).unwrap();
+    let later = operator.successor(operator.sign(next)).unwrap().unwrap();
     let _stranger = say(cluster.peer_address(0), &[&b"K"[..], &[0xff; 40]].concat());
     // Time for the node to begin reading.
     sleep(Duration::from_millis(300));

@@ -320,7 +320,7 @@ fn a_peer_is_sent_only_what_has_changed_and_only_with_its_next_frame() {
     link.send(&Frame::Survey).unwrap();
     for _ in 0..2 {
         let Frame::Amendment(step) = link.receive().unwrap() else { panic!("not an amendment") };
-        peer = peer.successor(step.apply(&peer.manifest).unwrap()).unwrap();
+        peer = peer.successor(step.apply(&peer.manifest).unwrap()).unwrap().unwrap();
     }
     assert_eq!(*peer.manifest, *operator.folder.manifest);
     assert!(matches!(link.receive().unwrap(), Frame::Status(_)));

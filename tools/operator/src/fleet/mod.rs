@@ -382,7 +382,7 @@ impl Fleet {
         }
         let before = Arc::clone(&self.credential.roster);
         for offered in std::mem::take(&mut self.manifests).into_values() {
-            if let Some(newer) = self.credential.roster.successor(offered) {
+            if let Ok(Some(newer)) = self.credential.roster.successor(offered) {
                 if self.credential.folder.is_none() {
                     // The folder may be read-only, and looking must still work.
                     pawl_plan::update_observer(&newer).ok();

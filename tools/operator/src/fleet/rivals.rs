@@ -97,7 +97,7 @@ impl Fleet {
             .with_context(|| format!("node {node} did not give its manifest: run this again"))?;
         // A rotation's steps are also in the folder's keys, and cannot be taken back.
         let Some(theirs) =
-            folder.under(theirs).filter(|it| it.manifest.spare_keys == own.spare_keys)
+            folder.under(theirs)?.filter(|it| it.manifest.spare_keys == own.spare_keys)
         else {
             return Ok(());
         };

@@ -27,13 +27,13 @@ fn a_node_follows_its_spares_address_and_a_rival_manifest_takes_it_back() {
     assert_eq!(cluster.read("addresses.toml"), listed);
 
     let amendment = Amendment::between(&peer.manifest, replaced.manifest.signed()).unwrap();
-    let told = peer.successor(amendment.apply(&peer.manifest).unwrap()).unwrap();
+    let told = peer.successor(amendment.apply(&peer.manifest).unwrap()).unwrap().unwrap();
     assert_eq!(told.addresses[2].peer.host, "spare");
     assert!(told.with_relocations(0, &peer.relocations()).is_none());
 
     cluster.write("manifest.json", &before);
     let rival = cluster.operator().dated(1 << 50).change_manifest(|_| Ok(())).unwrap();
-    let undone = told.successor(rival.manifest.signed().clone()).unwrap();
+    let undone = told.successor(rival.manifest.signed().clone()).unwrap().unwrap();
     assert_eq!(undone.addresses, peer.addresses);
 }
 

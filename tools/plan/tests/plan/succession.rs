@@ -51,10 +51,10 @@ fn an_added_node_and_a_move_reach_the_folders_and_survive_the_wire() {
     assert_eq!(*cluster.node(1).manifest, *changed.manifest);
 
     let sent = borsh::from_slice(&borsh::to_vec(changed.manifest.signed()).unwrap()).unwrap();
-    let after = before.successor(sent).unwrap();
+    let after = before.successor(sent).unwrap().unwrap();
     assert_eq!(*after.manifest, *changed.manifest);
     assert_eq!(after.addresses.last(), Some(&operator.addresses[0]));
-    assert!(after.successor(changed.manifest.signed().clone()).is_none());
+    assert!(after.successor(changed.manifest.signed().clone()).unwrap().is_none());
 }
 
 #[test]
@@ -73,11 +73,14 @@ fn an_amendment_rebuilds_the_next_manifest_from_the_one_before_and_from_no_other
 
     for (before, after) in [(&planned, &grown), (&grown, &moving), (&grown, &later)] {
         let rebuilt = between(before, after).unwrap().apply(&before.manifest).unwrap();
-        assert_eq!(before.successor(rebuilt).unwrap().manifest.signed(), after.manifest.signed());
+        assert_eq!(
+            before.successor(rebuilt).unwrap().unwrap().manifest.signed(),
+            after.manifest.signed()
+        );
     }
     let step = between(&grown, &moving).unwrap();
     let skipping = between(&moving, &later).unwrap().apply(&grown.manifest).unwrap();
-    assert!(grown.successor(skipping).is_none());
+    assert!(grown.successor(skipping).unwrap().is_none());
     assert!(step.apply(&planned.manifest).is_none(), "it names a node that is unknown there");
 }
 
@@ -123,7 +126,7 @@ fn a_manifest_of_release_0_1_can_be_succeeded() {
     }
     let before = copy.node(0);
     let changed = copy.operator().replace_observer().unwrap();
-    let after = before.successor(changed.manifest.signed().clone()).unwrap();
+    let after = before.successor(changed.manifest.signed().clone()).unwrap().unwrap();
     assert_eq!(after.manifest.memberships(), before.manifest.memberships());
     assert!(before.manifest.observer.is_none() && after.manifest.observer.is_some());
 }

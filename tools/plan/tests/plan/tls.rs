@@ -201,7 +201,7 @@ fn the_random_number_in_a_nodes_hello_is_its_enclaves() {
     let NodeFolder { enclave, roster, .. } = cluster.node(0);
     let node = NodeFolder::open_in(Arc::new(PredictableEnclave(enclave)), &roster.dir).unwrap();
     let operator = cluster.operator().change_manifest(|_| Ok(())).unwrap();
-    let later = node.successor(operator.manifest.signed().clone()).unwrap();
+    let later = node.successor(operator.manifest.signed().clone()).unwrap().unwrap();
     let client = ClientSettings::load(cluster.dir()).unwrap();
     let address = Address { host: "localhost".into(), port: 1 };
 

@@ -119,9 +119,9 @@ fn only_a_newer_genuine_list_is_adopted() {
         operator.remove_user("reader").unwrap();
         operator.access.into_signed()
     });
-    assert!(node.access.successor(foreign, &authority).is_none());
-    let adopted = node.access.successor(newer, &authority).unwrap();
-    assert!(adopted.successor(node.access.signed().clone(), &authority).is_none());
+    assert!(node.access.successor(foreign, &authority).is_err());
+    let adopted = node.access.successor(newer, &authority).unwrap().unwrap();
+    assert!(adopted.successor(node.access.signed().clone(), &authority).unwrap().is_none());
 
     ours.write("node-0/access.json", &first_file);
     node.remember_access(&adopted).unwrap();
@@ -148,10 +148,10 @@ fn revocations_accumulate_in_either_order_and_each_raises_the_version() {
     let cluster = Cluster::new();
     let ([lower, higher], authority) = (diverged(&cluster), cluster.operator().authority);
     for (known, offered) in [(&lower, &higher), (&higher, &lower)] {
-        let merged = known.successor(offered.signed().clone(), &authority).unwrap();
+        let merged = known.successor(offered.signed().clone(), &authority).unwrap().unwrap();
         assert_eq!((merged.serial, &merged.users[..]), (higher.serial, &[][..]));
         assert!(merged.version > known.version);
-        assert!(merged.successor(offered.signed().clone(), &authority).is_none());
+        assert!(merged.successor(offered.signed().clone(), &authority).unwrap().is_none());
     }
 }
 
@@ -177,7 +177,8 @@ fn the_next_change_puts_diverged_revocations_under_one_signature() {
     assert!(operator.take_up_access(both.map(VerifiedAccess::into_signed)).unwrap());
     let merged = operator.access.clone();
     operator.add_user("writer", Role::Writer, Vec::new()).unwrap();
-    let next = merged.successor(operator.access.signed().clone(), &operator.authority).unwrap();
+    let next =
+        merged.successor(operator.access.signed().clone(), &operator.authority).unwrap().unwrap();
     assert_eq!([&merged, &next].map(|it| it.signed().revocations.len()), [2, 1]);
     assert_eq!((next.users.len(), next.user_of(password)), (1, Some("writer")));
 }
@@ -188,7 +189,7 @@ fn a_revocation_that_the_operator_did_not_sign_is_not_taken() {
     let ([foreign, _], node) = (diverged(&theirs), ours.node(0));
     let mut offered = node.access.signed().clone();
     offered.revocations = foreign.into_signed().revocations;
-    assert!(node.access.successor(offered.clone(), &node.authority).is_none());
+    assert!(node.access.successor(offered.clone(), &node.authority).is_err());
     assert!(offered.verify(&node.authority).is_err());
 }
 

@@ -58,7 +58,10 @@ fn page() -> impl Strategy<Value = Vec<u8>> {
         let answer =
             RangeAnswer::Records(Difference { settled, unsettled, lacked: vec![3], rest: 4 });
         let (page, mut bytes) = (Some(Page::Ranges(vec![answer], pawl_core::Tag::MAX)), Vec::new());
-        encode(&Frame::Message(Message::Page { round: 1, shard: 2, page }), &mut bytes);
+        encode(
+            &Frame::Message(Message::Page { round: 1, shard: 2, generation: 3, page }),
+            &mut bytes,
+        );
         bytes
     })
 }

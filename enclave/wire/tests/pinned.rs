@@ -278,8 +278,14 @@ fn messages() -> impl Iterator<Item = Message> {
     (requests().map(request).into_iter())
         .chain(replies.map(move |reply| Message::Reply { round, reply }))
         .chain(notices)
-        .chain(pulls.map(|(source, pull)| Message::Pull { round, shard, source, pull }))
-        .chain(pages().map(|page| Message::Page { round, shard, page: Some(page) }))
+        .chain(pulls.map(|(source, pull)| Message::Pull {
+            round,
+            shard,
+            generation: 9,
+            source,
+            pull,
+        }))
+        .chain(pages().map(|page| Message::Page { round, shard, generation: 9, page: Some(page) }))
 }
 
 fn requests() -> [Request; 8] {

@@ -85,7 +85,7 @@ pub fn replies() -> [CallReply; 8] {
 pub fn frames() -> Vec<Frame> {
     let (round, shard, key) = (1, 0, || Key::new(b"a"));
     let difference = Difference { settled: Run::of(&[record()]), unsettled: vec![record()], lacked: vec![1], rest: 1 };
-    let page = |page| Message::Page { round, shard, page: Some(page) };
+    let page = |page| Message::Page { round, shard, generation: 1, page: Some(page) };
     let store = Request::Store { epoch: 1, record: record(), parent: Parent::None, limits: Limits::default() };
     let messages = [
         Message::Request { round, shard, membership: 0, request: store },

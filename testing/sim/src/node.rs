@@ -204,6 +204,7 @@ impl Node {
     ) {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
             replica.set_early(!self.cell_state.is_admitted());
+            replica.set_generation(self.cell_state.known().map_or(0, |it| it.own.generation()));
             replica.set_process(self.cell_state.number());
             replica.poll(now, peers, false, &self.disk, out);
         }

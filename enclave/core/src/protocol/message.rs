@@ -92,6 +92,8 @@ pub enum Message {
     Pull {
         round: RoundId,
         shard: ShardId,
+        /// Of the sender's process. Only a process of the same one gives a page.
+        generation: Epoch,
         source: Source,
         pull: Pull,
     },
@@ -99,6 +101,8 @@ pub enum Message {
     Page {
         round: RoundId,
         shard: ShardId,
+        /// Of the process that made it.
+        generation: Epoch,
         page: Option<Page>,
     },
     /// These registers have just settled. It goes to a coordinator that has asked for hints.

@@ -72,6 +72,8 @@ pub struct Replica {
     is_early: bool,
     /// See [`Replica::set_process`].
     process: Option<ProcessNumber>,
+    /// See [`Replica::set_generation`].
+    generation: Epoch,
 }
 
 #[derive(Clone, Copy, Hash)]
@@ -102,6 +104,7 @@ enum State {
 /// What a state needs in order to take a step of its own.
 struct Context<'a> {
     me: Me,
+    generation: Epoch,
     membership: &'a Membership,
     now: Micros,
     /// No page may be asked for now.
@@ -124,7 +127,16 @@ impl Replica {
         } else {
             State::Loading(table)
         };
-        Replica { me, membership, unique, successors: None, is_early: false, process: None, state }
+        Replica {
+            me,
+            membership,
+            unique,
+            successors: None,
+            is_early: false,
+            process: None,
+            generation: 0,
+            state,
+        }
     }
 
     /// A notary has no disk, so it begins by recovering, and must not be loaded.
@@ -181,9 +193,10 @@ impl Replica {
 
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
     pub fn receive(&mut self, from: NodeId, message: Message, log: &dyn Log) -> Option<Response> {
-        let Message::Page { round, page, shard } = message else {
+        let Message::Page { round, page, shard, generation } = message else {
             return self.serve(from, &message, log);
         };
+        let page = page.filter(|_| generation == self.generation);
         if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
             successors.on_page(from, round);
         }
@@ -217,8 +230,8 @@ impl Replica {
                 };
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
-            Message::Pull { round, source, ref pull, .. } => {
-                Some(self.draft_page(round, source, pull.clone()).finish())
+            Message::Pull { round, generation, source, ref pull, .. } => {
+                Some(self.draft_page(round, generation, source, pull.clone()).finish())
             }
             Message::Settle { epoch, ref key, tag, limits, .. } => {
                 if let State::Serving(serving) = &mut self.state {
@@ -247,8 +260,14 @@ impl Replica {
         }
     }
 
-    /// What [`Replica::receive`] does with a pull. The rest of the work needs no lock on the replica.
-    pub fn draft_page(&mut self, round: RoundId, source: Source, pull: Pull) -> PageDraft {
+    /// What [`Replica::receive`] does with a pull of this process's generation. The rest of the work needs no lock on the replica.
+    pub fn draft_page(
+        &mut self,
+        round: RoundId,
+        generation: Epoch,
+        source: Source,
+        pull: Pull,
+    ) -> PageDraft {
         if let (&Pull::Promise(counter), true, State::Serving(serving)) =
             (&pull, self.offer(source).is_some(), &mut self.state)
         {
@@ -258,7 +277,7 @@ impl Replica {
             serving.hold.on_pull(restarts);
         }
         let page = self.offer(source).map(|table| serve(table, self, pull));
-        PageDraft { round, shard: self.me.shard, page }
+        PageDraft { round, shard: self.me.shard, generation, page }
     }
 
     /// What it would tell a reader of this key, for tests and examples. `None` unless it serves.
@@ -285,6 +304,7 @@ impl Replica {
         let log = self.own(log);
         let context = &mut Context {
             me: self.me,
+            generation: self.generation,
             membership: &self.membership,
             now,
             must_wait: must_wait || log.is_backlogged(),
@@ -322,6 +342,11 @@ impl Replica {
     /// serves. It must come before the poll or the order that makes it serve.
     pub fn set_process(&mut self, process: Option<ProcessNumber>) {
         self.process = process.filter(|_| !self.me.is_notary);
+    }
+
+    /// Gives its process's generation, which its pulls name. It takes no page of another.
+    pub fn set_generation(&mut self, generation: Epoch) {
+        self.generation = generation;
     }
 
     pub fn membership(&self) -> &Membership {
@@ -648,7 +673,16 @@ impl Replica {
             return false;
         }
         let (me, membership, unique) = (self.me, &*self.membership, &mut self.unique);
-        let context = &mut Context { me, membership, now, must_wait: false, unique, log, out };
+        let context = &mut Context {
+            me,
+            generation: self.generation,
+            membership,
+            now,
+            must_wait: false,
+            unique,
+            log,
+            out,
+        };
         Successors::poll(&mut self.successors, serving_peers(peers), context)
     }
 

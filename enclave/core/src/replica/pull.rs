@@ -80,7 +80,8 @@ impl Puller {
             };
             let (round, shard) = (context.unique.draw(), context.me.shard);
             self.in_flight.push(Asked { round, at: context.now, pull: pull.clone() });
-            context.out.send(self.peer, Message::Pull { round, shard, source: self.source, pull });
+            let (generation, source) = (context.generation, self.source);
+            context.out.send(self.peer, Message::Pull { round, shard, generation, source, pull });
         }
         Progress::Running
     }

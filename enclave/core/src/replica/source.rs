@@ -4,7 +4,7 @@ use super::{Replica, Response};
 use crate::table::Table;
 use crate::table::register::Register;
 use crate::{
-    Checksum, Difference, HashRange, Message, Micros, Page, Pull, Question, RangeAnswer,
+    Checksum, Difference, Epoch, HashRange, Message, Micros, Page, Pull, Question, RangeAnswer,
     RecordWriter, RoundId, Run, Settings, ShardId,
 };
 
@@ -24,6 +24,7 @@ pub(super) fn most_questions(settings: &Settings, distance: Micros) -> usize {
 pub struct PageDraft {
     pub(super) round: RoundId,
     pub(super) shard: ShardId,
+    pub(super) generation: Epoch,
     pub(super) page: Option<Draft>,
 }
 
@@ -35,14 +36,14 @@ pub(super) enum Draft {
 
 impl PageDraft {
     pub fn finish(self) -> Response {
-        let PageDraft { round, shard, page } = self;
+        let PageDraft { round, shard, generation, page } = self;
         let page = page.map(|draft| match draft {
             Draft::Done(page) => page,
             Draft::Ranges(table, questions) => {
                 Page::Ranges(answer(&table, questions), table.horizon())
             }
         });
-        Response { message: Message::Page { round, shard, page }, after: 0 }
+        Response { message: Message::Page { round, shard, generation, page }, after: 0 }
     }
 }
 

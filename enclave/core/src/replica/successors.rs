@@ -37,8 +37,9 @@ impl Successors {
             *ask_at = context.now.saturating_add(INTERVAL);
             let (shard, source) = (context.me.shard, context.serving_in(epoch));
             for node in serving.into_iter().filter(|&node| !answered.contains(node)) {
-                let pull = Pull::Ranges(Vec::new(), 0);
-                context.out.send(node, Message::Pull { round: *round, shard, source, pull });
+                let (round, generation, pull) =
+                    (*round, context.generation, Pull::Ranges(Vec::new(), 0));
+                context.out.send(node, Message::Pull { round, shard, generation, source, pull });
             }
         }
         false

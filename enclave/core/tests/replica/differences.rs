@@ -118,7 +118,7 @@ fn a_page_and_a_scan_are_of_the_moment_at_which_they_began() {
     let (mut rig, mut next) = (Rig::serving(ME, &[record(1)]), Default::default());
     let pull = Pull::Ranges(vec![(HashRange::ALL, Question::Records { held: Vec::new() })], 0);
     let (draft, scan) =
-        (rig.replica.draft_page(0, Source::Any, pull), rig.replica.begin_scan(next));
+        (rig.replica.draft_page(0, 0, Source::Any, pull), rig.replica.begin_scan(next));
     rig.store(&record(2));
 
     let Message::Page { page: Some(Page::Ranges(answers, _)), .. } = draft.finish().message else {

@@ -185,7 +185,7 @@ impl Rig {
         let Some((to, Message::Pull { round, .. })) = self.asked.pop() else {
             panic!("it gave up")
         };
-        self.receive(to, Message::Page { round, shard: 0, page: None });
+        self.receive(to, Message::Page { round, shard: 0, generation: 0, page: None });
         to
     }
 

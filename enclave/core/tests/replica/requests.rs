@@ -69,9 +69,15 @@ fn at_the_quota_there_is_room_for_a_rewrite_that_is_no_larger() {
 
 #[test]
 fn a_replica_offers_nothing_until_it_has_read_all_of_its_disk() {
-    let pull = Message::Pull { round: 1, shard: 0, source: Source::Any, pull: Pull::Fingerprint };
+    let pull = Message::Pull {
+        round: 1,
+        shard: 0,
+        generation: 0,
+        source: Source::Any,
+        pull: Pull::Fingerprint,
+    };
     let page = Rig::loading(ME).receive(1, pull);
-    assert_eq!(page, Some(Message::Page { round: 1, shard: 0, page: None }));
+    assert_eq!(page, Some(Message::Page { round: 1, shard: 0, generation: 0, page: None }));
 }
 
 #[test]

@@ -171,6 +171,7 @@ impl Pacer {
         let polled = shards.with(shard, |replica| {
             // Under the lock, so that no other loop's older look can come after this one.
             replica.set_early(!node.process.is_admitted());
+            replica.set_generation(node.process.generation());
             replica.set_process(node.process.number());
             replica.poll(now, &peers, must_wait, &shards.log, out);
             (replica.wants_another_turn(&shards.log), replica.is_transferring())

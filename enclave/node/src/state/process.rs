@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use pawl_core::{CrashVector, Micros, OwnProcess, Process, ProcessNumber, ProcessReport, Snapshot};
+use pawl_core::{
+    CrashVector, Epoch, Micros, OwnProcess, Process, ProcessNumber, ProcessReport, Snapshot,
+};
 
 use super::Node;
 
@@ -12,6 +14,7 @@ pub(crate) struct SharedProcess {
     process: Mutex<Process>,
     /// Counts its snapshots.
     edition: AtomicU64,
+    generation: AtomicU64,
     is_admitted: AtomicBool,
     introduction: OnceLock<CrashVector>,
     /// The status loop's findings. Too few voters of its own cell are in reach.
@@ -35,6 +38,7 @@ impl SharedProcess {
         SharedProcess {
             process: Mutex::new(process),
             edition: AtomicU64::new(0),
+            generation: AtomicU64::new(0),
             is_admitted: AtomicBool::new(false),
             introduction: OnceLock::new(),
             is_cut_off: AtomicBool::new(false),
@@ -54,6 +58,7 @@ impl SharedProcess {
             if let Some(introduction) = process.introduction() {
                 self.introduction.get_or_init(|| introduction);
             }
+            self.generation.store(process.snapshot().own.generation(), SeqCst);
             self.is_admitted.store(process.snapshot().is_admitted, SeqCst);
             self.edition.fetch_add(1, SeqCst);
         }
@@ -62,6 +67,10 @@ impl SharedProcess {
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
         Arc::clone(self.process.lock().snapshot())
+    }
+
+    pub fn generation(&self) -> Epoch {
+        self.generation.load(SeqCst)
     }
 
     pub fn is_admitted(&self) -> bool {

@@ -287,10 +287,11 @@ impl Shards {
 
     /// For any message but a page.
     pub fn receive(&self, from: NodeId, shard: ShardId, message: &Message) -> Option<Response> {
-        if let Message::Pull { round, source, ref pull, .. } = *message {
+        if let Message::Pull { round, generation, source, ref pull, .. } = *message {
             give_way();
             return Some(
-                self.with(shard, |it| it.draft_page(round, source, pull.clone()))?.finish(),
+                self.with(shard, |it| it.draft_page(round, generation, source, pull.clone()))?
+                    .finish(),
             );
         }
         let slot = self.slot(shard)?;

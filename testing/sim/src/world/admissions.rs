@@ -16,7 +16,6 @@ use super::{SECOND, World};
 use crate::Mark;
 use crate::cell_state::{CellState, Signal};
 use crate::dice::Dice;
-use crate::node::Sent;
 
 #[derive(Default)]
 pub struct Admissions {
@@ -150,20 +149,6 @@ impl World {
     pub fn introduce(&mut self, sender: ProcessId, id: NodeId) {
         if let Some(introduction) = self.admissions.introductions.get(&sender) {
             self.machines[usize::from(id)].node.cell_state.merge(introduction);
-        }
-    }
-
-    /// A witness's link brings its manifest ahead of any page. Otherwise a process of an ended generation could
-    /// recover into a later epoch. Only the manifest that began the witness's generation is assumed.
-    pub fn adopt_generation_of(&mut self, witness: ProcessId, id: NodeId, out: &mut Sent) {
-        let Admissions { signed_cells, acted, .. } = &self.admissions;
-        let number = acted.iter().flatten().find(|it| it.process() == witness);
-        let began = number.and_then(|it| {
-            signed_cells.iter().position(|cells| cells.generation == it.generation())
-        });
-        if let Some(manifest) = began.filter(|&it| it > self.machine(id).manifest) {
-            self.machine(id).lags_until = 0;
-            self.adopt(id, manifest, out);
         }
     }
 

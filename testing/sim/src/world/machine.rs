@@ -180,14 +180,11 @@ impl World {
             Stimulus::Manifest(manifest) => self.adopt(id, manifest, &mut out),
             Stimulus::Message((from, process), manifest, message) => {
                 self.adopt(id, manifest, &mut out);
-                let is_page = matches!(message, Message::Page { .. });
-                if is_page {
-                    self.adopt_generation_of(process, id, &mut out);
-                }
                 self.introduce(process, id);
                 self.check_pages(id, &message, false);
                 self.note_reply(id, (from, process), &message);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
+                let is_page = matches!(message, Message::Page { .. });
                 self.machine(id).node.receive((from, process), message, clock, &mut out);
                 if is_page {
                     self.poll(id, &mut out);

@@ -67,7 +67,7 @@ pub struct Plan {
     pub duplication: f64,
     pub lateness: f64,
     pub stale_reports: f64,
-    /// Nodes pass manifests on to each other. Safety must not need that, except that no page overtakes a new generation.
+    /// Nodes pass manifests on to each other. Safety must not need that.
     pub gossips: bool,
     /// The chance that a node is kept from each new manifest for a while.
     pub lag: f64,

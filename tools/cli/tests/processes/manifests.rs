@@ -1,6 +1,7 @@
 //! Nodes and clients that follow a changing manifest. The tests play the operator themselves, so
 //! that they can stop at any stage and tell only some of the nodes.
 
+use std::io::Write;
 use std::sync::Mutex;
 use std::{fs, thread};
 
@@ -10,8 +11,8 @@ use pawl_core::{Log, NodeId, ShardId, Standing};
 use pawl_disk::Folder;
 use pawl_operator_core::{MoveStep, Mover};
 use pawl_plan::{OBSERVER, OperatorFolder};
-use pawl_trust::{Manifest, NodeFolder, Roster};
-use pawl_wire::{FORMAT_VERSION, Frame, Orders, Status};
+use pawl_trust::{Amendment, Manifest, NodeFolder, Roster, SignedAccess, UserList};
+use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders, Status};
 use tokio::sync::oneshot;
 
 use crate::support::*;
@@ -349,6 +350,69 @@ fn an_old_or_a_foreign_manifest_is_ignored() {
         channel.send(&Frame::Manifest(Box::new(manifest))).unwrap();
         assert_eq!(survey(&mut channel).manifest_serial, operator.folder.manifest.serial);
     }
+}
+
+/// A manifest and a list of users that are newer than the operator's, and signed by another key.
+fn forgeries(operator: &Operator) -> [Frame; 2] {
+    let other = Cluster::plan(&plan(&[])).unwrap();
+    let (forger, genuine) = (OperatorFolder::open(&other.dir()).unwrap(), &operator.folder);
+    let mut manifest = genuine.manifest.clone().into_body();
+    manifest.serial += 1;
+    let list = UserList::new(genuine.access.serial + 1, Vec::new(), &manifest.lineage());
+    let access = SignedAccess { list: forger.sign(list), revocations: Vec::new() };
+    [Frame::Manifest(Box::new(forger.sign(manifest))), Frame::Access(Box::new(access))]
+}
+
+/// Sends the frames in one piece, with a survey behind them.
+fn is_answered_after(link: &mut Channel, frames: &[&Frame]) -> bool {
+    let mut bytes = Vec::new();
+    frames.iter().chain([&&Frame::Survey]).for_each(|it| pawl_wire::encode(it, &mut bytes));
+    link.tls.writer().write_all(&bytes).unwrap();
+    std::iter::from_fn(|| link.receive().ok()).any(|it| matches!(it, Frame::Status(_)))
+}
+
+#[test]
+fn what_cannot_be_verified_closes_its_link_alone() {
+    let (cluster, operator) = launch_nodes(6);
+    cluster.kill(&[SPARE]);
+    let (peer, process) =
+        (NodeFolder::open(&cluster.node_dir(SPARE)).unwrap(), operator.status(1).unwrap());
+    for (forged, name) in forgeries(&operator).iter().zip(["manifest", "list of users"]) {
+        let mut link = link_to(&peer, 1).unwrap();
+        assert!(is_answered_after(&mut link, &[]) && !is_answered_after(&mut link, &[forged]));
+        eventually("the log", || cluster.log(1).contains(&format!("did not take a {name}")));
+    }
+    heals(&mut connect(&cluster, 1), "SET key value", "OK");
+    assert_eq!(operator.status(1).unwrap().incarnation, process.incarnation);
+}
+
+#[test]
+fn the_operator_is_answered_but_not_obeyed_after_what_cannot_be_verified() {
+    let (_cluster, operator) = launch_nodes(5);
+    let orders = Frame::Orders(Box::new(operator.folder.sign(Orders::default())));
+    for forged in &forgeries(&operator) {
+        let mut link = link_to(&operator.folder, 1).unwrap();
+        assert!(is_answered_after(&mut link, &[&orders, forged]));
+        assert!(!is_answered_after(&mut link, &[&orders]));
+    }
+}
+
+#[test]
+fn an_amendment_that_does_not_fit_closes_its_link_and_the_next_brings_the_whole_manifest() {
+    let (cluster, mut operator) = launch_nodes(6);
+    cluster.kill(&[SPARE]);
+    let peer = NodeFolder::open(&cluster.node_dir(SPARE)).unwrap();
+    operator.change(|manifest| manifest.nodes[0].rack = "renamed".into());
+    let (mut rival, serial) = (peer.manifest.clone().into_body(), operator.folder.manifest.serial);
+    rival.serial = serial + 1;
+    let amendment = Amendment::between(&peer.manifest, &operator.folder.sign(rival)).unwrap();
+
+    let mut link = link_to(&peer, 1).unwrap();
+    let Frame::Manifest(whole) = link.receive().unwrap() else { panic!("not a manifest") };
+    assert_eq!(whole.claimed_serial(), serial);
+    assert!(!is_answered_after(&mut link, &[&Frame::Amendment(Box::new(amendment))]));
+    eventually("the log", || cluster.log(1).contains("it amends another manifest"));
+    assert_eq!(operator.status(1).unwrap().manifest_serial, serial);
 }
 
 #[test]

@@ -319,8 +319,11 @@ impl Process {
 }
 
 impl Snapshot {
-    /// What to send back in place of handling a store, if its sender has a successor. A revocation drains only
-    /// the latest processes, so the store of an earlier one must not land.
+    /// What to send back in place of handling a message that must have no effect.
+    ///
+    /// That is a store whose sender has a successor, since a revocation drains only the latest processes. It is also a
+    /// pull from another generation. The checks of one never learn of the processes of the other, so no epoch may
+    /// have members in both.
     ///
     /// Other requests are answered. A process that is about to be admitted looks like a replaced one, and its first
     /// clients would be refused. It can use no reply until then, and so sends no store.
@@ -330,10 +333,16 @@ impl Snapshot {
         (from, process): (NodeId, ProcessId),
         message: &Message,
     ) -> Option<Message> {
-        let &Message::Request { round, request: Request::Store { .. }, .. } = message else {
-            return None;
-        };
-        (!self.is_latest(from, process))
-            .then_some(Message::Reply { round, reply: Err(Refusal::Recovering) })
+        match *message {
+            Message::Request { round, request: Request::Store { .. }, .. }
+                if !self.is_latest(from, process) =>
+            {
+                Some(Message::Reply { round, reply: Err(Refusal::Recovering) })
+            }
+            Message::Pull { round, shard, generation, .. } if generation != self.own.epoch => {
+                Some(Message::Page { round, shard, generation: self.own.epoch, page: None })
+            }
+            _ => None,
+        }
     }
 }

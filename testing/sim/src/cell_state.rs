@@ -70,6 +70,10 @@ impl CellState {
         self.own.get_or_insert_with(new).1.adopt(Some(cells));
     }
 
+    pub fn end(&mut self) {
+        self.own.iter_mut().for_each(|(_, own)| own.end());
+    }
+
     pub fn set_time(&mut self, now: Micros) {
         if self.own.is_some() {
             self.clock = (self.clock.0 + (now - self.clock.1) * self.rate, now);

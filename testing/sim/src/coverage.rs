@@ -104,6 +104,12 @@ marks! {
     VouchedInAMove,
     /// A node started with an older manifest than it had had.
     OldManifest,
+    ManifestUnverified,
+    ManifestUnusable,
+    AmendmentMisfit,
+    GenerationAmongOpenEpochs,
+    /// A witness was asked by a process of another generation.
+    PullAcrossGenerations,
     Cloned,
     /// A process was admitted while another of its node was running.
     TookOverFromGhost,

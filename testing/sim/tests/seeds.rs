@@ -10,6 +10,7 @@ fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
     let coverage = pawl_sim::sweep(0..600, 2).merge(with_changes);
     let coverage = coverage.merge(pawl_sim::sweep(2950..3050, 2));
     let coverage = coverage.merge(pawl_sim::sweep(4850..5150, 2));
+    let coverage = coverage.merge(pawl_sim::sweep(16_950..17_050, 2));
     assert_eq!(coverage.unreached(), [], "\n{coverage}");
     assert_eq!(coverage.count(pawl_sim::Mark::Undecided), 0, "\n{coverage}");
 }
@@ -25,6 +26,15 @@ fn writes_that_are_held_up_anywhere_replace_nothing_later() {
 fn what_is_left_behind_a_partition_replaces_nothing_later() {
     let coverage = pawl_sim::sweep(9000..9400, 2);
     assert!(coverage.count(pawl_sim::Mark::Uncertain) > 300, "\n{coverage}");
+}
+
+#[test]
+fn a_node_that_cannot_take_a_manifest_never_carries_on_without_it() {
+    use pawl_sim::Mark::*;
+    let coverage = pawl_sim::sweep(16_000..16_200, 2);
+    for met in [ManifestUnverified, ManifestUnusable, AmendmentMisfit, GenerationAmongOpenEpochs] {
+        assert!(coverage.count(met) > 0, "no run met {met:?}");
+    }
 }
 
 /// See journal/harness-findings.md.

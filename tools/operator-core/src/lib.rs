@@ -15,6 +15,7 @@
 mod disks;
 mod disputes;
 mod equals;
+mod generations;
 mod issuer;
 mod laggards;
 mod ledger;
@@ -41,6 +42,7 @@ use pawl_core::{
 
 pub use self::disputes::Dispute;
 use self::equals::Sources;
+pub use self::generations::may_begin_generation;
 pub use self::issuer::{Issuer, date_of};
 pub use self::ledger::Ledger;
 use self::ledger::Vouch;

@@ -31,7 +31,7 @@ impl Cells {
     }
 
     /// Begins a generation, whose first processes are those that have never been admitted. It assumes
-    /// nothing. But it ends every other process, so it is for a cluster in which no shard has an open epoch.
+    /// nothing. But it ends every other process, and none of its own can join an epoch that those have left open.
     /// No process that the old voters knew is left, so it also ends a change of the cells.
     ///
     /// `fresh` is to be above any generation that a lost copy of the operator's folder may have begun.

@@ -86,6 +86,25 @@ fn a_recovery_that_begins_again_takes_back_what_it_copied_in_turns() {
     assert!(turns + 1 >= u64::from(REGISTERS) / MOST_IN_A_TURN);
 }
 
+#[test]
+fn a_page_of_another_generation_is_no_answer() {
+    for (generation, is_taken) in [(0, true), (1, false)] {
+        let mut rig = Rig::recovering(ME, &[]);
+        let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[])));
+        for _ in 0..10 {
+            // Each pull leaves in generation 0, and its page finds the replica in this one.
+            rig.replica.set_generation(0);
+            rig.poll(&peers);
+            rig.replica.set_generation(generation);
+            for (to, pull) in std::mem::take(&mut rig.asked) {
+                let page = peers[usize::from(to) - 1].1.receive(ME, pull).unwrap();
+                rig.receive(to, page);
+            }
+        }
+        assert_eq!(rig.replica.is_serving(), is_taken);
+    }
+}
+
 fn fenced() -> Rig {
     let record = |key: u32| Record::new(&key.to_le_bytes(), Tag { version: 1, ..Tag::NONE }, None);
     let mut rig = Rig::recovering(ME, &Vec::from_iter((0..REGISTERS).map(record)));

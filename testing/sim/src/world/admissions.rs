@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Cell, Cells, CrashVector, Defence, Message, Micros, NodeId, OwnProcess, ProcessId,
+    Cell, Cells, CrashVector, Defence, Epoch, Message, Micros, NodeId, OwnProcess, ProcessId,
     ProcessNumber, ProcessReport, ProcessState, RackId, RoundId, Snapshot, TICK, Voter,
 };
 use pawl_operator_core::Goal;
@@ -33,6 +33,8 @@ pub struct Admissions {
     renumbered: Option<u64>,
     /// The first manifest of the latest generation.
     pub generation_began: usize,
+    /// Some generation has begun while an epoch was open.
+    pub has_hidden_epochs: bool,
 }
 
 impl Admissions {
@@ -55,7 +57,11 @@ impl Admissions {
         })
     }
 
-    /// An earlier generation is not held to this, since it has no epoch left to serve.
+    pub fn has_acted_after(&self, id: NodeId, generation: Epoch) -> bool {
+        self.acted[usize::from(id)].iter().any(|it| it.generation() > generation)
+    }
+
+    /// An earlier generation is not held to this, since no epoch has members in both.
     pub fn has_replaced(&self, id: NodeId, number: ProcessNumber) -> bool {
         self.acted[usize::from(id)]
             .iter()
@@ -156,7 +162,10 @@ impl World {
     pub fn check_pages(&mut self, id: NodeId, message: &Message, is_sent: bool) {
         let process = &self.machines[usize::from(id)].node.cell_state;
         match *message {
-            Message::Pull { round, .. } if !is_sent => {
+            Message::Pull { round, generation, .. } if !is_sent => {
+                let is_foreign =
+                    process.known().is_some_and(|it| it.own.generation() != generation);
+                self.coverage.add(Mark::PullAcrossGenerations, is_foreign.into());
                 let is_late = process.is_admitted() && !self.admissions.would_pass(id, process);
                 self.admissions.pulls.entry((process.process, round)).or_insert(is_late);
             }
@@ -300,11 +309,9 @@ impl World {
         if self.agenda.now() < self.admissions.patient_until {
             return;
         }
-        if self.shards().all(|shard| self.desk(shard).ledger.is_at_rest()) {
+        if self.may_begin_generation() {
             self.admissions.patient_until = self.agenda.now() + SECOND;
-            let next = cells.with_new_generation(&self.process_reports(), 0);
-            self.admissions.generation_began = self.manifests.len();
-            return self.issue_cells(next);
+            return self.begin_generation();
         }
         if self.admissions.renumbered != Some(cells.id()) {
             let first = cells.renumbered();
@@ -327,7 +334,9 @@ impl World {
                 self.agenda.add(1, Event::Start(id));
             }
         }
-        if let Some(next) = cells.readmitting(&self.process_reports()) {
+        if self.have_all_restarted() {
+            self.begin_generation();
+        } else if let Some(next) = cells.readmitting(&self.process_reports()) {
             self.coverage.hit(Mark::VotersReadmitted);
             self.admissions.highest.fill(None);
             // Those that do not run have ended, and a process that is readmitted need not outrank them.
@@ -339,7 +348,7 @@ impl World {
         }
     }
 
-    fn issue_cells(&mut self, cells: Cells) {
+    pub fn issue_cells(&mut self, cells: Cells) {
         self.trace(format_args!("MANIFEST {}: {cells:x?}", self.manifests.len()));
         self.manifests.push(Arc::clone(&self.settings));
         self.admissions.signed_cells.push(cells);
@@ -348,7 +357,7 @@ impl World {
     }
 
     /// The host chooses which process of each node answers the operator.
-    fn process_reports(&mut self) -> Vec<(NodeId, ProcessReport)> {
+    pub fn process_reports(&mut self) -> Vec<(NodeId, ProcessReport)> {
         let (now, mut reports) = (self.agenda.now(), Vec::new());
         for id in 0..self.plan.nodes as NodeId {
             let (index, ghost) = (usize::from(id), self.any_ghost(id));

@@ -53,6 +53,10 @@ pub enum Fault {
     ChangeCells,
     /// A planned stop, and if that has ended, a change to the other defence.
     ChangeDefence,
+    /// Some nodes cannot take a newer manifest.
+    Trouble,
+    /// One shard stops, and if one has stopped, every node starts again.
+    StopCutShort,
 }
 
 impl Fault {
@@ -148,6 +152,8 @@ impl World {
             }
             Fault::ChangeCells => self.change_cells(),
             Fault::ChangeDefence => self.change_defence(),
+            Fault::Trouble => self.make_trouble(&some, until),
+            Fault::StopCutShort => self.cut_stop_short(shard),
             Fault::Move => self.command_move(shard),
             Fault::Reset => self.command_reset(),
             Fault::OldLedger => self.mislay_ledger(shard),

@@ -8,6 +8,7 @@ use pawl_core::{
 
 use super::events::{Event, Stimulus, Timer};
 use super::network::LONGEST_DELAY;
+use super::offers::Trouble;
 use super::plan::Plan;
 use super::polled::Polled;
 use super::{MILLISECOND, SECOND, World};
@@ -45,6 +46,8 @@ pub struct Machine {
     pub manifest: usize,
     /// Until when no newer one reaches it.
     pub lags_until: Micros,
+    /// And until when.
+    pub trouble: Option<(Trouble, Micros)>,
 
     /// Each is a direct client, and the number of its connection.
     pub listeners: Listeners<(usize, u32)>,
@@ -72,6 +75,7 @@ impl Machine {
             peers: vec![Vec::new(); plan.shards],
             manifest: 0,
             lags_until: 0,
+            trouble: None,
 
             listeners: Listeners::default(),
             life: 0,
@@ -164,6 +168,8 @@ impl World {
         machine.node.disk.is_backlogged = now < machine.stalled_until;
         machine.node.cell_state.set_time(now);
         let (manifest, mut out) = (machine.manifest, Sent::new());
+        let is_offered = now >= machine.lags_until && self.plan.has_troubles;
+        let began = self.admissions.generation_began;
         self.is_hearing_a_query = matches!(
             &stimulus,
             Stimulus::Message(
@@ -175,11 +181,12 @@ impl World {
         match stimulus {
             Stimulus::Probe(from, life, probe) => self.on_probe(id, from, life, probe),
             Stimulus::Echo(_, from, echo) => self.on_echo(id, from, echo),
-            // The operator's link would have brought the manifest first.
-            Stimulus::Order(_) if manifest < self.admissions.generation_began => {}
-            Stimulus::Manifest(manifest) => self.adopt(id, manifest, &mut out),
-            Stimulus::Message((from, process), manifest, message) => {
-                self.adopt(id, manifest, &mut out);
+            // The operator's link brings the manifest first, so the host can hold up only both.
+            Stimulus::Order(_)
+                if manifest < began && (!is_offered || !self.offer(id, began, &mut out)) => {}
+            Stimulus::Manifest(manifest) => _ = self.offer(id, manifest, &mut out),
+            Stimulus::Message(_, manifest, _) if !self.offer(id, manifest, &mut out) => {}
+            Stimulus::Message((from, process), _, message) => {
                 self.introduce(process, id);
                 self.check_pages(id, &message, false);
                 self.note_reply(id, (from, process), &message);

@@ -9,12 +9,14 @@ mod clones;
 mod direct;
 mod events;
 mod faults;
+mod generations;
 mod held_orders;
 mod held_writes;
 mod machine;
 mod moves;
 mod network;
 mod notes;
+mod offers;
 mod operator;
 mod oracle;
 mod overtaken;
@@ -133,6 +135,10 @@ impl World {
             } else {
                 plan.add_rivals(&mut dice);
             }
+        }
+        // Two in every twenty-six thousand have trouble with manifests and generations.
+        if seed / 2000 % 13 == 8 {
+            plan.add_troubles();
         }
         let settings = plan.settings(&mut dice);
         let mut world = World {

@@ -85,10 +85,6 @@ impl World {
 
     /// A node saves a manifest as it takes it up. What it has dropped no longer counts as a true disk.
     pub fn adopt(&mut self, id: NodeId, manifest: usize, out: &mut Sent) {
-        if manifest <= self.machine(id).manifest || self.agenda.now() < self.machine(id).lags_until
-        {
-            return;
-        }
         self.trace(format_args!("node {id} adopts manifest {manifest}"));
         let (settings, clock) = (Arc::clone(&self.manifests[manifest]), self.clock(id));
         let (entropy, machine) = (self.dice.entropy(), self.machine(id));

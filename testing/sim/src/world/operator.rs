@@ -46,6 +46,10 @@ impl Operator {
         Operator { blind_until: vec![0; plan.nodes], desks, sent: Vec::new() }
     }
 
+    pub fn ledgers(&self) -> impl Iterator<Item = &Ledger> + Clone {
+        self.desks.iter().map(|desk| &desk.ledger)
+    }
+
     pub fn walk_away(&mut self) {
         self.desks.iter_mut().for_each(|desk| desk.running = None);
     }
@@ -242,6 +246,7 @@ impl World {
         match action {
             Action::Gather { .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
                 if goal == Goal::Salvage {
+                    self.take_word_for_salvage();
                     self.note_salvaged_disks(orders);
                     self.check_notes(orders);
                 }

@@ -78,6 +78,8 @@ pub struct Plan {
     pub old_manifest: f64,
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
+    /// Nodes may be unable to take a manifest, and a generation may begin while epochs are open.
+    pub has_troubles: bool,
     /// At first. Under `None` the nodes have no cells, and so make no checks.
     pub defence: Option<Defence>,
     pub has_clones: bool,
@@ -175,6 +177,7 @@ impl Plan {
             holds: None,
             splits: 0.0,
             versions: 8,
+            has_troubles: false,
             faults,
             fault_gap: calm_at / dice.pick(if has_moves { &[2, 8, 16] } else { &[1, 2, 8] }),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
@@ -242,6 +245,16 @@ impl Plan {
             (self.faults, self.ambush, self.loss) = (vec![Fault::ClockJump], 0.0, 0.0);
         }
         self.faults.extend(vec![Fault::Split; self.faults.len()]);
+    }
+
+    pub fn add_troubles(&mut self) {
+        if self.defence.is_some() {
+            (self.has_troubles, self.shards) = (true, self.shards.max(2));
+            self.calm_at = self.calm_at.max(12 * SECOND);
+            self.fault_gap = self.calm_at / 4;
+            let more = [Fault::Trouble, Fault::StopCutShort, Fault::StopCutShort];
+            self.faults.extend(more.repeat(1 + self.faults.len() / 3));
+        }
     }
 
     /// Pages are tiny, so that a few keys fill several.

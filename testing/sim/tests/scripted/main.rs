@@ -19,6 +19,7 @@ mod failing_disks;
 mod fenced_notaries;
 mod fingerprints;
 mod gates;
+mod generations;
 mod histories;
 mod horizons;
 mod idle_writes;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use pawl_core::{CellId, Cells, Epoch, NodeId, ProcessId, ProcessReport, ProcessState, ShardId};
-use pawl_operator_core::{Ledger, Obstacle};
+use pawl_operator_core::Obstacle;
 use pawl_plan::CloneGuard;
 
 pub(crate) use self::change::change_cells;
@@ -80,10 +80,7 @@ pub(crate) fn can_establish(survey: &Survey, ledgers: &Ledgers) -> bool {
 }
 
 fn may_begin_generation(survey: &Survey, ledgers: &Ledgers) -> bool {
-    // A power cut in a stop or a resume leaves only some shards stopped.
-    let is_cut_short =
-        ledgers.shards().iter().any(|it| it.stopped().is_some()) && survey.has_all_restarted();
-    is_cut_short || ledgers.shards().iter().all(Ledger::is_at_rest)
+    pawl_operator_core::may_begin_generation(ledgers.shards().iter(), survey.has_all_restarted())
 }
 
 fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {

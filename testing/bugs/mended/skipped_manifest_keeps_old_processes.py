@@ -1,11 +1,10 @@
 """Nodes that a restore could not reach must stop when they meet the restored nodes.
 
-Two of them pass over the restore's manifest, because their addresses.toml lacks its last entry. They keep their links
-to the restored nodes, stay ready, and serve an outdated value. The control leaves addresses.toml whole.
+Two of them cannot use the restore's manifest, because their addresses.toml lacks its last entry. They must exit, and
+not start again until that is corrected. The control leaves addresses.toml whole.
 """
 
 import shutil
-import time
 
 from rig import CONTROL, ip, main, say, until
 
@@ -41,12 +40,8 @@ def scenario(rig):
             text = (folder / "addresses.toml").read_text()
             (folder / "addresses.toml").write_text(text[: text.rindex("[[nodes]]")])
         rig.start(node)
-        until(lambda node=node: rig.ready(node) or rig.running[node].poll() is not None, 30)
-        if rig.running[node].poll() is not None and not CONTROL:
-            say("the node refuses the short file:", rig.log(f"node-{node}")[-200:])
-            return False
-        assert rig.ready(node), rig.log(f"node-{node}")
-        time.sleep(1)
+        assert rig.await_ready(node, seconds=30), rig.log(f"node-{node}")
+        assert until(lambda: all(rig.ready(it) for it in (0, 1, 2, 3)), 30)
 
     # The restore, with nodes 0 and 1 on new machines. Their old processes are cut off meanwhile.
     new = [100, 101, 2, 3, 4]
@@ -68,6 +63,11 @@ def scenario(rig):
     has_stopped = until(lambda: not is_stale() and not is_stale(), 30, 0.5)
     say("node 0's log since the cut was mended:\n" + rig.log("node-0")[before:][:900])
     say("node 2 reads", rig.ask(2, "PAWL.GET", "key"), "and node 0", rig.ask(0, "PAWL.GET", "key"), "ready:", rig.ready(0))
+    if has_stopped and not CONTROL:
+        assert until(lambda: all(rig.running[it].poll() == 1 for it in (0, 1)), 30), rig.log("node-0")
+        assert "cannot use a newer manifest" in rig.log("node-0")
+        rig.start(0)
+        assert rig.running[0].wait(30) == 1
     return not has_stopped
 
 

@@ -2,8 +2,8 @@
 
 The old processes miss the order to exit after a stop, and the host starts new copies of five nodes. A resume begins a
 generation among those, but no history, since the other shard is out of sight. Two old processes then call the new ones, and
-take a colleague's manifest while those calls are held. So the amendment that should end them fails in silence. They recover
-into the new epoch, and later serve an outdated value.
+take a colleague's manifest while those calls are held. An amendment to their own would not fit that. They must not
+recover into the new epoch, or they could later serve an outdated value.
 
 The control leaves the colleague's command out.
 """
@@ -76,29 +76,35 @@ def scenario(rig):
     def at_new(*words):
         return new_client(rig, 2)(*words)
     key = until(lambda: next((it for it in keys if at_new("PAWL.GET", it) == [1, "outdated"]), None), 10)
-    if not key:
-        say("the resume opened no shard")
-        return False
+    assert key, "the resume opened no shard"
 
     # Old nodes 2 and 3 restart, so old nodes 0 and 1 call them afresh. The host holds those calls, and leads them to the new copies.
     gate = Gate({7001 + 3 * node: (ip(100 + node), 7001 + 3 * node) for node in (2, 3)})
     sh("nft", f"add rule ip clones prerouting ip saddr {ips([0, 1])} tcp dport {{7007, 7010}} redirect")
     rig.kill(2, 3, 8)
     rig.start(2, 3)
-    time.sleep(0.5)
+    time.sleep(0.5)  # So that each of their threads calls.
+    assert until(lambda: {caller for caller, _ in gate.held} == {ip(0), ip(1)}, 20), gate.held
     gate.takes_more = False
     say("calls held:", len(gate.held))
     if not CONTROL:
-        command(rig, COLLEAGUE, colleague, "certificate", "--node", 8, "--host", ip(50))
+        assert command(rig, COLLEAGUE, colleague, "certificate", "--node", 8, "--host", ip(50)) == 0
+        assert serial(colleague) < serial(rig.dir)
+        assert all(f"serial={serial(colleague)}" in rig.log(f"node-{it}") for it in (0, 1))
     rig.kill(2, 3)
     marks = {it: len(rig.log(f"node-{it}")) for it in (0, 1)}
     gate.is_open.set()
-    has_joined = until(lambda: all(rig.ask(it, "PAWL.GET", key) == [1, "outdated"] for it in (0, 1)), 10)
-    say("the old processes serve again:", has_joined, "\n" + rig.log("node-0")[marks[0]:][:1500])
+
+    def has_ended_or_joined(node):
+        return "must start afresh" in rig.log(f"node-{node}")[marks[node] :] or rig.ask(node, "PAWL.GET", key) == [1, "outdated"]
+
+    # On a slow machine the calls that were held may have run out of time. Only then are others let through.
+    gate.takes_more = not until(lambda: has_ended_or_joined(0) and has_ended_or_joined(1), 10)
+    assert until(lambda: has_ended_or_joined(0) and has_ended_or_joined(1), 30), rig.log("node-0")[marks[0] :]
+    say("node 0's log:\n" + rig.log("node-0")[marks[0] :][:1500])
 
     gate.end()
     assert until(lambda: at_new("PAWL.SET", key, 2, "current") == "OK", 20), at_new("PAWL.SET", key, 2, "current")
-    time.sleep(3)
     seen = [rig.ask(it, "PAWL.GET", key, seconds=3) for it in (0, 1)]
     say("version 2 was acknowledged. New node 2 reads", at_new("PAWL.GET", key), "and old nodes 0 and 1 read", seen)
     return [1, "outdated"] in seen

@@ -21,6 +21,7 @@ pub(crate) enum Call {
     Write,
     Truncate,
     Flush,
+    Link,
     Rename,
     Remove,
     FlushFolder,

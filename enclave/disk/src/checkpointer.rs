@@ -150,7 +150,7 @@ impl Task {
                 shared.inspect();
                 shared.remove_foreign(false);
                 // It is tried again at the next check.
-                shared.tidy_kept(|| self.census().held().collect()).ok();
+                shared.tidy_kept().ok();
                 // An idle thread would keep the pages that its last round used.
                 self.round.is_none().then(|| mimalloc::collect(false));
             }
@@ -176,6 +176,9 @@ impl Task {
         let shared = Arc::clone(&self.shared);
         let losses = shared.losses.load(SeqCst);
         shared.keep_reserve();
+        if shared.health.is_full() && shared.kept.is_awaited() {
+            shared.with_reserve(|| shared.keep_as_asked())?;
+        }
         let census = self.census();
         let sizes = Sizes::measure(&shared, &census);
         let limit = sizes.limit(shared.catalog.lock().limit);
@@ -233,10 +236,6 @@ impl Task {
         let kept_bytes =
             shared.reserve_lacks_bytes.load(SeqCst) + shared.queue.backlog_bytes() + FLOOR_BYTES;
         if is_full || sizes.free_bytes.saturating_sub(kept_bytes) < sizes.part_bytes() {
-            // A segment that shrinks or goes would free nothing while a link has it.
-            if shared.give_up_kept_room() {
-                return Ok(Duration::ZERO);
-            }
             return self.work_in_little_room(&census, &sizes).map(|()| Duration::ZERO);
         }
         let dead_bytes = || census.segments.iter().map(|it| census.dead_bytes_in(it)).sum::<u64>();

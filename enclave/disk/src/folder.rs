@@ -209,6 +209,10 @@ pub(crate) fn create(path: &Path) -> io::Result<File> {
     Call::Create.on(path, || File::options().write(true).create_new(true).mode(0o600).open(path))
 }
 
+pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    Call::Rename.on(to, || fs::rename(from, to))
+}
+
 /// Removes a file, unless it is gone already.
 pub(crate) fn remove(path: &Path) -> io::Result<()> {
     let may_be_file = || {

@@ -41,7 +41,6 @@ impl Shared {
         else {
             return Ok(false);
         };
-        self.discard_all_kept();
         self.renew(segment).map(|()| true)
     }
 }

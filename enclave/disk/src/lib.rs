@@ -63,6 +63,7 @@ pub use error::Error;
 pub use folder::Folder;
 pub use format::{FORMAT_VERSION, Salt, SealingKey};
 pub use health::LoadWatch;
+pub use kept::read_folder;
 pub use keys::SealingKeys;
 pub use load::Loader;
 pub use log::DiskLog;

@@ -2,7 +2,7 @@
 //! after each step the folder loads as it did before.
 
 use std::collections::HashSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -13,7 +13,6 @@ use pawl_core::Entry;
 use rustix::fs::{Mode, OFlags};
 
 use crate::Live;
-use crate::calls::Call;
 use crate::catalog::Closed;
 use crate::census::Census;
 use crate::draft::Draft;
@@ -67,8 +66,7 @@ impl Shared {
             let mut file = Draft::create(&draft, cipher, start, pace)?;
             fill(&mut file)?;
             let written = file.finish()?;
-            let _changing = self.kept.changing_files.lock();
-            Call::Rename.on(&path, || fs::rename(&draft, &path)).map(|()| written)
+            self.put_in_place(&draft, &path).map(|()| written)
         };
         let (id, bytes, contents) = write().inspect_err(|_| drop(remove(&draft)))?;
         let flushed = folder.sync();
@@ -117,9 +115,7 @@ impl Shared {
                     unlinked.extend(open_to_free(&segment.path));
                     unlinked_bytes += segment.bytes;
                 }
-                let changing = self.kept.changing_files.lock();
-                remove(&segment.path)?;
-                drop(changing);
+                self.delete(&segment.path)?;
                 self.edit_catalog(|catalog| catalog.closed.retain(|it| it.path != segment.path));
                 self.health.checkpoint.start();
                 has_deleted = true;

@@ -190,6 +190,7 @@ impl Writer {
     }
 
     fn write(&mut self, batch: &mut Batch, may_take_reserve: bool) -> io::Result<()> {
+        self.shared.keep_as_asked()?;
         let overflows = |it: &OpenSegment| it.used_bytes() + batch.bytes > LARGEST_BATCH_BYTES;
         if self.shared.must_begin_segment.swap(false, SeqCst)
             || self.segment.as_ref().is_some_and(overflows)

@@ -18,8 +18,8 @@ pub(crate) fn refuse_unless_undone(folder: NodeFolder) -> anyhow::Result<NodeFol
     let node = roster.manifest.node_of(folder.enclave.node());
     ensure!(
         !roster.manifest.is_retired(node),
-        "this node has been retired for good; its folder can be deleted. If you are restoring a backup from \
-         before that, start this node once `pawl resume` or `pawl salvage` has ended"
+        "this node has been retired for good. If a salvage lacked its disk, keep its folder for \
+         `pawl salvage --redo --disk`. If you are restoring a backup from before that, start this node once `pawl resume` or `pawl salvage` has ended"
     );
     tracing::info!("a restore has undone this node's retirement");
     folder.remember_manifest(&roster.manifest)?;

@@ -112,6 +112,7 @@ pub fn frames() -> Vec<Frame> {
         keeping: Default::default(),
         has_kept: false,
         has_kept_unread: false,
+        has_unread_files: false,
         outcomes: None,
         is_disk_behind: false,
 disk_progress: Default::default(),

@@ -117,7 +117,7 @@ impl Log for Disk {
     ) -> Option<Arc<KeptDisk>> {
         let mut cache = Cache::new(settings);
         cache.load(self.kept.lock().entries(shard, salvage).iter().map(Entry::parts));
-        Some(Arc::new(cache.into()))
+        Some(Arc::new(KeptDisk::new(cache, true)))
     }
 
     fn review_kept(&self, shard: ShardId, keeping: Keeping) {

@@ -50,23 +50,15 @@ impl Disk {
         salvage.epochs.iter().map(disk).collect()
     }
 
-    /// Those that a member has kept and that pass the test, but for any of another history.
     pub fn kept_by(
         node: NodeId,
-        is_wanted: impl Fn(&Kept) -> bool,
+        kept: Kept,
         ledger: &Ledger,
         ask: &mut impl Ask,
-    ) -> Result<Vec<Disk>, NodeId> {
-        let Some(Finding::Kept(all)) = ask(node, Inquiry::Kept) else { return Err(node) };
-        let mut disks = Vec::new();
-        for kept in all.into_iter().filter(is_wanted) {
-            let outline = outline(node, Some(kept.salvage), ask)?;
-            let epoch = ledger.epoch_opened_by(outline.epoch, outline.gathered);
-            if !ledger.past.has_skipped(epoch) {
-                disks.push(Disk { node, kept: Some(kept), epoch, outline });
-            }
-        }
-        Ok(disks)
+    ) -> Result<Disk, NodeId> {
+        let outline = outline(node, Some(kept.salvage), ask)?;
+        let epoch = ledger.epoch_opened_by(outline.epoch, outline.gathered);
+        Ok(Disk { node, kept: Some(kept), epoch, outline })
     }
 
     /// In the order of the keys. It must have them all.

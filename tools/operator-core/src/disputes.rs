@@ -6,7 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{Content, Contents, Epoch, Kept, Key, NodeId, Record, RecordHeader, Tag};
+use pawl_core::{
+    Content, Contents, Epoch, Finding, Inquiry, Kept, Key, NodeId, Record, RecordHeader, Report,
+    Tag,
+};
 
 use super::disks::{Ask, Disk, Holding, compare};
 use super::salvage::Salvage;
@@ -30,6 +33,16 @@ pub(super) struct Histories<'a> {
     pub since: Epoch,
     /// So is a history that a salvage before this one left out. The operator has said that those were right.
     pub first_mistake: Epoch,
+}
+
+/// Of a disk that a salvage lacked.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Fate {
+    /// Or blank, damaged or overwritten.
+    Missing,
+    InSight,
+    /// The salvage's folder did not know its epoch. So that was a restore, whether or not it was meant as one.
+    OfAnotherHistory,
 }
 
 /// What one history has of a key.
@@ -83,6 +96,32 @@ impl Histories<'_> {
             undone.entry(side.missed).or_default().extend(side.holders.iter().map(|it| it.node));
         }
         Ok(undone)
+    }
+
+    /// Says what has become of each of the `lacked` disks that the redo is about.
+    pub fn account_for(
+        &self,
+        mut lacked: Vec<(Epoch, NodeId)>,
+        ask: &mut impl Ask,
+    ) -> Result<Vec<(Fate, Epoch, NodeId)>, NodeId> {
+        lacked.retain(|it| it.0 > self.since && it.0 >= self.first_mistake);
+        let kept = if lacked.is_empty() { Vec::new() } else { self.kept_disks(true, ask)? };
+        let fate = |(salvage, node)| {
+            let own = self.reports.iter().filter(|it| it.0 == node && !it.1.has_unread_files);
+            // One that was kept sooner is not the disk that the node had by then.
+            let before = self.ledger.past.epoch_before(salvage);
+            let kept = kept
+                .iter()
+                .filter(|it| it.node == node && it.kept.is_some_and(|it| it.salvage > before));
+            let epochs = own.map(|it| self.ledger.epoch_of(&it.1)).chain(kept.map(|it| it.epoch));
+            let fates = epochs.map(|epoch| match epoch {
+                _ if self.ledger.past.has_skipped(epoch) => Fate::OfAnotherHistory,
+                _ if (1..salvage).contains(&epoch) => Fate::InSight,
+                _ => Fate::Missing,
+            });
+            (fates.fold(Fate::Missing, Fate::max), salvage, node)
+        };
+        Ok(lacked.into_iter().map(fate).collect())
     }
 
     pub fn disputes(&self, ask: &mut impl Ask) -> Result<Vec<Dispute>, NodeId> {
@@ -160,18 +199,36 @@ impl Histories<'_> {
 
     /// None, if they are all of one history.
     fn disks(&self, with_all_kept: bool, ask: &mut impl Ask) -> Result<Vec<Disk>, NodeId> {
-        let is_wanted = |it: &Kept| with_all_kept || self.is_open(*it);
-        let may_want_any = with_all_kept || self.ledger.last_ballot() > self.ledger.last_epoch();
-        let mut kept = Vec::new();
-        for (node, report) in self.reports {
-            if report.has_kept_unread || (report.has_kept && may_want_any) {
-                kept.extend(Disk::kept_by(*node, is_wanted, self.ledger, ask)?);
-            }
-        }
+        let mut kept = self.kept_disks(with_all_kept, ask)?;
+        kept.retain(|it| !self.ledger.past.has_skipped(it.epoch));
         if kept.is_empty() && self.salvage.missed.is_empty() {
             return Ok(Vec::new());
         }
         Ok(Disk::all_of(self.salvage, ask)?.into_iter().chain(kept).collect())
+    }
+
+    fn kept_disks(&self, with_all_kept: bool, ask: &mut impl Ask) -> Result<Vec<Disk>, NodeId> {
+        let is_wanted = |it: &Kept| with_all_kept || self.is_open(*it);
+        let may_want_any = with_all_kept || self.ledger.last_ballot() > self.ledger.last_epoch();
+        let has_any = |it: &Report| it.has_kept_unread || (it.has_kept && may_want_any);
+        let mut nodes =
+            BTreeSet::from_iter(self.reports.iter().filter(|it| has_any(&it.1)).map(|it| it.0));
+        // The operator may have brought the disk of a machine that has left.
+        if with_all_kept {
+            nodes.extend(self.ledger.lacked_disks(|_| true).iter().map(|it| it.1));
+        }
+        let mut kept = Vec::new();
+        for node in nodes {
+            let all = match ask(node, Inquiry::Kept) {
+                Some(Finding::Kept(all)) => all.into_iter().filter(is_wanted),
+                _ if self.reports.iter().any(|it| it.0 == node) => return Err(node),
+                _ => continue,
+            };
+            for it in all {
+                kept.push(Disk::kept_by(node, it, self.ledger, ask)?);
+            }
+        }
+        Ok(kept)
     }
 
     /// The base, and then each history that disagrees with it, the latest first.
@@ -288,7 +345,10 @@ fn fetch<'a>(
     let mut values = Values::new();
     for disk in disks {
         let is_wanted = |it: &&Side| {
-            it.record.content == Content::Value
+            // A tombstone has an author too, unless it only stands for a key that the disk lacks.
+            let RecordHeader { content, tag, .. } = it.record;
+            content != Content::Bare
+                && (content == Content::Value || !(tag.is_horizon() || tag == Tag::NONE))
                 && it.holders.first().is_some_and(|&it| std::ptr::eq(it, disk))
         };
         let keys = Vec::from_iter(sides.clone().filter(is_wanted).map(|it| it.record.key.clone()));

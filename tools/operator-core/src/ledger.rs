@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_core::{
     Abandoned, Action, Cause, Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation,
-    Keep, Keeping, Membership, Micros, NodeId, Prefixes, Record, Report, Standing, StoredRecord,
-    Tag,
+    Membership, Micros, NodeId, Prefixes, Record, Report, Standing, StoredRecord, Tag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +59,12 @@ pub struct Ledger {
     /// The epochs of the other resets, each with that of the reset or the erasure which has made it needless.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) replaced_resets: BTreeMap<Epoch, Epoch>,
+    /// The replicas whose disks each salvage [lacked](crate::lacked).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) lacked: BTreeMap<Epoch, BTreeSet<NodeId>>,
+    /// The operator has said that the salvages up to this ballot were right.
+    #[serde(default)]
+    pub(super) confirmed: Epoch,
     #[serde(default, skip_serializing_if = "ShardPast::is_shared")]
     pub(super) past: ShardPast,
 }
@@ -73,9 +78,6 @@ pub(crate) struct Vouch {
     /// 0 if another copy made it, and no member said.
     #[serde(default)]
     pub era: Era,
-    /// The operator has said that the salvages up to this epoch were right.
-    #[serde(default)]
-    pub confirmed: Epoch,
 }
 
 impl Ledger {
@@ -141,7 +143,7 @@ impl Ledger {
             .max(highest(|it| it.highest_epoch));
         let serving = reports.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
         let era = serving.map(|it| it.1.era).max().unwrap_or(0);
-        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, era, confirmed: 0 };
+        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, era };
         // A later reset is of a history that a restore has left behind, and a salvage would repeat it.
         self.past_resets.retain(|it| it.0.tag().epoch <= epoch);
         *self = Ledger {
@@ -151,6 +153,8 @@ impl Ledger {
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
             past_resets: std::mem::take(&mut self.past_resets),
             replaced_resets: std::mem::take(&mut self.replaced_resets),
+            lacked: std::mem::take(&mut self.lacked),
+            confirmed: self.confirmed,
             past: std::mem::take(&mut self.past),
             ..Ledger::default()
         };
@@ -241,20 +245,20 @@ impl Ledger {
     }
 
     /// Only a salvage could take a record of a skipped epoch for true.
-    pub(super) fn fence(&self, salvage: Option<&Salvage>, member: NodeId) -> Action {
+    pub(super) fn fence(
+        &self,
+        salvage: Option<&Salvage>,
+        member: NodeId,
+        reports: Reports,
+    ) -> Action {
         let epochs = salvage.map(|it| it.skipped_by(member)).unwrap_or_default();
-        let keep = salvage.map_or(Keep::Never, |it| it.keep_of(member));
+        let keep = salvage.map_or_else(|| self.keep_of(member, reports), |it| it.keep_of(member));
         let abandoned = Abandoned { salvages: self.unvouched.clone(), epochs, keep };
         Action::Fence { opened: self.last_opened(), abandoned }
     }
 
     pub(super) fn vouch_action(&self, vouch: &Vouch) -> Action {
-        let keeping = Keeping {
-            salvage: self.past.last_salvage(),
-            confirmed: vouch.confirmed,
-            erased: self.past.erasures_after(0).last().map_or(0, |it| it.0),
-        };
-        Action::Vouch { digest: vouch.digest, era: vouch.era, keeping }
+        Action::Vouch { digest: vouch.digest, era: vouch.era, keeping: self.keeping() }
     }
 
     /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.
@@ -372,6 +376,9 @@ impl Ledger {
         let mut absent = BTreeSet::from_iter(membership.members().iter().copied());
         absent.retain(|node| vouch.members.iter().all(|it| it.0 != *node));
         if let Some(salvage) = salvage {
+            let replicas = membership.members().iter().filter(|&&it| membership.is_replica(it));
+            let lacked = replicas.filter(|it| !salvage.read_whole.contains(it));
+            self.record_lacked(vouch.epoch, lacked.copied().collect());
             self.past.extend_to(salvage.latest, salvage.latest);
             self.past.record(
                 vouch.epoch,

@@ -25,8 +25,9 @@ pub fn missing_disks(
         let has_fallen =
             |now| seen.is_some_and(|it| membership.is_replica(node) && is_behind(now, &it));
         let is_shown = own.iter().any(|it| !has_fallen(&it.1));
-        let adds_nothing =
-            |seen| salvage.adds_nothing(node, &[&others[..], &[(node, seen)]].concat());
+        let adds_nothing = |seen: Report| {
+            !seen.has_kept && salvage.adds_nothing(node, &[&others[..], &[(node, seen)]].concat())
+        };
         !is_shown && !seen.is_some_and(adds_nothing)
     };
     running.iter().filter(is_missing).map(|it| it.0).collect()

@@ -17,6 +17,7 @@ mod disputes;
 mod equals;
 mod generations;
 mod issuer;
+mod lacked;
 mod laggards;
 mod ledger;
 mod left_out;
@@ -451,7 +452,7 @@ impl Procedure {
             may_open: self.goal != Goal::Stop,
         };
         let order = |&member: &(NodeId, Incarnation)| {
-            let fence = || ledger.fence(salvage, member.0);
+            let fence = || ledger.fence(salvage, member.0, reports);
             let resolving = fenced.iter().find(|it| it.0 == member.0).and_then(|it| it.1.outcomes);
             let action = match (&attempt.sources, resolving) {
                 (None, _) => fence(),
@@ -505,8 +506,10 @@ impl Procedure {
         }
         let era = ledger.next_era(self.goal, attempt.ballot);
         let epoch = attempt.ballot;
-        let confirmed = if self.redo == Some(false) { ledger.last_epoch() } else { 0 };
-        let vouch = Vouch { epoch, members: attempt.members, digest, era, confirmed };
+        if self.redo == Some(false) {
+            ledger.confirm(ledger.last_epoch());
+        }
+        let vouch = Vouch { epoch, members: attempt.members, digest, era };
         ledger.record_vouch(
             vouch,
             &self.membership,

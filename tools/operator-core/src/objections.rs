@@ -1,8 +1,10 @@
 //! When a salvage must not go ahead without the operator's word.
 
+use std::collections::BTreeSet;
+
 use pawl_core::{Epoch, Finding, Inquiry, Membership, NodeId, Report, ShardId};
 
-use super::disputes::{Dispute, Histories};
+use super::disputes::{Dispute, Fate, Histories};
 use super::links::shows_all;
 use super::revival::{Revival, find_revivals};
 use super::salvage::Salvage;
@@ -19,6 +21,8 @@ pub struct SalvageChoices {
     pub keep_other_history: Option<bool>,
     pub accept_loss: bool,
     pub revive_deleted: bool,
+    /// The disks that a salvage lacked, and that this redo lacks too, are gone.
+    pub despite_missing_disks: bool,
 }
 
 /// The salvages that a redo is about. No disk can tell a mistake from a restore, so only the operator's word does.
@@ -63,11 +67,13 @@ pub enum Objection {
     /// These members missed a gathering, and the ledger cannot tell whether it was vouched for. One guess would
     /// replace a conditional write that clients have read, and the other would drop acknowledged ones.
     GatheringInDoubt(Vec<NodeId>),
-    /// These members have what a salvage left out that the operator allowed to be a restore. If it was one, a redo
+    /// These members have what a salvage left out that may have been a restore. If it was one, a redo
     /// would undo it. If not, they may have the only copies of acknowledged writes.
     RedoUndoesRestore(Vec<NodeId>),
     /// The same for the salvage of this ballot, which came before the one that the operator calls a mistake.
     RedoUndoesEarlierSalvage(Epoch, Vec<NodeId>),
+    /// The salvage of this ballot lacked these nodes' disks, and so does the redo. They may have the very writes that it is for.
+    RedoLacksDisks(Epoch, Vec<NodeId>),
     /// See [`proof_of_loss`].
     ProvenLoss,
     /// Every disk has missed a reset or an erasure that the ledger cannot repeat, or may have.
@@ -119,9 +125,23 @@ impl SalvageChoices {
             found.push(Objection::UndoesRemoval);
         }
         let histories = self.histories(&ledger, &salvage, reports);
-        if self.redo == Some(true) && self.keep_other_history.is_none() {
-            let members = histories.members_that_undo_a_restore(&mut ask)?;
-            found.extend(any(members).map(Objection::RedoUndoesRestore));
+        if self.redo == Some(true) {
+            let lacked = ledger.lacked_disks(|it| membership.is_replica(it));
+            let lacked = histories.account_for(lacked, &mut ask)?;
+            let missing =
+                lacked.iter().filter(|it| it.0 == Fate::Missing && !self.despite_missing_disks);
+            for disks in Vec::from_iter(missing).chunk_by(|one, next| one.1 == next.1) {
+                let nodes = disks.iter().map(|it| it.2).collect();
+                found.push(Objection::RedoLacksDisks(disks[0].1, nodes));
+            }
+            if self.keep_other_history.is_none() {
+                let mut members = histories.members_that_undo_a_restore(&mut ask)?;
+                members.extend(
+                    lacked.iter().filter(|it| it.0 == Fate::OfAnotherHistory).map(|it| it.2),
+                );
+                let members = Vec::from_iter(BTreeSet::from_iter(members));
+                found.extend(any(members).map(Objection::RedoUndoesRestore));
+            }
         }
         if let Mistakes::Last(last) = self.mistakes
             && self.redo == Some(true)

@@ -215,6 +215,17 @@ impl ShardPast {
         self.since(0).rfind(|it| it.cause.may_be_salvage()).map_or(0, |it| it.last)
     }
 
+    /// The salvages that surely opened later epochs, each with the members of any shard that did not.
+    pub fn salvages_after(&self, epoch: Epoch) -> impl Iterator<Item = (Epoch, &BTreeSet<NodeId>)> {
+        let salvages = self.since(epoch.saturating_add(1)).filter(|it| it.cause.may_be_salvage());
+        salvages.filter_map(|it| Some((it.last, it.absent.as_ref()?)))
+    }
+
+    /// The last epoch before this one that may have been opened, or 0.
+    pub fn epoch_before(&self, epoch: Epoch) -> Epoch {
+        self.since(0).map(|it| it.last).filter(|&it| it < epoch).fold(0, Epoch::max)
+    }
+
     /// The last salvage that is not known to have been a redo, or 0. An earlier release gave one command's shards
     /// different ballots, of which this is the first.
     pub fn last_plain_salvage(&self) -> Epoch {

@@ -97,7 +97,7 @@ mod tests {
     use crate::ledger::Vouch;
 
     fn serving(epoch: Epoch) -> Ledger {
-        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, era: 1, confirmed: 0 };
+        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, era: 1 };
         Ledger { vouch: Some(vouch), ..Ledger::default() }
     }
 

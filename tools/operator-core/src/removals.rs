@@ -1,12 +1,14 @@
 //! The latest resets and erasures, as one copy of the operator's folder passes them to the others.
 //!
-//! A salvage repeats those that its disks missed, and asks nothing about the keys that they removed.
+//! A salvage repeats those that its disks missed, and asks nothing about the keys that they removed. The record of
+//! [lacked disks](crate::lacked) goes with them.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Epoch, Record, ShardId};
+use pawl_core::{Epoch, NodeId, Record, ShardId, ShardRuns};
 
 use super::past::Erasure;
 use super::{Ledger, Past};
@@ -25,6 +27,10 @@ enum Removal {
     Erasures(Vec<Erasure>),
     /// A reset that the removal of this later epoch has made needless.
     Replaced(ShardId, Epoch),
+    /// The salvage of this epoch lacked these nodes' disks.
+    Lacked(ShardRuns, BTreeSet<NodeId>),
+    /// The salvages up to this ballot were right.
+    Confirmed(ShardRuns),
 }
 
 impl Removals {
@@ -41,6 +47,7 @@ impl Removals {
             all.extend(replaced.map(|(&epoch, &by)| (epoch, Removal::Replaced(shard, by))));
         }
         all.sort_by_key(|it| Reverse(it.0));
+        all.extend(about_disks(ledgers));
         let mut room = MOST_BYTES;
         all.retain(|it| {
             let rest = room.checked_sub(borsh::object_length(it).expect("it is plain data"));
@@ -51,6 +58,8 @@ impl Removals {
 
     /// For the past and the ledgers of a copy that catches up. Returns the past that they then share.
     pub fn add_to(self, past: Arc<Past>, ledgers: &mut [Ledger]) -> Arc<Past> {
+        // A restore may have undone what this copy had.
+        ledgers.iter_mut().for_each(|it| (it.lacked, it.confirmed) = Default::default());
         let mut erasures = Vec::new();
         for (epoch, removal) in self.0.into_iter().rev() {
             match removal {
@@ -59,8 +68,41 @@ impl Removals {
                 Removal::Replaced(shard, by) => {
                     ledgers[usize::from(shard)].replaced_resets.insert(epoch, by);
                 }
+                Removal::Lacked(shards, nodes) => {
+                    among(ledgers, &shards)
+                        .for_each(|it| _ = it.lacked.insert(epoch, nodes.clone()));
+                }
+                Removal::Confirmed(shards) => {
+                    among(ledgers, &shards).for_each(|it| it.confirm(epoch))
+                }
             }
         }
         past.with_erasures(erasures).share(ledgers)
     }
+}
+
+/// The latest salvage first, and then the operator's word.
+fn about_disks(ledgers: &[Ledger]) -> impl Iterator<Item = (Epoch, Removal)> {
+    let mut lacked = BTreeMap::<_, Vec<_>>::new();
+    let mut confirmed = BTreeMap::<_, Vec<_>>::new();
+    for (shard, ledger) in (0..).zip(ledgers) {
+        for (&salvage, nodes) in &ledger.lacked {
+            lacked.entry((salvage, nodes)).or_default().push((shard, shard));
+        }
+        confirmed.entry(ledger.confirmed).or_default().push((shard, shard));
+    }
+    confirmed.remove(&0);
+    let lacked = lacked.into_iter().rev().map(|((salvage, nodes), shards)| {
+        (salvage, Removal::Lacked(ShardRuns::new(shards), nodes.clone()))
+    });
+    let confirmed =
+        confirmed.into_iter().map(|it| (it.0, Removal::Confirmed(ShardRuns::new(it.1))));
+    lacked.chain(confirmed)
+}
+
+fn among<'a>(
+    ledgers: &'a mut [Ledger],
+    shards: &ShardRuns,
+) -> impl Iterator<Item = &'a mut Ledger> {
+    (0..).zip(ledgers).filter(|it| shards.contains(it.0)).map(|it| it.1)
 }

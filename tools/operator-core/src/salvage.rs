@@ -21,7 +21,9 @@ pub(super) struct Salvage {
     pub latest: Epoch,
     /// The members that may have what was lost by a salvage which another disk has seen.
     pub missed: BTreeSet<NodeId>,
-    /// The members whose disks a restore has left behind.
+    /// The members that show all that is on their disks.
+    pub read_whole: BTreeSet<NodeId>,
+    /// The members whose disks a restore has left behind, or an earlier salvage has lacked.
     left_behind: BTreeSet<NodeId>,
     /// The skipped epochs of which each member may have records.
     skipped: BTreeMap<NodeId, Vec<Range<Epoch>>>,
@@ -30,6 +32,8 @@ pub(super) struct Salvage {
 impl Salvage {
     pub fn new(ledger: &Ledger, reports: Reports) -> Salvage {
         let past = &ledger.past;
+        let read_whole =
+            reports.iter().filter(|it| !it.1.has_unread_files).map(|it| it.0).collect();
         let holds_any = |it: &Report| it.usage.registers > 0 || ledger.epoch_of(it) > 0;
         let reports = reports.iter().filter(|it| holds_any(&it.1));
         let ours = |epoch| if past.has_skipped(epoch) { 0 } else { epoch };
@@ -51,13 +55,16 @@ impl Salvage {
                 missed.insert(*node);
             }
         }
+        let mut lacked = ledger.lacked_disks(|_| true);
+        lacked.retain(|(salvage, node)| epochs.get(node).is_some_and(|it| it < salvage));
+        left_behind.extend(lacked.iter().map(|it| it.1));
         // What an epoch of this history opened with is never dropped, whatever the log says of earlier ones.
         let skipped = reports.map(|(node, it)| {
             let mut gaps = past.gaps_after(latest);
             gaps.retain(|gap| gap.start <= it.highest_epoch.max(it.horizon_epoch));
             (*node, gaps)
         });
-        Salvage { skipped: skipped.collect(), epochs, latest, missed, left_behind }
+        Salvage { skipped: skipped.collect(), epochs, latest, missed, read_whole, left_behind }
     }
 
     pub fn skipped_by(&self, member: NodeId) -> Vec<Range<Epoch>> {

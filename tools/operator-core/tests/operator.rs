@@ -107,6 +107,7 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         keeping: Default::default(),
         has_kept: false,
         has_kept_unread: false,
+        has_unread_files: false,
         outcomes: None,
         is_disk_behind: false,
         disk_progress: Default::default(),

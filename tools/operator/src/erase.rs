@@ -16,7 +16,7 @@ use crate::drive::{Procedures, await_start, drive_procedures, reopen};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
-use crate::{Consent, words};
+use crate::{Consent, redo, words};
 
 /// So many shards are held still at once, unless their prefixes would take more than one order may.
 const SHARDS_AT_ONCE: usize = 16;
@@ -77,9 +77,17 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     println!(
         "This cannot be undone, and it gives up what the versions protect: a writer that sends a \
          retired version again will succeed. Stop the writers of these keys first.\n\
-         The nodes delete any files that they have kept for `pawl salvage --redo`.\n\
          For a moment, {shards} will refuse requests. Connections that write there must then be made again."
     );
+    // The shards share their files, so those that are kept for any shard count.
+    let keepers = redo::keepers(&fleet.survey, ledgers.shards(), |_, _| true);
+    if !keepers.is_empty() {
+        println!(
+            "No redo brings them back, but they stay in the files from before a salvage on {}, until `{} --no-redo --yes`.",
+            words::list("node", keepers),
+            words::command("salvage", &args.dir)
+        );
+    }
     if !args.consent.ask("erase them")? {
         return Ok(());
     }

@@ -8,6 +8,7 @@
 pub mod add;
 mod behind;
 mod blank_disks;
+mod brought;
 mod caller;
 mod cells;
 pub mod certificate;

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use pawl_core::ShardId;
 use pawl_operator_core::{Notes, Objection, SalvageChoices};
 
+use crate::brought::Brought;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
@@ -15,7 +16,9 @@ pub(crate) fn refuse_if_any(
     notes: &Notes,
     shards: &[ShardId],
     choices: SalvageChoices,
+    brought: &Brought,
 ) -> anyhow::Result<()> {
+    let folder = fleet.folder();
     let (survey, ledgers) = (&fleet.survey, ledgers.shards());
     let found = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
         choices.objections(
@@ -23,7 +26,7 @@ pub(crate) fn refuse_if_any(
             notes,
             survey.membership(shard),
             reports,
-            ask,
+            brought.answer(folder, (shard, reports), ask),
         )
     })?;
     let objections =
@@ -69,7 +72,7 @@ fn explain(
             words::list("node", nodes)
         ),
         Objection::RedoUndoesRestore(nodes) => format!(
-            "some copies are from before a salvage with --accept-old-folder, and have what it left out: {shards} on {}.\n  \
+            "some copies are from before a salvage with --accept-old-folder or an old folder, and have what it left out: {shards} on {}.\n  \
              If that was a restore, add --other-history=drop, which redoes only the salvages since.\n  \
              If it was a mistake too, add --other-history=keep.",
             words::list("node", nodes)
@@ -82,6 +85,14 @@ fn explain(
             words::list("node", nodes),
             choices.mistakes.first(),
             words::salvage(choices.mistakes.first())
+        ),
+        Objection::RedoLacksDisks(ballot, nodes) => format!(
+            "{} lacked the disk of {}, and so would this redo: {shards}.\n  \
+             It may have the only copy of a write. Start the node on that disk, with all its files readable, and run this again.\n  \
+             If its machine has been replaced or retired, copy that machine's folder here, and add --disk FOLDER.\n  \
+             If the disk is gone or damaged, add --despite-missing-disks.",
+            words::salvage(ballot),
+            words::list("node", nodes)
         ),
         Objection::ProvenLoss => format!(
             "too few disks of {shards} are intact, as the report shows.\n  \

@@ -1,13 +1,14 @@
-//! What `--redo` and `--no-redo` add to a salvage.
+//! What `--redo` and `--no-redo` add to a salvage, and what other commands must leave for a redo.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use pawl_core::{Action, NodeId, Order, ShardId};
-use pawl_operator_core::{Dispute, SalvageChoices};
+use pawl_operator_core::{Dispute, Ledger, SalvageChoices};
 use pawl_wire::Orders;
 
+use crate::brought::Brought;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
@@ -22,8 +23,11 @@ pub(crate) fn compare(
     ledgers: &Ledgers,
     shards: &[ShardId],
     choices: SalvageChoices,
+    brought: &Brought,
 ) -> anyhow::Result<BTreeMap<ShardId, Vec<Dispute>>> {
+    let folder = fleet.folder();
     let disputes = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
+        let ask = brought.answer(folder, (shard, reports), ask);
         choices.disputes(&ledgers.shards()[usize::from(shard)], reports, ask)
     })?;
     if choices.redo == Some(true) && disputes.values().all(Vec::is_empty) {
@@ -45,68 +49,134 @@ pub(crate) fn compare(
     Ok(disputes)
 }
 
-/// Says which nodes keep a disk, if any do. Otherwise nobody would know that an erasure ends the chance of a redo.
+/// Says which nodes keep a disk, if any do.
 pub(crate) fn describe_kept(survey: &Survey) -> Option<String> {
-    let nodes = keepers(survey, &Vec::from_iter(survey.roster.manifest.shard_ids()));
+    let nodes = holders(survey, &Vec::from_iter(survey.roster.manifest.shard_ids()));
     (!nodes.is_empty()).then(|| {
         format!(
             "Files from before a salvage are kept for --redo, on {}. If it was right, `{} --no-redo --yes` frees them.",
-            words::list("node", nodes.into_keys()),
+            words::list("node", nodes),
             words::command("salvage", &survey.roster.dir)
         )
     })
 }
 
+/// The nodes that keep a disk for a redo, or will once they are back, in the shards for which they count.
+pub(crate) fn keepers(
+    survey: &Survey,
+    ledgers: &[Ledger],
+    counts: impl Fn(ShardId, NodeId) -> bool,
+) -> BTreeSet<NodeId> {
+    let mut nodes = BTreeSet::new();
+    for (shard, ledger) in (0..).zip(ledgers) {
+        let keepers = ledger.keepers(survey.membership(shard), &survey.reports(shard));
+        nodes.extend(keepers.into_iter().filter(|&node| counts(shard, node)));
+    }
+    nodes
+}
+
+/// For a command that `would_destroy` what some nodes have of some shards. `effect` says how, for the refusal.
+pub(crate) fn refuse_to_drop_kept(
+    survey: &Survey,
+    ledgers: &[Ledger],
+    effect: &str,
+    would_destroy: impl Fn(ShardId, NodeId) -> bool,
+) -> anyhow::Result<()> {
+    let nodes = keepers(survey, ledgers, would_destroy);
+    let salvage = words::command("salvage", &survey.roster.dir);
+    ensure!(
+        nodes.is_empty(),
+        "{effect} the files from before a salvage on {}, which may have the only copy of a write.\n  \
+         If that salvage was right, run `{salvage} --no-redo --yes`, and then this again.\n  \
+         If it was wrong, redo it first, as docs/salvage.md says",
+        words::list("node", nodes)
+    );
+    Ok(())
+}
+
+/// For a command that shuts this node's machine out.
+pub(crate) fn advise_keeping_folder(survey: &Survey, ledgers: &[Ledger], node: NodeId) {
+    let was_lacked = |(shard, ledger): (ShardId, &Ledger)| {
+        let lacked = ledger.lacked_disks(|it| survey.membership(shard).is_replica(it));
+        lacked.iter().any(|it| it.1 == node)
+    };
+    if (0..).zip(ledgers).any(was_lacked) {
+        println!(
+            "A salvage lacked the disk of node {node}. Keep that machine's folder, for `pawl salvage --redo --disk`."
+        );
+    }
+}
+
 /// The operator says that the salvages of these serving shards were right, or of all if none is named.
 pub(crate) fn discard_kept(
     fleet: &mut Fleet,
-    ledgers: &Ledgers,
+    ledgers: &mut Ledgers,
     named: &[ShardId],
     consent: &crate::Consent,
 ) -> anyhow::Result<()> {
-    let all = fleet.survey.roster.manifest.shard_ids();
-    let shards = Vec::from_iter(all.filter(|it| named.is_empty() || named.contains(it)));
-    let nodes = Vec::from_iter(keepers(&fleet.survey, &shards).into_keys());
-    if nodes.is_empty() {
-        return Ok(());
-    }
-    println!("Files from before a salvage are kept for --redo, on {}.", words::list("node", nodes));
-    if !consent.ask("delete them")? {
-        return Ok(());
-    }
-    let began = Instant::now();
-    while let left = keepers(&fleet.survey, &shards)
-        && !left.is_empty()
+    let survey = &fleet.survey;
+    let (mut shards, mut lacked, mut told) =
+        (Vec::new(), BTreeSet::new(), ledgers.shards().to_vec());
+    for (shard, ledger) in
+        (0..).zip(&mut told).filter(|it| named.is_empty() || named.contains(&it.0))
     {
+        let own = ledger.lacked_disks(|it| survey.membership(shard).is_replica(it));
+        if survey.has_witnesses(shard) && !(own.is_empty() && holders(survey, &[shard]).is_empty())
+        {
+            shards.push(shard);
+            lacked.extend(own.iter().map(|it| it.1));
+            ledger.confirm(ledger.last_ballot());
+        }
+    }
+    let nodes = holders(survey, &shards);
+    lacked.retain(|it| !nodes.contains(it));
+    if !nodes.is_empty() {
+        println!(
+            "Files from before a salvage are kept for --redo, on {}.",
+            words::list("node", nodes)
+        );
+    }
+    if !lacked.is_empty() {
+        println!(
+            "A salvage lacked the disk of {}, which --redo would ask for.",
+            words::list("node", lacked)
+        );
+    }
+    if shards.is_empty() || !consent.ask("give them up")? {
+        return Ok(());
+    }
+    ledgers.save(told)?;
+    let began = Instant::now();
+    loop {
+        // The others learn it from those that serve.
+        let mut orders = BTreeMap::<_, Orders>::new();
+        for (node, report) in shards.iter().flat_map(|&it| fleet.survey.reports(it)) {
+            let (shard, incarnation) = (report.shard, report.incarnation);
+            let ballot = ledgers.shards()[usize::from(shard)].last_ballot();
+            if report.standing.serving_epoch().is_some() && report.keeping.confirmed < ballot {
+                let order = Order { shard, incarnation, ballot, action: Action::Discard };
+                orders.entry(node).or_insert(Orders { replicas: Vec::new() }).replicas.push(order);
+            }
+        }
+        let mut left = holders(&fleet.survey, &shards);
+        left.extend(orders.keys());
+        if left.is_empty() {
+            println!("Deleted.");
+            return Ok(());
+        }
         ensure!(
             began.elapsed() < PATIENCE,
             "{} still kept them. A node deletes none while it has files that it cannot read: mend those, restart it, \
              and run this again.",
-            words::list("node", left.keys().copied())
+            words::list("node", left)
         );
-        let order = |(shard, incarnation)| {
-            let ballot = ledgers.shards()[usize::from(shard)].last_ballot();
-            Order { shard, incarnation, ballot, action: Action::Discard }
-        };
-        let orders =
-            |members: Vec<_>| Orders { replicas: members.into_iter().map(order).collect() };
-        fleet.send(left.into_iter().map(|(node, members)| (node, orders(members))).collect());
+        fleet.send(orders.into_iter().collect());
         std::thread::sleep(Duration::from_micros(pawl_core::INTERVAL));
     }
-    println!("Deleted.");
-    Ok(())
 }
 
-/// The serving replicas of these shards that have a kept disk.
-fn keepers(
-    survey: &Survey,
-    shards: &[ShardId],
-) -> BTreeMap<NodeId, Vec<(ShardId, pawl_core::Incarnation)>> {
-    let mut keepers = BTreeMap::<_, Vec<_>>::new();
-    for (node, report) in shards.iter().flat_map(|&it| survey.reports(it)) {
-        if report.has_kept && report.standing.serving_epoch().is_some() {
-            keepers.entry(node).or_default().push((report.shard, report.incarnation));
-        }
-    }
-    keepers
+/// The replicas of these shards that say that they have a kept disk.
+fn holders(survey: &Survey, shards: &[ShardId]) -> BTreeSet<NodeId> {
+    let reports = shards.iter().flat_map(|&it| survey.reports(it));
+    reports.filter(|it| it.1.has_kept).map(|it| it.0).collect()
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use pawl_core::NodeId;
 use pawl_operator_core::{KeyHolder, Ledger, RotationStep};
 use pawl_plan::{Certifier, KeyReports as Reports, NEXT_REQUEST, OperatorFolder, read_authority};
@@ -16,7 +16,7 @@ use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
 use crate::user::Unconcluded;
-use crate::{Consent, behind, words};
+use crate::{Consent, behind, redo, words};
 
 /// For a node to answer, or to see files that are in its folder.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -202,6 +202,14 @@ fn forget_disk_keys(args: &Args) -> anyhow::Result<()> {
     let prepare = || {
         let mut command = Command::connect(args)?;
         await_resealing(args, &mut command)?;
+        let (survey, ledgers) = (&command.fleet.survey, Ledgers::read(command.fleet.folder())?);
+        redo::refuse_to_drop_kept(
+            survey,
+            &ledgers,
+            "without the old keys, no redo could read",
+            |_, _| true,
+        )
+        .map_err(|refusal| anyhow!("{refusal}.\nNothing was changed."))?;
         let effect = "After this, a state folder from before the last rotation opens only with the \
                       enclave.json of its time.";
         Ok((command, effect.to_owned()))

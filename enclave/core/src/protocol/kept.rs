@@ -1,7 +1,7 @@
 //! The disks that a salvage has gone without, which their nodes keep so that it can be redone.
 //!
 //! A disk that missed a salvage may have the only copy of an acknowledged write. Its node keeps the files before
-//! a recovery or a later salvage overwrites them. So does a node that could not read all its files in a salvage.
+//! a recovery or any command overwrites them. So does a node that could not read all its files in a salvage.
 //! A kept disk is never loaded into its replica. Only the operator reads it, to compare two histories.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,8 +24,6 @@ pub struct Keeping {
     pub salvage: Epoch,
     /// The operator has said that the salvages up to this epoch were right.
     pub confirmed: Epoch,
-    /// The last erasure, or 0. Files from before it hold erased values, whichever shard they were kept for.
-    pub erased: Epoch,
 }
 
 /// Whether a fence has its member keep its disk.
@@ -33,6 +31,8 @@ pub struct Keeping {
 pub enum Keep {
     #[default]
     Never,
+    /// As it would before a recovery.
+    IfWanted(Keeping),
     IfUnread,
     Always,
 }
@@ -40,19 +40,18 @@ pub enum Keep {
 impl Keeping {
     /// Whether a disk that has nothing later than this epoch must be kept before it is overwritten.
     pub fn wants(self, epoch: Epoch) -> bool {
-        epoch.max(self.confirmed).max(self.erased) < self.salvage
+        epoch.max(self.confirmed) < self.salvage
     }
 
     /// Whether a disk that was kept for this shard is to go.
     pub fn discards(self, kept: Kept) -> bool {
-        kept.salvage <= self.confirmed.max(self.erased)
+        kept.salvage <= self.confirmed
     }
 
     pub fn merged(self, other: Keeping) -> Keeping {
         Keeping {
             salvage: self.salvage.max(other.salvage),
             confirmed: self.confirmed.max(other.confirmed),
-            erased: self.erased.max(other.erased),
         }
     }
 }

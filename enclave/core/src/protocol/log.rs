@@ -119,7 +119,7 @@ pub trait Log {
         false
     }
 
-    /// [Keeps](Kept) the disk as it is. The shard appends nothing until this says yes. A disk that cannot, goes on without.
+    /// [Keeps](Kept) the disk as it is, and says whether that is done. Until it is, nothing more is flushed.
     fn keep(&self, _shard: ShardId, _kept: Kept) -> bool {
         true
     }
@@ -138,7 +138,7 @@ pub trait Log {
         None
     }
 
-    /// A replica that serves says which kept disks are still wanted. None goes while there are unread files.
+    /// A replica that serves, or hears from some that do, says which kept disks are still wanted. None goes while there are unread files.
     fn review_kept(&self, _shard: ShardId, _keeping: Keeping) {}
 
     /// The disk lacks records of this shard that were [deferred](Log::defer).

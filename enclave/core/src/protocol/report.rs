@@ -47,6 +47,8 @@ pub struct Report {
     /// It has a [kept disk](crate::Kept), and one that no salvage has read.
     pub has_kept: bool,
     pub has_kept_unread: bool,
+    /// Its node could not read every file at its start, so the disk may have more than this report shows.
+    pub has_unread_files: bool,
     /// It has gathered all but a redo's [outcomes](crate::Base::outcomes), and has so many of those.
     pub outcomes: Option<u64>,
     /// Its memory has recovered records that its disk still lacks, so the disk is not yet true.

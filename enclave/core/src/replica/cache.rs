@@ -6,7 +6,9 @@ use super::logged::Logged;
 use super::rebuild::Rebuild;
 use crate::table::Table;
 use crate::table::register::Summary;
-use crate::{DiskStamp, Entry, Parts, Position, Settings, Tag};
+use crate::{
+    DiskStamp, Entry, Epoch, Finding, Inquiry, Parts, PasswordId, Position, Settings, Tag,
+};
 
 const KEPT_AT_ONCE: usize = 64;
 
@@ -21,14 +23,28 @@ pub struct Cache {
 
 /// What a [kept disk](crate::Kept) holds of one shard.
 pub struct KeptDisk {
-    pub(super) table: Table,
-    pub(super) stamp: DiskStamp,
+    table: Table,
+    stamp: DiskStamp,
 }
 
-impl From<Cache> for KeptDisk {
-    fn from(cache: Cache) -> KeptDisk {
+impl KeptDisk {
+    /// It counts as damaged unless the cache `has_all` of its files.
+    pub fn new(mut cache: Cache, has_all: bool) -> KeptDisk {
+        if !has_all {
+            cache.last_stamp = DiskStamp::default();
+        }
         let (table, logged) = cache.verify(0);
         KeptDisk { table, stamp: logged.stamp }
+    }
+
+    /// The last epoch in which its replica served, or 0 if it is blank or damaged.
+    pub fn epoch(&self) -> Epoch {
+        self.stamp.epoch
+    }
+
+    /// For an inquiry that names it.
+    pub fn answer(&self, inquiry: Inquiry, is_revoked: impl Fn(PasswordId) -> bool) -> Finding {
+        inquiry.answer(&self.table, self.stamp, Vec::new(), is_revoked)
     }
 }
 

@@ -4,14 +4,15 @@
 use super::later::Later;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
+use super::recovering::keep_if_wanted;
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::flow::timing::{BRIEF_WAIT, DEADLINE};
 use crate::table::Table;
 use crate::{
-    Abandoned, Base, Digest, Epoch, Kept, Log, Micros, NodeId, Prefixes, Record, ShardId, Source,
-    Standing,
+    Abandoned, Base, Digest, Epoch, Keep, Kept, Log, Micros, NodeId, Prefixes, Record, ShardId,
+    Source, Standing,
 };
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -50,8 +51,8 @@ pub(super) struct Fenced {
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
-    /// Waiting for its disk to be kept, and then undoing what these epochs have left, from this position on.
-    Preparing(Option<Kept>, Abandoned, u64),
+    /// Undoing what these epochs have left, from this position on.
+    Preparing(Abandoned, u64),
     Idle,
     Gathering {
         sources: Vec<NodeId>,
@@ -144,22 +145,27 @@ impl Fenced {
         }
     }
 
+    /// It need not wait for that, so it offers its records even if its disk hangs. It cannot finish a gathering then.
+    pub fn keep_disk(&self, keep: Keep, shard: ShardId, log: &dyn Log) {
+        let is_unread = log.has_unread_files();
+        match keep {
+            Keep::Never => {}
+            Keep::IfWanted(keeping) => _ = keep_if_wanted(&self.rebuild, keeping, shard, log),
+            Keep::IfUnread if !is_unread => {}
+            Keep::IfUnread | Keep::Always => {
+                log.keep(shard, Kept { salvage: self.ballot, is_unread });
+            }
+        }
+    }
+
     /// Takes one turn at it, once what was proven before the fence is back in the cache. The rest follows as it is polled.
-    pub fn prepare(
-        &mut self,
-        mut kept: Option<Kept>,
-        abandoned: Abandoned,
-        from: u64,
-        shard: ShardId,
-        log: &dyn Log,
-    ) {
-        kept.take_if(|kept| log.keep(shard, *kept));
-        let rest = if kept.is_none() && (from > 0 || self.rebuild.restart()) {
+    pub fn prepare(&mut self, abandoned: Abandoned, from: u64, shard: ShardId, log: &dyn Log) {
+        let rest = if from > 0 || self.rebuild.restart() {
             self.rebuild.lower_versions(&abandoned, from, shard, log)
         } else {
             Some(0)
         };
-        self.stage = rest.map_or(Stage::Idle, |next| Stage::Preparing(kept, abandoned, next));
+        self.stage = rest.map_or(Stage::Idle, |next| Stage::Preparing(abandoned, next));
         self.progress = self.progress.saturating_add(1);
     }
 
@@ -273,8 +279,8 @@ impl Fenced {
         self.since = self.since.min(context.now);
         self.may_be_brief = self.ordered_at.is_some_and(|at| context.now.abs_diff(at) < DEADLINE);
         let (shard, log) = (context.me.shard, context.log);
-        if let Stage::Preparing(kept, abandoned, next) = &self.stage {
-            self.prepare(*kept, abandoned.clone(), *next, shard, log);
+        if let Stage::Preparing(abandoned, next) = &self.stage {
+            self.prepare(abandoned.clone(), *next, shard, log);
         }
         if let Stage::Gathering {
             sources,

@@ -53,9 +53,9 @@ use crate::protocol::log::NoDisk;
 use crate::protocol::unique::Unique;
 use crate::table::{Table, Visit, fetch_start};
 use crate::{
-    Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Keep, Kept, Key, Limits, Log,
-    Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Position, ProcessNumber, Pull,
-    Record, Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Key, Limits, Log, Membership,
+    Message, Micros, NodeId, Order, Outbox, PasswordId, Position, ProcessNumber, Pull, Record,
+    Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 /// What a request reads comes first, here and in [`Serving`], so that it lies in adjacent cache lines.
@@ -380,11 +380,8 @@ impl Replica {
                 self.successors = None;
                 let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, now);
                 fenced.rebuild.logged.on_opened(*opened);
-                let is_unread = log.has_unread_files();
-                let must_keep = abandoned.keep == Keep::Always
-                    || (abandoned.keep == Keep::IfUnread && is_unread);
-                let kept = must_keep.then_some(Kept { salvage: order.ballot, is_unread });
-                fenced.prepare(kept, abandoned.clone(), 0, self.me.shard, log);
+                fenced.keep_disk(abandoned.keep, self.me.shard, log);
+                fenced.prepare(abandoned.clone(), 0, self.me.shard, log);
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
             // A gathering may take tombstones off the disk, and the operator takes its end for proof that the disk is whole.
@@ -489,6 +486,7 @@ impl Replica {
             },
             has_kept: !kept.is_empty(),
             has_kept_unread: kept.iter().any(|it| it.is_unread),
+            has_unread_files: self.own(log).has_unread_files(),
             outcomes: match &self.state {
                 State::Fenced(fenced) => fenced.outcomes(),
                 _ => None,
@@ -520,7 +518,7 @@ impl Replica {
             }
             Some(salvage) if kept.iter().all(|it| it.salvage != salvage) => Finding::Gone,
             Some(salvage) => match log.read_kept(shard, salvage, table.settings()) {
-                Some(disk) => inquiry.answer(&disk.table, disk.stamp, kept, is_revoked),
+                Some(disk) => disk.answer(inquiry, is_revoked),
                 None => Finding::Reading,
             },
         };

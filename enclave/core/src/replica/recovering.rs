@@ -9,7 +9,9 @@ use super::pull::Arrival;
 use super::rebuild::Rebuild;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
-use crate::{Epoch, Keeping, Kept, NodeId, ProcessNumber, Report, Standing, serving_peers};
+use crate::{
+    Epoch, Keeping, Kept, Log, NodeId, ProcessNumber, Report, ShardId, Standing, serving_peers,
+};
 
 #[derive(Clone, Hash)]
 pub(super) struct Recovering {
@@ -116,12 +118,12 @@ impl Recovering {
     fn copy(&mut self, peers: &[(NodeId, Report)], is_early: bool, context: &mut Context) {
         let Stage::Copying(witnesses) = &self.stage else { return };
         let (epoch, _) = serving_peers(peers);
-        // Its disk may have the only copy of a write that a salvage has gone without.
-        let (keeping, stamp) = (keeping_of(epoch, peers), self.rebuild.logged.stamp);
-        let last = stamp.epoch.max(stamp.gathered).max(self.rebuild.cached().highest_epoch());
-        let kept = Kept { salvage: keeping.salvage, is_unread: false };
-        let holds_any = last > 0 || context.log.has_unread_files();
-        if holds_any && keeping.wants(last) && !context.log.keep(context.me.shard, kept) {
+        let (keeping, shard) = (keeping_of(epoch, peers), context.me.shard);
+        // The disk may be too full for a recovery until the operator gives up what it has kept.
+        if keeping.confirmed > 0 {
+            context.log.review_kept(shard, keeping);
+        }
+        if !keep_if_wanted(&self.rebuild, keeping, shard, context.log) {
             return;
         }
         if epoch > self.epoch && witnesses.is_between_passes() {
@@ -136,6 +138,19 @@ impl Recovering {
         }
         self.stage = Stage::Concluding;
     }
+}
+
+/// A disk that has missed a salvage may have the only copy of a write. False until such a disk has been kept.
+pub(super) fn keep_if_wanted(
+    disk: &Rebuild,
+    keeping: Keeping,
+    shard: ShardId,
+    log: &dyn Log,
+) -> bool {
+    let stamp = disk.logged.stamp;
+    let last = stamp.epoch.max(stamp.gathered).max(disk.cached().highest_epoch());
+    let is_wanted = (last > 0 || log.has_unread_files()) && keeping.wants(last);
+    !is_wanted || log.keep(shard, Kept { salvage: keeping.salvage, is_unread: false })
 }
 
 /// As the members that serve in this epoch have it.

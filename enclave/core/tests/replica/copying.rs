@@ -141,9 +141,7 @@ fn only_a_salvage_has_the_disk_keep_its_unread_files() {
         let abandoned = Abandoned { keep, ..Default::default() };
         rig.obey(EPOCH, Action::Fence { opened: 0, abandoned });
         assert_eq!(rig.disk.kept.get(), is_kept.then_some(Kept { salvage: EPOCH, is_unread }));
-        let is_fenced = |rig: &Rig| matches!(rig.report().standing, Standing::Fenced { .. });
-        assert_eq!(is_fenced(&rig), !is_kept, "it takes no order to gather until its disk is kept");
-        rig.poll(&[]);
-        assert!(is_fenced(&rig));
+        let is_fenced = matches!(rig.report().standing, Standing::Fenced { .. });
+        assert!(is_fenced, "it offers its records though its disk has yet to be kept");
     }
 }

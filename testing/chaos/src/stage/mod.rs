@@ -268,7 +268,7 @@ impl<'a> Stage<'a> {
             let has_refused = |status: &ExitStatus| {
                 status.code() == Some(1)
                     && self.cluster.active_nodes().is_ok_and(|active| !active.contains(&node))
-                    && self.cluster.log(node).ends_with("its folder can be deleted\n")
+                    && self.cluster.log(node).contains("this node has been retired for good")
             };
             if let Some(status) = self.cluster.failure(node).filter(|it| !has_refused(it)) {
                 self.find(None, false, format!("node {node} died by itself, with {status}"));

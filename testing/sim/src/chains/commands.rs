@@ -192,7 +192,11 @@ impl Chain<'_> {
         for &shard in &halted {
             for objection in self.objections(shard, *choices) {
                 self.tell(format!("shard {shard} meets {objection:?}"));
-                if !matches!(
+                if let Objection::RedoLacksDisks(_, nodes) = &objection {
+                    let has_cause = nodes.iter().all(|it| self.lacked.contains(it));
+                    self.require(has_cause, || "no salvage has lacked that disk".into());
+                    choices.despite_missing_disks = true;
+                } else if !matches!(
                     objection,
                     Objection::RedoUndoesRestore(_) | Objection::RedoUndoesEarlierSalvage(..)
                 ) {
@@ -234,6 +238,7 @@ impl Chain<'_> {
             procedures.push((shard, procedure));
         }
         self.desk.save(ledgers);
+        self.lacked.extend(self.off.iter().filter(|_| !halted.is_empty()).map(|it| it.0));
         let number = self.fresh_number();
         self.events.extend((!halted.is_empty()).then_some(Event::Salvaged(number)));
         self.note_if(!halted.is_empty() && !self.is_down(), Met::SalvageBesideShardsThatServe);

@@ -11,7 +11,7 @@ mod model;
 mod nodes;
 mod outages;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Range;
 
@@ -87,6 +87,8 @@ struct Chain<'a> {
     manifests: Vec<Manifest>,
     /// A node that is off, and the events that it has seen.
     off: Option<(NodeId, Vec<Event>)>,
+    /// The nodes that have been off for a salvage.
+    lacked: BTreeSet<NodeId>,
     /// The one in use.
     desk: Desk,
     other: Desk,
@@ -136,6 +138,7 @@ impl Chain<'_> {
             shards,
             manifests: vec![desk.folder.manifest.clone(); NODES.len()],
             off: None,
+            lacked: BTreeSet::new(),
             other: desk.clone(),
             desk,
             has_lacked_removals: false,

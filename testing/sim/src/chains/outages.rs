@@ -6,7 +6,7 @@ use pawl_core::NodeId;
 use pawl_operator_core::{Ledger, Objection, SalvageChoices};
 
 use super::desk::Machine;
-use super::model::{Change, Model, Register};
+use super::model::{Model, Register};
 use super::{Chain, Event, Met, NODES};
 use crate::script::Script;
 
@@ -165,10 +165,7 @@ impl Chain<'_> {
 
     fn redo(&mut self, right: usize) {
         let (nodes, mistaken) = (self.pick_right_nodes(), self.model.clone());
-        // No node keeps a disk that may have what has been erased.
-        let is_erasure =
-            |it: &Change| matches!(it, Change::PutBack(_, held) if held.value.is_none());
-        let has_snapshots = self.dice.chance(0.6) || self.changes.iter().any(is_erasure);
+        let has_snapshots = self.dice.chance(0.6);
         if !has_snapshots {
             for &node in &nodes {
                 self.roll_back(&[node], right);

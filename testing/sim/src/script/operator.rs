@@ -63,7 +63,7 @@ impl Script {
 
     /// What a salvage of these members would ask the operator.
     pub fn objections(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Objection> {
-        let ask = |node, inquiry| self.inquire(node, inquiry);
+        let ask = |node, it| nodes.contains(&node).then(|| self.inquire(node, it))?;
         let found = choices.objections(
             &self.ledger,
             &self.keeper.notes,
@@ -88,7 +88,7 @@ impl Script {
 
     /// What a salvage of these members would change in its base, which is nothing unless it is a redo.
     pub fn disputes(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Dispute> {
-        let ask = |node, inquiry| self.inquire(node, inquiry);
+        let ask = |node, it| nodes.contains(&node).then(|| self.inquire(node, it))?;
         choices.disputes(&self.ledger, &self.reports(nodes), ask).expect("every member answers")
     }
 

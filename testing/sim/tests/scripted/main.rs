@@ -104,6 +104,7 @@ const REDO: SalvageChoices = SalvageChoices {
     keep_other_history: None,
     accept_loss: false,
     revive_deleted: false,
+    despite_missing_disks: false,
 };
 
 fn redo_salvage(shard: &mut Script) {

@@ -291,6 +291,7 @@ fn no_other_choice_redoes_a_salvage() {
         keep_other_history: Some(true),
         accept_loss: true,
         revive_deleted: true,
+        despite_missing_disks: true,
     };
     assert_eq!(shard.objections(choices, &ALL), [Objection::OlderDisksHaveMore(vec![E])]);
     choices.redo = Some(false);

@@ -344,9 +344,8 @@ fn no_disk_is_kept_that_missed_only_a_resume() {
 }
 
 #[test]
-fn kept_disks_go_at_an_erasure_and_at_the_operators_word() {
-    let ways: [fn(&mut Script); 3] = [
-        erase,
+fn kept_disks_go_only_at_the_operators_word() {
+    let ways: [fn(&mut Script); 2] = [
         |shard| {
             cut_power_with(shard, &[], &[]);
             salvage(shard, NO_REDO);
@@ -362,6 +361,7 @@ fn kept_disks_go_at_an_erasure_and_at_the_operators_word() {
     ];
     for discard in ways {
         let mut shard = rejoined();
+        erase(&mut shard);
         assert_eq!(keepers(&shard), [E]);
         discard(&mut shard);
         assert!(keepers(&shard).is_empty());
@@ -369,13 +369,13 @@ fn kept_disks_go_at_an_erasure_and_at_the_operators_word() {
 }
 
 #[test]
-fn a_disk_that_has_missed_an_erasure_too_is_not_kept() {
+fn a_disk_that_has_missed_an_erasure_too_is_kept() {
     let (mut shard, right) = mistaken(Some((2, Some("lost"))), false);
     erase(&mut shard);
     open_an_epoch(&mut shard);
     shard.roll_back(&[E], &right);
     shard.recover(E, &[A, B]);
-    assert!(shard.is_serving(E) && keepers(&shard).is_empty());
+    assert!(shard.is_serving(E) && keepers(&shard) == [E]);
 }
 
 #[test]

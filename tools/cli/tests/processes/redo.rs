@@ -42,7 +42,8 @@ fn a_node_that_has_rejoined_after_a_mistake_still_has_what_that_lost() {
         fs::read_to_string(cluster.dir().join("lost.json")).unwrap().contains("114,105,118,97,108")
     };
     assert!(has_rival());
-    succeeds(&cluster, "erase rival --yes");
+    assert_says(&succeeds(&cluster, "erase rival --yes"), "--no-redo --yes");
+    succeeds(&cluster, "salvage --no-redo --yes");
     eventually("the kept files to go", || kept_files(&cluster) == 0);
     assert!(!has_rival());
 }
@@ -57,8 +58,92 @@ fn the_operators_word_frees_the_kept_files_while_the_shards_serve() {
     eventually("the kept files to go", || kept_files(&cluster) == 0);
 }
 
-/// Node 4 was off for a salvage from old disks, with the only copy of the last writes.
+#[test]
+fn a_redo_names_a_disk_that_it_lacks_until_the_operator_says_that_it_is_gone() {
+    let cluster = mistaken();
+    let others = [0, 1, 2, 3];
+    cluster.kill(&others);
+    start(&cluster, &others);
+    await_halt(&cluster);
+    assert_says(&fails(&cluster, "salvage --yes --redo"), "lacked the disk of node 4");
+    cluster.restart(4, &Disk::Empty).unwrap();
+    drop(connect(&cluster, 4));
+    assert_says(&fails(&cluster, "salvage --yes --redo"), "lacked the disk of node 4");
+    succeeds(&cluster, "salvage --yes --redo --despite-missing-disks");
+    heals(&mut connect(&cluster, 0), "GET versioned", "old");
+}
+
+#[test]
+fn an_erasure_costs_a_redo_only_the_erased_keys() {
+    let cluster = mistaken();
+    assert_says(&succeeds(&cluster, "erase rival --yes"), "from before a salvage on node 4");
+    start(&cluster, &[4]);
+    cluster.wait_until_whole().unwrap();
+    assert_says(&succeeds(&cluster, "erase plain --yes"), "from before a salvage on node 4");
+    cut_power(&cluster);
+    is_mended_by(&cluster, "salvage --yes --redo");
+    assert_eq!(ask(&mut connect(&cluster, 0), "EXISTS rival plain"), "0");
+}
+
+#[test]
+fn the_operator_can_give_up_a_disk_before_it_returns() {
+    let cluster = mistaken();
+    assert_says(&succeeds(&cluster, "salvage --no-redo --yes"), "lacked the disk of node 4");
+    succeeds(&cluster, "reset plain anew --version 0 --yes");
+    start(&cluster, &[4]);
+    cluster.wait_until_whole().unwrap();
+    assert_eq!(kept_files(&cluster), 0);
+}
+
+#[test]
+fn a_kept_disk_outlasts_a_rotation_of_keys() {
+    let cluster = rejoined();
+    succeeds(&cluster, "rotate-keys --yes");
+    succeeds(&cluster, "rotate-keys --finish --yes");
+    eventually("the disks to be resealed", || {
+        fails(&cluster, "rotate-keys --forget-disk-keys --yes").contains("--no-redo --yes")
+    });
+    cut_power(&cluster);
+    is_mended_by(&cluster, "salvage --yes --redo");
+}
+
+#[test]
+fn a_retired_nodes_folder_still_serves_a_redo() {
+    for cluster in [mistaken as fn() -> Cluster, rejoined] {
+        let cluster = cluster();
+        let added = cluster.add(&[]).unwrap();
+        start(&cluster, &[added]);
+        assert_says(&succeeds(&cluster, "retire --node 4 --yes"), "Keep that machine's folder");
+        cluster.wait_until_whole().unwrap();
+        let members = [0, 1, 2, 3, added];
+        cluster.kill(&members);
+        start(&cluster, &members);
+        members.into_iter().for_each(|node| drop(connect(&cluster, node)));
+        await_halt(&cluster);
+        assert_says(&fails(&cluster, "salvage --yes --redo"), "--disk FOLDER");
+        let with =
+            |node| format!("salvage --yes --redo --disk {}", cluster.node_dir(node).display());
+        assert_says(&fails(&cluster, &with(3)), "no salvage is known to have lacked");
+        is_mended_by(&cluster, &with(4));
+    }
+}
+
+fn is_mended_by(cluster: &Cluster, redo: &str) {
+    succeeds(cluster, redo);
+    heals(&mut connect(cluster, 0), "GET versioned", "current");
+    assert_eq!(ask(&mut connect(cluster, 0), "GET deleted"), "LOST");
+}
+
 fn rejoined() -> Cluster {
+    let cluster = mistaken();
+    start(&cluster, &[4]);
+    cluster.wait_until_whole().unwrap();
+    heals(&mut connect(&cluster, 4), "GET versioned", "old");
+    cluster
+}
+
+/// Node 4 was off for a salvage from old disks, with the only copy of the last writes. It still is.
+fn mistaken() -> Cluster {
     let cluster = launch();
     cluster.kill(&[0]);
     for command in
@@ -78,9 +163,6 @@ fn rejoined() -> Cluster {
         .for_each(|(node, it)| cluster.restart(node, &it).unwrap());
     await_halt(&cluster);
     succeeds(&cluster, "salvage --yes");
-    start(&cluster, &[4]);
-    cluster.wait_until_whole().unwrap();
-    heals(&mut connect(&cluster, 4), "GET versioned", "old");
     cluster
 }
 

@@ -29,7 +29,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revocation::confirm_manifest;
-use crate::{Consent, replace, words};
+use crate::{Consent, redo, replace, words};
 
 const INTENT: &str = "moves.json";
 /// An emptied node goes on coordinating for this long, while clients reload their slot maps.
@@ -140,6 +140,7 @@ impl Operation<'_> {
             });
             anyhow!("{why}.{}\nNothing was changed.", advice.unwrap_or_default())
         })?;
+        self.spare_kept_disks(&plan.routes)?;
         let is_renaming = self.manifest != *self.fleet.folder().manifest;
         let has_moves = preview::show(&self.fleet.survey, &plan, &self.intent);
         if is_renaming {
@@ -267,6 +268,20 @@ impl Operation<'_> {
             println!("Passed over, for lack of room under --max-memory: {nodes}.");
         }
         Ok(plan)
+    }
+
+    /// A node that is being retired leaves its folder behind, with all that it has kept.
+    fn spare_kept_disks(&self, routes: &[Vec<Side>]) -> anyhow::Result<()> {
+        let (survey, ledgers, leaving) =
+            (&self.fleet.survey, self.ledgers.shards(), &self.intent.leaving);
+        let loses = |shard, node| {
+            let mut sides = routes[usize::from(shard)].iter();
+            !leaving.contains(&node) && sides.any(|it| !it.replicas().contains(&node))
+        };
+        redo::refuse_to_drop_kept(survey, ledgers, "these moves would put out of reach", loses)
+            .map_err(|refusal| anyhow!("{refusal}.\nNothing was changed."))?;
+        leaving.iter().for_each(|&node| redo::advise_keeping_folder(survey, ledgers, node));
+        Ok(())
     }
 
     fn make_moves(&mut self, routes: Vec<Vec<Side>>) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use pawl_core::{NodeId, Report, ShardId};
 use pawl_operator_core::{Goal, Mistakes, Notes, Procedure, SalvageChoices};
 
 use super::{Args, OtherHistory, PATIENCE, dating, missing, report};
+use crate::brought::Brought;
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};
 use crate::fleet::Fleet;
 use crate::histories::Histories;
@@ -31,6 +32,7 @@ struct Attempts<'a> {
     notes: &'a Notes,
     args: &'a Args,
     choices: SalvageChoices,
+    brought: Brought,
     left: Vec<ShardId>,
     withheld: Withheld,
     /// As of the last report.
@@ -73,10 +75,12 @@ pub fn run(
         keep_other_history: args.other_history.map(|it| it == OtherHistory::Keep),
         accept_loss: args.accept_loss || args.consent.only_reports(),
         revive_deleted: args.revive_deleted,
+        despite_missing_disks: args.despite_missing_disks,
     };
+    let brought = Brought::read(&args.disks, fleet.folder(), ledgers.shards())?;
     let (shown, withheld, unsteady) = (fleet.survey.clone(), Withheld::default(), Vec::new());
     let mut attempts =
-        Attempts { fleet, ledgers, notes, args, choices, left, withheld, shown, unsteady };
+        Attempts { fleet, ledgers, notes, args, choices, brought, left, withheld, shown, unsteady };
     let mut count = 0;
     loop {
         count += 1;
@@ -130,7 +134,7 @@ impl Attempts<'_> {
         dating::show(shown, ledgers, notes, left);
         report::show_other_history(shown, ledgers, left, args.other_history);
         report::show_assumptions(shown, ledgers, notes, left);
-        objections::refuse_if_any(fleet, ledgers, notes, left, *choices)?;
+        objections::refuse_if_any(fleet, ledgers, notes, left, *choices, &self.brought)?;
         if !args.revive_revoked {
             history::refuse_if_revocations_are_lost(fleet)?;
         }
@@ -149,7 +153,7 @@ impl Attempts<'_> {
                 return Ok(Ending::Done);
             }
         }
-        let disputes = redo::compare(fleet, ledgers, left, *choices)?;
+        let disputes = redo::compare(fleet, ledgers, left, *choices, &self.brought)?;
         let also = if revives { ", and revive those writes" } else { "" };
         if !args.consent.ask(&format!("salvage on that assumption{also}"))? {
             return Ok(Ending::OnlyReported);

@@ -56,6 +56,13 @@ pub struct Args {
     /// needs to know gives the ballots
     #[arg(long, requires = "redo", value_name = "BALLOT")]
     pub since: Option<Epoch>,
+    /// With --redo, also compare the disk in this node's folder, which a salvage lacked. That is for a machine that has
+    /// since been replaced or retired. It may be repeated
+    #[arg(long = "disk", requires = "redo", value_name = "FOLDER")]
+    pub disks: Vec<PathBuf>,
+    /// With --redo, go on without the disks that a salvage lacked and that are still missing, and give up their writes
+    #[arg(long, requires = "redo")]
+    pub despite_missing_disks: bool,
     /// The last salvage was right, or was a restore, so leave out the disks from before it, and delete the
     /// files that were kept for --redo. That also works while the shards serve
     #[arg(long, conflicts_with = "redo")]
@@ -135,7 +142,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             println!("But {reason}. {remedy}");
         }
         if args.no_redo {
-            redo::discard_kept(&mut fleet, &ledgers, &args.shards, &args.consent)?;
+            redo::discard_kept(&mut fleet, &mut ledgers, &args.shards, &args.consent)?;
         }
         return Ok(());
     }

@@ -21,6 +21,7 @@ fn serving(lost: u64, fingerprint: u128) -> Report {
         keeping: Default::default(),
         has_kept: false,
         has_kept_unread: false,
+        has_unread_files: false,
         outcomes: None,
         is_disk_behind: false,
         disk_progress: Default::default(),

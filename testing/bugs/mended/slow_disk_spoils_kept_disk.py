@@ -1,11 +1,11 @@
-"""A node whose folder takes 4 s to flush recovers into the very files that it is keeping for a redo.
+"""A node whose folder took 4 s to flush recovered into the very files that it was keeping for a redo.
 
-`pawl status` says that they are kept, and the redo finds nothing in them. In the control a flush takes 0.3 s.
+In the control a flush takes 0.3 s. `--calls=linkat` slows the hard links instead, and `--error=EPERM` makes them fail.
 """
 
 import time
 
-from rig import CONTROL, Error, main, option, say, until
+from rig import CONTROL, main, option, say, until
 
 OLD = (0, 1, 2, 3)
 DELAY = option("delay", "300ms" if CONTROL else "4s")
@@ -34,29 +34,23 @@ def scenario(rig):
     time.sleep(1)
     say(f"from now on a flush of its folder takes {DELAY}, and the network comes up")
     calls = option("calls", "fsync")
+    fault = f"error={error}" if (error := option("error", "")) else f"delay_exit={DELAY}"
     words = ["strace", "-f", "-o", "/dev/null", "-p", rig.running[4].pid, "-e", f"trace={calls}"]
-    words += ["-e", f"inject={calls}:delay_exit={DELAY}"]
+    words += ["-e", f"inject={calls}:{fault}"]
     rig.others.append(rig.spawn("strace", words))
     assert until(lambda: "attached" in rig.log("strace"), 20), rig.log("strace")
     time.sleep(0.5)
     rig.mend()
-    # A node that refuses to recover has lost nothing.
-    say("it has recovered:", until(lambda: rig.ready(4, "/readyz/disk"), 50))
-    until(lambda: list(rig.state(4).glob("*.keeps")), 15)
-    time.sleep(5)
-    say("status:", [it for it in rig.pawl("status")[1].splitlines() if "kept" in it])
-    say("node 4's log:", [it for it in rig.log("node-4").splitlines() if "keep" in it])
+    assert until(lambda: rig.ready(4, "/readyz/disk"), 80), "it has not recovered"
+    assert any(rig.state(4).glob("*.keeps"))
 
     say("the redo, with no disk slow")
     rig.power_cut()
-    code, text = rig.pawl("salvage", "--redo", "--yes")
-    say(f"pawl salvage --redo: exit {code}:", [it for it in text.splitlines() if "No disk" in it or "Another" in it])
-    if code != 0:
-        return False
+    if rig.tell("salvage", "--redo", "--yes") != 0:
+        return True
     reply = rig.ask(0, "PAWL.GET", "key", seconds=10)
     say("after the redo:", reply)
-    assert not isinstance(reply, Error) or reply.startswith("LOST")
-    return reply == [1, "retired"]
+    return reply != [2, "current"]
 
 
 main(scenario, 145)

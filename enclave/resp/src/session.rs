@@ -651,7 +651,7 @@ impl Session {
         let is_password_checked = self.is_password_checked.take();
         let Some(command) = Command::named(name) else {
             self.await_empty_pipeline()?;
-            return Err(self.refuse_unknown(name).into());
+            return Ok(self.answer_unknown(name, is_alone, out)?);
         };
         self.connection.library.on_command(name, command.verb);
         if server.isolation() == Isolation::Total || self.turned_away.is_some() {
@@ -865,20 +865,31 @@ impl Session {
         if self.pipeline.is_empty() { Ok(()) } else { Err(NotRun::Yet) }
     }
 
-    fn refuse_unknown(&mut self, name: &[u8]) -> Refusal {
+    /// A client that sends `MULTI` alone reads the reply before it goes on. Any other is answered as Redis answers a
+    /// transaction that it cannot run, since go-redis would leave the other replies for its next commands to read.
+    fn answer_unknown(
+        &mut self,
+        name: &[u8],
+        is_alone: bool,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Refusal> {
         if is(name, "MULTI") {
             self.connection.inside_multi = true;
-            return Refusal::Multi;
+            if is_alone {
+                return Err(Refusal::Multi);
+            }
+            self.connection.replies(out).ok();
+            return Ok(());
         }
         let ends_multi = is(name, "EXEC") || is(name, "DISCARD");
         if ends_multi && mem::take(&mut self.connection.inside_multi) {
-            return Refusal::AfterMulti;
+            return Err(Refusal::AfterMulti);
         }
-        Refusal::unknown(name)
+        Err(Refusal::unknown(name))
     }
 
-    /// Libraries send a whole transaction before they read that `MULTI` was refused, and others go on
-    /// although they have read it. So nothing is written until it ends. A client that will never send
+    /// Libraries send a whole transaction before they read any reply, and others go on
+    /// although `MULTI` was refused. So nothing is written until it ends. A client that will never send
     /// `EXEC` may still read, one command at a time.
     fn check_multi(&self, command: &Command, is_alone: bool) -> Result<(), Refusal> {
         let leaves = matches!(command.verb, Verb::Local(Local::Quit | Local::Reset));

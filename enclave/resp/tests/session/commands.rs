@@ -117,10 +117,22 @@ fn what_a_register_cannot_do_is_refused() {
 fn nothing_in_a_transaction_is_written() {
     let mut client = Client::new();
     let replies = client.ask("MULTI;GET a;SET a 1;EXEC");
-    assert!(replies.lines().all(|line| line.starts_with('-')), "{replies}");
+    let words = Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next()));
+    assert_eq!(words, ["+OK", "-ERR", "-ERR", "-EXECABORT"]);
     client.expect(&[("MULTI", "-ERR"), ("SET a 1", "-ERR not run"), ("EXEC", "-EXECABORT")]);
     assert!(client.node.registers.is_empty());
     client.expect(&[("SET a 1", "+OK")]);
+}
+
+/// go-redis reads no further once `MULTI` is refused, and uses the connection again.
+#[test]
+fn a_transaction_whose_rest_is_on_its_way_is_not_refused_at_its_multi() {
+    let (mut client, sent) = (Client::new(), encode("MULTI;SET a 1;EXEC"));
+    let (start, rest) = sent.split_at(encode("MULTI").len() + 1);
+    client.send(start);
+    assert_eq!(client.settle(), "+OK\r\n");
+    client.send(rest);
+    assert!(client.settle().contains("-EXECABORT") && client.node.registers.is_empty());
 }
 
 #[test]

@@ -35,4 +35,4 @@ too, since a cluster client's connection looks like any other. So the bars stay,
 - redis-py paused when only its first command had arrived. That [has been mended since](bug-lone-refusal-sent-again.md).
 - An unknown library's pipeline runs for over 2.8 s. `a_bar_reaches_the_end_of_any_pipeline_of_an_unknown_library` in [ordering.rs](../enclave/resp/tests/session/ordering.rs) is expected to fail.
 - A slot map that changes [sends two commands of one pipeline to two nodes](bug-new-map-splits-a-pipeline.md#what-no-server-can-mend).
-- ioredis sends `PAWL.SET` to a random node, and a read to the key's own. The read may arrive first, and is then the same as one that was sent first. `test_ioredis_keeps_a_read_behind_a_versioned_write` in [test_pipelines.py](../testing/clients/test_pipelines.py) is expected to fail.
+- ioredis sends `PAWL.SET` to a random node, and a read to the key's own. The read may arrive first, and is then the same as one that was sent first. That [has been mended since](bug-ioredis-read-overtakes.md).

@@ -1,7 +1,7 @@
 # A slot map with one primary, and a tab for every client
 
 **The problem.** A cluster client can get [a multiple of `DBSIZE`](bug-cluster-client-sums-dbsize.md). ioredis can have [a read overtake a `PAWL.SET`](bug-bar-ends-at-the-wrong-place.md#what-no-server-can-mend). And a client that gives no sign of its library can [send a refused command again](bug-lone-refusal-sent-again.md), after later ones.
-[The check of the proofs](proofs-checked.md) left two fixes to try. [One patch](patches/one-primary-and-tabs.patch) has both, and neither was kept.
+[The check of the proofs](proofs-checked.md) left two fixes to try. [One patch](patches/one-primary-and-tabs.patch) has both, and neither was kept. ioredis [has since been given](bug-ioredis-read-overtakes.md) the first.
 
 ## One primary
 

@@ -47,25 +47,26 @@ def impostor(authority, secure):
 
 
 @pytest.fixture
-def misdirected(authority, tmp_path):
-    """A cluster whose slot map names an impostor in place of node 1, and that impostor."""
+def misdirected(authority, tmp_path, request):
+    """A cluster whose slot map names an impostor in place of node 1, or else of node 0, and that impostor."""
+    victim = getattr(request, "param", 1)
     cluster = Cluster(tmp_path, secure=True)
     impostor = Impostor(authority, cluster)
     for file in cluster.dir.glob("node-*/addresses.toml"):
         listen, nodes = file.read_text().split("[[nodes]]", 1)
-        nodes = nodes.replace(f"127.0.0.1:{cluster.ports[1]}", impostor.address)
+        nodes = nodes.replace(f"127.0.0.1:{cluster.ports[victim]}", impostor.address)
         file.write_text(f"{listen}[[nodes]]{nodes}")
     with cluster:
         # A node leaves a peer out of its map until their link is up.
         deadline = time.monotonic() + 20
-        while str(impostor.port) not in slot_map(cluster):
+        while str(impostor.port) not in slot_map(cluster, 1 - victim):
             assert time.monotonic() < deadline, "the slot map does not name the impostor"
             time.sleep(0.1)
         yield cluster, impostor
 
 
-def slot_map(cluster):
-    return run("redis-cli", "-p", cluster.ports[0], *cluster.login(), "CLUSTER", "SLOTS").split()
+def slot_map(cluster, informant=0):
+    return run("redis-cli", "-p", cluster.ports[informant], *cluster.login(), "CLUSTER", "SLOTS").split()
 
 
 @contextmanager
@@ -106,10 +107,12 @@ def test_a_library_that_dials_the_impostor(secure, impostor, library, mode):
         impostor.wait_for_client()
 
 
+@pytest.mark.parametrize("misdirected", [0], indirect=True)
 @pytest.mark.parametrize("library", TLS_LIBRARIES)
 def test_a_library_that_follows_the_slot_map(misdirected, library):
+    """Node 0 is the one that every library's map gives slots to."""
     cluster, impostor = misdirected
-    with refused(impostor), Driver(library, cluster, "cluster", ports=cluster.ports[:1]) as send:
+    with refused(impostor), Driver(library, cluster, "cluster", ports=cluster.ports[1:2]) as send:
         for key in KEYS:
             send.submit("GET", key)
         impostor.wait_for_client()

@@ -155,12 +155,9 @@ def test_nor_does_it_when_each_command_is_sent_again_by_itself(tmp_path, key, pa
         assert json.loads(again.stdout.splitlines()[-1]) == [["OK", "new"]] * 3
 
 
-sent_to_any_node = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-bar-ends-at-the-wrong-place.md")
-
-
-@pytest.mark.parametrize("form", ["SET", pytest.param("PAWL.SET", marks=sent_to_any_node)])
+@pytest.mark.parametrize("form", ["SET", "PAWL.SET"])
 def test_ioredis_keeps_a_read_behind_a_versioned_write(insecure, key, form):
-    """It does not know the key of PAWL.SET, and sends that to any node. No fault is needed."""
+    """It does not know the key of PAWL.SET, and sends that to any primary of its map."""
     command = ["node", DRIVERS / "ioredis_rotations.mjs", str(insecure.ports[0]), key, form]
     assert subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=120).stdout == b"in order\n"
 

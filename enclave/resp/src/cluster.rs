@@ -2,7 +2,7 @@
 //!
 //! Any node serves any key, so the map is only advice on which node holds a copy, and no client
 //! is ever redirected. Every node appears as a primary and none as a replica, because the
-//! libraries keep one role for each address.
+//! libraries keep one role for each address. Only [ioredis](put_one_primary) is told otherwise.
 
 use std::fmt::Write;
 
@@ -20,6 +20,7 @@ fn asks_for_map(arguments: &[&[u8]]) -> bool {
 
 pub fn answer(
     arguments: &[&[u8]],
+    client_name: &str,
     server: &impl Server,
     replies: &mut Replies,
 ) -> Result<(), Refusal> {
@@ -35,6 +36,12 @@ pub fn answer(
     match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
         _ if asks_for_map(arguments) && server.isolation() != Isolation::None => {
             return Err(Refusal::CutOff);
+        }
+        (b"SLOTS", [])
+            if let Identity::Node(node) = identity
+                && client_name.starts_with("ioredis-cluster(") =>
+        {
+            put_one_primary(node, replies)
         }
         (b"SLOTS", []) => put_slots(&map(), replies),
         (b"SHARDS", []) => put_shards(&map(), server.access().is_some(), replies),
@@ -137,6 +144,22 @@ fn put_slots(primaries: &[Primary], replies: &mut Replies) {
     for ((first, last), primary) in ranges {
         replies.array(3).integer(first).integer(last);
         replies.array(3).bulk(&primary.host).integer(primary.port).bulk(&primary.name);
+    }
+}
+
+/// ioredis does not know which argument of a `PAWL.` command is its key, and sends it to any primary. With several,
+/// a read would overtake the write before it. It names the connection on which it asks for the map, as does iovalkey.
+///
+/// It needs other nodes to ask when that one dies. They are replicas of an empty range, so that no setting sends them reads.
+fn put_one_primary(server: &dyn Topology, replies: &mut Replies) {
+    let mut live = primaries(server);
+    live.sort_by_key(|it| (it.ranges.is_empty(), server.is_last_resort(it.node)));
+    replies.array(2);
+    for (first, nodes) in [(0, &live[..1]), (SLOTS, &live[..])] {
+        replies.array(2 + nodes.len()).integer(first).integer(SLOTS - 1);
+        for Primary { host, port, name, .. } in nodes {
+            replies.array(3).bulk(host).integer(*port).bulk(name);
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub struct Connection {
     pub labels: Box<Labels>,
     protocol: Protocol,
     pub login: Login,
-    /// From a refused `MULTI` to its `EXEC` or `DISCARD`.
+    /// From a `MULTI` to its `EXEC` or `DISCARD`.
     pub inside_multi: bool,
     pub library: Library,
     /// More than one command has begun to arrive since the connection was last idle, with nothing unread.
@@ -95,7 +95,7 @@ impl Connection {
             (Local::Role, _) => _ = replies.array(3).bulk("master").integer(0).array(0),
             (Local::Acl, [word]) if is(word, "WHOAMI") => _ = replies.bulk(self.login.user()),
             (Local::Acl, _) => return Err(Refusal::unknown_subcommand(arguments[0])),
-            (Local::Cluster, _) => cluster::answer(arguments, server, replies)?,
+            (Local::Cluster, _) => cluster::answer(arguments, &self.labels.name, server, replies)?,
             (Local::Command, _) => command::describe(arguments, replies)?,
         }
         Ok(())

@@ -11,9 +11,10 @@ const redisOptions = {
   socketTimeout: 3000,
 };
 const client = target.cluster
-  ? new Cluster(nodes, { redisOptions, retryDelayOnFailover: 0 })
-  : new Redis({ ...nodes[0], ...redisOptions });
+  ? new Cluster(nodes, { redisOptions, enableOfflineQueue: false, retryDelayOnFailover: 0 })
+  : new Redis({ ...nodes[0], ...redisOptions, enableOfflineQueue: false });
 client.on("-node", () => client.refreshSlotsCache());
 client.on("error", (error) => console.error(error.message));
+await new Promise((resolve) => client.once("ready", resolve));
 
 await serve(([name, ...args]) => client.call(name.toLowerCase(), ...args));

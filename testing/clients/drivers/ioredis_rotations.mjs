@@ -3,7 +3,7 @@
 import { Cluster } from "ioredis";
 
 const [port, key, command] = process.argv.slice(2);
-const client = new Cluster([{ host: "127.0.0.1", port }]);
+const client = new Cluster([{ host: "127.0.0.1", port }], { scaleReads: "all" });
 client.on("error", (error) => console.error(error.message));
 
 const rotate = (version) =>

@@ -27,6 +27,16 @@ fn every_slot_is_given_to_a_live_replica_and_every_live_replica_gets_some() {
 }
 
 #[test]
+fn ioredis_is_given_one_primary_which_is_the_first_node_that_is_well() {
+    for (dead, rebuilding, first) in [(vec![], vec![], 0), (vec![0], vec![1], 2)] {
+        let mut client = Client::new();
+        (client.node.dead, client.node.rebuilding) = (dead, rebuilding);
+        client.expect(&[("CLIENT SETNAME ioredis-cluster(refresher):app", "+OK")]);
+        assert_eq!(BTreeSet::from_iter(owners(&mut client)), [first].into());
+    }
+}
+
+#[test]
 fn a_slot_moves_only_when_its_own_node_goes_and_the_others_share_that_nodes_slots() {
     let mut client = Client::new();
     client.node.memberships = vec![counted(&[0, 1, 2, 3, 4]); 20];
@@ -103,12 +113,14 @@ fn owners(client: &mut Client) -> Vec<NodeId> {
     let reply = client.ask("CLUSTER SLOTS");
     let mut owners = Vec::new();
     for range in items(parse_reply(reply.as_bytes()).unwrap().unwrap().0) {
-        let [Reply::Integer(first), Reply::Integer(last), node] = &Vec::from_iter(items(range))[..]
+        let [Reply::Integer(first), Reply::Integer(last), node, others @ ..] =
+            &Vec::from_iter(items(range))[..]
         else {
             panic!("not a range")
         };
         let Some(Reply::Integer(port)) = items(node.clone()).nth(1) else { panic!("no port") };
         assert_eq!(*first as usize, owners.len());
+        assert!(others.is_empty() || first > last, "a slot has a replica");
         owners.resize(*last as usize + 1, port as NodeId - 7000);
     }
     assert_eq!(owners.len(), SLOTS);

@@ -10,6 +10,6 @@
 
 A proxy could do without ages, and allow only eras that it had seen before the connection came. An idle proxy would then refuse a new connection's first write after every reset, with no fault.
 
-**What is left.** A clock that errs by a large part of a second, within the second after a reset, can admit a connection from just before it.
+**What is left.** A clock that errs by a large part of a second, within the second after a reset, can admit a connection from just before it. [That has since been mended](bug-fast-clock-dates-an-era.md), by doing without ages.
 
-**The tests.** [`old_connection_outlives_its_era.py`](../testing/bugs/mended/old_connection_outlives_its_era.py), and `the_age_that_a_node_gives_for_an_era_is_short_and_within_its_uptime`.
+**The tests.** [`old_connection_outlives_its_era.py`](../testing/bugs/mended/old_connection_outlives_its_era.py).

@@ -47,6 +47,9 @@ pub struct Ledger {
     /// The operator has allowed the next opening to be a restore. A command that is run again need not say so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_restoring: bool,
+    /// As it caught up, a member had stamped the last epoch. An `init` only counts, so its number does not show that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_seen_stamps: bool,
     /// A reset whose record may be on some disk. Every gathering adds it, until one is vouched for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) reset: Option<StoredRecord>,
@@ -149,6 +152,7 @@ impl Ledger {
         *self = Ledger {
             ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot)),
             vouch: (epoch > 0).then_some(vouch),
+            has_seen_stamps: epoch > 0 && highest(|it| it.disk_epoch) == epoch,
             // The last may have been under way when the copy was made.
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
             past_resets: std::mem::take(&mut self.past_resets),
@@ -225,7 +229,8 @@ impl Ledger {
         let took_part =
             |it: &&Vouch| member.is_none_or(|node| it.members.iter().any(|it| it.0 == node));
         let last = self.vouch.as_ref().filter(took_part).map(|_| self.last_opened());
-        last.filter(|&it| it > LAST_COUNTED_EPOCH).unwrap_or_else(|| self.past.last_opened(member))
+        last.filter(|&it| it > LAST_COUNTED_EPOCH || self.has_seen_stamps)
+            .unwrap_or_else(|| self.past.last_opened(member))
     }
 
     /// The last epoch whose opening state this member holds. Its vouch may never have arrived.

@@ -44,7 +44,7 @@ class Gate:
                 self.carry(near, far)
 
     def carry(self, source, sink):
-        while data := source.recv(1 << 16):
+        while (data := source.recv(1 << 16)) and not self.outage:
             sink.sendall(data)
         sink.shutdown(socket.SHUT_RDWR)
 

@@ -62,7 +62,7 @@ def scenario(rig):
         for client in clients.values():
             client.sock.settimeout(0.01)
             with suppress(TimeoutError):
-                assert not client.sock.recv(99) or CONTROL, "the write was not held"
+                assert client.sock.recv(999).startswith(b"-") or CONTROL, "the write was not held"
             way(client)
         for key, (_, _, new, _) in cases.items():
             run(key, new)

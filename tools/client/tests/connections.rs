@@ -245,8 +245,9 @@ async fn a_client_with_no_folder_keeps_to_the_cluster_that_it_met_first() {
         stream.write_all(&welcome_of(cluster)).await.unwrap();
         stream
     };
-    let (client, _) = tokio::join!(Client::connect(config), async { drop(welcome(Some(1)).await) });
+    let (client, first) = tokio::join!(Client::connect(config), welcome(Some(1)));
     let client = client.unwrap();
+    drop(first);
     for stranger in [Some(2), None, Some(2), None] {
         assert!(is_closed_within(&mut welcome(stranger).await, PATIENCE).await);
         assert_eq!(client.stats().connected, 0);

@@ -54,7 +54,7 @@ fn a_listing_waits_by_its_nodes_clock() {
     pawl_sim::simulate(109_148, false);
 }
 
-/// See journal/suites-of-0.5.0.md.
+/// See journal/bug-ended-generation-joins-later-epoch.md.
 #[test]
 fn a_process_of_an_ended_generation_joins_no_later_epoch() {
     pawl_sim::simulate(41_939, false);

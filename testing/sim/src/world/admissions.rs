@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pawl_core::{
     Cell, Cells, CrashVector, Defence, Epoch, Message, Micros, NodeId, OwnProcess, ProcessId,
-    ProcessNumber, ProcessReport, ProcessState, RackId, RoundId, Snapshot, TICK, Voter,
+    ProcessNumber, ProcessReport, ProcessState, RackId, RoundId, ShardId, Snapshot, TICK, Voter,
 };
 use pawl_operator_core::Goal;
 
@@ -33,6 +33,8 @@ pub struct Admissions {
     renumbered: Option<u64>,
     /// The first manifest of the latest generation.
     pub generation_began: usize,
+    /// That of each epoch's members.
+    pub generations: BTreeMap<(ShardId, Epoch), Epoch>,
     /// Some generation has begun while an epoch was open.
     pub has_hidden_epochs: bool,
 }

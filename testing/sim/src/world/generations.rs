@@ -1,6 +1,8 @@
 //! Generations that begin while some epoch is open, as after a power cut in a stop or a resume.
 
-use pawl_core::{NodeId, ShardId};
+use std::sync::Arc;
+
+use pawl_core::{Defence, Epoch, NodeId, ShardId, Snapshot};
 use pawl_operator_core::{Goal, may_begin_generation};
 
 use super::World;
@@ -45,6 +47,17 @@ impl World {
         let next = cells.with_new_generation(&self.process_reports(), 0);
         self.admissions.generation_began = self.manifests.len();
         self.issue_cells(next);
+    }
+
+    /// No check could keep such members from missing each other's writes.
+    pub fn assert_epoch_has_one_generation(&mut self, id: NodeId, shard: ShardId, epoch: Epoch) {
+        let process = self.machines[usize::from(id)].node.cell_state.known();
+        let is_checked =
+            |it: &&Arc<Snapshot>| it.is_admitted && it.cells.defence != Defence::TrustSingleCopies;
+        if let Some(own) = process.filter(is_checked).map(|it| it.own.generation()) {
+            let first = *self.admissions.generations.entry((shard, epoch)).or_insert(own);
+            assert_eq!(own, first, "node {id} has joined an epoch of another generation");
+        }
     }
 
     /// A salvage has the operator's word that no node runs twice, and that no running process has been replaced.

@@ -320,6 +320,9 @@ impl World {
                 self.coverage.hit(Mark::LeftBehind);
             }
             assert!(after.lost == 0, "node {id} has a bare tag");
+            if let Some(epoch) = after.standing.serving_epoch() {
+                self.assert_epoch_has_one_generation(id, shard, epoch);
+            }
             if before.standing != after.standing {
                 if after.standing.serving_epoch().is_some()
                     && !self.do_replicas_suffice(shard, Some(id))

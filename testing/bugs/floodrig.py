@@ -49,3 +49,4 @@ def write_with_stalls(rig, goes_on):
     replies = write(rig, CONNECTIONS, DEPTH, lambda *_: goes_on(), stalls.start)
     stalls.join()
     say("the load's replies:", replies)
+    assert CONTROL or flag("no-stalls") or replies.get("UNCERTAIN"), "no write was left half stored"

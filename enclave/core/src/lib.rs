@@ -103,7 +103,9 @@ pub use protocol::stored::{RecordReader, RecordWriter, Run, StoredRecord};
 pub use protocol::turn::{Claim, Dates, MOST_CLOCK_ERROR, Subject, TURN_LEASE, Turns};
 pub use protocol::unique::{Incarnation, RoundId};
 pub use protocol::voters::Voters;
-pub use replica::{Cache, KeptDisk, PageDraft, Quota, Replica, Response, Scan, ScanPosition};
+pub use replica::{
+    Cache, KeptDisk, PageDraft, Quota, Quotas, Replica, Response, Scan, ScanPosition,
+};
 #[cfg(feature = "fuzzing")]
 pub use table::check_table;
 #[cfg(debug_assertions)]

@@ -2,6 +2,7 @@
 
 use std::num::NonZero;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -87,12 +88,17 @@ pub(crate) fn return_free_memory(quota_bytes: u64) -> ! {
 
 /// An event loop keeps the buffers and the pages of its busiest moment for as long as it is idle. So once a load,
 /// an erasure or a move has changed the data by an eighth, each is told to let go, until that change has ended.
+/// The same follows an overload.
 pub(crate) fn release_after_bursts(node: &Node) -> ! {
-    let (mut settled_bytes, mut last_bytes) = (0u64, 0u64);
+    let (mut settled_bytes, mut last_bytes, mut was_short) = (0u64, 0u64, false);
     loop {
         thread::sleep(RELEASE_INTERVAL);
         let bytes = node.view.read().usage_with(&[]).memory_bytes();
-        if bytes.abs_diff(settled_bytes) > settled_bytes / 8 {
+        let is_short = node.shards.memory.was_short.swap(false, Relaxed);
+        if std::mem::replace(&mut was_short, is_short)
+            || is_short
+            || bytes.abs_diff(settled_bytes) > settled_bytes / 8
+        {
             node.mailboxes().for_each(|mailbox| mailbox.post(Mail::ReleaseMemory));
             if bytes.abs_diff(last_bytes) <= bytes / 1024 {
                 settled_bytes = bytes;

@@ -39,6 +39,11 @@ pub trait Server {
         false
     }
 
+    /// If not, a connection that has a command under way begins no other read, or no other write.
+    fn has_memory_to_spare(&self, _for_a_write: bool) -> bool {
+        true
+    }
+
     /// Whether the server is stopping, and could not finish another command on registers before it exits.
     /// Those that have not started are then refused, so that all that have been read are answered.
     fn is_out_of_time(&self) -> bool {

@@ -13,7 +13,7 @@ const PATIENCE: Micros = pawl_core::HEALING;
 const SETTLING: Micros = PATIENCE / 20;
 
 pub struct SlowClients {
-    budget_bytes: usize,
+    pub budget_bytes: usize,
     /// When each last made progress, and its slot.
     queue: BTreeSet<(Micros, usize)>,
     /// Those that have left the queue until their next turn. They go only if nobody else can.

@@ -114,6 +114,12 @@ impl Batch<&[u8]> {
     }
 }
 
+impl Batch<Box<[u8]>> {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
 impl Decoder {
     #[inline]
     pub fn unpack(

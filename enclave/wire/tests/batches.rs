@@ -71,8 +71,13 @@ impl Dice {
                 Request::Query { key, version, size_bytes, prepare }
             }
             3 => {
-                let parents = [Parent::Unknown, Parent::None, Parent::Record(self.proposal())];
-                let parent = parents[self.word() as usize % 3];
+                let parents = [
+                    Parent::Unknown,
+                    Parent::None,
+                    Parent::Record(self.proposal()),
+                    Parent::Repeated(self.proposal()),
+                ];
+                let parent = parents[self.word() as usize % 4];
                 Request::Store { epoch, record: self.record(), parent, limits: self.limits() }
             }
             _ => {

@@ -71,12 +71,13 @@ impl Batch {
         self.writes().all(Write::is_blind)
     }
 
-    /// The most that the new record can take.
+    /// The most that the new record can take, or 0 if it only finishes another's.
     pub fn size_bytes(&self) -> u32 {
         match self.leader().map(|(_, write)| (&write.key, &write.command)) {
             Some((key, Command::Put(value))) => {
                 Record::size_for(key, value.as_ref().map(Value::as_bytes)) as u32
             }
+            None if self.places == 0 => 0,
             _ => u32::MAX,
         }
     }

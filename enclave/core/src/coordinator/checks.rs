@@ -6,6 +6,8 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use hashbrown::HashSet;
+
 use super::{Coordinator, Shared, Task, Work};
 use crate::cell::tally::{Ordinal, Tally};
 use crate::flow::timing::{INTERVAL, Pacing};
@@ -17,6 +19,8 @@ use crate::{
 
 /// For one cell. Past this, replies are dropped, as a network might drop them.
 const MAX_HELD: usize = 65_536;
+/// A smaller record takes no more room than the rest of its reply.
+const LARGE_BYTES: usize = size_of::<Held>();
 
 #[derive(Clone, Default)]
 pub(super) struct Checks {
@@ -42,6 +46,9 @@ struct Queue {
     requests: Vec<(NodeId, RoundId, Message)>,
     /// In the order in which they came.
     held: Vec<Held>,
+    /// Who has sent a large record in which round, since a check last passed. While none passes, each task asks again
+    /// and again, and must not hold a copy for each time.
+    large: HashSet<(NodeId, RoundId)>,
 }
 
 #[derive(Clone, Hash)]
@@ -216,7 +223,8 @@ impl Coordinator {
         };
         queue.want(ordinal, now);
         let hint = (from == self.shared.node).then(|| super::read::Hint::of(&answer.1)).flatten();
-        if queue.held.len() < MAX_HELD {
+        let is_large = answer.1.record().is_some_and(|it| it.size_bytes() > LARGE_BYTES);
+        if queue.held.len() < MAX_HELD && (!is_large || queue.large.insert((from, round))) {
             queue.held.push(Held { from, process, round, answer });
         }
         if let (Some(hint), Work::Read(read)) = (hint, &mut task.work) {
@@ -279,6 +287,7 @@ impl Coordinator {
         };
         queue.pacing.on_passed(tally.covers(cell, queue.begun.saturating_sub(1)), now);
         ready.extend(queue.held.extract_if(.., is_covered));
+        queue.large.clear();
         queue.wanted.take_if(|(round, _)| tally.covers(cell, *round) && queue.requests.is_empty());
         ready.drain(..).for_each(|held| self.use_checked(held, now, out));
         self.shared.checks.spare = ready;
@@ -303,6 +312,7 @@ impl Coordinator {
         }
         if is_late {
             queue.held.retain(|it| super::is_awaited(&self.tasks, unique, it.round));
+            queue.large.retain(|it| super::is_awaited(&self.tasks, unique, it.1));
         }
     }
 

@@ -211,6 +211,9 @@ impl Read {
             && self.readings.verdict(membership) != Verdict::TooFew;
         let wants_notaries =
             !is_only_slow && std::mem::replace(&mut self.hedged, true) && !needs_only_a_value;
+        // While this node's own answer waits for a check, the others need not send the value again.
+        let me = context.shared.node;
+        let held = self.at_rest.filter(|_| self.readings.is_empty() && self.awaited.contains(me));
         for &node in if wants_notaries { membership.members() } else { membership.replicas() } {
             let is_vain = match is_only_slow {
                 true => {
@@ -221,7 +224,8 @@ impl Read {
                 false => self.awaited.contains(node) && context.is_on_its_way(node),
             };
             if !is_vain {
-                self.ask(node, self.readings.settled_tag(), context);
+                let have = held.filter(|_| node != me).map(|(tag, _)| tag);
+                self.ask(node, have.unwrap_or(self.readings.settled_tag()), context);
             }
         }
     }

@@ -68,6 +68,10 @@ impl Value {
 }
 
 impl Command {
+    pub fn size_bytes(&self) -> usize {
+        borsh::object_length(self).expect("it is plain data")
+    }
+
     /// Whether a client may send this with that version.
     pub fn is_well_formed(&self, version: u64) -> bool {
         match self {

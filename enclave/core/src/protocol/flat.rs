@@ -159,6 +159,7 @@ impl FlatStream {
                     Parent::Unknown => (0, Proposal::default()),
                     Parent::None => (1, Proposal::default()),
                     Parent::Record(parent) => (2, parent),
+                    Parent::Repeated(parent) => (3, parent),
                 };
                 let head = head(record.size_bytes(), flags, 0);
                 self.put::<11>(STORE, &[&head, &[epoch], &parent.words(), &limits.words()], out);
@@ -233,8 +234,9 @@ fn unpack_request(
     let flag = |place: u16| flags >> place & 1 == 1;
     if kind == STORE {
         let (epoch, parent, limits) = (words.next(), words.proposal(), words.limits());
-        let parent =
-            *[Parent::Unknown, Parent::None, Parent::Record(parent)].get(usize::from(flags))?;
+        let parents =
+            [Parent::Unknown, Parent::None, Parent::Record(parent), Parent::Repeated(parent)];
+        let parent = *parents.get(usize::from(flags))?;
         let record = Record::from_bytes(input.split_off(..length.into())?)?;
         return Some(Request::Store { epoch, record, parent, limits });
     }

@@ -133,6 +133,7 @@ pub enum Request {
     Query {
         key: Key,
         version: u64,
+        /// The most that the new record can take, or 0 if the query is only to finish another's write.
         size_bytes: u32,
         /// `None` if it only asks for the epoch.
         prepare: Option<Prepare>,
@@ -231,7 +232,7 @@ pub enum Refusal {
     Stranded,
     /// The request was meant for another epoch, membership or incarnation.
     Outdated,
-    /// The disk is not keeping up.
+    /// The disk is not keeping up, or there is no memory for it.
     Backlogged,
 }
 
@@ -336,6 +337,15 @@ impl Found {
 }
 
 impl Message {
+    /// Whether it is a store, or an answer with a record. Those are asked for again if they are lost.
+    pub fn carries_a_record(&self) -> bool {
+        match self {
+            Message::Request { request, .. } => matches!(request, Request::Store { .. }),
+            Message::Reply { reply: Ok((_, answer)), .. } => answer.record().is_some(),
+            _ => false,
+        }
+    }
+
     /// The shard whose replica or notary is to receive it. `None` if it is for a coordinator.
     pub fn shard(&self) -> Option<ShardId> {
         match *self {
@@ -391,5 +401,19 @@ impl Message {
                 | Message::Check(_)
                 | Message::Relay(crate::Relay::Write(_))
         )
+    }
+}
+
+impl Answer {
+    /// What a read or a query has found, if the member has sent it.
+    #[inline]
+    pub fn record(&self) -> Option<&Record> {
+        match self {
+            Answer::Read(it) | Answer::AtRest(it, _) => {
+                it.settled.as_ref().or(it.unsettled.as_ref())
+            }
+            Answer::Newest(it) => it.found.record(),
+            _ => None,
+        }
     }
 }

@@ -90,6 +90,24 @@ pub enum Parent {
     /// It is a blind write.
     None,
     Record(Proposal),
+    /// The same, but it only repeats that record's value, so as to outrank a half-stored write with a complete one.
+    Repeated(Proposal),
+}
+
+impl Parent {
+    /// Whether the store brings no new write, and only helps an unsettled register to come to rest.
+    pub(crate) fn only_finishes(self) -> bool {
+        matches!(self, Parent::Unknown | Parent::Repeated(_))
+    }
+
+    pub(crate) fn repeated(self) -> Parent {
+        if let Parent::Record(it) = self { Parent::Repeated(it) } else { self }
+    }
+
+    /// Promises make no difference between the two.
+    pub(crate) fn unrepeated(self) -> Parent {
+        if let Parent::Repeated(it) = self { Parent::Record(it) } else { self }
+    }
 }
 
 impl BorshSerialize for Proposal {

@@ -7,7 +7,6 @@
 
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
-use super::quota::Quota;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
 use crate::flow::timing::is_due;
@@ -88,7 +87,7 @@ impl Serving {
         self.collector.stage = match std::mem::take(&mut self.collector.stage) {
             Stage::Idle => self.begin_scan(context),
             // Its node's next shard is about to grow.
-            _ if can_forget && self.quota == Quota::Spent => {
+            _ if can_forget && self.quota.is_spent() => {
                 self.collector.has_tombstones = true;
                 self.begin_scan(context)
             }

@@ -41,7 +41,7 @@ pub use self::cache::{Cache, KeptDisk};
 pub use self::checkpoint::{Scan, ScanPosition};
 use self::fenced::Fenced;
 use self::logged::Logged;
-pub use self::quota::Quota;
+pub use self::quota::{Quota, Quotas};
 use self::rebuild::Rebuild;
 use self::recovering::{Recovering, keeping_of};
 use self::serving::Serving;
@@ -574,15 +574,29 @@ impl Replica {
 
     /// While set, writes that would take more memory are told that there is no room, and this
     /// member soon stops taking those that the others complete without it.
-    pub fn set_quota(&mut self, quota: Quota) {
+    pub fn set_quota(&mut self, quota: impl Into<Quotas>) {
         if let State::Serving(serving) = &mut self.state {
-            serving.quota = quota;
+            serving.quota = quota.into();
         }
     }
 
-    /// What counts toward the quota.
+    /// What counts toward the quota. A rebuild holds what its disk had and what its peers have.
     pub fn memory_bytes(&self) -> u64 {
-        self.tables().0.usage().memory_bytes()
+        match &self.state {
+            State::Recovering(Recovering { rebuild, .. })
+            | State::Fenced(Fenced { rebuild, .. }) => rebuild.usage_on_disk().memory_bytes(),
+            State::Loading(_) | State::Serving(_) => self.tables().0.usage().memory_bytes(),
+        }
+    }
+
+    /// What a serving member's writes under way take besides.
+    pub fn unsettled_bytes(&self) -> u64 {
+        if let State::Serving(it) = &self.state { it.table.unsettled_bytes() } else { 0 }
+    }
+
+    /// Whether it recovers, and will free what its peers no longer have if it is left to go on.
+    pub fn can_recover(&self) -> bool {
+        matches!(&self.state, State::Recovering(it) if it.is_under_way())
     }
 
     /// Records that have stayed unsettled since the last call, for a coordinator to finish.

@@ -205,7 +205,7 @@ impl Promises {
     /// Says whether a record may be stored and acknowledged. One that has been may be again, since every
     /// higher promise was given with it in sight. To hold a higher record is not enough.
     pub fn accept(&mut self, record: &Record, parent: Parent) -> bool {
-        let (key, tag) = (record.key(), record.tag());
+        let (key, tag, parent) = (record.key(), record.tag(), parent.unrepeated());
         let proposal = Proposal::of(tag, self.epoch);
         let is_a_change = tag.version > 0 || matches!(parent, Parent::Record(_));
         if !is_a_change && self.get(key, tag.version).is_none() {

@@ -115,9 +115,12 @@ impl Rebuild {
             registers += work / SHARING_SPEEDUP;
             if self.cached.range_len(range) > 0 && !self.cached.has_same_tags(&self.proven, range) {
                 let unproven = self.unproven(range);
-                self.on_disk = Some(self.usage_on_disk());
-                self.cached.copy_range(&self.proven, range);
-                unproven.iter().for_each(|record| _ = self.cached.insert(record, true));
+                // To put many back splits the segments, and the two tables then share nothing.
+                if unproven.len() <= self.cached.range_len(range).div_ceil(2) {
+                    self.on_disk = Some(self.usage_on_disk());
+                    self.cached.copy_range(&self.proven, range);
+                    unproven.iter().for_each(|record| _ = self.cached.insert(record, true));
+                }
                 registers += work;
             }
             self.updated_to = range.next();

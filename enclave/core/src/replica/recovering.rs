@@ -53,6 +53,11 @@ impl Recovering {
         matches!(&self.stage, Stage::Copying(witnesses) if witnesses.are_too_few())
     }
 
+    /// Whether it holds both what its disk had and what its peers have, and can go on to free the first.
+    pub fn is_under_way(&self) -> bool {
+        !(self.lacks_witnesses() || matches!(self.stage, Stage::Flushing))
+    }
+
     /// The witnesses so far answered under another membership, and may be no quorum of this one.
     pub fn on_new_membership(&mut self) {
         self.forget_witnesses();

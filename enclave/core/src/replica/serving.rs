@@ -7,7 +7,7 @@ use super::collector::Collector;
 use super::logged::Logged;
 use super::promises::Promises;
 use super::pull::{Arrival, Progress, Puller};
-use super::quota::Quota;
+use super::quota::Quotas;
 use super::rebuild::Rebuild;
 use super::retention::Hold;
 use super::transfer::{Target, Transfer};
@@ -34,7 +34,7 @@ const RECENT_DIGESTS: usize = 4;
 #[repr(C)]
 pub(super) struct Serving {
     epoch: Epoch,
-    pub quota: Quota,
+    pub quota: Quotas,
     /// Only while somebody watches the shard.
     pub feed: Option<Box<Feed>>,
     /// As the vouch gave it, or the members that this one recovered among.
@@ -87,7 +87,7 @@ impl Serving {
             table,
             logged,
             promises: Promises::new(epoch),
-            quota: Quota::default(),
+            quota: Quotas::default(),
             hold: Hold::default(),
             catch_up: None,
             catch_up_at: None,
@@ -155,7 +155,12 @@ impl Serving {
             Request::Query { .. } | Request::Store { .. } if log.is_backlogged() => {
                 return Err(Refusal::Backlogged);
             }
-            Request::Store { ref record, .. } if self.quota.refuses(record, &self.table) => {
+            Request::Query { size_bytes: 1.., .. } if self.quota.is_crowded() => {
+                return Err(Refusal::Backlogged);
+            }
+            Request::Store { ref record, parent, .. }
+                if self.quota.refuses(record, parent, &self.table) =>
+            {
                 return Err(Refusal::Backlogged);
             }
             Request::Read { ref key, have } => match self.table.get(key) {
@@ -321,7 +326,7 @@ impl Serving {
     fn store_limits(&mut self, limits: Limits, me: Me, log: &dyn Log) -> Answer {
         self.promises.limits.raise_to(limits);
         // A limit needs no disk, so its reply must not pass for a sign that the disk works.
-        let lacks_room = self.quota.is_reached() || log.is_backlogged();
+        let lacks_room = self.quota.is_reached() || log.is_backlogged() || self.quota.is_crowded();
         Answer::Stored { incarnation: me.incarnation, lacks_room }
     }
 

@@ -204,8 +204,7 @@ impl Table {
         let (replaced, digests) = (held.map(Register::newest_tag), self.secrets.digests(key, tag));
         let before = held.map(Totals::counts_of).unwrap_or_default();
         let (change, after) = if held.is_some_and(|it| !it.is_settled()) {
-            let unsettled = self.under_way.get_mut(key).expect("a write is under way");
-            unsettled.pending.store(record.clone());
+            let unsettled = self.under_way.store(record);
             let change = std::mem::replace(&mut unsettled.digests, digests) ^ digests;
             (change.unsettled(), Totals::counts_with(record, Some(&unsettled.pending)))
         } else if is_settled || replaced == Some(tag) {

@@ -139,6 +139,12 @@ fn compare(table: &Table, map: &Map, range: HashRange) {
 fn compare_writes_under_way(table: &mut Table, map: &Map, range: HashRange) {
     let expected = map.values().filter_map(|it| it.unsettled.values().last().cloned());
     assert_eq!(table.select_unsettled(|_| true), Vec::from_iter(expected));
+    let bytes_of = |it: &Plain| {
+        let records = it.unsettled.values().chain(&it.settled).map(Record::size_bytes);
+        (super::under_way::ENTRY_BYTES + records.sum::<usize>()) as u64
+    };
+    let under_way = map.values().filter(|it| !it.unsettled.is_empty());
+    assert_eq!(table.unsettled_bytes(), under_way.map(bytes_of).sum::<u64>());
     let mut part = table.share([range.positions()]);
     assert!(part.range(range).map(Plain::of).eq(table.range(range).map(Plain::of)));
     assert_eq!(part.select_unsettled(|_| true).len(), part.totals().unsettled as usize);

@@ -157,6 +157,12 @@ impl Pending {
         self.settled.as_ref()
     }
 
+    /// The memory of its records, which are all beside the copy of the newest in the table's pages.
+    #[inline]
+    pub fn record_bytes(&self) -> usize {
+        self.records.iter().chain(&self.settled).map(Record::size_bytes).sum()
+    }
+
     /// Whether the register has come to rest.
     pub fn is_over(&self) -> bool {
         self.records.is_empty()

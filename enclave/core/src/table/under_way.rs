@@ -11,10 +11,15 @@ use super::register::Pending;
 use super::{Table, fetch};
 use crate::{Confirmation, Record, Tag};
 
+/// The map is about half full.
+pub(super) const ENTRY_BYTES: usize = 2 * size_of::<Unsettled>();
+
 #[derive(Clone, Default)]
 pub(super) struct UnderWay {
     entries: HashTable<Unsettled>,
     hasher: DefaultHashBuilder,
+    /// The sum of each entry's [`Pending::record_bytes`].
+    record_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -35,9 +40,21 @@ impl UnderWay {
     }
 
     #[inline]
-    pub fn get_mut(&mut self, key: &[u8]) -> Option<&mut Unsettled> {
+    fn get_mut(&mut self, key: &[u8]) -> Option<&mut Unsettled> {
         let hash = self.hasher.hash_one(key);
         self.entries.find_mut(hash, |it| it.is_of(hash, key))
+    }
+
+    /// Adds a record to a register that has a write under way.
+    #[inline]
+    pub fn store(&mut self, record: &Record) -> &mut Unsettled {
+        let (key, hash) = (record.key(), self.hasher.hash_one(record.key()));
+        let found = self.entries.find_mut(hash, |it| it.is_of(hash, key));
+        let unsettled = found.expect("a write is under way");
+        self.record_bytes -= unsettled.pending.record_bytes();
+        unsettled.pending.store(record.clone());
+        self.record_bytes += unsettled.pending.record_bytes();
+        unsettled
     }
 
     /// Begins to load what is probably this key's, and gives that.
@@ -50,6 +67,7 @@ impl UnderWay {
     #[inline]
     pub fn add(&mut self, pending: Pending, digests: Digests, position: u64) {
         let hash = self.hasher.hash_one(pending.newest().key());
+        self.record_bytes += pending.record_bytes();
         self.entries
             .insert_unique(hash, Unsettled { pending, digests, position, hash }, |it| it.hash);
     }
@@ -64,12 +82,13 @@ impl UnderWay {
     pub fn remove(&mut self, key: &[u8]) {
         let hash = self.hasher.hash_one(key);
         if let Ok(entry) = self.entries.find_entry(hash, |it| it.is_of(hash, key)) {
-            entry.remove();
+            self.record_bytes -= entry.remove().0.pending.record_bytes();
         }
     }
 
     pub fn remove_at(&mut self, is_chosen: impl Fn(u64) -> bool) {
-        self.entries.retain(|it| !is_chosen(it.position));
+        let removed = self.entries.extract_if(|it| is_chosen(it.position));
+        self.record_bytes -= removed.map(|it| it.pending.record_bytes()).sum::<usize>();
     }
 
     /// In no order.
@@ -86,6 +105,12 @@ impl Unsettled {
 }
 
 impl Table {
+    /// The memory that the writes under way take, beside what [`Table::usage`] counts.
+    pub fn unsettled_bytes(&self) -> u64 {
+        let UnderWay { entries, record_bytes, .. } = &self.under_way;
+        (record_bytes + entries.len() * ENTRY_BYTES) as u64
+    }
+
     pub fn settle(&mut self, key: &[u8], tag: Tag) {
         self.update_pending(key, |pending| pending.settle(tag));
     }
@@ -144,12 +169,13 @@ impl Table {
     /// Does nothing unless a write is under way. `update` must leave the newest record as it is.
     #[inline]
     pub(super) fn update_pending(&mut self, key: &[u8], update: impl FnOnce(&mut Pending)) {
-        let UnderWay { entries, hasher } = &mut self.under_way;
+        let UnderWay { entries, hasher, record_bytes } = &mut self.under_way;
         let hash = hasher.hash_one(key);
         let Ok(mut entry) = entries.find_entry(hash, |it| it.is_of(hash, key)) else { return };
         let Unsettled { ref mut pending, digests, position, .. } = *entry.get_mut();
         let was_settled = pending.settled().map(Record::tag);
         let before = Totals::counts_with(pending.newest(), Some(pending));
+        *record_bytes -= pending.record_bytes();
         update(pending);
         let after = Totals::counts_with(pending.newest(), Some(pending));
         let of = |tag: Option<Tag>| tag.map(|it| self.secrets.digests(key, it)).unwrap_or_default();
@@ -157,6 +183,7 @@ impl Table {
             entry.remove();
             of(was_settled) ^ digests.unsettled() ^ digests
         } else {
+            *record_bytes += pending.record_bytes();
             let settled = pending.settled().map(Record::tag);
             if settled == was_settled { Digests::default() } else { of(was_settled) ^ of(settled) }
         };

@@ -552,3 +552,35 @@ fn a_late_check_fails_if_it_shows_a_successor() {
     rig.vote(&[1, 2, 3, 4, 5, 6], &ordinary().knowing_a_successor_of(ME));
     assert_eq!(verdict(&mut rig, &mut late), Some(false));
 }
+
+#[test]
+fn while_no_check_passes_a_read_holds_one_copy_of_a_members_large_record() {
+    use std::hash::{BuildHasher, RandomState};
+
+    let mut rig = Loop::new();
+    rig.submit(1, 0, read());
+    let Message::Request { round, .. } = rig.sent[0].1 else { panic!("{:?}", rig.sent) };
+    let settled = Some(Record::new(b"key", record(1).tag(), Some(&[0; 4000])));
+    let reply = Ok((1, Answer::Read(Reading { settled, ..Reading::default() })));
+    let hasher = RandomState::new();
+    let [first, second] = [(); 2].map(|()| {
+        rig.receive((1, 1), Message::Reply { round, reply: reply.clone() });
+        hasher.hash_one(&rig.coordinator)
+    });
+    assert_eq!(first, second);
+}
+
+#[test]
+fn a_read_whose_own_answer_waits_for_a_check_asks_nobody_else_for_the_value() {
+    let mut rig = Loop::new();
+    rig.coordinator.submit(1, 0, read(), rig.now, &mut rig.sent);
+    let Answer::Read(reading) = settled() else { unreachable!() };
+    rig.reply(&[ME], 1, &Answer::AtRest(reading, 7));
+    while !rig.members().contains(&4) {
+        rig.wake();
+    }
+    let asks_for_the_value = |it: &Message| {
+        matches!(it, Message::Request { request: Request::Read { have: Tag::NONE, .. }, .. })
+    };
+    assert!(rig.receivers(asks_for_the_value).iter().all(|&it| it == ME));
+}

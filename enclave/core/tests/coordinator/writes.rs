@@ -420,6 +420,26 @@ fn an_abandoned_record_that_is_outbid_and_found_settled_is_settled_everywhere() 
     }
 }
 
+#[test]
+fn a_finisher_that_is_outbid_still_tells_full_members_that_it_brings_no_new_write() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.coordinator.finish_abandoned(1, 1, record(1), rig.now, &mut rig.out);
+    rig.collect();
+    rig.answer(&[0, 1, 2, 3, 4], &Answer::Outbid(Default::default()));
+    while rig.asked.is_empty() {
+        rig.wake();
+    }
+    while let (node, _, Request::Query { size_bytes, .. }) = rig.asked[rig.asked.len() - 1] {
+        assert_eq!(size_bytes, 0);
+        rig.answer(&[node], &blocked_by(record(1), false));
+    }
+    let last = rig.asked.pop().unwrap().2;
+    assert!(
+        matches!(last, Request::Store { parent: pawl_core::Parent::Repeated(_), .. }),
+        "{last:?}"
+    );
+}
+
 fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
     Answer::Newest(Newest {
         tag: blocker.tag(),

@@ -1,11 +1,44 @@
 //! A member whose node is at its memory quota.
 
-use pawl_core::Quota;
+use pawl_core::{Quota, Quotas};
 
 use super::*;
 
 fn large(key: u16, counter: u64) -> Record {
     Record::new(&key.to_le_bytes(), tag(counter), Some(&[0; 4000]))
+}
+
+fn takes(rig: &mut Rig, record: Record, parent: Parent) -> bool {
+    rig.ask(1, Request::Store { epoch: EPOCH, record, parent, limits: Limits::default() }).is_ok()
+}
+
+#[test]
+fn a_full_member_that_is_needed_takes_a_half_stored_write_and_no_new_one() {
+    let mut rig = Rig::serving(ME, &[]);
+    rig.replica.set_quota(Quota::Spent);
+    assert!(!takes(&mut rig, large(0, 1), Parent::Unknown));
+    rig.replica.set_quota(Quotas { may_overdraw: true, ..Quota::Spent.into() });
+    assert!(!takes(&mut rig, large(0, 1), Parent::None));
+    assert!(!takes(&mut rig, large(0, 1), Parent::Record(Default::default())));
+    assert!(takes(&mut rig, large(0, 1), Parent::Unknown));
+    assert!(takes(&mut rig, large(1, 1), Parent::Repeated(Default::default())));
+}
+
+#[test]
+fn a_member_with_too_many_unsettled_records_only_helps_to_finish_them() {
+    let mut rig = Rig::serving(ME, &[large(0, 1)]);
+    let query =
+        |size_bytes| Request::Query { key: Key::new(KEY), version: 0, size_bytes, prepare: None };
+    rig.replica.set_quota(Quotas { unsettled: Quota::Reached, ..Quotas::default() });
+    assert_eq!(rig.ask(1, query(100)), Err(Refusal::Backlogged));
+    assert!(rig.ask(1, query(0)).is_ok(), "a finisher that is outbid goes on as a change");
+    assert!(takes(&mut rig, large(0, 2), Parent::None), "it was promised room");
+    assert!((8_000..9_000).contains(&rig.replica.unsettled_bytes()));
+
+    rig.replica.set_quota(Quotas { unsettled: Quota::Spent, ..Quotas::default() });
+    assert!(!takes(&mut rig, large(0, 3), Parent::None), "even a rewrite adds a copy");
+    assert!(takes(&mut rig, large(0, 2), Parent::None), "a repeat adds none");
+    assert!(takes(&mut rig, large(0, 3), Parent::Unknown));
 }
 
 #[test]

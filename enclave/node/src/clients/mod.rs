@@ -2,13 +2,15 @@
 
 mod address_round;
 mod buffers;
+mod holdings;
 mod listener;
+mod queue;
 mod reply_wait;
 mod requests;
 mod stalls;
 mod watching;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::mem::replace;
 use std::sync::Arc;
@@ -23,10 +25,11 @@ use slab::Slab;
 use self::address_round::AddressRound;
 use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
+use self::queue::{Queue, Turn};
 use self::reply_wait::ReplyWait;
 use self::requests::{Purpose, Requests};
 use self::stalls::Stalls;
-use crate::connection::Client;
+use crate::connection::{Client, SHARE};
 use crate::peers::Exchange;
 use crate::state::Node;
 
@@ -37,7 +40,7 @@ const READ_BYTES: usize = 16 << 10;
 /// it.
 const CLIENTS_PER_TURN: usize = 256;
 const OPERATIONS_PER_TURN: u64 = 256;
-/// For one worker's slow clients together.
+/// For one worker's slow clients together, unless its pools are smaller.
 const BUDGET_BYTES: usize = 32 << 20;
 /// A short request can have a long reply, so a turn that has built this much sends it, and applies
 /// the budget, before it builds more.
@@ -57,8 +60,8 @@ pub(crate) struct Clients {
     address_round: AddressRound,
     /// The count of sightings of epochs that the direct clients have been told of, and when it was last looked at.
     eras_given: (u64, Micros),
-    /// Those with input to take, and since when.
-    ready: VecDeque<(usize, Micros)>,
+    /// Those with input to take.
+    ready: Queue,
     /// Those with output to send or a state to review.
     touched: Vec<usize>,
     /// Those with writes under way that may have hung up since [`Clients::call_off_writes`] last looked.
@@ -86,7 +89,7 @@ impl Clients {
             dealt: 0,
             address_round: AddressRound::default(),
             eras_given: (0, 0),
-            ready: VecDeque::new(),
+            ready: Queue::default(),
             touched: Vec::new(),
             unsure: BTreeSet::new(),
             withheld: BTreeSet::new(),
@@ -108,6 +111,14 @@ impl Clients {
 
     /// Comes before anything else in a turn. After a stall, all that waits in the sockets is under suspicion.
     pub fn begin_turn(&mut self, now: Micros) {
+        let holdings = &mut self.requests.holdings;
+        holdings.pool_bytes = self.node.worker_pool_bytes();
+        holdings.age(now);
+        if !(holdings.has_some_to_spare(false) && holdings.has_some_to_spare(true)) {
+            self.node.shards.memory.was_short.store(true, Relaxed);
+        }
+        self.slow_clients.budget_bytes =
+            holdings.pool_bytes.clamp(2 * UNFLUSHED_BYTES, BUDGET_BYTES);
         if self.stalls.on_turn(now) {
             for slot in Vec::from_iter(self.all.iter().map(|(slot, _)| slot)) {
                 self.all[slot].session.on_held_up();
@@ -121,7 +132,7 @@ impl Clients {
         let Some(client) = self.all.get_mut(slot) else { return };
         client.on_event(event, now);
         if !replace(&mut client.is_ready, true) {
-            self.ready.push_back((slot, now));
+            self.ready.push(slot, now);
         }
         self.suspect(slot);
     }
@@ -145,7 +156,7 @@ impl Clients {
     }
 
     pub fn has_work(&self) -> bool {
-        !(self.ready.is_empty() && self.touched.is_empty())
+        !self.touched.is_empty() || (!self.ready.is_empty() && self.requests.holdings.has_room())
     }
 
     /// How long the worker may sleep, if no event comes.
@@ -179,19 +190,21 @@ impl Clients {
         are_all_closed
     }
 
-    /// Reads once each of the clients that have waited longest, and starts their requests.
+    /// Reads once each of the clients whose turn has come, and starts their requests.
     pub fn receive(&mut self, exchange: &mut Exchange) {
         self.requests.refresh_access();
         let enough = self.requests.taken_on + OPERATIONS_PER_TURN;
         let (mut arrivals, mut last_came_at) = (0, 0);
+        let mut has_met_a_large_input = false;
         for _ in 0..CLIENTS_PER_TURN {
-            let next = self.ready.pop_front_if(|_| self.requests.taken_on < enough);
-            let Some((slot, since)) = next else { break };
+            let (has_room, now) = (self.requests.holdings.has_room(), exchange.links.now);
+            let next = (self.requests.taken_on < enough).then(|| self.ready.pop(has_room, now));
+            let Some(turn @ Turn { slot, since, .. }) = next.flatten() else { break };
             // A client that has left since it was queued may have passed its slot on.
             let Some(client) = self.all.get_mut(slot).filter(|client| client.is_ready) else {
                 continue;
             };
-            client.is_ready = false;
+            (client.is_ready, client.backlog.is_too_late) = (false, turn.is_too_late);
             // Not by the time of this turn, since the process may have been paused after it began.
             client.on_turn(since, self.node.now());
             let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
@@ -237,6 +250,8 @@ impl Clients {
                 }
                 client.activity.on_read(since);
             }
+            self.ready.on_served(&turn, self.requests.taken_on - taken_on);
+            has_met_a_large_input |= self.requests.taken_on - taken_on > SHARE as u64;
             // A login or a goodbye is no load that advice could hold back.
             if self.requests.taken_on > taken_on {
                 let relays = self.requests.coordinated - coordinated;
@@ -248,6 +263,9 @@ impl Clients {
                 last_came_at = since;
             }
             self.on_replies(slot, unsent, exchange.links.now);
+        }
+        if has_met_a_large_input || !self.requests.holdings.has_room() {
+            self.ready.sort(|slot| self.all.get(slot).map_or(0, input_bytes));
         }
         if arrivals > 0 {
             let now = exchange.links.now;
@@ -262,6 +280,7 @@ impl Clients {
         self.requests.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
         exchange.step().take_outcomes(&mut outcomes);
+        outcomes.append(&mut self.requests.refused);
         let were_any = !outcomes.is_empty();
         if were_any {
             self.requests.meter().count_reads(exchange.engine.coordinator.take_read_counts());
@@ -403,7 +422,7 @@ impl Clients {
                         && (!is_stopping || client.session.has_a_write_under_way(now))))
             {
                 client.is_ready = true;
-                self.ready.push_back((slot, now));
+                self.ready.push(slot, now);
             }
         }
 
@@ -471,4 +490,9 @@ impl Clients {
             self.unsure.insert(slot);
         }
     }
+}
+
+/// What it has sent, and has not been taken on.
+fn input_bytes(client: &Client) -> usize {
+    client.session.buffered_bytes() + client.stream.as_ref().map_or(0, |it| it.unread().in_socket)
 }

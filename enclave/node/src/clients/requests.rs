@@ -13,6 +13,7 @@ use pawl_resp::{Binding, ClientMap, HangUp, Isolation, Moment};
 use pawl_trust::{Access, ClusterId, VerifiedAccess};
 use slab::Slab;
 
+use super::holdings::{Holding, Holdings};
 use super::watching::Watching;
 use crate::audit::Trail;
 use crate::connection::{Backlog, Shedder};
@@ -33,6 +34,9 @@ pub(super) struct Requests {
     /// How long the operation took that has just ended.
     last_took: Micros,
     pub shedder: Shedder,
+    pub holdings: Holdings,
+    /// The outcomes of operations for which it had no memory.
+    pub refused: Vec<(Ticket, Outcome)>,
     pub watching: Watching,
     pub audit: Option<Trail>,
     /// This worker's copy, so that checking a request takes no lock.
@@ -46,6 +50,8 @@ pub(super) struct Serving<'a> {
     backlog: &'a mut Backlog,
     exchange: &'a mut Exchange,
     last_shard: Option<ShardId>,
+    /// What the operations hold that it has begun.
+    begun_bytes: usize,
 }
 
 /// A client's slot, and its session's ticket.
@@ -56,6 +62,7 @@ struct Pending {
     purpose: Purpose,
     shard: ShardId,
     began: Micros,
+    holding: Holding,
 }
 
 #[derive(Clone, Copy)]
@@ -77,6 +84,12 @@ impl Requests {
             coordinated: 0,
             last_took: 0,
             shedder: Shedder::default(),
+            holdings: Holdings::new(
+                node.layout().settings.memberships.len(),
+                node.worker_pool_bytes(),
+                Arc::clone(&node.shards.memory.overdrawn_bytes),
+            ),
+            refused: Vec::new(),
             watching: Watching::new(
                 node.folder.enclave.random_u128() as u64,
                 pawl_core::deadline_for(node.folder.manifest.round_ms()),
@@ -128,7 +141,8 @@ impl Requests {
 
     /// Counts an outcome, and says whose it is.
     pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Purpose {
-        let Pending { purpose, began, .. } = self.pending.remove(ticket as usize);
+        let Pending { purpose, shard, began, holding } = self.pending.remove(ticket as usize);
+        self.holdings.on_ended(shard, holding, began);
         if let Some(audit) = &mut self.audit {
             audit.on_outcome(ticket as u32, outcome);
         }
@@ -157,7 +171,8 @@ impl Requests {
     }
 
     fn begin(&mut self, purpose: Purpose, shard: ShardId, now: Micros) -> u32 {
-        self.pending.insert(Pending { purpose, shard, began: now }) as u32
+        self.pending.insert(Pending { purpose, shard, began: now, holding: Holding::default() })
+            as u32
     }
 
     pub fn serve<'a>(
@@ -166,7 +181,7 @@ impl Requests {
         backlog: &'a mut Backlog,
         exchange: &'a mut Exchange,
     ) -> Serving<'a> {
-        Serving { requests: self, slot, backlog, exchange, last_shard: None }
+        Serving { requests: self, slot, backlog, exchange, last_shard: None, begun_bytes: 0 }
     }
 }
 
@@ -202,7 +217,17 @@ impl Serving<'_> {
                 audit.on_write(ticket, write);
             }
         }
-        self.exchange.step().submit(ticket.into(), shard, operation, self.requests.access.version);
+        let holding = Holding::of(&operation, self.exchange.record_sizes.mean_bytes());
+        let Requests { holdings, pending, refused, access, .. } = &mut *self.requests;
+        // To refuse an acceptance would free nothing, and to refuse an inquiry would leave a write in doubt.
+        let is_under_way = matches!(&operation, Operation::Write(it) if it.accepts().is_some() || !it.attempts().is_empty());
+        if !is_under_way && holdings.refuses(shard, holding, self.begun_bytes) {
+            return refused.push((ticket.into(), Outcome::Failed(Failure::Overloaded)));
+        }
+        holdings.on_begun(shard, holding);
+        pending[ticket as usize].holding = holding;
+        self.begun_bytes += holding.bytes;
+        self.exchange.step().submit(ticket.into(), shard, operation, access.version);
     }
 }
 
@@ -291,6 +316,10 @@ impl pawl_resp::Server for Serving<'_> {
             self.requests.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
         }
         is_shed
+    }
+
+    fn has_memory_to_spare(&self, for_a_write: bool) -> bool {
+        self.requests.holdings.has_some_to_spare(for_a_write)
     }
 
     fn is_crowded(&self) -> bool {

@@ -13,5 +13,5 @@ pub(crate) use self::client::Client;
 pub(crate) use self::link::{Link, Route};
 pub(crate) use self::owed_replies::OwedReplies;
 pub(crate) use self::records::Records;
-pub(crate) use self::shedder::{Backlog, Shedder};
+pub(crate) use self::shedder::{Backlog, SHARE, Shedder};
 pub(crate) use self::stream::{Stream, TLS_BYTES};

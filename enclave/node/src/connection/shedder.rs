@@ -10,7 +10,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use pawl_core::{BRIEF_WAIT, MEMORY, Micros, Outcome};
 
 /// How many unanswered operations a client may always have. With more, it is *deep*.
-const SHARE: usize = 16;
+pub(crate) const SHARE: usize = 16;
 /// More deep clients than this, on one worker, are a crowd. Each counts until the end of the next
 /// period: a count at one instant would miss them, since they tend to be answered together.
 const CROWD: usize = 128;
@@ -38,12 +38,15 @@ pub(crate) struct Backlog {
     /// Those that were unanswered then, and all that have come of that input since.
     operations: usize,
     deep_in: Option<u64>,
+    /// That input has waited too long for its turn, behind others' large commands.
+    pub is_too_late: bool,
 }
 
 impl Shedder {
     /// Whether this client's next operation is to be refused.
     pub fn refuses(&self, backlog: &Backlog, now: Micros) -> bool {
-        backlog.operations >= SHARE && now < self.slow_until && self.is_crowded(now)
+        backlog.is_too_late
+            || (backlog.operations >= SHARE && now < self.slow_until && self.is_crowded(now))
     }
 
     /// The same for one that has been counted.

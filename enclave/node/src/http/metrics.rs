@@ -234,6 +234,8 @@ fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result
     out.gauge("pawl_notary_bytes", "The size of their keys, tags and values.")?.is(noted.bytes)?;
     out.gauge("pawl_memory_used_bytes", "What the registers count toward the memory quota.")?
         .is((stored + noted).memory_bytes())?;
+    out.gauge("pawl_memory_unsettled_bytes", "What the writes under way take besides.")?
+        .is(node.shards.memory.unsettled_bytes())?;
     out.gauge("pawl_memory_quota_bytes", "The memory quota, or 0 if there is none.")?
         .is(node.quota_bytes.unwrap_or(0))?;
     if let Some(bytes) = pawl_metrics::process::resident_bytes() {

@@ -15,11 +15,14 @@ const FRAMES_PER_TURN: usize = 256;
 const FRAMES_PER_TURN_WITHOUT_READS: usize = 2_048;
 /// Past this, a turn goes on. The queue then forms in the sockets, where it slows its senders.
 const MOST_WAITING: usize = 8_192;
+const MOST_WAITING_BYTES: usize = 4 << 20;
 
 pub(super) struct Backlog<R> {
     waiting: VecDeque<(R, Waiting)>,
     /// How many those are, where each message of a batch counts.
     frames: usize,
+    /// Of the batches among them.
+    bytes: usize,
     /// What is left of this turn's frames.
     allowance: usize,
     /// When this turn began, and when the last did that brought a read.
@@ -34,7 +37,7 @@ pub(super) enum Waiting {
 
 impl<R> Backlog<R> {
     pub fn new() -> Backlog<R> {
-        Backlog { waiting: VecDeque::new(), frames: 0, allowance: 0, now: 0, read_at: 0 }
+        Backlog { waiting: VecDeque::new(), frames: 0, bytes: 0, allowance: 0, now: 0, read_at: 0 }
     }
 
     pub fn begin_turn(&mut self, now: Micros) {
@@ -62,18 +65,21 @@ impl<R> Backlog<R> {
             return Some(piece);
         }
         self.frames += frames;
-        self.waiting.push_back(match piece {
-            Piece::Frame(frame) => (route, Waiting::Frame(Box::new(frame))),
-            Piece::Batch(batch) => (route, Waiting::Batch(batch.to_owned())),
-        });
+        let waiting = match piece {
+            Piece::Frame(frame) => Waiting::Frame(Box::new(frame)),
+            Piece::Batch(batch) => Waiting::Batch(batch.to_owned()),
+        };
+        self.bytes += waiting.bytes();
+        self.waiting.push_back((route, waiting));
         None
     }
 
     /// The next that this turn is to handle, once it has read all that has come.
     pub fn pop(&mut self) -> Option<(R, Waiting)> {
-        let frames = self.waiting.front()?.1.frames();
-        (self.frames > MOST_WAITING || self.take_allowance(frames)).then_some(())?;
-        self.frames -= frames;
+        let (frames, bytes) = self.waiting.front().map(|(_, it)| (it.frames(), it.bytes()))?;
+        let is_full = self.frames > MOST_WAITING || self.bytes > MOST_WAITING_BYTES;
+        (is_full || self.take_allowance(frames)).then_some(())?;
+        (self.frames, self.bytes) = (self.frames - frames, self.bytes - bytes);
         self.waiting.pop_front()
     }
 
@@ -81,6 +87,7 @@ impl<R> Backlog<R> {
     pub fn discard(&mut self, is_closed: impl Fn(&R) -> bool) {
         self.waiting.retain(|(route, _)| !is_closed(route));
         self.frames = self.waiting.iter().map(|(_, it)| it.frames()).sum();
+        self.bytes = self.waiting.iter().map(|(_, it)| it.bytes()).sum();
     }
 
     pub fn shrink(&mut self) {
@@ -95,6 +102,10 @@ impl<R> Backlog<R> {
 }
 
 impl Waiting {
+    fn bytes(&self) -> usize {
+        if let Waiting::Batch(batch) = self { batch.size_bytes() } else { 0 }
+    }
+
     fn frames(&self) -> usize {
         if let Waiting::Batch(batch) = self { batch.messages } else { 1 }
     }
@@ -173,6 +184,22 @@ mod tests {
         backlog.begin_turn(0);
         let later: usize = std::iter::from_fn(|| backlog.pop()).map(|it| it.1.frames()).sum();
         assert_eq!((later, backlog.is_empty()), (FRAMES_PER_TURN, true));
+    }
+
+    #[test]
+    fn large_stores_wait_only_up_to_so_many_bytes() {
+        let record = pawl_core::Record::new(b"key", Tag::NONE, Some(&[0; 4096]));
+        let (parent, limits) = (pawl_core::Parent::None, Default::default());
+        let request = Request::Store { epoch: 1, record, parent, limits };
+        let store = Frame::Message(Message::Request { round: 0, shard: 0, membership: 0, request });
+        let (mut encoder, mut bytes) = (pawl_wire::Encoder::default(), Vec::new());
+        (0..MOST_WAITING).for_each(|_| encoder.encode(&store, &mut bytes));
+        let (mut backlog, mut rest) = (Backlog::new(), &bytes[..]);
+        while let Some(piece) = Piece::take(&mut rest).unwrap() {
+            backlog.admit((), piece);
+        }
+        while backlog.pop().is_some() {}
+        assert!((1..=MOST_WAITING_BYTES / 4096).contains(&backlog.frames));
     }
 
     #[test]

@@ -18,6 +18,7 @@ use pawl_wire::{Frame, Lane};
 
 use super::host::Host;
 use super::links::FIRST_LINK_TOKEN;
+use super::record_sizes::RecordSizes;
 use super::timer::{TIMER, Timer};
 use super::{Links, Route};
 use crate::state::{MAIL, Mail, Node};
@@ -36,6 +37,7 @@ pub(crate) struct Exchange {
     pub engine: Engine<Route>,
     pub host: Host,
     pub links: Links,
+    pub record_sizes: RecordSizes,
     /// The position of the log that the owner waits for.
     awaited: Position,
     /// The owner's answers that wait for a check of this process.
@@ -57,6 +59,7 @@ impl Exchange {
             engine: Engine::new(&host.layout.settings, place, node.access_version(), entropy),
             host,
             links: Links::new(node, lane, poll.registry().try_clone()?),
+            record_sizes: RecordSizes::default(),
             timer: Timer::new(poll.registry())?,
             has_mail: false,
             poll,
@@ -208,6 +211,7 @@ impl Exchange {
             let Some((route, frame)) = self.links.inbox.pop_front() else { break };
             match (route.from, frame) {
                 (Identity::Node(node), Frame::Message(message)) if self.is_for_engine(&message) => {
+                    self.record_sizes.on_message(&message);
                     self.step().on_message(Origin { node, process: route.process, route }, message)
                 }
                 (_, frame) => self.on_frame(route, frame),

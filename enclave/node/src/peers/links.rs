@@ -27,6 +27,8 @@ pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
 /// little more, and would slow clients that send only as fast as they are answered.
 const ENOUGH_FRAMES: usize = 16;
 const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
+/// A link may always have so much unsent. Beyond that, a worker's links share a pool.
+const OWN_UNSENT_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
 const MOST_OBSERVER_LINKS: usize = 32;
 
@@ -204,6 +206,7 @@ impl Links {
     fn send_to_peer_unhurried(&mut self, to: NodeId, frame: &Frame) {
         self.follow_manifest();
         match self.slot_to(to) {
+            Some(slot) if self.lacks_room_for(slot, frame) => {}
             Some(slot) => {
                 self.open[slot].queue(frame, self.now);
                 self.hold_at_most(slot, self.now + SLOW_ROUND);
@@ -668,7 +671,21 @@ impl Links {
         self.open.contains(slot).then_some(slot)
     }
 
+    /// A link may hold as much of the pool as is left free. Past that its records are dropped, as a network might drop them.
+    #[inline]
+    fn lacks_room_for(&self, slot: usize, frame: &Frame) -> bool {
+        let own = self.open[slot].link.output.len();
+        own > OWN_UNSENT_BYTES
+            && matches!(self.lane, Lane::Worker(_))
+            && matches!(frame, Frame::Message(it) if it.carries_a_record())
+            && own + self.open.iter().map(|(_, it)| it.link.output.len()).sum::<usize>()
+                > self.node.worker_pool_bytes()
+    }
+
     fn queue(&mut self, slot: usize, frame: &Frame) {
+        if self.lacks_room_for(slot, frame) {
+            return;
+        }
         let open = &mut self.open[slot];
         open.queue(frame, self.now);
         open.is_urgent |= matches!(frame, Frame::Message(message) if message.may_hold_up_a_read());

@@ -9,6 +9,7 @@ mod links;
 mod moved;
 mod pending_handshakes;
 mod porch;
+mod record_sizes;
 mod timer;
 
 pub(crate) use exchange::Exchange;

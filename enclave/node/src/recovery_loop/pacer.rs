@@ -3,9 +3,12 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{Message, Micros, NodeId, Outbox, Pull, Quota, RoundId, ShardId, serving_peers};
+use pawl_core::{
+    Message, Micros, NodeId, Outbox, Pull, Quota, Replica, RoundId, ShardId, serving_peers,
+};
 
 use super::awaited::Awaited;
+use crate::layout::is_newcomer;
 use crate::peers::Links;
 use crate::state::{Node, OVERDUE, PAGE_TIME, PageWindow, Path};
 
@@ -64,6 +67,8 @@ struct CountingOutbox<'a> {
     shard: ShardId,
     /// Of a page of that shard's records.
     weight: f32,
+    /// At the quota. One that is fenced or new to a move goes at the operator's pace, and might never pass a turn on.
+    takes_turns: bool,
 }
 
 impl Pacer {
@@ -166,19 +171,25 @@ impl Pacer {
             (most_bytes as f32 / layout.settings.page_bytes as f32).clamp(LEAST_WEIGHT, 1.0);
         let (must_wait, out) = (
             is_held || is_full || is_disk_behind || node.process.is_shut_out(),
-            &mut CountingOutbox { node, links, pacer: self, shard, weight },
+            &mut CountingOutbox { node, links, pacer: self, shard, weight, takes_turns: false },
         );
+        let can_flush =
+            !(shards.is_on_disk(shard) && shards.log.0.get().is_some_and(|it| it.is_failing()));
+        let is_recovering =
+            |it: &Replica| it.can_recover() && can_flush && !is_newcomer(it.membership(), node.id);
         let polled = shards.with(shard, |replica| {
+            out.takes_turns = replica.is_serving() || is_recovering(replica);
             // Under the lock, so that no other loop's older look can come after this one.
             replica.set_early(!node.process.is_admitted());
             replica.set_generation(node.process.generation());
             replica.set_process(node.process.number());
             replica.poll(now, &peers, must_wait, &shards.log, out);
-            (replica.wants_another_turn(&shards.log), replica.is_transferring())
+            let wants_more = replica.wants_another_turn(&shards.log);
+            let is_catching_up = replica.is_serving() && (wants_more || replica.is_transferring());
+            (wants_more, is_catching_up || is_recovering(replica))
         });
-        let (wants_more, is_transferring) = polled.unwrap_or_default();
-        let is_done =
-            |it| (it == shard && !wants_more && !is_transferring) || !shards.is_serving(it);
+        let (wants_more, needs_its_turn) = polled.unwrap_or_default();
+        let is_done = |it| (it == shard && !needs_its_turn) || !shards.is_held(it);
         self.deferred.extend(node.copy_turns.lock().pass_on_if(is_done));
         if std::mem::take(&mut self.is_turned_away) {
             self.deferred.retain(|&it| it != shard);
@@ -240,11 +251,11 @@ impl Pacer {
 }
 
 impl CountingOutbox<'_> {
-    /// A recovery must copy everything, whatever the quota. For other copies the pages on their way count too,
-    /// or each loop would have asked for several by the time that the margin was used up.
+    /// The pages on their way count too, or each loop would have asked for several by the time that the margin
+    /// was used up.
     fn has_memory_for_page(&self) -> bool {
         let Node { shards, copy_turns, page_windows, .. } = self.node;
-        if !shards.is_serving(self.shard) {
+        if !self.takes_turns {
             return true;
         }
         let pages: f32 = page_windows.lock().values().map(PageWindow::pages_awaited).sum();

@@ -1,7 +1,7 @@
-//! Which one of a full node's serving members may copy records.
+//! Which one of a full node's members may copy records.
 //!
 //! A member that has missed deletes holds its old keys and its peer's new ones until its transfer has ended, and
-//! only the scan that follows frees any. So it keeps the turn until then, and the others wait.
+//! only what follows frees any: a scan, or the end of its recovery. So it keeps the turn until then, and the others wait.
 
 use std::collections::BTreeSet;
 

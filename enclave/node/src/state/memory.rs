@@ -1,33 +1,103 @@
 //! What all of a node's members hold together, against its quota.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use pawl_core::Quota;
+use pawl_core::{Quota, Quotas, Replica};
 
 /// For the writes that were promised room, a node may grow by one part in so many, and by these bytes.
 const MARGIN_PART: u64 = 16;
 const MARGIN_BYTES: u64 = 4 << 20;
+/// The members of a full shard have spent their margins on different writes, and each must take the others' too.
+const MARGINS_FOR_FINISHING: u64 = 4;
+/// The pool for unsettled records is a quarter of the quota, within these limits. The sweep can empty the largest in a few seconds.
+const POOL_BYTES: (u64, u64) = (16 << 20, 64 << 20);
+/// The workers share an eighth of the quota within these limits, which a container's reserve has room for, and a thirty-second more.
+const OPERATIONS_BYTES: (u64, u64) = (8 << 20, 32 << 20);
+const WORKER_POOL_BYTES: (u64, u64) = (1 << 20, 256 << 20);
+/// Unsettled records count in these steps, so that most small writes leave the workers' shared total alone.
+const UNSETTLED_STEP_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Memory {
     used_bytes: AtomicU64,
+    unsettled_bytes: AtomicU64,
     quota_bytes: AtomicU64,
+    /// By how much the workers' operations have passed their pools.
+    pub overdrawn_bytes: Arc<AtomicUsize>,
+    /// Some work has been held back for want of memory. Whoever frees what that leaves behind clears this.
+    pub was_short: AtomicBool,
+}
+
+/// One member's part in that. Its counts change only under the member's lock.
+#[derive(Default)]
+pub(crate) struct Share {
+    used_bytes: AtomicU64,
+    unsettled_bytes: AtomicU64,
+    /// The shard's other members that have room are no write quorum.
+    pub is_needed: AtomicBool,
 }
 
 impl Memory {
     pub fn new() -> Memory {
-        Memory { used_bytes: 0.into(), quota_bytes: u64::MAX.into() }
+        Memory {
+            used_bytes: 0.into(),
+            unsettled_bytes: 0.into(),
+            quota_bytes: u64::MAX.into(),
+            overdrawn_bytes: Arc::default(),
+            was_short: false.into(),
+        }
     }
 
     pub fn set_quota(&self, bytes: u64) {
         self.quota_bytes.store(bytes, Relaxed);
     }
 
-    /// `counted` is one member's share, and must not change meanwhile.
-    pub fn count(&self, counted: &AtomicU64, bytes: u64) {
-        let before = counted.load(Relaxed);
-        if bytes != before {
-            counted.store(bytes, Relaxed);
-            self.used_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+    /// For the members' unsettled records.
+    fn pool_bytes(&self) -> u64 {
+        (self.quota_bytes.load(Relaxed) / 4).clamp(POOL_BYTES.0, POOL_BYTES.1)
+    }
+
+    /// Each of so many workers has three of these: for its reads under way, its writes, and what its links have yet to send.
+    pub fn worker_pool_bytes(&self, workers: usize) -> usize {
+        let quota = self.quota_bytes.load(Relaxed);
+        let shared = (quota / 8).clamp(OPERATIONS_BYTES.0, OPERATIONS_BYTES.1) + quota / 32;
+        (shared / workers as u64).clamp(WORKER_POOL_BYTES.0, WORKER_POOL_BYTES.1) as usize
+    }
+
+    pub fn unsettled_bytes(&self) -> u64 {
+        self.unsettled_bytes.load(Relaxed)
+    }
+
+    pub fn count(&self, share: &Share, member: Option<&Replica>) {
+        let (used, unsettled) =
+            member.map_or((0, 0), |it| (it.memory_bytes(), it.unsettled_bytes()));
+        self.count_bytes(share, used, unsettled);
+    }
+
+    fn count_bytes(&self, share: &Share, used: u64, unsettled: u64) {
+        let replace = |total: &AtomicU64, counted: &AtomicU64, bytes: u64| {
+            let before = counted.load(Relaxed);
+            if bytes != before {
+                counted.store(bytes, Relaxed);
+                total.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            }
+        };
+        replace(&self.used_bytes, &share.used_bytes, used);
+        let steps = unsettled - unsettled % UNSETTLED_STEP_BYTES;
+        replace(&self.unsettled_bytes, &share.unsettled_bytes, steps);
+    }
+
+    /// A shard may have as much of the pool as is left free, so those that cannot settle leave room for the rest.
+    /// The writes that have been promised room may take half a pool more.
+    pub fn quotas_of(&self, share: &Share) -> Quotas {
+        let claimed = self.unsettled_bytes() + share.unsettled_bytes.load(Relaxed);
+        let (pool, registers) = (self.pool_bytes(), self.quota());
+        Quotas {
+            registers,
+            unsettled: standing(claimed, pool, pool / 2),
+            may_overdraw: registers == Quota::Spent
+                && share.is_needed.load(Relaxed)
+                && self.within_margins(0, MARGINS_FOR_FINISHING) != Quota::Spent,
         }
     }
 
@@ -37,12 +107,21 @@ impl Memory {
 
     /// As it will be once the members hold so much more.
     pub fn quota_after(&self, coming_bytes: u64) -> Quota {
+        self.within_margins(coming_bytes, 1)
+    }
+
+    fn within_margins(&self, coming_bytes: u64, margins: u64) -> Quota {
         let quota = self.quota_bytes.load(Relaxed);
-        match (self.used_bytes.load(Relaxed) + coming_bytes).checked_sub(quota) {
-            None => Quota::Free,
-            Some(over) if over < quota / MARGIN_PART + MARGIN_BYTES => Quota::Reached,
-            Some(_) => Quota::Spent,
-        }
+        let margin = margins * (quota / MARGIN_PART + MARGIN_BYTES);
+        standing(self.used_bytes.load(Relaxed) + coming_bytes, quota, margin)
+    }
+}
+
+fn standing(bytes: u64, limit: u64, margin: u64) -> Quota {
+    match bytes.checked_sub(limit) {
+        None => Quota::Free,
+        Some(over) if over < margin => Quota::Reached,
+        Some(_) => Quota::Spent,
     }
 }
 
@@ -54,7 +133,7 @@ mod tests {
     fn pages_that_are_on_their_way_use_up_the_margin() {
         let memory = Memory::new();
         memory.set_quota(16 << 20);
-        memory.count(&AtomicU64::new(0), 15 << 20);
+        memory.count_bytes(&Share::default(), 15 << 20, 0);
         let quotas = [0, 5, 6].map(|mib| memory.quota_after(mib << 20));
         assert_eq!(quotas, [Quota::Free, Quota::Reached, Quota::Spent]);
     }
@@ -64,15 +143,42 @@ mod tests {
         for (shards, quota_mib, margin_mib) in [(1, 16, 5), (512, 16, 5), (512, 160, 14)] {
             let memory = Memory::new();
             memory.set_quota(quota_mib << 20);
-            let members = Vec::from_iter((0..shards).map(|_| AtomicU64::new(0)));
+            let members = Vec::from_iter((0..shards).map(|_| Share::default()));
             let mut members = members.iter().cycle().take(100_000);
             let mut fill_while = |quota| {
                 let taking = members.by_ref().take_while(|_| memory.quota() == quota);
-                taking.map(|it| memory.count(it, it.load(Relaxed) + 4096)).count() as u64 * 4096
+                let grow =
+                    |it: &Share| memory.count_bytes(it, it.used_bytes.load(Relaxed) + 4096, 0);
+                taking.map(grow).count() as u64 * 4096
             };
             assert_eq!(fill_while(Quota::Free), quota_mib << 20);
             assert_eq!(fill_while(Quota::Reached), margin_mib << 20);
             assert_eq!(memory.quota(), Quota::Spent);
         }
+    }
+
+    #[test]
+    fn a_shard_that_cannot_settle_leaves_the_others_room() {
+        let (memory, [sick, sound]) = (Memory::new(), <[Share; 2]>::default());
+        let quotas = [31, 32, 48].map(|mib| {
+            memory.count_bytes(&sick, 0, mib << 20);
+            [&sick, &sound].map(|it| memory.quotas_of(it).unsettled)
+        });
+        assert_eq!(quotas, [Quota::Free, Quota::Reached, Quota::Spent].map(|it| [it, Quota::Free]));
+        memory.count(&sick, None);
+        assert_eq!(memory.unsettled_bytes(), 0);
+    }
+
+    #[test]
+    fn only_a_member_that_is_needed_overdraws_and_only_so_far() {
+        let (memory, share) = (Memory::new(), Share::default());
+        memory.set_quota(16 << 20);
+        let may_overdraw =
+            [(false, 21), (true, 21), (true, 35), (true, 36)].map(|(is_needed, mib)| {
+                share.is_needed.store(is_needed, Relaxed);
+                memory.count_bytes(&share, mib << 20, 0);
+                memory.quotas_of(&share).may_overdraw
+            });
+        assert_eq!(may_overdraw, [false, true, true, false]);
     }
 }

@@ -211,6 +211,11 @@ impl Node {
     }
 
     /// Close to the Unix time, but it does not jump when the clock is set.
+    /// See [`memory::Memory::worker_pool_bytes`].
+    pub fn worker_pool_bytes(&self) -> usize {
+        self.shards.memory.worker_pool_bytes(self.worker_count.active())
+    }
+
     pub fn now(&self) -> Micros {
         self.started_unix + self.started.elapsed().as_micros() as Micros
     }

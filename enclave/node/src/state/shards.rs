@@ -16,7 +16,7 @@ use pawl_wire::Alarm;
 use smallvec::SmallVec;
 
 use super::give_way;
-use super::memory::Memory;
+use super::memory::{Memory, Share};
 use super::shard_set::ShardSet;
 use crate::layout::Layout;
 
@@ -51,8 +51,8 @@ struct Slot {
     listeners: AtomicU64,
     /// The listeners are to be told.
     has_news: AtomicBool,
-    /// Its share of [`Shards::memory`], which changes only under the lock.
-    memory_bytes: AtomicU64,
+    /// Of [`Shards::memory`].
+    share: Share,
     /// Coordinators' reads, since the last beat.
     reads: AtomicU64,
     /// The stores that it has been sent while it was not serving.
@@ -116,8 +116,7 @@ impl Shards {
                 slot.awaited_serial.store(layout.serial(), Relaxed);
             }
             slot.publish(replica.as_deref());
-            self.memory
-                .count(&slot.memory_bytes, replica.as_deref().map_or(0, Replica::memory_bytes));
+            self.memory.count(&slot.share, replica.as_deref());
             self.active.set(shard, true);
         }
         dropped
@@ -254,6 +253,11 @@ impl Shards {
         self.slot(shard).inspect(|slot| slot.is_awaited.store(is_awaited, Relaxed));
     }
 
+    /// See [`Share::is_needed`].
+    pub fn set_needed(&self, shard: ShardId, is_needed: bool) {
+        self.slot(shard).inspect(|slot| slot.share.is_needed.store(is_needed, Relaxed));
+    }
+
     pub fn is_copying(&self, shard: ShardId) -> bool {
         self.slot(shard)
             .is_some_and(|it| it.replica.lock().as_ref().is_some_and(|it| it.is_copying()))
@@ -313,12 +317,14 @@ impl Shards {
             }
             (None, _) => slot.replica.lock(),
         };
-        match message {
-            Message::Request {
-                request: Request::Read { .. } | Request::Compare { .. }, ..
-            } => self.count_read(shard, slot),
-            _ => self.active.set(shard, true),
+        if let Message::Request {
+            request: Request::Read { .. } | Request::Compare { .. }, ..
+        } = message
+        {
+            self.count_read(shard, slot);
+            return replica.as_mut()?.serve(from, message, &self.log);
         }
+        self.active.set(shard, true);
         let replica = replica.as_mut()?;
         let response = self.within_quota(slot, replica, |it| it.serve(from, message, &self.log));
         if response.is_none() && replica.take_news() {
@@ -367,9 +373,9 @@ impl Shards {
         replica: &mut Replica,
         action: impl FnOnce(&mut Replica) -> T,
     ) -> T {
-        replica.set_quota(self.memory.quota());
+        replica.set_quota(self.memory.quotas_of(&slot.share));
         let result = action(replica);
-        self.memory.count(&slot.memory_bytes, replica.memory_bytes());
+        self.memory.count(&slot.share, Some(replica));
         result
     }
 

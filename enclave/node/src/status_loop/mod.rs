@@ -15,8 +15,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use mio::Poll;
 use pawl_core::{
     BEAT, Changes, Claim, Dates, Drain, Heartbeat, INTERVAL, Load, Log, Micros, NodeId, Polls,
-    ProcessId, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Traffic, Turns,
-    hot_shard,
+    ProcessId, Quota, Replica, Report, Room, ShardId, ShardState, Standing, StatusPoll, Traffic,
+    Turns, hot_shard,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -657,25 +657,37 @@ impl StatusLoop {
         ShardState::of(settings.membership(shard), &self.node.view.read().reports(shard, settings))
     }
 
-    /// Only so many are finished at once, so each sweep of each node begins at another shard.
+    /// Only so many limits are raised at once, so each sweep of each node begins at another shard.
     fn finish_abandoned_writes(&mut self) {
         let mut shards = self.node.shards.active();
-        let first = self.node.folder.enclave.random_u128() as usize % shards.len().max(1);
+        let luck = self.node.folder.enclave.random_u128();
+        let first = luck as usize % shards.len().max(1);
         shards.rotate_left(first);
-        self.sweep = Sweep::default();
+        let mut abandoned = Vec::new();
+        self.find_needed_members();
         for shard in shards {
             if self.state(shard) != ShardState::Serving {
                 continue;
             }
             let Exchange { engine, links, .. } = &mut self.exchange;
-            for (epoch, record) in
-                self.node.shards.with(shard, Replica::abandoned).unwrap_or_default()
-            {
-                self.sweep.add(shard, epoch, record);
-            }
+            let records = self.node.shards.with(shard, Replica::abandoned).unwrap_or_default();
+            abandoned.extend(records.into_iter().map(|(epoch, record)| (shard, epoch, record)));
             if let Some(limits) = self.node.shards.with(shard, |it| it.wanted_limits()).flatten() {
                 engine.coordinator.raise_limits(shard, limits, links.now, links);
             }
+        }
+        self.sweep.begin_again(abandoned, luck);
+    }
+
+    /// A full member takes a half-stored write only if the shard cannot finish that without it.
+    fn find_needed_members(&self) {
+        let (node, settings) = (&self.node, &self.exchange.host.layout.settings);
+        if node.shards.memory.quota() == Quota::Free {
+            return;
+        }
+        for shard in node.shards.held() {
+            let can_do_without = node.view.read().can_grow_without(node.id, shard, settings);
+            node.shards.set_needed(shard, !can_do_without);
         }
     }
 

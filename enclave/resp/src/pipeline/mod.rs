@@ -5,7 +5,9 @@ mod turns;
 use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 
-use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, Record, ShardId, Write};
+use pawl_core::{
+    Content, Failure, Key, Kind, LONGEST_UNREAD, Micros, Operation, Outcome, Record, ShardId, Write,
+};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -269,8 +271,9 @@ impl<T: From<Refusal>> Pipeline<T> {
 
     pub fn finish(&mut self, ticket: u32, outcome: Outcome, server: &mut impl Server) {
         self.under_way -= 1;
-        self.set_outcome(ticket, outcome);
         let number = self.number_of(ticket);
+        let has_many_keys = matches!(self.entry(number), Entry { is_keyed: true, steps: 2.., .. });
+        self.set_outcome(ticket, if has_many_keys { without_fields(outcome) } else { outcome });
         if let Entry { unfinished: 0, is_keyed: true, .. } = self.entry(number) {
             self.on_ended(number, server);
         }
@@ -364,6 +367,16 @@ impl<T: From<Refusal>> Pipeline<T> {
 
     fn entry(&mut self, number: u64) -> &mut Entry<T> {
         &mut self.commands[(number - self.answered) as usize]
+    }
+}
+
+/// No command on several keys gives a hash's fields, and it would hold them all until its slowest step had ended.
+fn without_fields(outcome: Outcome) -> Outcome {
+    match outcome {
+        Outcome::Read(Some(it)) if it.kind() == Kind::Hash && it.content() == Content::Value => {
+            Outcome::Read(Some(Record::hash(it.key(), it.tag(), &[], it.authorship())))
+        }
+        other => other,
     }
 }
 

@@ -104,6 +104,7 @@ impl<T: From<Refusal>> Pipeline<T> {
         let has_room_to_wait = self.turns.waiting_bytes + shape.argument_bytes <= MAX_WAITING_BYTES;
         let has_room = match keys {
             _ if self.steps.len() + keys.len() > super::max_length(server) => false,
+            _ if !server.has_memory_to_spare(shape.writes) => false,
             _ if !has_room_to_wait && keys.iter().any(is_busy) => false,
             [key] if !shape.writes => self.has_room_for(1) || is_busy(key),
             _ => self.has_room_for(keys.len()),

@@ -25,6 +25,7 @@ pub struct Node {
     pub rebuilding: Vec<NodeId>,
     pub isolation: Isolation,
     pub is_shedding: bool,
+    pub is_short_of_memory: bool,
     pub is_out_of_time: bool,
     pub is_proxy: bool,
     pub dated_back: Vec<(usize, Micros)>,
@@ -53,6 +54,7 @@ impl Client {
             rebuilding: Vec::new(),
             isolation: Isolation::None,
             is_shedding: false,
+            is_short_of_memory: false,
             is_out_of_time: false,
             is_proxy: false,
             dated_back: Vec::new(),
@@ -211,6 +213,10 @@ impl Server for Node {
 
     fn begin_watch(&mut self, _: WatchRequest) -> Result<(), Refusal> {
         Ok(())
+    }
+
+    fn has_memory_to_spare(&self, _: bool) -> bool {
+        !self.is_short_of_memory
     }
 
     fn shed(&mut self) -> bool {

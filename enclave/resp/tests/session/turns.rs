@@ -230,3 +230,28 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_pipeline_goes_one_command_at_a_time_while_its_node_is_short_of_memory() {
+    let mut client = Client::new();
+    client.node.is_short_of_memory = true;
+    client.send(encode("SET a 1;GET b;GET c;GET d"));
+    client.apply(0);
+    assert_eq!(client.node.running.len(), 1);
+    client.node.is_short_of_memory = false;
+    client.apply(0);
+    assert_eq!(client.node.running.len(), 2);
+    assert_eq!(client.settle(), "+OK\r\n$-1\r\n$-1\r\n$-1\r\n");
+}
+
+#[test]
+fn a_command_on_many_keys_holds_no_fields_while_it_waits() {
+    for (command, reply) in [("EXISTS", ":1\r\n"), ("MGET", "*2\r\n$-1\r\n$-1\r\n")] {
+        let mut client = Client::new();
+        client.ask(&format!("HSET hash field {}", "x".repeat(16_000)));
+        client.send(encode(&format!("{command} hash missing")));
+        client.apply(0);
+        assert!((1..100).contains(&client.session.waiting_bytes()));
+        assert_eq!(client.settle(), reply);
+    }
+}

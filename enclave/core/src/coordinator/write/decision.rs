@@ -88,6 +88,7 @@ impl Writing {
                 let tag = proposal.tag(seen.epoch, contents.version);
                 let authorship = authorship.or(newest.map(Record::authorship)).unwrap_or_default();
                 let record = contents.to_record(&self.key, tag, authorship);
+                let parent = if needs_no_record { parent.repeated() } else { parent };
                 Step::Store(record, parent, effect)
             }
             // The client may act on the answer, so the record that it rests on must be complete.

@@ -150,6 +150,13 @@ impl View {
             .is_write_quorum(|node| !self.is_at_quota(node) && (!is_lost(node) || is_heard(node)))
     }
 
+    /// Whether the other members that take writes and have room are a write quorum.
+    pub fn can_grow_without(&self, node: NodeId, shard: ShardId, settings: &Settings) -> bool {
+        let mut reports = self.brief_reports(shard, settings);
+        reports.retain(|&(member, _)| member != node && !self.is_at_quota(member));
+        crate::ShardState::of(settings.membership(shard), &reports) == crate::ShardState::Serving
+    }
+
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match self.status(node) {
             Some(status) => !(status.is_stopping || status.is_shut_out()),

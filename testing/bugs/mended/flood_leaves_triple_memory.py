@@ -6,23 +6,16 @@ In the control there is no stall, and the same writes come a few at a time.
 """
 
 import os
-import re
 import time
-from pathlib import Path
 
 from floodrig import write, write_with_stalls
-from rig import CONTROL, flag, main, say
+from memoryrig import container_mib, resident_mib, restart_with_quota
+from rig import CONTROL, flag, main, option, say, until
 
 QUOTA_MIB = 200
-# A container of this size gives a node that quota by default.
-CONTAINER_MIB = QUOTA_MIB * 4 // 3 + 256
+CONTAINER_MIB = container_mib(QUOTA_MIB)
 # The quota, its margin, and slack for the allocator.
 AT_REST_MIB = QUOTA_MIB * 14 // 10
-
-
-def resident_mib(rig):
-    status = [Path(f"/proc/{rig.running[node].pid}/status").read_text() for node in rig.nodes]
-    return [int(re.search(r"VmRSS:\s+(\d+)", it)[1]) >> 10 for it in status]
 
 
 def show(rig, when):
@@ -34,21 +27,18 @@ def scenario(rig):
     if flag("no-stalls"):
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
     rig.form(shards=20)
-    for node in rig.nodes:
-        rig.kill(node)
-        rig.start(node, flags=["--max-memory", QUOTA_MIB])
-        assert rig.await_ready(node)
+    restart_with_quota(rig, QUOTA_MIB)
     write(rig, 5, 8, lambda replies, keys: replies.total() < len(keys))
     show(rig, "with all the registers written")
 
-    end = time.monotonic() + (30 if CONTROL else 85)
-    write_with_stalls(rig, lambda: time.monotonic() < end and min(resident_mib(rig)) < CONTAINER_MIB + 60)
+    end = time.monotonic() + option("seconds", 30)
+    write_with_stalls(rig, lambda: time.monotonic() < end)
     show(rig, "at its end")
-    time.sleep(20)
-    show(rig, "after 20 s of rest")
-    over = [it for it in resident_mib(rig) if it > AT_REST_MIB]
-    say(f"{len(over)} of 5 take over {AT_REST_MIB} MiB at rest. The container that has this quota has {CONTAINER_MIB}")
-    return len(over) >= 3
+    has_shrunk = until(lambda: max(resident_mib(rig)) <= AT_REST_MIB, 20)
+    show(rig, "at rest")
+    peaks = resident_mib(rig, "VmHWM")
+    say(f"their peaks were {peaks} MiB. The container that has this quota has {CONTAINER_MIB}")
+    return not has_shrunk or max(peaks) > CONTAINER_MIB
 
 
 main(scenario, 148)

@@ -30,7 +30,7 @@ def scenario(rig):
     waited = time.monotonic() - began
     say(f"another client's GET got {reply!r} after {waited:.1f} s")
     say("the crowd's replies:", dict(Counter(it if isinstance(it, Error) else "a count" for it in map(Client.reply, crowd))))
-    return waited > 4
+    return waited > 4 or reply != "value"
 
 
 main(scenario, 148)

@@ -1,0 +1,182 @@
+//! The memory that one worker's operations hold while they are under way.
+//!
+//! Reads and writes each have a pool. As one fills, pipelines go one command at a time, and while the reads that have
+//! just begun take much of theirs, clients wait in their sockets. Operations that do not end, such as those of a shard
+//! that is down, must not keep other clients waiting. So a shard may hold as much of a pool as is left free, and its
+//! further operations are refused.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use pawl_core::{Command, INTERVAL, Micros, Operation, ShardId};
+
+/// Clients wait while the recent reads take one part in so many of their pool.
+const WINDOW_PART: usize = 4;
+/// Pipelines are held back well before a lone shard's operations would be refused.
+const SPARE_PART: usize = 3;
+/// By which all workers together may pass their pools. It holds one command on the most keys and the largest hashes.
+const OVERDRAFT_BYTES: usize = 18 << 20;
+/// Its record, and one on the link to each other member. So the writes that are admitted seldom fill the links' pool.
+const COPIES_OF_A_WRITE: usize = 6;
+
+pub(super) struct Holdings {
+    pub pool_bytes: usize,
+    /// That of reads, and that of writes.
+    pools: [Pool; 2],
+    /// Of the reads that began in this [`INTERVAL`] and in the last.
+    recent_bytes: [usize; 2],
+    interval: u64,
+    /// What it holds beyond its pools, and the sum of that for the node.
+    overdrawn: (usize, Arc<AtomicUsize>),
+}
+
+#[derive(Clone)]
+struct Pool {
+    bytes: usize,
+    by_shard: Vec<usize>,
+}
+
+/// What one operation counts as. The default is nothing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Holding {
+    pub bytes: usize,
+    is_write: bool,
+}
+
+impl Holding {
+    /// Nobody knows yet what it will find, so that counts as `record_bytes`.
+    pub fn of(operation: &Operation, record_bytes: usize) -> Holding {
+        let bytes = match operation {
+            Operation::Write(write) => {
+                let is_blind = matches!(write.command, Command::Put(_));
+                let found = if is_blind { 0 } else { record_bytes };
+                COPIES_OF_A_WRITE * (write.command.size_bytes() + found)
+            }
+            Operation::Read { .. } | Operation::Inspect { .. } => record_bytes,
+            // These have limits of their own.
+            Operation::List { .. } | Operation::Follow(_) => 0,
+        };
+        Holding { bytes, is_write: operation.is_write() }
+    }
+}
+
+impl Holdings {
+    pub fn new(shards: usize, pool_bytes: usize, overdrawn: Arc<AtomicUsize>) -> Holdings {
+        let pool = Pool { bytes: 0, by_shard: vec![0; shards] };
+        Holdings {
+            pool_bytes,
+            pools: [pool.clone(), pool],
+            recent_bytes: [0; 2],
+            interval: 0,
+            overdrawn: (0, overdrawn),
+        }
+    }
+
+    /// Comes before any operation begins at this time.
+    pub fn age(&mut self, now: Micros) {
+        let passed = (now / INTERVAL).abs_diff(self.interval);
+        self.interval = now / INTERVAL;
+        if passed > 0 {
+            self.recent_bytes = [0, if passed == 1 { self.recent_bytes[0] } else { 0 }];
+        }
+    }
+
+    /// Whether to read more clients.
+    pub fn has_room(&self) -> bool {
+        self.recent_bytes[0] + self.recent_bytes[1] < self.pool_bytes / WINDOW_PART
+    }
+
+    pub fn has_some_to_spare(&self, for_a_write: bool) -> bool {
+        self.pools[usize::from(for_a_write)].bytes < self.pool_bytes / SPARE_PART
+    }
+
+    /// While the overdraft lasts, what this client has just begun does not count. Its largest commands might never fit.
+    pub fn refuses(&self, shard: ShardId, holding: Holding, own_bytes: usize) -> bool {
+        let pool = &self.pools[usize::from(holding.is_write)];
+        let claimed = pool.bytes + pool.by_shard[usize::from(shard)];
+        holding.bytes > 0
+            && claimed >= self.pool_bytes
+            && (claimed >= self.pool_bytes + 2 * own_bytes
+                || self.overdrawn.1.load(Relaxed) >= OVERDRAFT_BYTES)
+    }
+
+    pub fn on_begun(&mut self, shard: ShardId, holding: Holding) {
+        let pool = &mut self.pools[usize::from(holding.is_write)];
+        pool.bytes += holding.bytes;
+        pool.by_shard[usize::from(shard)] += holding.bytes;
+        self.recent_bytes[0] += if holding.is_write { 0 } else { holding.bytes };
+        self.count_overdraft();
+    }
+
+    pub fn on_ended(&mut self, shard: ShardId, holding: Holding, began: Micros) {
+        let pool = &mut self.pools[usize::from(holding.is_write)];
+        pool.bytes -= holding.bytes;
+        pool.by_shard[usize::from(shard)] -= holding.bytes;
+        let age = self.interval.abs_diff(began / INTERVAL) as usize;
+        if let Some(recent) = self.recent_bytes.get_mut(age).filter(|_| !holding.is_write) {
+            *recent = recent.saturating_sub(holding.bytes);
+        }
+        self.count_overdraft();
+    }
+
+    fn count_overdraft(&mut self) {
+        let bytes = self.pools.iter().map(|it| it.bytes.saturating_sub(self.pool_bytes)).sum();
+        let before = std::mem::replace(&mut self.overdrawn.0, bytes);
+        if bytes != before {
+            self.overdrawn.1.fetch_add(bytes.wrapping_sub(before), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const READ: Holding = Holding { bytes: 10, is_write: false };
+    const WRITE: Holding = Holding { bytes: 10, is_write: true };
+
+    /// Gives how many the shard took.
+    fn fill(holdings: &mut Holdings, shard: ShardId, holding: Holding) -> usize {
+        let begin = |_: &usize| {
+            let has_room = !holdings.refuses(shard, holding, 0);
+            has_room.then(|| holdings.on_begun(shard, holding)).is_some()
+        };
+        (0..1_000).take_while(begin).count()
+    }
+
+    #[test]
+    fn no_shard_takes_all_of_a_pool_and_no_write_takes_the_room_of_a_read() {
+        let holdings = &mut Holdings::new(2, 800, Arc::default());
+        let taken =
+            [(0, WRITE), (1, WRITE), (0, READ)].map(|(shard, it)| fill(holdings, shard, it));
+        assert_eq!(taken, [40, 20, 40]);
+        assert!(!holdings.refuses(0, READ, 10), "a command is taken whole");
+    }
+
+    #[test]
+    fn the_workers_share_one_overdraft() {
+        let overdrawn = Arc::default();
+        let [one, other] = &mut [(); 2].map(|()| Holdings::new(1, 10, Arc::clone(&overdrawn)));
+        let large = Holding { bytes: OVERDRAFT_BYTES + 10, ..READ };
+        one.on_begun(0, large);
+        assert!(!other.refuses(0, READ, 0), "it has its own pool");
+        other.on_begun(0, READ);
+        assert!(other.refuses(0, READ, 10));
+        one.on_ended(0, large, 0);
+        assert!(!other.refuses(0, READ, 10));
+    }
+
+    #[test]
+    fn clients_wait_for_reads_to_end_but_not_for_those_that_are_stuck() {
+        let holdings = &mut Holdings::new(1, 80, Arc::default());
+        (0..2).for_each(|_| holdings.on_begun(0, READ));
+        holdings.age(INTERVAL);
+        assert!(!holdings.has_room());
+        holdings.on_ended(0, READ, 0);
+        assert!(holdings.has_room());
+        holdings.on_begun(0, READ);
+        assert!(!holdings.has_room());
+        holdings.age(2 * INTERVAL);
+        assert!(holdings.has_room());
+    }
+}

@@ -10,7 +10,7 @@ import time
 
 from floodrig import write, write_with_stalls
 from memoryrig import container_mib, resident_mib, restart_with_quota
-from rig import CONTROL, flag, main, option, say, until
+from rig import flag, main, option, say, until
 
 QUOTA_MIB = 200
 CONTAINER_MIB = container_mib(QUOTA_MIB)

@@ -69,6 +69,10 @@ def make_faults(rig, end):
         time.sleep(1.5)
 
 
+def is_at_rest(rig, node):
+    return rig.ready(node) and not rig.metrics(node).get("pawl_memory_unsettled_bytes")
+
+
 def scenario(rig):
     rig.form(shards=20)
     restart_with_quota(rig, QUOTA_MIB)
@@ -86,8 +90,7 @@ def scenario(rig):
     assert replies["OK"] and (CONTROL or replies["TRYAGAIN"]), "that was no overload"
 
     ended = time.monotonic()
-    is_at_rest = lambda node: rig.ready(node) and not rig.metrics(node).get("pawl_memory_unsettled_bytes")
-    has_healed = until(lambda: all(map(is_at_rest, rig.nodes)), 40) and rig.tell("user", "remove", "leaked") == 0
+    has_healed = until(lambda: all(is_at_rest(rig, it) for it in rig.nodes), 40) and rig.tell("user", "remove", "leaked") == 0
     peaks = resident_mib(rig, "VmHWM")
     say(f"it has {'healed' if has_healed else 'not healed'} after {time.monotonic() - ended:.1f} s")
     time.sleep(max(0, ended + 10 - time.monotonic()))

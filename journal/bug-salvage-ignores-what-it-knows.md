@@ -9,6 +9,8 @@ Found by independent testing, in four ways. Each time `salvage --yes` exited wit
 | After a colleague's move, old disks passed the keeper's notes | The keeper deleted the notes of replicas that had left, and the salvage went by the folder's older manifest | Notes outlive a move. A note of a later membership than the salvage's needs `--accept-loss` |
 | After a jump of the keeper's clock, disks were called current up to a time after the power cut | Of two notes with equal progress, the later time won | A new sight replaces the time. Two keepers' files merge to the earlier. The time is the lower of the keeper's clock and the node's |
 
+**The first fix had two holes,** which independent testing found. A frozen node counted only once its handshake had timed out, and the salvage did not wait so long. A first call that has not ended now counts as a sign of life. And a restarted keeper merged its file after each look, where an older epoch's note won by its later time, so it never saved another. No time now ranks two epochs, and the file is merged before the look. `salvage_leaves_out_frozen_node.py` and `restarted_keeper_keeps_old_notes.py` show those.
+
 **To keep the notes was not enough.** The disks of the replicas that left are as they were last noted, and may be a read quorum of the old membership. They pass their notes and lack every write since the move. So the later membership itself is the objection. That also covers files from which 0.5.0 has already deleted notes.
 
 It can refuse needlessly: a colleague's first step of a move reached one node, the keeper noted it there, and that node is now off. Starting it ends the refusal.

@@ -98,14 +98,12 @@ impl Notes {
     /// Takes in another keeper's, and keeps the later of each. Of two times for one note it keeps the earlier, since
     /// the other may be from a fast clock.
     pub fn merge(&mut self, other: Notes) {
-        self.take(other, |note, held| match note.epoch == held.epoch {
-            true => (note.progress, Reverse(note.time)) > (held.progress, Reverse(held.time)),
-            // A restore by a slow clock opens a lower epoch.
-            false => note.epoch > held.epoch || note.time > held.time,
-        });
+        let rank = |it: &Note| (it.epoch, it.progress, Reverse(it.time));
+        self.take(other, |note, held| rank(note) > rank(held));
     }
 
-    /// What has just been seen replaces the time of an earlier sight, whichever is higher.
+    /// What has just been seen replaces a note of any time, and of any other epoch, since a restore by a slow clock
+    /// opens a lower one. So it must come after any merge.
     fn renew(&mut self, seen: Notes) {
         self.take(seen, |note, held| note.epoch != held.epoch || note.progress >= held.progress);
     }

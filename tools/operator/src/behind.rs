@@ -14,7 +14,6 @@ use pawl_trust::VerifiedAccess;
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, Stored};
 use crate::output::eprintln;
-use crate::survey::Survey;
 use crate::{key_reports, words};
 
 /// For a command that needs no node, but the operator's keys.
@@ -89,25 +88,14 @@ pub(crate) fn describe(fleet: &Fleet) -> anyhow::Result<Option<String>> {
     }
     // A change is saved before it is sent, so this finds any that another command of this folder has made.
     let folder = OperatorFolder::open(&opened.dir)?;
-    let lag = lag(fleet, &folder)?;
-    // Looking must work even if this fails.
-    if let Err(error) = revoke_receipt_if_old(&fleet.survey, &folder) {
+    let (lag, ledgers) = (lag(fleet, &folder)?, Stored::read(&folder)?);
+    // The host may hide those nodes from the next command. Looking must work even if this fails.
+    if ledgers.is_surely_old(&fleet.survey)
+        && let Err(error) = ledgers.revoke_receipt(&folder)
+    {
         eprintln!("Warning: {error:#}");
     }
     Ok(lag.map(|it| format!("Note: {it}")))
-}
-
-/// For whatever only looks, since the host may hide these nodes from the next command. Returns whether the folder is old.
-pub(crate) fn revoke_receipt_if_old(
-    survey: &Survey,
-    folder: &OperatorFolder,
-) -> anyhow::Result<bool> {
-    let ledgers = Stored::read(folder)?;
-    let is_old = ledgers.is_surely_old(survey);
-    if is_old {
-        ledgers.revoke_receipt(folder)?;
-    }
-    Ok(is_old)
 }
 
 /// The folder's list, with all that the nodes have offered. It is not saved.

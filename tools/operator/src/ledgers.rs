@@ -104,8 +104,15 @@ impl Stored {
             stored.shards.len() == count,
             "{FILE} is from another plan: restore the operator's folder"
         );
+        stored.note_if_initialised(folder);
         let passed_stop = stored.passed_stop;
         Ok(Stored { passed_stop, ..Stored::new(stored.history, stored.past, stored.shards) })
+    }
+
+    fn note_if_initialised(&self, folder: &OperatorFolder) {
+        if self.shards.iter().all(Ledger::is_initialised) {
+            Seen::change(folder, |seen| seen.is_initialised = true);
+        }
     }
 
     fn new(history: u64, past: Arc<Past>, mut shards: Vec<Ledger>) -> Stored {
@@ -127,10 +134,15 @@ impl Stored {
     /// One shard that shows the folder to be old speaks for all of them, since the others may have had
     /// no write to show it by. The ledgers must have been read after the survey, or under their lock.
     pub fn is_behind(&self, survey: &Survey) -> bool {
+        self.is_behind_by(survey, |it| it)
+    }
+
+    /// The same by only a `part` of each report.
+    pub fn is_behind_by(&self, survey: &Survey, part: impl Fn(Report) -> Report) -> bool {
         let is_ahead = |report: &Report| {
             self.shards
                 .get(usize::from(report.shard))
-                .is_some_and(|ledger| ledger.is_behind(report))
+                .is_some_and(|ledger| ledger.is_behind(&part(*report)))
         };
         self.is_behind_manifest(&survey.roster.manifest)
             || self.has_missed_stop(&survey.roster.manifest)
@@ -206,7 +218,6 @@ impl Ledgers {
         files::flush(&folder.private_dir())?;
         let (folder, receipt) = (Arc::clone(folder), ReceiptFile::open(folder));
         let mut ledgers = Ledgers { folder, saved, receipt, _lock: lock };
-        ledgers.note_if_initialised();
         let last_epoch = ledgers.saved.past.epochs.last_epoch();
         if Seen::read(&ledgers.folder).epochs.into_values().max() == Some(last_epoch) {
             ledgers.take_as_newest()?;
@@ -310,14 +321,8 @@ impl Ledgers {
             files::write(&self.folder.private_dir().join(FILE), &text, Visibility::Secret)?;
             self.saved = stored;
         }
-        self.note_if_initialised();
+        self.saved.note_if_initialised(&self.folder);
         self.receipt.change(|it| it.after_saving(&self.saved.shards))
-    }
-
-    fn note_if_initialised(&self) {
-        if self.shards().iter().all(Ledger::is_initialised) {
-            Seen::change(&self.folder, |seen| seen.is_initialised = true);
-        }
     }
 }
 

@@ -67,7 +67,7 @@ pub(crate) struct Seen {
     pub manifest: u64,
     /// The same for the version of the list of users.
     pub users: u64,
-    /// Whether it has held the ledgers of a finished `init`. Unlike the receipt, this outlasts any restore.
+    /// Whether it has read the ledgers of a finished `init`. Unlike the receipt, this outlasts any restore.
     pub is_initialised: bool,
     /// What the release before receipts recorded: the last epoch of each copy of the folder.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

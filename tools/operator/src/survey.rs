@@ -81,9 +81,9 @@ impl Survey {
         self.heard.insert(node);
     }
 
-    /// Whether it has answered at all during this command.
-    pub fn has_run(&self, node: NodeId) -> bool {
-        self.heard.contains(&node)
+    /// Whether it has answered at all during this command, or the first call to it has yet to end.
+    pub fn may_have_run(&self, node: NodeId) -> bool {
+        self.heard.contains(&node) || matches!(self.contacts[usize::from(node)], Contact::Awaited)
     }
 
     /// Counts a node that answers as one that runs, and has never given a status.

@@ -60,12 +60,23 @@ pub(crate) fn weaknesses(manifest: &Manifest, dir: &Path) -> Vec<String> {
         let shards = some("shard", shards);
         match weakness {
             Weakness::Rack => format!(
-                "WEAKENED, {shards}: the loss of one rack can stop more than it did, since a node is not in the rack \
-                 that the quorums count it in.\n  Run `{rebalance}`. If a rack has become too small, first add a node to it."
+                "WEAKENED, {shards}: the loss of one rack can stop more than it did, since a node has changed its \
+                 rack.\n  Run `{rebalance}`. If that is not enough, add a node in the rack that it left, and run that again."
             ),
             Weakness::Site => format!(
                 "WEAKENED, {shards}: the loss of the site can lose writes, since some notaries are in racks that have \
-                 replicas.\n  Replace any notary machine in such a rack with a spare elsewhere, and run `{rebalance}`."
+                 replicas.\n  {}",
+                match manifest
+                    .active_node_ids()
+                    .find(|&it| manifest.belongs_off_site(it) && !manifest.is_off_site(it))
+                {
+                    Some(node) => format!(
+                        "Add a spare outside the site, and run `{} --node {}`.",
+                        command("replace", dir),
+                        manifest.machine_of(node)
+                    ),
+                    None => format!("Run `{rebalance}`."),
+                }
             ),
         }
     };

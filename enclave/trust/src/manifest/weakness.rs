@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use pawl_core::{Cell, Defence, NOTARIES, NodeId, ShardId, Side};
+use pawl_core::{Cell, Defence, NOTARIES, NodeId, ShardId};
 use serde::Serialize;
 
 use super::Manifest;
@@ -30,28 +30,41 @@ impl Weakness {
 impl Manifest {
     /// In the order of the shards.
     pub fn weaknesses(&self) -> Vec<(ShardId, Weakness)> {
-        let (site, mut weak_cells, mut guarded) = (self.site(), BTreeSet::new(), BTreeSet::new());
-        for (cell, defence) in
-            self.cells.iter().flat_map(|it| it.cells().iter().map(|cell| (cell, it.defence)))
-        {
-            if self.has_weaker_voters(cell, defence) {
-                weak_cells.extend(cell.nodes.iter().copied());
-            }
-            if self.has_replaced_a_remote_notary(cell, &site) {
-                guarded.extend(cell.nodes.iter().copied());
+        let Some(cells) = &self.cells else { return Vec::new() };
+        let (site, mut found) = (self.site(), BTreeSet::new());
+        for cell in cells.cells() {
+            let sides = self.shard_ids().map(|shard| (shard, self.membership(shard).side()));
+            let sides = Vec::from_iter(
+                sides.filter(|it| it.1.members().iter().any(|it| cell.nodes.contains(it))),
+            );
+            // A rebalance gives the quorums the new racks, even if it can mend nothing.
+            let first_rack = |node| self.first_machine(node).rack.as_str();
+            let has_strayed =
+                cell.nodes.iter().any(|&it| !self.is_spare(it) && self.rack(it) != first_rack(it));
+            let at_first = sides
+                .iter()
+                .filter(|_| has_strayed)
+                .map(|it| it.1.harm_of_a_rack(first_rack))
+                .min();
+            let has_weaker_voters = self.has_weaker_voters(cell, cells.defence);
+            let is_guarded = self.has_replaced_a_remote_notary(cell, &site);
+            for (shard, side) in sides {
+                let placed = side.harm_of_a_rack(|node| side.rack(node));
+                let harm = side.harm_of_a_rack(|node| self.rack(node));
+                if has_weaker_voters || harm > at_first.map_or(placed, |it| it.min(placed)) {
+                    found.insert((shard, Weakness::Rack));
+                }
+                if is_guarded && side.notaries().iter().any(|&it| site.contains(self.rack(it))) {
+                    found.insert((shard, Weakness::Site));
+                }
             }
         }
-        let of_shard = |shard: ShardId| {
-            let side: &Side = self.membership(shard).side();
-            let is_in =
-                |nodes: &BTreeSet<NodeId>| side.members().iter().any(|it| nodes.contains(it));
-            let harm = side.harm_of_a_rack(|node| self.rack(node));
-            let rack = is_in(&weak_cells) || harm > side.harm_of_a_rack(|node| side.rack(node));
-            let is_inside = |&node: &NodeId| site.contains(self.rack(node));
-            let site = is_in(&guarded) && side.notaries().iter().any(is_inside);
-            [rack.then_some((shard, Weakness::Rack)), site.then_some((shard, Weakness::Site))]
-        };
-        self.shard_ids().flat_map(of_shard).flatten().collect()
+        Vec::from_iter(found)
+    }
+
+    /// Whether it is a notary machine whose number's first machine was in none of the racks that have replicas.
+    pub fn belongs_off_site(&self, node: NodeId) -> bool {
+        self.belongs_outside(&self.site(), node)
     }
 
     /// Whether this machine is in none of the racks that have replicas.
@@ -78,11 +91,13 @@ impl Manifest {
         site
     }
 
+    fn belongs_outside(&self, site: &BTreeSet<&str>, node: NodeId) -> bool {
+        self.is_notary_machine(node) && !site.contains(self.first_machine(node).rack.as_str())
+    }
+
     /// Whether the cell had enough notary machines outside the site for every shard, and one has been replaced.
     fn has_replaced_a_remote_notary(&self, cell: &Cell, site: &BTreeSet<&str>) -> bool {
-        let remote = cell.nodes.iter().copied().filter(|&it| {
-            self.is_notary_machine(it) && !site.contains(self.first_machine(it).rack.as_str())
-        });
+        let remote = cell.nodes.iter().copied().filter(|&it| self.belongs_outside(site, it));
         remote.clone().count() >= NOTARIES && remote.clone().any(|it| self.machine_of(it) != it)
     }
 

@@ -139,6 +139,8 @@ fn log_changes(before: &Verdict, now: &Verdict) {
 
 /// Returns whether it has any new one.
 fn take_notes(fleet: &Fleet, taker: &mut NoteTaker, file: &mut NotesFile) -> anyhow::Result<bool> {
+    // What an earlier keeper or a second one has noted. A damaged file is replaced.
+    taker.notes.merge(file.read().unwrap_or_default());
     let before = taker.notes.clone();
     for (node, status) in fleet.survey.present() {
         if let Some(disk) = DiskStatus::of(status) {
@@ -148,7 +150,7 @@ fn take_notes(fleet: &Fleet, taker: &mut NoteTaker, file: &mut NotesFile) -> any
         }
     }
     let has_news = taker.notes != before;
-    file.save(&mut taker.notes, &fleet.survey.roster.manifest)?;
+    file.save(&taker.notes, &fleet.survey.roster.manifest)?;
     Ok(has_news)
 }
 

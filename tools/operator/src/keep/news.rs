@@ -4,7 +4,8 @@ use pawl_core::{Epoch, Report};
 
 use super::Trouble;
 use crate::fleet::Fleet;
-use crate::{behind, words};
+use crate::ledgers::Stored;
+use crate::words;
 
 #[derive(Default)]
 pub struct News {
@@ -29,7 +30,7 @@ impl News {
             weaknesses.iter().for_each(|it| tracing::warn!("{}", it.replace("\n ", "")));
         }
         // The notes of an epoch that the folder lacks do not count, so a salvage from it must ask.
-        let is_old = behind::revoke_receipt_if_old(survey, fleet.folder());
+        let is_old = revoke_receipt_if_old(fleet);
         let Some(is_old) = self.trouble.note("cannot check the folder's receipt", is_old) else {
             return;
         };
@@ -42,4 +43,15 @@ impl News {
         }
         (self.reviewed, self.is_old) = (Some(seen), is_old);
     }
+}
+
+/// Returns whether the folder is old. A move does not make it so, since the notes outlive that.
+fn revoke_receipt_if_old(fleet: &Fleet) -> anyhow::Result<bool> {
+    let ledgers = Stored::read(fleet.folder())?;
+    let is_old = ledgers.is_surely_old(&fleet.survey)
+        && ledgers.is_behind_by(&fleet.survey, |it| Report { obeyed: 0, ..it });
+    if is_old {
+        ledgers.revoke_receipt(fleet.folder())?;
+    }
+    Ok(is_old)
 }

@@ -60,13 +60,11 @@ impl NotesFile {
         Ok(())
     }
 
-    /// First takes in what an earlier keeper or a second one has noted. A damaged file is replaced.
-    pub fn save(&mut self, notes: &mut Notes, manifest: &Manifest) -> anyhow::Result<()> {
+    pub fn save(&mut self, notes: &Notes, manifest: &Manifest) -> anyhow::Result<()> {
         ensure!(
             manifest.cluster.to_string() == self.cluster,
             "the folder is now another cluster's"
         );
-        notes.merge(self.read().unwrap_or_default());
         let content = Content { cluster: self.cluster.clone(), notes: notes.clone() };
         let text = serde_json::to_string(&Versioned::new(&content))? + "\n";
         if fs::read(&self.path).is_ok_and(|it| it == text.as_bytes()) {

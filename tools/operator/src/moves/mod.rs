@@ -183,6 +183,8 @@ impl Operation<'_> {
         let notaries = self.intent.notaries.filter(|_| scope == Scope::Leavers);
         self.intent = Intent { notaries, ..Intent::default() };
         self.save_intent()?;
+        let folder = self.fleet.folder();
+        words::weaknesses(&folder.manifest, &folder.dir).iter().for_each(|it| println!("{it}"));
         Ok(true)
     }
 

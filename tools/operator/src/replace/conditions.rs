@@ -70,7 +70,7 @@ pub(super) fn choose_spare(
 ) -> anyhow::Result<NodeId> {
     let manifest = &survey.roster.manifest;
     let mut spares = Vec::from_iter(manifest.spares().filter(|&it| named.is_none_or(|n| n == it)));
-    let is_remote = manifest.is_notary_machine(node) && manifest.is_off_site(node);
+    let is_remote = manifest.belongs_off_site(node);
     let mates = |spare| {
         let nodes = manifest.active_node_ids().filter(|&it| !manifest.is_spare(it));
         nodes.filter(|&it| manifest.rack(it) == manifest.rack(spare)).count()

@@ -65,7 +65,7 @@ fn is_running(survey: &Survey, node: NodeId, shard: ShardId) -> bool {
         !survey.lacks_manifest(peer)
             && survey.status(peer).is_ok_and(|it| !it.absent_peers.contains(&node))
     };
-    survey.has_run(node) || survey.membership(shard).members().iter().any(reaches_it)
+    survey.may_have_run(node) || survey.membership(shard).members().iter().any(reaches_it)
 }
 
 pub fn refusal(survey: &Survey, missing: &BTreeMap<ShardId, Vec<NodeId>>) -> String {

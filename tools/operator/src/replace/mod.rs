@@ -81,6 +81,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let unchanged = |cause| anyhow!("{cause}.\nNothing was changed.");
         let spare = check(&fleet.survey, node, args).map_err(unchanged)?;
         report(&fleet.survey, node, spare);
+        crate::redo::advise_keeping_folder(&fleet.survey, lock.shards(), node);
         if !args.consent.ask("replace it")? {
             return Ok(());
         }
@@ -217,7 +218,7 @@ fn report(survey: &Survey, node: NodeId, spare: NodeId) {
     });
     println!("The spare {new}, will become node {node}, and recover its part in {shards} shards.");
     let state = if is_present(survey, node) { "is running" } else { "does not answer" };
-    println!("The machine {old}, {state}. It will be shut out for good, with its disk.");
+    println!("The machine {old}, {state}. It will be shut out for good.");
     let mut after = Manifest::clone(&roster.manifest);
     if after.replace(node, spare).is_ok() && after.weaknesses() != roster.manifest.weaknesses() {
         let mut losses = Vec::from_iter(after.weaknesses().iter().map(|it| it.1.name()));

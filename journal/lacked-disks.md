@@ -30,7 +30,7 @@ The price is that the node's other shards wait too. But keeping needs only an em
 
 A rotation leaves them under the old key, which nodes hold until `--forget-disk-keys`. Only that step refuses.
 
-A rebalance refuses. It could have gone ahead if nodes reported, read and discarded the disks of shards that they no longer hold, which is a second path for each of three messages. `retire` goes ahead, since to retire a dead machine is the usual step after a salvage, and its folder stays behind.
+A rebalance refuses, even to finish or call off a move that the salvage interrupted. It could have gone ahead if nodes reported, read and discarded the disks of shards that they no longer hold, which is a second path for each of three messages. `retire` goes ahead, since to retire a dead machine is the usual step after a salvage, and its folder stays behind.
 
 ## A replaced machine
 

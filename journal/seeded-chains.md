@@ -73,9 +73,15 @@ A first form asked about the salvage before the last. After three, to follow its
 
 **What is left.** If the last salvage was an unmarked restore, `--redo` undoes it, as it was told to. Its report gives that salvage's time before the yes.
 
+## Disks that a salvage lacked
+
+One step makes a mistake while the only true disk is off. Before the redo, its node may come back, come back only for a resume, come back unable to keep its disk, or be replaced. Resets, erasures, moves and the other folder come in between.
+The operator uses no snapshot, and only follows the redo's advice. Each write on that disk must then be back or `LOST`, and the redo may not ask for a disk that is in sight. Five mutations show that the model convicts the old faults.
+
+The keeper's choice of a node, and its notes, are not in the chains: a replacement there is an empty disk under the same number. Failed links and slow folders are one fault, a disk that does not get kept.
+
 ## What the model excuses
 
 - After a slow restore, a command refuses until the operator empties the node with the later epoch. That is a refusal within the static bound, though no key is wrong.
 - If a node still keeps a disk from an earlier salvage, a redo may leave any key of that shard `LOST`.
-- No node keeps a disk from before an erasure, so after one a redo needs snapshots.
 - A machine whose receipt is as old as its folder asks for no flag, whatever another machine has done since.

@@ -34,7 +34,7 @@ They were put back once, when [four chains](check-of-0.4.1.md) lost a version wi
 | Write out the differences | They are known only once the transfer has overwritten some. It cannot keep a file that cannot be read |
 | Link a disk that missed a salvage, before a salvage or a recovery overwrites it | Chosen. Unread files are kept in the same way, which ends [the mark in the headers](bug-old-mark-makes-salvage-ask.md) |
 
-Links are read only when a salvage asks, so no other start pays for them. They hold erased values, so an erasure deletes them. They yield to a full disk, since a replica that cannot write is worse.
+Links are read only when a salvage asks, so no other start pays for them. At first an erasure deleted them, and they yielded to a full disk. [That lost writes](lacked-disks.md), and has been undone.
 
 A first version compared every kept disk in every redo. The seeded chains showed that a disk which a restore had left behind then undid that restore, in the redo of a much later salvage. To ignore such disks would silently skip the right one, if some node had only missed a later, sound salvage. So they win nothing, and still dispute what looks like a lost write.
 

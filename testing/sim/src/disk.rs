@@ -23,6 +23,7 @@ pub struct Disk {
     pub is_backlogged: bool,
     /// Whoever drives this disk is not to flush it.
     pub is_stalled: bool,
+    pub cannot_keep: bool,
     /// Recoveries are told to leave their records to a checkpoint.
     pub defers: bool,
     pub behind: Mutex<BTreeSet<ShardId>>,
@@ -101,8 +102,10 @@ impl Log for Disk {
     }
 
     fn keep(&self, shard: ShardId, kept: Kept) -> bool {
-        self.kept.lock().keep(shard, kept, &self.flushed);
-        true
+        if !self.cannot_keep {
+            self.kept.lock().keep(shard, kept, &self.flushed);
+        }
+        self.kept(shard).iter().any(|it| it.salvage == kept.salvage)
     }
 
     fn kept(&self, shard: ShardId) -> Vec<Kept> {

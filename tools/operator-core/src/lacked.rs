@@ -24,6 +24,12 @@ impl Ledger {
         Vec::from_iter(lacked)
     }
 
+    /// The last of those salvages that lacked this node's disk.
+    pub fn last_to_lack(&self, node: NodeId, membership: &Membership) -> Option<Epoch> {
+        let lacked = self.lacked_disks(|it| membership.is_replica(it));
+        Some(lacked.into_iter().rfind(|it| it.1 == node)?.0)
+    }
+
     /// The replicas of a serving shard that keep a disk for a redo, or will once they are back.
     pub fn keepers(&self, membership: &Membership, reports: Reports) -> Vec<NodeId> {
         // The operator may have spoken from another copy of the folder.

@@ -12,6 +12,7 @@
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
+mod brought;
 mod disks;
 mod disputes;
 mod equals;
@@ -41,6 +42,7 @@ use pawl_core::{
     Prefixes, Record, Report, ShardId, Standing, StoredRecord, serving_peers,
 };
 
+pub use self::brought::Brought;
 pub use self::disputes::Dispute;
 use self::equals::Sources;
 pub use self::generations::may_begin_generation;

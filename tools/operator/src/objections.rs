@@ -2,9 +2,8 @@
 
 use anyhow::ensure;
 use pawl_core::ShardId;
-use pawl_operator_core::{Notes, Objection, SalvageChoices};
+use pawl_operator_core::{Brought, Notes, Objection, SalvageChoices};
 
-use crate::brought::Brought;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
@@ -16,9 +15,9 @@ pub(crate) fn refuse_if_any(
     notes: &Notes,
     shards: &[ShardId],
     choices: SalvageChoices,
-    brought: &Brought,
+    brought: &[Brought],
 ) -> anyhow::Result<()> {
-    let folder = fleet.folder();
+    let access = &fleet.folder().access;
     let (survey, ledgers) = (&fleet.survey, ledgers.shards());
     let found = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
         choices.objections(
@@ -26,7 +25,7 @@ pub(crate) fn refuse_if_any(
             notes,
             survey.membership(shard),
             reports,
-            brought.answer(folder, (shard, reports), ask),
+            brought[usize::from(shard)].beside(reports, ask, |it| access.is_revoked(it)),
         )
     })?;
     let objections =

@@ -5,10 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use pawl_core::{Action, NodeId, Order, ShardId};
-use pawl_operator_core::{Dispute, Ledger, SalvageChoices};
+use pawl_operator_core::{Brought, Dispute, Ledger, SalvageChoices};
 use pawl_wire::Orders;
 
-use crate::brought::Brought;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
@@ -23,11 +22,11 @@ pub(crate) fn compare(
     ledgers: &Ledgers,
     shards: &[ShardId],
     choices: SalvageChoices,
-    brought: &Brought,
+    brought: &[Brought],
 ) -> anyhow::Result<BTreeMap<ShardId, Vec<Dispute>>> {
-    let folder = fleet.folder();
+    let access = &fleet.folder().access;
     let disputes = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
-        let ask = brought.answer(folder, (shard, reports), ask);
+        let ask = brought[usize::from(shard)].beside(reports, ask, |it| access.is_revoked(it));
         choices.disputes(&ledgers.shards()[usize::from(shard)], reports, ask)
     })?;
     if choices.redo == Some(true) && disputes.values().all(Vec::is_empty) {
@@ -97,8 +96,7 @@ pub(crate) fn refuse_to_drop_kept(
 /// For a command that shuts this node's machine out.
 pub(crate) fn advise_keeping_folder(survey: &Survey, ledgers: &[Ledger], node: NodeId) {
     let was_lacked = |(shard, ledger): (ShardId, &Ledger)| {
-        let lacked = ledger.lacked_disks(|it| survey.membership(shard).is_replica(it));
-        lacked.iter().any(|it| it.1 == node)
+        ledger.last_to_lack(node, survey.membership(shard)).is_some()
     };
     if (0..).zip(ledgers).any(was_lacked) {
         println!(

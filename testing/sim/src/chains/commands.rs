@@ -44,11 +44,16 @@ impl Chain<'_> {
 
     /// Returns whether every shard has stopped.
     pub(super) fn stop(&mut self) -> bool {
+        self.stop_unless(CUT_SHORT)
+    }
+
+    /// It is cut short at these odds.
+    pub(super) fn stop_unless(&mut self, odds: f64) -> bool {
         self.tell("stop");
         let procedures =
             Vec::from_iter((0..SHARDS).map(|it| (it, self.shards[it].procedure(Goal::Stop))));
         let issuer = self.issuer();
-        let has_ended = self.drive(procedures, issuer, CUT_SHORT);
+        let has_ended = self.drive(procedures, issuer, odds);
         self.note_edition();
         has_ended
     }
@@ -66,6 +71,12 @@ impl Chain<'_> {
             |it: &Membership| it.destination().replicas().iter().all(|node| nodes.contains(node));
         if !is_due(first.as_ref().unwrap_or(&present)) {
             return;
+        }
+        let reports = self.shards[shard].reports(&self.members(shard));
+        let keepers = self.desk.folder.ledgers[shard].keepers(&present, &reports);
+        let end = first.as_ref().unwrap_or(&present).destination();
+        if keepers.iter().any(|it| !end.replicas().contains(it)) {
+            return self.note(Met::MoveRefusedForAKeptDisk);
         }
         self.tell(format!("move shard {shard}"));
         first.into_iter().for_each(|it| self.issue(shard, it));
@@ -131,6 +142,9 @@ impl Chain<'_> {
     /// As `salvage --no-redo` does while the shards serve.
     pub(super) fn discard_kept_disks(&mut self) {
         self.tell("discard the disks that were kept");
+        let mut ledgers = self.desk.folder.ledgers.clone();
+        ledgers.iter_mut().for_each(|it| it.confirm(it.last_ballot()));
+        self.desk.save(ledgers);
         for shard in 0..SHARDS {
             let (members, ballot) =
                 (self.members(shard), self.desk.folder.ledgers[shard].last_ballot());
@@ -192,15 +206,23 @@ impl Chain<'_> {
         for &shard in &halted {
             for objection in self.objections(shard, *choices) {
                 self.tell(format!("shard {shard} meets {objection:?}"));
-                if let Objection::RedoLacksDisks(_, nodes) = &objection {
+                if !matches!(
+                    objection,
+                    Objection::RedoUndoesRestore(_)
+                        | Objection::RedoUndoesEarlierSalvage(..)
+                        | Objection::RedoLacksDisks(..)
+                ) {
+                    self.require(answer(&objection, choices), || "that has no cause".into());
+                }
+            }
+        }
+        // The disks that this mistake lacked are in sight by now.
+        for &shard in &halted {
+            for objection in self.objections(shard, *choices) {
+                if let Objection::RedoLacksDisks(_, nodes) = objection {
                     let has_cause = nodes.iter().all(|it| self.lacked.contains(it));
                     self.require(has_cause, || "no salvage has lacked that disk".into());
                     choices.despite_missing_disks = true;
-                } else if !matches!(
-                    objection,
-                    Objection::RedoUndoesRestore(_) | Objection::RedoUndoesEarlierSalvage(..)
-                ) {
-                    self.require(answer(&objection, choices), || "that has no cause".into());
                 }
             }
         }

@@ -7,6 +7,7 @@
 mod clients;
 mod commands;
 mod desk;
+mod lacked;
 mod model;
 mod nodes;
 mod outages;
@@ -52,6 +53,12 @@ pub enum Met {
     RestoreWithoutTheFlag,
     RegisterMendedByRedo,
     RedoWithoutSnapshots,
+    RedoAskedForADisk,
+    MendedByLackedDisk,
+    MendedByOldMachine,
+    LackedDiskResumed,
+    RecoveryAwaitedKeeping,
+    MoveRefusedForAKeptDisk,
     TwoValuesOfOneVersion,
     LostRegister,
     RetiredVersionRefusedWhileLost,
@@ -164,7 +171,7 @@ impl Chain<'_> {
             if self.off.is_none() {
                 self.take_snapshot();
             }
-            match self.dice.below(23) {
+            match self.dice.below(25) {
                 0..=3 => self.use_registers(),
                 4 => self.reset(),
                 5 => self.erase(),
@@ -184,6 +191,7 @@ impl Chain<'_> {
                 18 => self.change_users(),
                 19 => self.discard_kept_disks(),
                 20 => self.give_up_a_mistake(),
+                21 | 22 => self.lack_the_true_disk(),
                 _ => self.make_and_mend_a_mistake(),
             }
             self.check_registers();

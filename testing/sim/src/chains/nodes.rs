@@ -200,7 +200,7 @@ impl Chain<'_> {
         nodes
     }
 
-    fn install(&mut self, node: NodeId, manifest: Manifest, disks: Vec<Image>) {
+    pub(super) fn install(&mut self, node: NodeId, manifest: Manifest, disks: Vec<Image>) {
         for ((shard, membership), disk) in
             self.shards.iter_mut().zip(&manifest.memberships).zip(disks)
         {

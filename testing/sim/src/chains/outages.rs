@@ -130,7 +130,7 @@ impl Chain<'_> {
     }
 
     /// The snapshots of the right disks and of the wrong ones.
-    fn begin_a_mistake(&mut self) -> (usize, usize) {
+    pub(super) fn begin_a_mistake(&mut self) -> (usize, usize) {
         self.start_every_node();
         let right = self.take_snapshot();
         let is_earlier = |&it: &usize| self.has_lost_nothing_since(&self.snapshots[it].events);
@@ -156,7 +156,7 @@ impl Chain<'_> {
     }
 
     /// A redo also compares the disks that these snapshots had kept from earlier salvages, which may differ in anything.
-    fn allow_losses_to_kept_disks(&mut self, snapshots: &[usize]) {
+    pub(super) fn allow_losses_to_kept_disks(&mut self, snapshots: &[usize]) {
         for (place, register) in &mut self.model.0 {
             register.may_be_lost |=
                 snapshots.iter().any(|&it| self.snapshots[it].has_kept[place.0]);
@@ -235,9 +235,9 @@ impl Chain<'_> {
     }
 
     /// It serves what those disks had, less what has been reset or erased since. It must object if it can prove a loss.
-    fn salvage_by_mistake(&mut self, wrong: usize, redo: Option<bool>) {
+    pub(super) fn salvage_by_mistake(&mut self, wrong: usize, redo: Option<bool>) {
         self.cut_power();
-        self.roll_back(&NODES, wrong);
+        self.roll_back(&self.running(), wrong);
         self.admit_nodes();
         self.model = self.snapshots[wrong].model.clone();
         let mut stages =

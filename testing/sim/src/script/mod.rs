@@ -19,7 +19,7 @@ use pawl_core::{
     Cells, Confirmation, Membership, MembershipNumber, Message, Micros, NodeId, Page, PasswordId,
     Pull, Report, Request, Settings, ShardState, Standing, Tag,
 };
-use pawl_operator_core::{Issuer, Ledger, NoteTaker};
+use pawl_operator_core::{Brought, Issuer, Ledger, NoteTaker};
 
 use self::clients::Client;
 pub use self::clients::{Job, KEY};
@@ -64,6 +64,8 @@ pub struct Script {
     pub cuts: Vec<(NodeId, NodeId)>,
     /// Procedures take their ballots from this, if it is set, as the shards of one command do.
     pub shared_issuer: Option<Issuer>,
+    /// A redo compares these too.
+    pub brought: Brought,
     cells: Option<Cells>,
     /// The operator's latest.
     settings: Arc<Settings>,
@@ -130,6 +132,7 @@ impl Script {
             holds_checks: false,
             cuts: Vec::new(),
             shared_issuer: None,
+            brought: Brought::default(),
             cells: None,
             replaced: Vec::new(),
             saved: vec![0; count],
@@ -247,6 +250,11 @@ impl Script {
     /// While a disk is stalled, nothing is flushed to it.
     pub fn stall_disk(&mut self, node: NodeId) {
         self.node(node).disk.is_stalled = true;
+    }
+
+    /// Until its next start, the node keeps no disk for a redo.
+    pub fn stall_keeping(&mut self, node: NodeId) {
+        self.node(node).disk.cannot_keep = true;
     }
 
     /// As a stall, but the node knows of it.

@@ -1,14 +1,18 @@
 //! A script's operator.
 
+use std::sync::Arc;
+
 use pawl_core::{
-    Finding, Inquiry, Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, QuorumRule,
-    RackId,
+    Finding, Inquiry, KeptDisk, Log, Membership, Message, Micros, NodeId, Order, Outbox,
+    PasswordId, QuorumRule, RackId,
 };
 use pawl_operator_core::{
     Dispute, Goal, Issuer, Objection, Procedure, Revival, SalvageChoices, Step,
 };
 
 use super::{ALL, NOTARIES, Script};
+use crate::Image;
+use crate::disk::Disk;
 
 /// As between the polls of a real command.
 const STEP: Micros = 30_000;
@@ -63,14 +67,10 @@ impl Script {
 
     /// What a salvage of these members would ask the operator.
     pub fn objections(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Objection> {
-        let ask = |node, it| nodes.contains(&node).then(|| self.inquire(node, it))?;
-        let found = choices.objections(
-            &self.ledger,
-            &self.keeper.notes,
-            self.membership(),
-            &self.reports(nodes),
-            ask,
-        );
+        let reports = self.reports(nodes);
+        let ask = self.brought.beside(&reports, |node, it| self.inquire(node, it), |_| false);
+        let found =
+            choices.objections(&self.ledger, &self.keeper.notes, self.membership(), &reports, ask);
         found.expect("every member answers")
     }
 
@@ -88,8 +88,19 @@ impl Script {
 
     /// What a salvage of these members would change in its base, which is nothing unless it is a redo.
     pub fn disputes(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Dispute> {
-        let ask = |node, it| nodes.contains(&node).then(|| self.inquire(node, it))?;
-        choices.disputes(&self.ledger, &self.reports(nodes), ask).expect("every member answers")
+        let reports = self.reports(nodes);
+        let ask = self.brought.beside(&reports, |node, it| self.inquire(node, it), |_| false);
+        choices.disputes(&self.ledger, &reports, ask).expect("every member answers")
+    }
+
+    /// As `--disk` does, with the folder of a machine that was this node.
+    pub fn bring(&mut self, node: NodeId, image: Image) {
+        let Some(salvage) = self.ledger.last_to_lack(node, self.membership()) else { return };
+        let (disk, settings) = (Disk::new(image), &self.settings);
+        let own = Arc::new(KeptDisk::new(disk.load(0, settings), true));
+        let kept =
+            disk.kept(0).into_iter().filter_map(|it| disk.read_kept(0, it.salvage, settings));
+        kept.chain([own]).for_each(|it| self.brought.add((salvage, node), it));
     }
 
     /// As `pawl salvage` begins one, once the operator has agreed.

@@ -140,7 +140,10 @@ impl Operation<'_> {
             });
             anyhow!("{why}.{}\nNothing was changed.", advice.unwrap_or_default())
         })?;
-        self.spare_kept_disks(&plan.routes)?;
+        let memberships = self.manifest.memberships().iter().zip(&plan.routes);
+        let sides =
+            memberships.map(|(it, route)| [it.destination()].into_iter().chain(route).collect());
+        self.spare_kept_disks(&Vec::from_iter(sides))?;
         let is_renaming = self.manifest != *self.fleet.folder().manifest;
         let has_moves = preview::show(&self.fleet.survey, &plan, &self.intent);
         if is_renaming {
@@ -203,6 +206,9 @@ impl Operation<'_> {
             println!("No move is under way.");
             return Ok(());
         }
+        let end = |it: &Membership| it.abandoned().as_ref().unwrap_or(it).destination().clone();
+        let ends = Vec::from_iter(self.manifest.memberships().iter().map(end));
+        self.spare_kept_disks(&Vec::from_iter(ends.iter().map(|it| vec![it])))?;
         preview::show_abandonment(early.iter().map(|it| it.0).collect(), late);
         preview::show_old_racks(&self.manifest);
         if changing.is_some() {
@@ -272,8 +278,8 @@ impl Operation<'_> {
         Ok(plan)
     }
 
-    /// A node that is being retired leaves its folder behind, with all that it has kept.
-    fn spare_kept_disks(&self, routes: &[Vec<Side>]) -> anyhow::Result<()> {
+    /// Each shard is to pass through these sides. A node that is being retired leaves its folder behind, with all that it has kept.
+    fn spare_kept_disks(&self, routes: &[Vec<&Side>]) -> anyhow::Result<()> {
         let (survey, ledgers, leaving) =
             (&self.fleet.survey, self.ledgers.shards(), &self.intent.leaving);
         let loses = |shard, node| {

@@ -8,10 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{anyhow, bail, ensure};
 use pawl_core::{NodeId, Report, ShardId};
-use pawl_operator_core::{Goal, Mistakes, Notes, Procedure, SalvageChoices};
+use pawl_operator_core::{Brought, Goal, Mistakes, Notes, Procedure, SalvageChoices};
 
 use super::{Args, OtherHistory, PATIENCE, dating, missing, report};
-use crate::brought::Brought;
 use crate::drive::{LINK_PATIENCE, drive_procedures, was_agreed_to};
 use crate::fleet::Fleet;
 use crate::histories::Histories;
@@ -20,7 +19,7 @@ use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revivals::Revivals;
 use crate::survey::Survey;
-use crate::{history, objections, redo, words};
+use crate::{brought, history, objections, redo, words};
 
 const MOST_ATTEMPTS: usize = 4;
 
@@ -32,7 +31,7 @@ struct Attempts<'a> {
     notes: &'a Notes,
     args: &'a Args,
     choices: SalvageChoices,
-    brought: Brought,
+    brought: Vec<Brought>,
     left: Vec<ShardId>,
     withheld: Withheld,
     /// As of the last report.
@@ -77,7 +76,7 @@ pub fn run(
         revive_deleted: args.revive_deleted,
         despite_missing_disks: args.despite_missing_disks,
     };
-    let brought = Brought::read(&args.disks, fleet.folder(), ledgers.shards())?;
+    let brought = brought::read(&args.disks, &fleet.folder().manifest, ledgers.shards())?;
     let (shown, withheld, unsteady) = (fleet.survey.clone(), Withheld::default(), Vec::new());
     let mut attempts =
         Attempts { fleet, ledgers, notes, args, choices, brought, left, withheld, shown, unsteady };

@@ -50,7 +50,7 @@ pub use flow::recent::{Recent, RoundTrips, Timings, recent_rate};
 pub use flow::rounds::{Place, Rounds};
 pub use flow::timing::{
     Admission, Advice, BEAT, BRIEF_WAIT, Beat, Breadth, Budget, CONNECT_WAIT, Condition,
-    DEAD_CONNECTION, DEADLINE, Draw, EXIT_WAIT, GRANULE, HEALING, Heartbeat, INTERVAL,
+    DEAD_CONNECTION, DEADLINE, Draw, EXIT_WAIT, FEW_WRITES, GRANULE, HEALING, Heartbeat, INTERVAL,
     LONGEST_ROUND_TRIP_MS, LONGEST_UNREAD, Load, MEMORY, MINUTE, Micros, Peers, Probe, Room,
     SLOW_ROUND, TARGET, TICK, Welcome, deadline_for, hot_shard, is_due, pace_of_writes,
 };

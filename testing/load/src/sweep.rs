@@ -1,7 +1,7 @@
 //! Touches each of a list of registers once, as fast as the cluster allows.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -10,6 +10,9 @@ use pawl_check::{History, Kind};
 use crate::generator::Task;
 use crate::load::Home;
 use crate::{Ending, Load, Options, Recording, Way, clock};
+
+/// For how long it goes on when every request is told to try again. An overloaded node refuses much of what it is sent.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Writes every register of the workload. Fails unless each one is acknowledged in the end.
 pub fn preload(options: &Options) -> anyhow::Result<Recording> {
@@ -55,7 +58,7 @@ fn sweep(
 ) -> anyhow::Result<Recording> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}")?;
     let bar = ProgressBar::new(keys.len() as u64).with_style(style).with_message(activity);
-    let mut passes = Vec::new();
+    let (mut passes, mut helped_at) = (Vec::new(), Instant::now());
     while !keys.is_empty() {
         let (before, left) = (bar.position(), keys.len());
         let load = begin(options, task(keys))?;
@@ -67,7 +70,11 @@ fn sweep(
         // A corrupt reply is a finding to report, which another try must not paper over.
         let again = |ending: Ending| ending.is_failure() && ending != Ending::Corrupt;
         keys = pass.samples.iter().filter(|s| again(s.ending)).map(|s| s.key).collect();
-        if keys.len() == left {
+        if keys.len() < left {
+            helped_at = Instant::now();
+        } else if helped_at.elapsed() >= PATIENCE
+            || pass.samples.iter().all(|s| s.ending != Ending::TryAgain)
+        {
             let endings = pass.stats(|_| true).endings;
             let example = pass.error_example.unwrap_or_default();
             bail!("{activity} failed for {left} registers: {endings:?} {example}");

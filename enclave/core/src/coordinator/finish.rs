@@ -54,7 +54,7 @@ pub(super) struct Finish {
     decider: Option<NodeId>,
     /// Names the whole attempt, however many rounds it takes.
     attempt: RoundId,
-    has_sought_confirmation: bool,
+    pub has_sought_confirmation: bool,
     has_retried: bool,
     /// One of those that have outbid it has promised another change, and has not merely restarted.
     pub has_a_rival: bool,
@@ -126,6 +126,10 @@ impl Finish {
 
     pub fn of_limits(epoch: Epoch, limits: Limits, context: &mut Context) -> Finish {
         Finish::begin(epoch, Record::new(b"", Tag::NONE, None), Parent::None, limits, context)
+    }
+
+    pub fn age(&self, now: Micros) -> Micros {
+        now.abs_diff(self.began_at)
     }
 
     pub fn outbid_by(&self) -> u64 {

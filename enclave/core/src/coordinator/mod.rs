@@ -35,7 +35,9 @@ use self::round::{Context, Reply, Retry};
 use self::work::Work;
 use self::write::Writing;
 use crate::flow::rounds::Rounds;
-use crate::flow::timing::{Admission, BRIEF_WAIT, GRANULE, INTERVAL, SLOW_ROUND, is_due};
+use crate::flow::timing::{
+    Admission, BRIEF_WAIT, GRANULE, INTERVAL, SLOW_ROUND, StoreTimes, is_due,
+};
 use crate::protocol::unique::Unique;
 use crate::protocol::voters::Voters;
 use crate::{
@@ -91,6 +93,7 @@ struct Shared {
     /// For each shard, the limits that are known to be complete. Nothing is promised above those that a query names.
     limits: Vec<(Epoch, Limits)>,
     contests: Contests,
+    store_times: StoreTimes,
     read_counts: ReadCounts,
 }
 
@@ -145,6 +148,7 @@ impl Coordinator {
                 minimums: vec![Default::default(); settings.memberships.len()],
                 limits: vec![Default::default(); settings.memberships.len()],
                 contests: Contests::new(settings.deadline),
+                store_times: StoreTimes::new(settings.deadline),
                 read_counts: ReadCounts::default(),
             },
             tasks: Slab::new(),
@@ -152,7 +156,7 @@ impl Coordinator {
             operations_per_shard: vec![0; settings.memberships.len()],
             refused_at: vec![None; settings.memberships.len()],
             halted_at: vec![None; settings.memberships.len()],
-            admission: Admission::new(BRIEF_WAIT),
+            admission: Admission::of_writes(settings.deadline),
             listings: Listings::default(),
             rounds: [Rounds::of_reads(), Rounds::of_writes()],
             outcomes: Vec::new(),
@@ -332,7 +336,7 @@ impl Coordinator {
         let outcome = if is_halted {
             Some(task.work.failure(Failure::Halted))
         } else if task.work.is_querying()
-            && (task.is_called_off || now.abs_diff(task.started) >= deadline)
+            && (task.is_called_off || task.is_too_late(&self.shared.store_times, deadline, now))
         {
             // After a pause, replies come ahead of the tick. They may show writes that were made
             // since this one's client gave up, and it must not be ranked above those.
@@ -583,6 +587,7 @@ impl Coordinator {
     }
 
     fn admit_writes(&mut self, shard: ShardId, now: Micros, out: &mut dyn Outbox) {
+        self.admission.heed(&self.shared.store_times, now);
         while let Some((ticket, _)) = self.admission.expire(shard, now) {
             self.conclude(Some(ticket), shard, Outcome::Failed(Failure::Overloaded));
         }
@@ -698,7 +703,10 @@ impl Coordinator {
         let task = self.tasks.remove(slot);
         let held = self.end_round(slot, &task, &outcome);
         if task.work.is_write() && !task.has_made_way {
-            self.admission.on_ended(task.shard);
+            match outcome {
+                Outcome::Failed(_) => self.admission.on_failed(task.shard),
+                _ => self.admission.on_ended(task.shard),
+            }
         } else if let (Work::List(_), Some(ticket)) = (&task.work, task.ticket) {
             self.listings.on_ended(task.shard, ticket);
         }
@@ -718,6 +726,13 @@ fn is_awaited(tasks: &Slab<Task>, unique: &Unique, round: RoundId) -> bool {
 }
 
 impl Task {
+    /// To be given a tag. A write that is in doubt already loses nothing by going on until its deadline.
+    fn is_too_late(&self, store_times: &StoreTimes, deadline: Micros, now: Micros) -> bool {
+        let is_in_doubt = self.work.may_take_effect() || self.work.is_an_inquiry();
+        let limit = if is_in_doubt { deadline } else { store_times.last_start(now) };
+        now.abs_diff(self.started) >= limit
+    }
+
     /// Notes that a member is stranded, and says whether the rest are too few to bring it back.
     fn is_halted_without(&mut self, node: NodeId, membership: &Membership) -> bool {
         self.stranded.insert(node);

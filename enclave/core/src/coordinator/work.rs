@@ -99,6 +99,8 @@ impl Work {
                         && !write.lacks_room_at(node)
                 })
             }
+            // A link that has failed may be back in time, and no read waits for it meanwhile.
+            Work::Write(write) if write.may_take_effect() && !write.may_hold_up_reads() => true,
             _ => context.membership.is_write_quorum(may_answer),
         }
     }
@@ -142,6 +144,10 @@ impl Work {
             Work::Held(operation, _) => operation.key().cloned(),
             Work::List(_) | Work::Follow(_) | Work::Abandoned(_) => None,
         }
+    }
+
+    pub fn is_an_inquiry(&self) -> bool {
+        self.writes().any(|it| !it.attempts().is_empty())
     }
 
     pub fn may_take_effect(&self) -> bool {

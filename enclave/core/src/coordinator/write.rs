@@ -171,6 +171,10 @@ impl Writing {
         matches!(self.stage, Stage::Finishing(..))
     }
 
+    pub fn may_hold_up_reads(&self) -> bool {
+        matches!(&self.stage, Stage::Finishing(finish, _) if finish.has_sought_confirmation)
+    }
+
     pub fn is_pausing(&self) -> bool {
         matches!(self.stage, Stage::Pausing(_) | Stage::GivingWay)
     }
@@ -296,6 +300,7 @@ impl Writing {
             (Finished::Outbid, _) => self.pause(context),
             (Finished::Complete(record), Stage::Finishing(_, outcomes)) => {
                 let outcomes = std::mem::take(outcomes);
+                self.time_store(context);
                 self.unused.retain(|it| it.tag(record.tag().epoch, 0) > record.tag());
                 return Some(self.end(outcomes, Some(record)));
             }
@@ -315,6 +320,7 @@ impl Writing {
     }
 
     pub fn retry(&mut self, context: &mut Context) {
+        self.time_store(context);
         match &mut self.stage {
             Stage::Querying(query) => query.retry(context),
             Stage::Finishing(finish, _) if finish.needs_an_outbidder(context) => {
@@ -338,6 +344,14 @@ impl Writing {
             Stage::Pausing(0) => self.propose(context),
             &mut Stage::Pausing(left) => self.pause_for(left, context),
             Stage::Ended(_) => {}
+        }
+    }
+
+    fn time_store(&self, context: &mut Context) {
+        if let Stage::Finishing(finish, _) = &self.stage
+            && self.may_take_effect()
+        {
+            context.shared.store_times.record(finish.age(context.now), context.now);
         }
     }
 

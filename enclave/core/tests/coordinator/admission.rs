@@ -7,7 +7,7 @@ use pawl_core::{Failure, ShardId, Ticket};
 
 use super::*;
 
-const HELD_FROM: Ticket = 512;
+const HELD_FROM: Ticket = pawl_core::FEW_WRITES as Ticket;
 
 impl Rig {
     /// Each write's ticket is its number. Gives how many of them began.
@@ -83,16 +83,16 @@ fn writes_that_turn_slow_but_meet_no_queue_are_all_done() {
 }
 
 #[test]
-fn a_shard_that_is_stuck_leaves_the_others_a_few_writes_at_a_time() {
+fn a_shard_that_is_stuck_leaves_the_others_a_write_at_a_time() {
     let mut rig = Rig::new(OUTSIDER);
     assert_eq!(rig.flood(1, 0..2_000), HELD_FROM as usize);
-    assert_eq!(rig.flood(2, 2_000..2_005), 4);
+    assert_eq!(rig.flood(2, 2_000..2_005), 1);
     while rig.coordinator.wake_at().is_some() {
         rig.wake();
     }
     let outcomes = rig.outcomes();
     let count = |failure| outcomes.iter().filter(|it| it.1 == Outcome::Failed(failure)).count();
-    assert_eq!([Failure::NoQuorum, Failure::Overloaded].map(count), [516, 1_489]);
+    assert_eq!([Failure::NoQuorum, Failure::Overloaded].map(count), [33, 1_972]);
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn writes_that_wait_are_withdrawn_and_refused_with_the_rest() {
 fn reads_that_wait_hold_back_no_write() {
     let mut rig = Rig::new(OUTSIDER);
     (0..1_000).for_each(|key| rig.submit(read_of(key)));
-    assert_eq!(rig.flood(2, 0..250), 250);
+    assert_eq!(rig.flood(2, 0..HELD_FROM), HELD_FROM as usize);
 }
 
 /// The node's answer comes from another thread, and can change between two calls.
@@ -128,4 +128,47 @@ fn a_shard_that_is_cut_off_during_a_refusal_leaves_no_write_without_an_outcome()
         rig.wake();
     }
     assert_eq!(rig.outcomes().len(), 600);
+}
+
+impl Rig {
+    /// Plays a write whose query and store take so long. Gives its outcome, and whether it was stored.
+    fn write_slowly(&mut self, query_ms: Micros, store_ms: Micros) -> (Option<Outcome>, bool) {
+        self.submit(write());
+        self.now += query_ms * MILLISECOND;
+        self.answer_each(|_| unwritten(false));
+        self.now += store_ms * MILLISECOND;
+        let stored = self.serve_writes(0);
+        (self.outcome(), !stored.is_empty())
+    }
+}
+
+#[test]
+fn no_store_begins_that_has_too_little_time_left() {
+    let (mut rig, written) =
+        (Rig::new(OUTSIDER), (Some(Outcome::Written { existed: false }), true));
+    assert_eq!(rig.write_slowly(1_500, 700), written);
+    assert_eq!(rig.write_slowly(600, 0), (Some(Outcome::Failed(Failure::NoQuorum)), false));
+    assert_eq!(rig.write_slowly(400, 0), written);
+    rig.now += 5_000 * MILLISECOND;
+    assert_eq!(rig.write_slowly(1_500, 0), written);
+}
+
+/// Each replica carries 300 writes a second, and 3,000 come.
+#[test]
+fn a_node_that_is_slow_from_the_start_leaves_no_write_in_doubt() {
+    let [written, _, uncertain] = offer(3, 1, 100);
+    assert!(written > 1_500 && uncertain == 0, "{written} written, {uncertain} uncertain");
+}
+
+#[test]
+fn a_write_that_has_stored_waits_for_links_that_have_failed() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer_each(|_| unwritten(false));
+    [0, 1].into_iter().for_each(|node| rig.coordinator.on_unreachable(node, rig.now));
+    while rig.now < START + 800 * MILLISECOND {
+        rig.wake();
+    }
+    rig.serve_writes(0);
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
 }

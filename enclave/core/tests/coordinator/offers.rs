@@ -130,7 +130,7 @@ fn the_next_round_waits_for_an_offer_but_not_for_long() {
 #[test]
 fn the_offers_of_a_dead_sender_do_not_keep_other_keys_waiting() {
     let mut rig = Rig::new(OUTSIDER);
-    for ticket in 0..=512 {
+    for ticket in 0..=32 {
         let key = pawl_core::Key::new(&Ticket::to_be_bytes(ticket));
         rig.add(ticket, Write { key, ..relayed("dead", None) }.into());
     }
@@ -140,7 +140,7 @@ fn the_offers_of_a_dead_sender_do_not_keep_other_keys_waiting() {
         offered += rig.offers().len();
         rig.pass(100 * MILLISECOND);
     }
-    assert_eq!(offered, 513);
+    assert_eq!(offered, 33);
 }
 
 #[test]

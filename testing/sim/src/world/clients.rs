@@ -3,8 +3,8 @@
 use pawl_check::NIL;
 use pawl_check::changes::{Command, FIELDS, Held, Test};
 use pawl_core::{
-    BRIEF_WAIT, DEADLINE, Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId,
-    ShardState, Ticket,
+    BRIEF_WAIT, DEADLINE, FEW_WRITES, Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule,
+    ShardId, ShardState, Ticket,
 };
 
 use super::direct::Client;
@@ -109,6 +109,7 @@ impl World {
     }
 
     pub fn take_outcomes(&mut self, id: NodeId) {
+        self.has_been_busy |= self.machine(id).node.engine.coordinator.operations() > FEW_WRITES;
         let (clock, machine) = (self.clock(id), self.machine(id));
         let outcomes = machine.node.take_outcomes(clock, &mut Sent::new());
         if outcomes.is_empty() || !machine.is_on {
@@ -171,7 +172,9 @@ impl World {
             }
             Outcome::Failed(Failure::Lost) => panic!("no disk here has a bare tag"),
             // A node runs only a few of a shard's listings at once, and refuses one that has waited out its time.
-            Outcome::Failed(Failure::Overloaded) if has_queued => Mark::RefusedNoQuorum,
+            Outcome::Failed(Failure::Overloaded) if has_queued || self.has_been_busy => {
+                Mark::RefusedNoQuorum
+            }
             Outcome::Failed(Failure::Overloaded) => {
                 let shed = self.clients.iter().map(Client::shed).sum();
                 assert!(self.coverage.count(Mark::Shed) < shed, "a few requests were too many");

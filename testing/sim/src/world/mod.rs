@@ -102,6 +102,8 @@ struct World {
     coverage: Coverage,
     calls_held_until: Micros,
     split_until: Micros,
+    /// Some node has had so many operations at once that writes may have had to queue.
+    has_been_busy: bool,
     /// A coordinator is taking a reply to a query. That completes no record, so it can only pass a settle on.
     is_hearing_a_query: bool,
     is_calm: bool,
@@ -165,6 +167,7 @@ impl World {
             coverage: Coverage::default(),
             calls_held_until: 0,
             split_until: 0,
+            has_been_busy: false,
             is_hearing_a_query: false,
             is_calm: false,
             is_traced,

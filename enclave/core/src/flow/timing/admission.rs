@@ -9,12 +9,15 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 
-use super::{BRIEF_WAIT, DEADLINE, Micros};
+use super::{BRIEF_WAIT, DEADLINE, GRANULE, Micros, StoreTimes};
 use crate::ShardId;
 
 /// With fewer under way in all shards, nothing is held back. So few are not the cause of an overload,
 /// and may be slow only because a disk is, or because a notary is far away.
 const FEW: usize = 512;
+/// The same for a coordinator's writes, each of which goes to every member. A narrow link must carry these in time,
+/// before any has shown how slow it is.
+pub const FEW_WRITES: usize = 32;
 /// On top of the recent count, so that a quiet shard can begin, and then double its pace each round.
 const SPARE: usize = 4;
 const LONGEST_QUEUE: Micros = DEADLINE - BRIEF_WAIT;
@@ -22,6 +25,11 @@ const LONGEST_QUEUE: Micros = DEADLINE - BRIEF_WAIT;
 #[derive(Clone)]
 pub struct Admission<T> {
     period: Micros,
+    few: usize,
+    spare: usize,
+    longest_queue: Micros,
+    /// Requests are running out of time, so half as many may be under way.
+    is_slow: bool,
     under_way: usize,
     /// Of the shards that have lately had requests.
     queues: HashMap<ShardId, Queue<T>>,
@@ -40,13 +48,30 @@ struct Queue<T> {
 
 impl<T> Admission<T> {
     pub fn new(period: Micros) -> Admission<T> {
-        Admission { period, under_way: 0, queues: HashMap::new() }
+        let (few, longest_queue, queues) = (FEW, LONGEST_QUEUE, HashMap::new());
+        Admission { period, few, spare: SPARE, longest_queue, is_slow: false, under_way: 0, queues }
+    }
+
+    /// For a coordinator. The same pace takes more under way between distant sites, whose deadline is longer.
+    pub(crate) fn of_writes(deadline: Micros) -> Admission<T> {
+        let for_distance = (deadline.saturating_sub(DEADLINE) / GRANULE) as usize;
+        Admission {
+            few: FEW.min(FEW_WRITES + for_distance),
+            spare: 1,
+            ..Admission::new(BRIEF_WAIT)
+        }
+    }
+
+    /// Keeps no write waiting until it is too late for its store.
+    pub(crate) fn heed(&mut self, store_times: &StoreTimes, now: Micros) {
+        self.longest_queue = store_times.last_start(now).min(LONGEST_QUEUE);
+        self.is_slow = store_times.is_slow(now);
     }
 
     /// Gives the time at which [`Admission::expire`] will give it back, unless it has been admitted.
     pub fn push(&mut self, shard: ShardId, request: T, now: Micros) -> Micros {
         self.queue(shard, now).waiting.push_back((request, now));
-        now.saturating_add(LONGEST_QUEUE)
+        now.saturating_add(self.longest_queue)
     }
 
     /// Counts a new request as under way, if nothing waits ahead of it and there is room.
@@ -64,7 +89,7 @@ impl<T> Admission<T> {
         };
         self.take_room(shard, now).then_some(())?;
         let waiting = &mut self.queues.get_mut(&shard)?.waiting;
-        if now.abs_diff(oldest) >= 2 * BRIEF_WAIT {
+        if now.abs_diff(oldest) >= self.longest_queue * 2 * BRIEF_WAIT / LONGEST_QUEUE {
             waiting.pop_back()
         } else {
             waiting.pop_front()
@@ -74,7 +99,7 @@ impl<T> Admission<T> {
     /// Gives a request that has waited too long.
     pub fn expire(&mut self, shard: ShardId, now: Micros) -> Option<T> {
         let waiting = &mut self.queues.get_mut(&shard)?.waiting;
-        Some(waiting.pop_front_if(|(_, came_at)| now.abs_diff(*came_at) >= LONGEST_QUEUE)?.0)
+        Some(waiting.pop_front_if(|(_, came_at)| now.abs_diff(*came_at) >= self.longest_queue)?.0)
     }
 
     pub fn take_waiting(&mut self, shard: ShardId, is_chosen: impl Fn(&T) -> bool) -> Vec<T> {
@@ -85,21 +110,32 @@ impl<T> Admission<T> {
     }
 
     pub fn on_ended(&mut self, shard: ShardId) {
+        self.make_way(shard).ended += 1;
+    }
+
+    /// A failure shows no pace that the shard can keep.
+    pub(crate) fn on_failed(&mut self, shard: ShardId) {
+        self.make_way(shard);
+    }
+
+    fn make_way(&mut self, shard: ShardId) -> &mut Queue<T> {
         let queue = self.queues.get_mut(&shard).expect("a request is under way");
         self.under_way -= 1;
         queue.under_way -= 1;
-        queue.ended += 1;
+        queue
     }
 
     fn take_room(&mut self, shard: ShardId, now: Micros) -> bool {
-        let (period, is_few) = (self.period, self.under_way < FEW);
+        let Admission { period, spare, is_slow, .. } = *self;
+        let is_few = self.under_way < self.few;
         let queue = self.queue(shard, now);
         let elapsed = now.abs_diff(queue.period_began);
         if elapsed >= period {
             let ended = std::mem::take(&mut queue.ended) as u64 * period / elapsed;
             (queue.period_began, queue.pace) = (now, ended as usize);
         }
-        let has_room = is_few || queue.under_way < SPARE + queue.ended.max(queue.pace);
+        let pace = queue.ended.max(queue.pace);
+        let has_room = is_few || queue.under_way < spare + if is_slow { pace / 2 } else { pace };
         queue.under_way += usize::from(has_room);
         self.under_way += usize::from(has_room);
         has_room

@@ -8,6 +8,7 @@
 //! | When is a reply late, and a node silent? | [`Peers`], by RFC 6298 |
 //! | May another node be asked as well? | [`Budget`] |
 //! | How much may be under way at once? | [`Admission`], by Little's law |
+//! | Has a write the time to store? | `StoreTimes` |
 //! | When does a cell's next check leave? | `Pacing` |
 //! | Which nodes are gone, and which are busy? | [`Heartbeat`], whose findings are [`Advice`] |
 //! | How busy is this node? | `Pressure`, by CoDel's test for a standing queue |
@@ -23,8 +24,9 @@ mod peers;
 mod pressure;
 mod room;
 mod round_trip;
+mod store_times;
 
-pub use self::admission::Admission;
+pub use self::admission::{Admission, FEW_WRITES};
 pub use self::advice::{Advice, Condition};
 pub use self::advice::{Draw, Welcome};
 
@@ -35,6 +37,7 @@ pub(crate) use self::pacing::{Pacing, Path};
 pub use self::peers::Peers;
 pub use self::pressure::{Load, hot_shard};
 pub use self::room::{Breadth, Room};
+pub(crate) use self::store_times::StoreTimes;
 
 /// A reading of the host's clock.
 pub type Micros = u64;

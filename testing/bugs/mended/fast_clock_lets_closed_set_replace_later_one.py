@@ -59,6 +59,7 @@ def scenario(rig):
     others = cycle([rig.client(node, timeout=8) for node in OTHERS])
     replaced = [it for it, other in zip(doubtful, others, strict=False) if other("SET", it, "new") == "OK" and other("GET", it) == "new"]
     say(f"{len(replaced)} of those keys have since been set to `new`, with OK, and read back")
+    assert replaced, "no write was left in doubt"
 
     gates.mend()
     def lost():

@@ -57,6 +57,7 @@ def scenario(rig):
     second = rig.client(2, timeout=8)
     revoked = [it for it in doubtful if not isinstance(second(*of(it, REVOKE)), Error) and second(*of(it, READ)) is None]
     say(f"{REVOKE[0]} has since been acknowledged for {len(revoked)} of them, and {READ[0]} has answered nil")
+    assert revoked, "no write was left in doubt"
 
     gates.mend()
     def back():

@@ -49,6 +49,7 @@ def scenario(rig):
     # Any other delete in the shard will raise its horizon within a minute.
     for tag in TAGS:
         assert until(lambda tag=tag: not isinstance(second("DEL", f"warm{tag}"), Error), 10)
+    held = rig.metrics(2)["pawl_registers"]
     if not CONTROL:
         gates.cut([1], MAJORITY)
 
@@ -59,7 +60,11 @@ def scenario(rig):
         released.update(key for key, reply in zip(keys, second.many([("DELIFEQ", it, TOKEN) for it in keys]), strict=False) if reply == 0)
         return len(released) == len(doubtful)
 
-    until(release, 75, 1)
+    def has_forgotten():
+        return rig.metrics(2).get("pawl_registers", held) <= held - len(TAGS)
+
+    assert until(release if CONTROL else has_forgotten, 90, 1), "the horizons have not risen"
+    release()
     say(f"DELIFEQ has answered 0 for {len(released)} of them; the rest got errors")
     assert all(second("GET", it) is None for it in released)
 
@@ -67,10 +72,13 @@ def scenario(rig):
     gates.delays = {(a, b): 0.01 for a in MAJORITY for b in (0, 1)}
     gates.mend()
     time.sleep(12)
-    taken = [it for it in sorted(released) if rig.ask(2, "GET", it, seconds=5) == TOKEN]
+    # Where the sweep has completed a lock that nobody had yet released, this removes it.
+    late = [it for it in doubtful if it not in released]
+    assert all(rig.ask(2, "DELIFEQ", it, TOKEN, seconds=5) in (0, 1) for it in late)
+    taken = [it for it in doubtful if rig.ask(2, "GET", it, seconds=5) == TOKEN]
     say(f"12 s after the network was mended, {len(taken)} of those locks are held:", *taken[:4])
     return bool(taken)
 
 
 os.environ["TMPDIR"] = "/dev/shm"  # The rig's own, so that no flush is slow.
-main(scenario, 140)
+main(scenario, 160)

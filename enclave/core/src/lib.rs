@@ -74,7 +74,7 @@ pub use protocol::lineage::Lineage;
 pub use protocol::listing::{Listing, NO_BUCKET, Presence, Size};
 pub use protocol::log::{DiskProgress, DiskStamp, Entry, Log, Position};
 pub use protocol::membership::{
-    Harm, Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId,
+    Harm, MAX_NODES, Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId,
     Side, UnsoundMembership,
 };
 pub use protocol::message::{

@@ -11,7 +11,6 @@ use borsh::BorshDeserialize;
 use pawl_client::{Client, Config};
 use pawl_core::{CallId, CallReply};
 use pawl_fuzz::{bytes, frame, samples, seed, take_frame};
-use pawl_resp::client::{Reply, parse_reply};
 use pawl_resp::{Welcome, encode_frame};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
@@ -48,9 +47,6 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
         config if setting & 1 == 0 => (config, speeches(input, address)),
         config => (config.only(address.into()), vec![(input.to_vec(), Vec::new(), false)]),
     };
-    if speeches.iter().any(|it| is_from_a_high_node(&it.0)) {
-        return;
-    }
     while LISTENER.accept().is_ok() {}
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().start_paused(true).build().unwrap().block_on(async {
@@ -74,17 +70,6 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
         requests.expect("every request ends");
     });
 });
-
-/// The client's tables are indexed by node. For the highest numbers they take 13 MB, which the fuzzer would report.
-fn is_from_a_high_node(mut greeting: &[u8]) -> bool {
-    while let Ok(Some((reply, length))) = parse_reply(greeting) {
-        if let Reply::Bulk(welcome) = reply {
-            return Welcome::decode(welcome).is_ok_and(|it| it.node >= 1 << 14);
-        }
-        greeting = &greeting[length..];
-    }
-    false
-}
 
 fn speeches(mut input: &[u8], address: SocketAddr) -> Vec<(Vec<u8>, Vec<u8>, bool)> {
     let encode = |(welcome, replies, closes): Speech| {

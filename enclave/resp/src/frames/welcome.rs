@@ -2,7 +2,7 @@
 
 use std::io::Result;
 
-use pawl_core::{Advice, Condition, NodeId, Room, Route, Routes, Seat, ShardId};
+use pawl_core::{Advice, Condition, MAX_NODES, NodeId, Room, Route, Routes, Seat, ShardId};
 use pawl_trust::ClusterId;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -57,7 +57,7 @@ impl Welcome {
         let run =
             |input: &mut Reader| input.group().and_then(|mut it| Ok((it.u16()?, it.route()?)));
         Ok(Welcome {
-            node: input.u16()?,
+            node: input.node()?,
             round_trip_ms: input.u16()?,
             advice: input.group()?.advice()?,
             digest: input.text()?,
@@ -113,26 +113,57 @@ impl Writer<'_> {
 }
 
 impl Reader<'_> {
+    fn node(&mut self) -> Result<NodeId> {
+        Some(self.u16()?).filter(|&it| usize::from(it) < MAX_NODES).ok_or_else(malformed)
+    }
+
     pub(super) fn route(&mut self) -> Result<Route> {
-        let seat = |it: &mut Reader| Ok(Seat { node: it.u16()?, rack: it.u16()?, cell: it.u16()? });
+        let seat = |it: &mut Reader| Ok(Seat { node: it.node()?, rack: it.u16()?, cell: it.u16()? });
         let route =
             Route { edition: self.u64()?, replicas: self.list(seat)?, others: self.list(seat)? };
         Some(route).filter(|it| !it.replicas.is_empty()).ok_or_else(malformed)
     }
 
     pub(super) fn addresses(&mut self) -> Result<Vec<(String, u16)>> {
-        self.list(|it| Ok((it.text()?, it.u16()?)))
+        let addresses: Vec<_> = self.list(|it| Ok((it.text()?, it.u16()?)))?;
+        Some(addresses).filter(|it| it.len() <= MAX_NODES).ok_or_else(malformed)
     }
 
     pub(super) fn advice(&mut self) -> Result<Advice> {
         let (clients, room) = (self.u32()?, self.code(&ROOMS)?);
         let troubled = self.list(|it| {
             Ok((
-                it.u16()?,
+                it.node()?,
                 Condition { is_away: it.flag()?, pressure: it.u8()?, queue_ms: it.u8()? },
             ))
         })?;
         let advice = Advice::from_iter(troubled).with_hot_shards(self.list(Reader::u16)?);
         Ok(advice.for_a_crowd_of(clients.into()).with_room(room))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_welcome_names_no_node_beyond_the_limit() {
+        for (count, is_taken) in [(MAX_NODES, true), (MAX_NODES + 1, false)] {
+            let last = count as NodeId - 1;
+            let routes = |node| {
+                let replicas = [Seat { node, rack: 0, cell: 0 }].into_iter().collect();
+                [Route { edition: 0, replicas, others: Default::default() }].iter().collect()
+            };
+            let plain = || Welcome { routes: routes(0), ..Welcome::default() };
+            let away = Condition { is_away: true, ..Condition::default() };
+            for welcome in [
+                Welcome { node: last, ..plain() },
+                Welcome { routes: routes(last), ..plain() },
+                Welcome { advice: Advice::from_iter([(last, away)]), ..plain() },
+                Welcome { addresses: vec![(String::new(), 1); count], ..plain() },
+            ] {
+                assert_eq!(Welcome::decode(&welcome.encode()).is_ok(), is_taken);
+            }
+        }
     }
 }

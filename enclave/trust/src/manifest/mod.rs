@@ -344,6 +344,14 @@ pub fn positions<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Vec<Positi
     (0..=NodeId::MAX).zip(nodes).map(position).collect()
 }
 
+pub fn check_node_count(nodes: usize) -> Result<(), String> {
+    let most = pawl_core::MAX_NODES;
+    if nodes > most {
+        return Err(format!("a cluster may have {most} nodes, retired ones included, and that makes {nodes}"));
+    }
+    Ok(())
+}
+
 fn positions_of(nodes: &[Member]) -> Vec<Position> {
     positions(nodes.iter().map(|node| (&*node.rack, node.notary_only)))
 }

@@ -191,6 +191,7 @@ impl TryFrom<Written> for Manifest {
     type Error = String;
 
     fn try_from(written: Written) -> Result<Manifest, String> {
+        super::check_node_count(written.nodes.len())?;
         let nodes = positions_of(&written.nodes);
         let manifest = Manifest {
             cluster: written.cluster,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use pawl_core::NodeId;
+use pawl_trust::manifest::check_node_count;
 use pawl_trust::{Address, Error, Listen, NodeAddresses};
 use rustls::pki_types::ServerName;
 
@@ -25,6 +26,7 @@ pub struct Site {
 
 /// `racks` is empty, or has a name for each node.
 pub fn on_loopback(nodes: usize, racks: &[String], base_port: u16) -> Result<Vec<Site>, Error> {
+    check_node_count(nodes).map_err(Error::Request)?;
     let named = racks.iter().filter(|rack| !rack.is_empty()).count();
     if !racks.is_empty() && (racks.len() != nodes || named != nodes) {
         return Err(Error::Request(format!(
@@ -51,6 +53,7 @@ pub fn from_file(path: &Path, base_port: u16, same_ports: bool) -> Result<Vec<Si
     let text = super::read_argument(path)?;
     let lines = hosts_file::parse(&text)
         .map_err(|why| Error::Request(format!("--hosts {}: {why}", path.display())))?;
+    check_node_count(lines.len()).map_err(Error::Request)?;
     let hosts = Vec::from_iter(lines.iter().map(|line| &*line.host));
     let port = |node: usize| first_port(&hosts[..node], hosts[node], base_port, same_ports);
     let ports = (0..hosts.len()).map(port).collect::<Result<Vec<_>, _>>()?;

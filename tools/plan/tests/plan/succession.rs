@@ -103,6 +103,7 @@ fn a_change_that_nodes_could_not_follow_is_refused_and_writes_nothing() {
     refuses("cannot be retired", &|it| it.nodes[0].retired = true);
     refuses("cannot be retired", &|it| it.set_membership(0, preparing(it)));
     refuses("needs addresses", &|it| it.nodes.push(it.nodes[0].clone()));
+    refuses("may have 4096 nodes", &|it| it.nodes.resize(4097, added(&operator)));
     refuses("only be raised", &|it| it.lowest_peer_format = 1);
     refuses("a higher number", &|it| {
         let (old, mut replicas) = (it.membership(0), it.replicas(0).to_vec());

@@ -26,6 +26,8 @@ pub use self::side::{Harm, NOTARIES, QuorumRule, Side, UnsoundMembership};
 
 /// A node's number in the manifest. Links authenticate it; an address never stands in for it.
 pub type NodeId = u16;
+/// Retired ones count too. Clients keep tables that are indexed by node, and a plan gives each node a list of all.
+pub const MAX_NODES: usize = 4096;
 pub type ShardId = u16;
 /// Equal for nodes that are expected to fail together.
 pub type RackId = u16;

@@ -74,8 +74,8 @@ pub use protocol::lineage::Lineage;
 pub use protocol::listing::{Listing, NO_BUCKET, Presence, Size};
 pub use protocol::log::{DiskProgress, DiskStamp, Entry, Log, Position};
 pub use protocol::membership::{
-    Harm, MAX_NODES, Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId,
-    Side, UnsoundMembership,
+    Harm, MAX_NODES, Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId,
+    ShardId, Side, UnsoundMembership,
 };
 pub use protocol::message::{
     Answer, Checksum, Content, Difference, Found, Message, Newest, Outbox, Page, Pull, Question,

@@ -131,7 +131,7 @@ pub enum Refusal {
     BadTimeout,
     #[error("ERR a cursor must be 0, or one that PAWL.WATCH has given")]
     BadCursor,
-    #[error("OOM too many watches: one user's may take {} MiB on a server thread, or less if others have many", MAX_WATCH_BYTES >> 20)]
+    #[error("OOM too many watches: one user's may take {} MiB on a server thread, or less if others have many or the node has little memory", MAX_WATCH_BYTES >> 20)]
     TooManyWatches,
     #[error("ERR wrong number of arguments for '{0}' command")]
     Arity(&'static str),

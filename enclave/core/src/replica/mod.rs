@@ -594,6 +594,11 @@ impl Replica {
         if let State::Serving(it) = &self.state { it.table.unsettled_bytes() } else { 0 }
     }
 
+    /// What it remembers of the last few seconds' writes, which grows with their rate.
+    pub fn promised_bytes(&self) -> u64 {
+        if let State::Serving(it) = &self.state { it.promises.memory_bytes() } else { 0 }
+    }
+
     /// Whether it recovers, and will free what its peers no longer have if it is left to go on.
     pub fn can_recover(&self) -> bool {
         matches!(&self.state, State::Recovering(it) if it.is_under_way())

@@ -46,6 +46,8 @@ pub(super) struct Promises {
     /// Those that have not been used since `aged_at`.
     older: Entries,
     aged_at: Micros,
+    /// Of the entries' records.
+    accepted_bytes: usize,
 }
 
 /// In the order in which they came, so that a new one is written next to the last, where the cache is warm.
@@ -212,15 +214,24 @@ impl Promises {
             return proposal >= self.minimum(tag.version);
         }
         let entry = self.entry(key, tag.version);
-        let is_high_enough = proposal >= entry.promised;
+        let (is_high_enough, mut sizes) = (proposal >= entry.promised, [0; 2]);
         // So a blind write finds a change even at a replica that was not asked for its promise.
         if is_high_enough && is_a_change {
-            (entry.promised, entry.accepted) =
-                (proposal, (tag.version > 0).then(|| record.clone()));
+            let accepted = (tag.version > 0).then(|| record.clone());
+            sizes =
+                [&entry.accepted, &accepted].map(|it| it.as_ref().map_or(0, Record::size_bytes));
+            (entry.promised, entry.accepted) = (proposal, accepted);
         }
         let sent = entry.note(proposal, parent);
         sent.is_accepted |= is_high_enough;
-        sent.is_accepted
+        let is_accepted = sent.is_accepted;
+        self.accepted_bytes = self.accepted_bytes - sizes[0] + sizes[1];
+        is_accepted
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        let entries = self.recent.len() + self.older.len();
+        (entries * size_of::<((Key, u64), Entry)>() + self.accepted_bytes) as u64
     }
 
     /// A notary must be told too, since a move may copy a read quorum of those alone.
@@ -255,6 +266,7 @@ impl Promises {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
             self.reservations -= entry.reserved.len();
             self.reserved = entry.reserved.into_iter().fold(self.reserved, Proposal::max);
+            self.accepted_bytes -= entry.accepted.as_ref().map_or(0, Record::size_bytes);
             let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
             self.forgotten = self.forgotten.max(above);
         }

@@ -22,6 +22,7 @@ pub enum Quota {
 pub struct Quotas {
     pub registers: Quota,
     /// For the copies that a register holds while a write of it is under way. An overload leaves many.
+    /// It is also reached while the members remember too many recent writes.
     pub unsettled: Quota,
     /// The shard cannot finish a half-stored write without this member. Such a write may have been read, so it
     /// cannot be dropped, and a revocation waits for it. The member takes it though its margin is spent.

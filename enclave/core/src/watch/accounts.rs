@@ -6,9 +6,8 @@ use std::collections::BTreeMap;
 
 use slab::Slab;
 
-/// What one user can have if there is no other. It holds a million watches with keys of up to 120 bytes.
+/// The most that one user can have if there is no other. It holds a million watches with keys of up to 120 bytes.
 pub const MAX_WATCH_BYTES: usize = 256 << 20;
-const POOL_BYTES: usize = 2 * MAX_WATCH_BYTES;
 
 pub(super) type AccountId = u16;
 
@@ -22,10 +21,10 @@ pub(super) struct Accounts {
 
 impl Accounts {
     /// The user's account, if it has room for so many more bytes.
-    pub fn with_room(&mut self, user: &str, bytes: usize) -> Option<AccountId> {
+    pub fn with_room(&mut self, user: &str, bytes: usize, pool_bytes: usize) -> Option<AccountId> {
         let known = self.ids.get(user).copied();
         let held = known.map_or(0, |id| self.bytes[id.into()]);
-        if held + bytes > POOL_BYTES.saturating_sub(self.total_bytes + bytes) {
+        if held + bytes > pool_bytes.saturating_sub(self.total_bytes + bytes) {
             return None;
         }
         known.or_else(|| {

@@ -53,6 +53,8 @@ pub enum LastAnswer {
 pub struct Watches {
     /// How long a shard may go unconfirmed before its watchers fail. See [`crate::deadline_for`].
     pub deadline: Micros,
+    /// What one user's watches may take if there is no other, and again the values that wait.
+    pub most_bytes: usize,
     tracker: Tracker,
     watchers: Slab<Watcher>,
     links: Links,
@@ -125,6 +127,7 @@ impl Watches {
             Default::default();
         Watches {
             deadline: DEADLINE,
+            most_bytes: super::MAX_WATCH_BYTES,
             tracker,
             watchers,
             links,
@@ -153,7 +156,11 @@ impl Watches {
     ) -> Option<WatcherId> {
         let own_bytes = watcher_bytes(keys.len());
         let register_bytes: usize = keys.iter().map(|(_, key, _)| REGISTER_BYTES + key.len()).sum();
-        let account = self.tracker.accounts.with_room(user, own_bytes + register_bytes)?;
+        let account = self.tracker.accounts.with_room(
+            user,
+            own_bytes + register_bytes,
+            2 * self.most_bytes,
+        )?;
         self.tracker.accounts.charge(account, own_bytes);
         self.count += keys.len();
         let id = self.watchers.vacant_key() as WatcherId;
@@ -322,7 +329,8 @@ impl Watches {
             }
             self.found_bytes = others_bytes + wait.found_bytes;
             let is_full = wait.found_bytes > MAX_ANSWER_BYTES;
-            let lacks_room = wait.found_bytes > 0 && self.found_bytes > MAX_FOUND_BYTES;
+            let lacks_room =
+                wait.found_bytes > 0 && self.found_bytes > MAX_FOUND_BYTES.min(self.most_bytes);
             let is_answered =
                 self.answer_if_ready(id) || ((is_full || lacks_room) && self.answer_in_part(id));
             if !is_answered && lacks_room {

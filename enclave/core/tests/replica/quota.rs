@@ -90,3 +90,18 @@ fn a_full_member_forgets_what_its_peer_has_forgotten_before_it_goes_on_collectin
     rig.catch_up(&mut [(1, horizons::with_horizon(1, 2))]);
     assert_eq!(rig.report().usage.registers, 0);
 }
+
+#[test]
+fn a_versioned_record_counts_for_as_long_as_its_promise_holds_a_copy() {
+    let mut rig = Rig::serving(ME, &[]);
+    for counter in [1, 2] {
+        let record = Record::new(KEY, Tag { version: 1, ..tag(counter) }, Some(&[0; 4000]));
+        assert!(takes(&mut rig, record, Parent::None));
+    }
+    assert!((4_000..5_000).contains(&rig.replica.promised_bytes()));
+    for _ in 0..2 {
+        rig.now += 2_000_000;
+        rig.poll(&[]);
+    }
+    assert_eq!(rig.replica.promised_bytes(), 0);
+}

@@ -297,7 +297,9 @@ impl pawl_resp::Server for Serving<'_> {
     fn begin_watch(&mut self, request: pawl_resp::WatchRequest) -> Result<(), pawl_resp::Refusal> {
         // A long list of keys takes as long as many reads do.
         self.requests.taken_on += 1 + request.keys.len() as u64 / 4;
-        self.requests.watching.begin(self.slot, request, self.exchange.links.now)
+        // Long lists all come to one worker, so its pool does not shrink as others take clients.
+        let pool_bytes = self.requests.node.shards.memory.worker_pool_bytes(1);
+        self.requests.watching.begin(self.slot, request, pool_bytes, self.exchange.links.now)
     }
 
     fn shed(&mut self) -> bool {

@@ -36,8 +36,10 @@ impl Watching {
         &mut self,
         slot: usize,
         request: WatchRequest,
+        pool_bytes: usize,
         now: Micros,
     ) -> Result<(), Refusal> {
+        self.watches.most_bytes = pool_bytes;
         let id = self.watches.add(request.user, &request.keys).ok_or(Refusal::TooManyWatches)?;
         self.watchers.insert(slot, id);
         self.slots.insert(id, slot);

@@ -15,12 +15,15 @@ const POOL_BYTES: (u64, u64) = (16 << 20, 64 << 20);
 /// The workers share an eighth of the quota within these limits, which a container's reserve has room for, and a thirty-second more.
 const OPERATIONS_BYTES: (u64, u64) = (8 << 20, 32 << 20);
 const WORKER_POOL_BYTES: (u64, u64) = (1 << 20, 256 << 20);
-/// Unsettled records count in these steps, so that most small writes leave the workers' shared total alone.
-const UNSETTLED_STEP_BYTES: u64 = 4 << 10;
+/// For promises, with an eighth of the quota. They last about two seconds, so this limits the rate of writes.
+const PROMISED_BYTES: u64 = 32 << 20;
+/// Promises and unsettled records count in these steps, so that most small writes leave the workers' shared total alone.
+const STEP_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Memory {
     used_bytes: AtomicU64,
     unsettled_bytes: AtomicU64,
+    promised_bytes: AtomicU64,
     quota_bytes: AtomicU64,
     /// By how much the workers' operations have passed their pools.
     pub overdrawn_bytes: Arc<AtomicUsize>,
@@ -33,6 +36,7 @@ pub(crate) struct Memory {
 pub(crate) struct Share {
     used_bytes: AtomicU64,
     unsettled_bytes: AtomicU64,
+    promised_bytes: AtomicU64,
     /// The shard's other members that have room are no write quorum.
     pub is_needed: AtomicBool,
 }
@@ -42,6 +46,7 @@ impl Memory {
         Memory {
             used_bytes: 0.into(),
             unsettled_bytes: 0.into(),
+            promised_bytes: 0.into(),
             quota_bytes: u64::MAX.into(),
             overdrawn_bytes: Arc::default(),
             was_short: false.into(),
@@ -72,19 +77,16 @@ impl Memory {
         let (used, unsettled) =
             member.map_or((0, 0), |it| (it.memory_bytes(), it.unsettled_bytes()));
         self.count_bytes(share, used, unsettled);
+        self.count_promises(share, member.map_or(0, Replica::promised_bytes));
     }
 
     fn count_bytes(&self, share: &Share, used: u64, unsettled: u64) {
-        let replace = |total: &AtomicU64, counted: &AtomicU64, bytes: u64| {
-            let before = counted.load(Relaxed);
-            if bytes != before {
-                counted.store(bytes, Relaxed);
-                total.fetch_add(bytes.wrapping_sub(before), Relaxed);
-            }
-        };
-        replace(&self.used_bytes, &share.used_bytes, used);
-        let steps = unsettled - unsettled % UNSETTLED_STEP_BYTES;
-        replace(&self.unsettled_bytes, &share.unsettled_bytes, steps);
+        recount(&self.used_bytes, &share.used_bytes, used);
+        recount(&self.unsettled_bytes, &share.unsettled_bytes, in_steps(unsettled));
+    }
+
+    fn count_promises(&self, share: &Share, bytes: u64) {
+        recount(&self.promised_bytes, &share.promised_bytes, in_steps(bytes));
     }
 
     /// A shard may have as much of the pool as is left free, so those that cannot settle leave room for the rest.
@@ -92,9 +94,13 @@ impl Memory {
     pub fn quotas_of(&self, share: &Share) -> Quotas {
         let claimed = self.unsettled_bytes() + share.unsettled_bytes.load(Relaxed);
         let (pool, registers) = (self.pool_bytes(), self.quota());
+        let most_promised = PROMISED_BYTES + self.quota_bytes.load(Relaxed) / 8;
         Quotas {
             registers,
-            unsettled: standing(claimed, pool, pool / 2),
+            unsettled: match standing(claimed, pool, pool / 2) {
+                Quota::Free if self.promised_bytes.load(Relaxed) >= most_promised => Quota::Reached,
+                quota => quota,
+            },
             may_overdraw: registers == Quota::Spent
                 && share.is_needed.load(Relaxed)
                 && self.within_margins(0, MARGINS_FOR_FINISHING) != Quota::Spent,
@@ -115,6 +121,18 @@ impl Memory {
         let margin = margins * (quota / MARGIN_PART + MARGIN_BYTES);
         standing(self.used_bytes.load(Relaxed) + coming_bytes, quota, margin)
     }
+}
+
+fn recount(total: &AtomicU64, part: &AtomicU64, bytes: u64) {
+    let before = part.load(Relaxed);
+    if bytes != before {
+        part.store(bytes, Relaxed);
+        total.fetch_add(bytes.wrapping_sub(before), Relaxed);
+    }
+}
+
+fn in_steps(bytes: u64) -> u64 {
+    bytes - bytes % STEP_BYTES
 }
 
 fn standing(bytes: u64, limit: u64, margin: u64) -> Quota {
@@ -167,6 +185,17 @@ mod tests {
         assert_eq!(quotas, [Quota::Free, Quota::Reached, Quota::Spent].map(|it| [it, Quota::Free]));
         memory.count(&sick, None);
         assert_eq!(memory.unsettled_bytes(), 0);
+    }
+
+    #[test]
+    fn new_writes_wait_while_too_many_recent_ones_are_remembered() {
+        let (memory, [busy, other]) = (Memory::new(), <[Share; 2]>::default());
+        memory.set_quota(64 << 20);
+        let quotas = [39, 40, 400, 0].map(|mib| {
+            memory.count_promises(&busy, mib << 20);
+            memory.quotas_of(&other).unsettled
+        });
+        assert_eq!(quotas, [Quota::Free, Quota::Reached, Quota::Reached, Quota::Free]);
     }
 
     #[test]

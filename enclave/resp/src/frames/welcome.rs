@@ -118,7 +118,8 @@ impl Reader<'_> {
     }
 
     pub(super) fn route(&mut self) -> Result<Route> {
-        let seat = |it: &mut Reader| Ok(Seat { node: it.node()?, rack: it.u16()?, cell: it.u16()? });
+        let seat =
+            |it: &mut Reader| Ok(Seat { node: it.node()?, rack: it.u16()?, cell: it.u16()? });
         let route =
             Route { edition: self.u64()?, replicas: self.list(seat)?, others: self.list(seat)? };
         Some(route).filter(|it| !it.replicas.is_empty()).ok_or_else(malformed)

@@ -347,7 +347,9 @@ pub fn positions<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Vec<Positi
 pub fn check_node_count(nodes: usize) -> Result<(), String> {
     let most = pawl_core::MAX_NODES;
     if nodes > most {
-        return Err(format!("a cluster may have {most} nodes, retired ones included, and that makes {nodes}"));
+        return Err(format!(
+            "a cluster may have {most} nodes, retired ones included, and that makes {nodes}"
+        ));
     }
     Ok(())
 }

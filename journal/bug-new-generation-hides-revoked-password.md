@@ -16,4 +16,4 @@
 
 **Cost.** While every member of some shard has forgotten it, `user remove` exits with 1 where it exited with 3. The list still reaches the nodes. `retire`, `require-format` and a new observer's key are not confirmed either until the salvage. A cluster that trusts single copies is not affected.
 
-**Test.** [The script](../testing/bugs/mended/new_generation_hides_revoked_password.py), which shows the bug with release 0.5.0.
+**Test.** [The script](../testing/bugs/mended/new_generation_hides_revoked_password.py), which shows the bug with release 0.5.0, and [a scripted run](../testing/sim/tests/scripted/generations.rs).

@@ -33,3 +33,6 @@ These were settled by reading and by the tests of each case, and have no scripts
 ## In the simulator
 
 Seeds from 16,000 to 17,999, and so on every 26,000, give nodes old keys, rival manifests and short files. They also stop only some shards and then restart or clone every node, so that the operator's own rule begins a generation while epochs are open.
+
+The same seeds revoke passwords. The operator's own rule says when one is confirmed, and no read quorum may then lack it, nor any later request succeed without it. A list is only a version there, so its signatures, the logins and the drains are still tested only on real nodes.
+200 of those seeds did not catch [the revocation that hidden processes miss](bug-new-generation-hides-revoked-password.md) when its rule was taken out, so a scripted run covers that.

@@ -108,6 +108,8 @@ marks! {
     ManifestUnusable,
     AmendmentMisfit,
     GenerationAmongOpenEpochs,
+    RevocationConfirmed,
+    ServedAfterRevocation,
     /// A witness was asked by a process of another generation.
     PullAcrossGenerations,
     Cloned,

@@ -32,7 +32,13 @@ fn what_is_left_behind_a_partition_replaces_nothing_later() {
 fn a_node_that_cannot_take_a_manifest_never_carries_on_without_it() {
     use pawl_sim::Mark::*;
     let coverage = pawl_sim::sweep(16_000..16_200, 2);
-    for met in [ManifestUnverified, ManifestUnusable, AmendmentMisfit, GenerationAmongOpenEpochs] {
+    for met in [
+        ManifestUnverified,
+        ManifestUnusable,
+        AmendmentMisfit,
+        GenerationAmongOpenEpochs,
+        ServedAfterRevocation,
+    ] {
         assert!(coverage.count(met) > 0, "no run met {met:?}");
     }
 }

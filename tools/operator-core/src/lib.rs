@@ -13,6 +13,7 @@
 //! still be in use, and the move carries on in the new epoch.
 
 mod brought;
+mod confirmation;
 mod disks;
 mod disputes;
 mod equals;
@@ -43,6 +44,7 @@ use pawl_core::{
 };
 
 pub use self::brought::Brought;
+pub use self::confirmation::Confirmations;
 pub use self::disputes::Dispute;
 use self::equals::Sources;
 pub use self::generations::may_begin_generation;

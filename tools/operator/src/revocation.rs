@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Defence, NodeId, Report, ShardId};
-use pawl_operator_core::Ledger;
+use pawl_core::{NodeId, ShardId};
+use pawl_operator_core::{Confirmations, Ledger};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 
@@ -127,24 +127,20 @@ fn round(
     Ok(fleet)
 }
 
-/// A process may be a decoy beside the one that answers clients, unless it has passed its cell's check. That check
-/// knows of no earlier generation, whose hidden processes may still serve an open epoch that none of this one remembers.
 fn unconfirmed_shards(
     survey: &Survey,
     ledgers: &[Ledger],
     counts: impl Fn(NodeId) -> bool,
 ) -> Vec<ShardId> {
-    let is_at_rest = ledgers.iter().all(Ledger::is_at_rest);
-    let is_alone = |node| is_at_rest || survey.status(node).is_ok_and(Status::is_open);
-    let may_have_clones = survey.roster.manifest.defence() != Some(Defence::TrustSingleCopies);
+    let confirmations = Confirmations {
+        defence: survey.roster.manifest.defence(),
+        is_at_rest: ledgers.iter().all(Ledger::is_at_rest),
+        has_kept_it: &counts,
+        is_checked: &|node| survey.status(node).is_ok_and(Status::is_open),
+    };
     let is_confirmed = |shard: ShardId| {
-        let remembers =
-            |(node, it): &(_, Report)| is_alone(*node) && it.remembered_epoch().is_some();
-        let may_be_hidden = may_have_clones
-            && !ledgers[usize::from(shard)].is_at_rest()
-            && !survey.reports(shard).iter().any(remembers);
-        !may_be_hidden
-            && survey.membership(shard).is_write_quorum(|node| counts(node) && is_alone(node))
+        let ledger = &ledgers[usize::from(shard)];
+        confirmations.cover(survey.membership(shard), ledger, &survey.reports(shard))
     };
     survey.roster.manifest.shard_ids().filter(|&shard| !is_confirmed(shard)).collect()
 }

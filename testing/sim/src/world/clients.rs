@@ -82,6 +82,7 @@ impl World {
             return None;
         }
         let (ticket, shard, operation) = self.open_request(Some(id), key, intent);
+        self.revocations.on_request(ticket);
         self.trace(format_args!("REQUEST {ticket} at {id}: key {key}, {intent:?}"));
         let (clock, mut out) = (self.clock(id), Sent::new());
         self.machine(id).node.submit((ticket, shard, operation), clock, &mut out);
@@ -120,6 +121,7 @@ impl World {
         self.coverage.add(Mark::ReadFinishing, counts.finishing);
         self.coverage.add(Mark::ReadShared, counts.shared);
         for (ticket, outcome) in outcomes {
+            self.assert_revocations_hold(id, ticket, &outcome);
             let outcome = self.give_to_watches(ticket, outcome);
             if let Some(outcome) = outcome.and_then(|it| self.return_outcome(id, ticket, it)) {
                 self.judge(ticket, &outcome);

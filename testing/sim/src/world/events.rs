@@ -32,13 +32,14 @@ pub enum Event {
 /// Something for one node to handle, if it is running.
 #[derive(Clone, Debug)]
 pub enum Stimulus {
-    /// With the number of the sender's manifest, which a link would have delivered first.
-    Message((NodeId, ProcessId), usize, Message),
+    /// With the numbers of the sender's manifest and list of users, which a link would have delivered first.
+    Message((NodeId, ProcessId), (usize, u64), Message),
     /// From the life with this number.
     Probe(NodeId, u32, Signal),
     /// To the life with this number.
     Echo(u32, NodeId, Signal),
     Manifest(usize),
+    Users(u64),
     Order(Order),
     /// From a direct client, on a connection to the life with this number.
     Call(u32, Caller, Ask),

@@ -57,6 +57,8 @@ pub enum Fault {
     Trouble,
     /// One shard stops, and if one has stopped, every node starts again.
     StopCutShort,
+    /// The operator revokes a password.
+    Revocation,
 }
 
 impl Fault {
@@ -154,6 +156,7 @@ impl World {
             Fault::ChangeDefence => self.change_defence(),
             Fault::Trouble => self.make_trouble(&some, until),
             Fault::StopCutShort => self.cut_stop_short(shard),
+            Fault::Revocation => self.revocations.revoke(),
             Fault::Move => self.command_move(shard),
             Fault::Reset => self.command_reset(),
             Fault::OldLedger => self.mislay_ledger(shard),

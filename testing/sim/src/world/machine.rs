@@ -46,6 +46,8 @@ pub struct Machine {
     pub manifest: usize,
     /// Until when no newer one reaches it.
     pub lags_until: Micros,
+    /// The version of its list of users.
+    pub users: u64,
     /// And until when.
     pub trouble: Option<(Trouble, Micros)>,
 
@@ -75,6 +77,7 @@ impl Machine {
             peers: vec![Vec::new(); plan.shards],
             manifest: 0,
             lags_until: 0,
+            users: 0,
             trouble: None,
 
             listeners: Listeners::default(),
@@ -110,6 +113,9 @@ impl World {
         }
         machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
 
+        if machine.users > 0 {
+            machine.users = self.dice.pick(&[0, machine.users - 1, machine.users]);
+        }
         let image = false_disk.unwrap_or(true_disk);
         machine.node =
             Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image).into();
@@ -185,7 +191,10 @@ impl World {
             Stimulus::Order(_)
                 if manifest < began && (!is_offered || !self.offer(id, began, &mut out)) => {}
             Stimulus::Manifest(manifest) => _ = self.offer(id, manifest, &mut out),
-            Stimulus::Message(_, manifest, _) if !self.offer(id, manifest, &mut out) => {}
+            Stimulus::Users(users) => _ = self.offer_users(id, users),
+            Stimulus::Order(order) if !self.offer_users(id, self.revocations.ahead_of(&order)) => {}
+            Stimulus::Message(_, (manifest, users), _)
+                if !(self.offer(id, manifest, &mut out) && self.offer_users(id, users)) => {}
             Stimulus::Message((from, process), _, message) => {
                 self.introduce(process, id);
                 self.check_pages(id, &message, false);

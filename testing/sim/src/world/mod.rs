@@ -22,6 +22,7 @@ mod oracle;
 mod overtaken;
 mod plan;
 mod polled;
+mod revocations;
 mod tombstones;
 mod watches;
 
@@ -44,6 +45,7 @@ use self::operator::Operator;
 use self::oracle::Oracle;
 use self::overtaken::OvertakenRounds;
 use self::plan::Plan;
+use self::revocations::Revocations;
 use self::watches::Watching;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
@@ -95,6 +97,7 @@ struct World {
     /// For each shard, every report that might yet be passed off as current.
     old_reports: Vec<Vec<(NodeId, Report)>>,
     operator: Operator,
+    revocations: Revocations,
     keeper: NoteTaker,
     oracle: Oracle,
     lifts: Lifts,
@@ -138,7 +141,7 @@ impl World {
                 plan.add_rivals(&mut dice);
             }
         }
-        // Two in every twenty-six thousand have trouble with manifests and generations.
+        // Two in every twenty-six thousand have trouble with manifests, generations and revocations.
         if seed / 2000 % 13 == 8 {
             plan.add_troubles();
         }
@@ -159,6 +162,7 @@ impl World {
             snapshots: vec![vec![Image::new(); plan.nodes]],
             old_reports: vec![Vec::new(); plan.shards],
             operator: Operator::new(&plan),
+            revocations: Revocations::default(),
             keeper: NoteTaker::default(),
             oracle: Oracle::new(&settings, &plan),
             lifts: Lifts::default(),

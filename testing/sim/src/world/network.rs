@@ -18,6 +18,7 @@ pub const LONGEST_DELAY: Micros = SECOND;
 impl World {
     pub fn send_all(&mut self, from: NodeId, out: Sent) {
         let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
+        let ahead = (manifest, self.machine(from).users);
         let sender = (from, self.machine(from).node.cell_state.process);
         self.overtake_a_round(from, &out);
         if out.iter().any(|(_, message)| is_a_store(message)) {
@@ -40,10 +41,8 @@ impl World {
             }
             if self.misfortune(self.plan.duplication) {
                 let delay = self.dice.span(LONGEST_DELAY);
-                self.agenda.add(
-                    delay,
-                    Event::At(to, Stimulus::Message(sender, manifest, message.clone())),
-                );
+                self.agenda
+                    .add(delay, Event::At(to, Stimulus::Message(sender, ahead, message.clone())));
             }
             let held_for = if is_of_a_write(&message) && hold > 0 && self.dice.chance(share) {
                 hold
@@ -51,7 +50,7 @@ impl World {
                 0
             };
             if let Some(stimulus) =
-                self.hold_if_overtaken(to, Stimulus::Message(sender, manifest, message))
+                self.hold_if_overtaken(to, Stimulus::Message(sender, ahead, message))
                 && let Some(delay) = self.delay()
             {
                 self.agenda.add(held_for + delay, Event::At(to, stimulus));

@@ -31,7 +31,7 @@ impl World {
 
     /// Says whether what follows the manifest on its link counts.
     ///
-    /// A node that lags gets those frames without it. No real link allows that, but only users rely on its order.
+    /// A node that lags gets those frames without it. No real link allows that, but safety must not rest on it.
     pub fn offer(&mut self, id: NodeId, manifest: usize, out: &mut Sent) -> bool {
         if self.agenda.now() < self.machine(id).lags_until {
             return true;
@@ -70,7 +70,7 @@ impl World {
         has_it
     }
 
-    fn trouble(&self, id: NodeId) -> Option<Trouble> {
+    pub fn trouble(&self, id: NodeId) -> Option<Trouble> {
         let (trouble, until) = self.machines[usize::from(id)].trouble?;
         (!self.is_calm && self.agenda.now() < until).then_some(trouble)
     }

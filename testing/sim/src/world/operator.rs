@@ -120,6 +120,7 @@ impl World {
 
     pub fn step_operator(&mut self) {
         self.step_admissions();
+        self.step_revocation();
         self.take_notes();
         for shard in self.shards() {
             let now = self.agenda.now();
@@ -157,6 +158,7 @@ impl World {
     /// The ledger is saved first, so a crash may fall between that and any order.
     pub fn send_orders(&mut self, shard: ShardId, orders: Vec<(NodeId, Order)>, command: Command) {
         for (to, order) in orders {
+            self.revocations.on_order(&order);
             self.operator.sent.push((to, order.clone()));
             self.transmit(to, Stimulus::Order(order));
             if self.misfortune(self.plan.operator_crash / 4.0) {

@@ -252,7 +252,8 @@ impl Plan {
             (self.has_troubles, self.shards) = (true, self.shards.max(2));
             self.calm_at = self.calm_at.max(12 * SECOND);
             self.fault_gap = self.calm_at / 4;
-            let more = [Fault::Trouble, Fault::StopCutShort, Fault::StopCutShort];
+            let more =
+                [Fault::Trouble, Fault::Revocation, Fault::StopCutShort, Fault::StopCutShort];
             self.faults.extend(more.repeat(1 + self.faults.len() / 3));
         }
     }

@@ -1,7 +1,7 @@
 //! Processes that never get the manifest which ends their generation.
 
 use pawl_core::Defence;
-use pawl_operator_core::Step;
+use pawl_operator_core::{Confirmations, Step};
 use pawl_sim::script::*;
 
 use crate::clones::{admit, defended};
@@ -37,4 +37,19 @@ fn a_new_generation_joins_no_epoch_that_hidden_processes_still_serve() {
     assert!(!shard.is_serving(A));
     shard.swap(&mut earlier[0]);
     assert_eq!(shard.read(&ALL), value("old"));
+}
+
+#[test]
+fn nor_does_it_confirm_a_revocation_for_that_epoch() {
+    let mut shard = defended(Script::serving(5, 4), Defence::Majority);
+    let (defence, all) = (Some(Defence::Majority), &|_| true);
+    let every_node =
+        Confirmations { defence, is_at_rest: false, has_kept_it: all, is_checked: all };
+    let is_confirmed =
+        |it: &Script| every_node.cover(it.membership(), &it.ledger, &it.reports(&ALL));
+    assert!(is_confirmed(&shard));
+    begin_generation(&mut shard);
+    assert!(!is_confirmed(&shard));
+    assert_eq!(shard.operate(Goal::Salvage, &ALL), Step::Done);
+    assert!(is_confirmed(&shard));
 }

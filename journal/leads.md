@@ -93,3 +93,14 @@ None of these is traced.
 - A manifest that arrives in an introduction may skip the check of its sender's list of users. That is from reading.
 - `resume --accept-old-folder` says twice that it is waiting for a node, and waits twice. A `stop` from an old folder says that it has stopped the cluster.
 - `certificate --host` with a load balancer's name is taken for a move if that node is off, unless another node has the name.
+
+## From the testing of 0.5.0 and of its first fixes
+
+- Two of about 40,000 new seeds fail on `c68e8da6`, and neither was traced. In 7038563, a salvage past the bound opens without a record of version 1 that a source had. In 7028553, four nodes of one cell start afresh after a salvage, and stay in recovery for 10 s.
+- After a killed `reset` and a lost folder, the refusal names the only intact disks, and first advises moving their state aside.
+- The keeper may replace a running node of another history.
+- `import --restore deleted` overwrites `LOST` keys, after which `pawl lost --export` no longer offers their candidates.
+- A node that accepts a connection and hangs up counts as off for a salvage. A disk that a salvage first saw with unread files may come back older unnoticed.
+- `rebalance --racks` leaves the old rack names on replaced machines, which may keep a small cluster `WEAKENED`.
+- A watcher that pauses for 2.5 s between the parts of a long reply gets "too many requests" from an idle cluster. It misses nothing.
+- Cluster clients got `TRYAGAIN` for up to 2 s after a silent node returned. Eleven writes were refused under wrong clocks, and were not traced.

@@ -65,7 +65,11 @@ def scenario(rig):
     meet()
     if (serials(), statements()) != before:
         return True
-    rig.must("salvage", "--yes")
+    # Node 4 runs, so only a yes that is typed after the report leaves out its disk.
+    assert "LEFT OUT" in rig.pawl("salvage", "--yes")[1]
+    keyboard, terminal = os.openpty()
+    os.write(keyboard, b"yes\n")
+    assert rig.begin("salvage", stdin=terminal).wait(60) == 0, rig.log("salvage")
     if rig.ask(4, "GET", "key") == "unwanted" or rig.ask(0, "GET", "key") != "backed up":
         return True
     # As `pawl status` says to do.

@@ -40,12 +40,14 @@ def scenario(rig):
     assert rig.begin("rebalance", "--yes", on=first).wait() == 0, rig.log("rebalance")
 
     rig.pause(4, *added)
+    rig.rule(f"ip daddr {ip(4)} tcp flags syn drop")  # A salvage would otherwise see that it runs.
     rig.dir = backup
     shutil.rmtree(rig.root / "operator-state", ignore_errors=True)  # The restore is made on another machine.
     restore([0, 1, 2, 3], second)
     for key in KEYS:
         rig.put(1, key, 2, "current")
 
+    rig.mend()
     rig.wake(4, *added)
     until(lambda: all("another history" in rig.log(f"node-{node}") for node in added), 15)
     say("the keys read", seen := {str(rig.ask(1, "GET", key, seconds=1))[:11] for key in KEYS})

@@ -27,6 +27,7 @@ def scenario(rig):
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     slow = ["env", f"LD_PRELOAD={library}", f"FAKETIME={option('error', '-2d')}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     rig.pause(4, *added)
+    rig.rule(f"ip daddr {ip(4)} tcp flags syn drop")  # A salvage would otherwise see that it runs.
     rig.kill(*restored)
     rig.restore("backup", *restored)
     rig.dir = backup
@@ -40,6 +41,7 @@ def scenario(rig):
     for key in KEYS:
         rig.put(1, key, 2, "current")
 
+    rig.mend()
     rig.wake(4, *added)
     until(lambda: all("exits for good" in rig.log(f"node-{node}") for node in added), 15)
     say("the keys read", seen := {str(rig.ask(1, "GET", key, seconds=1))[:11] for key in KEYS})

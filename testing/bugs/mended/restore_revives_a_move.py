@@ -33,6 +33,7 @@ def scenario(rig):
     # The others stay up, out of sight.
     restored = [0, 1, 2, 3]
     rig.pause(4, *added)
+    rig.rule(f"ip daddr {ip(4)} tcp flags syn drop")  # A salvage would otherwise see that it runs.
     rig.kill(*restored)
     rig.restore("backup", *restored)
     rig.dir = backup
@@ -41,6 +42,7 @@ def scenario(rig):
     for key in KEYS:
         rig.put(0, key, 2, "current")
 
+    rig.mend()
     rig.wake(4, *added)
     are_gone = until(lambda: all(has_left(rig, node) for node in added), 15)
     gets = [("GET", key) for key in KEYS]
